@@ -40,7 +40,8 @@ enum class RestoreStep : std::uint8_t { check, begin, abandon, finish, check_rel
 
 namespace request {
 
-// For every shard. Answered by Done or Full; by Busy during a split; by NotFound after one that the gateway missed.
+// For every shard. Answered by Done, Full or Unfinished; by Busy during a split; by NotFound after one that the gateway
+// missed.
 struct OpenCut {
     CutId cut{};
     CutContents contents;

@@ -119,7 +119,7 @@ struct PrepareFormat2 {
 
 // A deploy's first step, for every shard: can the module take over all that the shard holds? From protocol 9 on,
 // a shard that says yes keeps it so for a while (runtime/deploy/coming.hpp).
-// Answered by Modules or Refused; by Busy while messages from before the last deploy are on their way.
+// Answered by Modules, Refused or Unfinished; by Busy while messages from before the last deploy are on their way.
 struct Check {
     ModuleHash module{};
     std::vector<std::string> drops;  // What may be lost: fields, such as "Meter.total", and whole messages.
@@ -133,7 +133,8 @@ struct Prepare {
     std::vector<std::string> drops;
 };
 
-// A deploy's last step, for every shard, once all are prepared. Answered by Modules, or Refused if not prepared.
+// A deploy's last step, for every shard, once all are prepared. The shard runs the module from the first copy on.
+// Answered by Unfinished until it has converted every state, and then by Modules; by Refused if it is not prepared.
 struct Switch {
     ModuleHash module{};
     std::uint64_t version = 0;  // As in Prepare.
@@ -204,7 +205,8 @@ struct Guarded {
     ByteView command;                   // A frame of this family.
 };
 
-// From protocol 9 on. As the Check, for a module that will not be deployed, so the shard holds nothing back for it.
+// From protocol 9 on. As the Check, but the shard holds nothing back for it. Once it has passed, a later one of
+// either kind tries only the processes that have changed since.
 struct DryCheck {
     Check check;
 };
@@ -426,10 +428,13 @@ struct Switched {
     std::uint64_t version = 0;  // As in request::Prepare.
 };
 
+// From protocol 9 on. The shard has done a part of a long job, and does the next part when it gets the request again.
+struct Unfinished {};
+
 using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
                          CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
-                         TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched>;
+                         TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished>;
 
 }  // namespace answer
 }  // namespace tandem

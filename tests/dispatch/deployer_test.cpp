@@ -40,6 +40,7 @@ TEST_F(Deployers, BeginNoDeployWhoseCheckHasLapsed) {
     map.protocol = protocol_of_0_6;
     dispatcher.set_map(std::make_shared<const Map>(map));
     deployer.deploy({.module = next}, [this](const DeployResult& ended) { results.push_back(ended.kind); });
+    answer(sent().at(0).id, answer::Modules{ModuleHash{1}});  // The first pass, which binds no shard.
     const auto check = sent().at(0).id;
     dispatcher.set_time(dispatcher.calls().now() + check_lease);
     answer(check, answer::Modules{ModuleHash{1}});

@@ -25,14 +25,14 @@ public:
     }
 
     void open() {
-        ask_each(
-            [&](ShardId /*shard*/) {
-                return request::OpenCut{cut_.id, contents_, static_cast<std::uint32_t>(cut_.layout.splits().size())};
-            },
-            &CutTaker::take);
+        ask_each([&](ShardId /*shard*/) { return opening(); }, &CutTaker::take);
     }
 
     void on_answer(std::uint64_t shard, const answer::Any& answer) override {
+        if (std::holds_alternative<answer::Unfinished>(answer)) {
+            calls_.call(static_cast<ShardId>(shard), opening(), shared_from_this(), shard);
+            return;
+        }
         std::visit(wire::Overloaded{[&](const answer::Cut& part) { add(static_cast<ShardId>(shard), part); },
                                     [](const answer::Done& /*done*/) {},
                                     [&](const answer::Full& full) { cut_.problem = full.detail; },
@@ -48,6 +48,10 @@ public:
     }
 
 private:
+    [[nodiscard]] request::OpenCut opening() const {
+        return {cut_.id, contents_, static_cast<std::uint32_t>(cut_.layout.splits().size())};
+    }
+
     void ask_each(const auto& request_for, void (CutTaker::*next)()) {
         next_ = next;
         waiting_ = cut_.layout.size();

@@ -11,10 +11,11 @@
 namespace tandem {
 namespace {
 
+using gateway::Haste;
 using Kind = DeployResult::Kind;
 
 constexpr Duration abandoned_after = std::chrono::seconds(3);
-// A wave of checks can take a call's whole patience, and the leases of the earlier waves must outlast that.
+// One shard's check can take a call's whole patience, and the leases of the others must outlast that.
 constexpr Duration renew_checks_after = std::chrono::seconds(2);
 
 }  // namespace
@@ -34,14 +35,16 @@ public:
     Rollout(Deployer& deployer, DeployOrder order, Done done)
         : deployer_(deployer), order_(std::move(order)), hash_(hash_of_module(order_.module)), done_(std::move(done)) {}
 
-    // In waves that double, since a hook that crashes restarts the nodes of each shard that tries it.
+    // The first pass goes in waves that double, since a hook that crashes restarts the nodes of each shard that tries
+    // it. The second binds the shards, so processes may be waiting. It is quick, and tries only what has changed since.
     void check() {
-        const ShardId end = std::min<ShardId>(2 * checked_ + 1, deployer_.dispatcher_.calls().shard_count());
+        const ShardId shards = deployer_.dispatcher_.calls().shard_count();
+        const ShardId end = is_binding_ ? shards : std::min<ShardId>(2 * checked_ + 1, shards);
         std::vector<ShardId> wave;
         while (checked_ < end) wave.push_back(checked_++);
         const request::Check check{hash_, order_.drops};
-        ask(wave, order_.only_check && has_leases_ ? request::Any(request::DryCheck{check}) : check,
-            &Rollout::on_checked);
+        ask(wave, has_leases_ && !is_binding_ ? request::Any(request::DryCheck{check}) : check, &Rollout::on_checked,
+            is_binding_ ? Haste::all_at_once : Haste::few_for_each_box);
     }
 
     // `map` names the module as deploying.
@@ -55,8 +58,8 @@ private:
         ask(gateway::every_shard(deployer_.dispatcher_.calls()), request, next);
     }
 
-    void ask(const std::vector<ShardId>& shards, const request::Any& request,
-             void (Rollout::*next)(std::size_t silent)) {
+    void ask(const std::vector<ShardId>& shards, const request::Any& request, void (Rollout::*next)(std::size_t silent),
+             Haste haste = Haste::few_for_each_box) {
         gateway::ask_shards(
             deployer_.dispatcher_.calls(), shards, request,
             [this](ShardId /*shard*/, const answer::Any& answer) {
@@ -64,7 +67,8 @@ private:
                 if (const auto* modules = std::get_if<answer::Modules>(&answer)) running_.insert(modules->current);
                 has_lapsed_ |= std::holds_alternative<answer::NotFound>(answer);
             },
-            [self = shared_from_this(), next](const std::vector<ShardId>& silent) { (*self.*next)(silent.size()); });
+            [self = shared_from_this(), next](const std::vector<ShardId>& silent) { (*self.*next)(silent.size()); },
+            haste);
     }
 
     void change_map(const change::Any& change, void (Rollout::*next)(const ChangeResult&), const Consent& consent) {
@@ -102,7 +106,7 @@ private:
     // For a deploy that is known not to have begun. A shard that misses the word waits for its lease to run out.
     void call_off(const DeployResult& result) const {
         Calls& calls = deployer_.dispatcher_.calls();
-        if (has_leases_ && !order_.only_check) {
+        if (is_binding_) {
             for (const ShardId shard : gateway::every_shard(calls)) calls.tell(shard, request::KeepCheck{hash_, false});
         }
         done_(result);
@@ -115,9 +119,17 @@ private:
         ask(shards, request::KeepCheck{hash_}, &Rollout::check_on_or_begin);
     }
 
+    void check_again() {
+        is_binding_ = true;
+        checked_ = 0;
+        running_.clear();
+        renewed_ = deployer_.dispatcher_.calls().now();
+        check();
+    }
+
     void on_checked(std::size_t silent) {
         const bool is_due = deployer_.dispatcher_.calls().now() - renewed_ >= renew_checks_after;
-        if (is_due && has_leases_ && !order_.only_check && !refusal_ && silent == 0) return renew_checks();
+        if (is_due && is_binding_ && !refusal_ && silent == 0) return renew_checks();
         check_on_or_begin(silent);
     }
 
@@ -138,6 +150,7 @@ private:
                              silent)});
         }
         if (order_.only_check) return done_({});
+        if (has_leases_ && !is_binding_) return check_again();
         // Shards that differ are in the middle of a deploy, which this one may only join.
         const std::string replaces = running_.size() == 1 ? name_of_module(*running_.begin()) : order_.module;
         change_map(change::BeginDeploy{order_.module, order_.drops, replaces}, &Rollout::on_begun, order_.consent);
@@ -178,7 +191,8 @@ private:
     Done done_;
     ShardId checked_ = 0;  // The shards below have been asked.
     const bool has_leases_ = deployer_.dispatcher_.calls().speaks(protocol_of_0_6);
-    Instant renewed_ = deployer_.dispatcher_.calls().now();
+    bool is_binding_ = false;
+    Instant renewed_;
     bool has_lapsed_ = false;
     std::uint64_t version_ = 0;
     std::optional<std::string> refusal_;

@@ -1,5 +1,6 @@
 #include "gateway/dispatch/fan_out.hpp"
 
+#include <deque>
 #include <numeric>
 
 #include "base/rare.hpp"
@@ -19,6 +20,8 @@ struct FanOut final : Caller, std::enable_shared_from_this<FanOut> {
     std::function<void(std::vector<ShardId>)> done;
     std::size_t waiting = 0;
     std::vector<ShardId> silent;
+    std::size_t most_at_once = 0;
+    std::deque<std::uint64_t> unfinished;  // Their tags.
 
     void ask(const std::vector<ShardId>& shards) {
         request::Any request;
@@ -28,21 +31,30 @@ struct FanOut final : Caller, std::enable_shared_from_this<FanOut> {
             calls.call(shard, request, shared_from_this(), std::uint64_t{calls.shard_count()} << 32U | shard);
     }
     void on_answer(std::uint64_t tag, const answer::Any& answer) override {
-        take(static_cast<ShardId>(tag), answer);
+        std::holds_alternative<answer::Unfinished>(answer) ? unfinished.push_back(tag)
+                                                           : take(static_cast<ShardId>(tag), answer);
         count_one();
     }
+    void ask_heirs(std::uint64_t tag) {
+        ask(calls.layout().heirs_of(static_cast<ShardId>(tag), static_cast<std::uint32_t>(tag >> 32U)));
+    }
     void on_failure(std::uint64_t tag, Failure failure) override {
-        const auto shard = static_cast<ShardId>(tag);
         if (failure == Failure::split) {
             TANDEM_RARE("dispatch: both halves of a shard are asked again");
-            ask(calls.layout().heirs_of(shard, static_cast<std::uint32_t>(tag >> 32U)));
+            ask_heirs(tag);
         } else {
-            silent.push_back(shard);
+            silent.push_back(static_cast<ShardId>(tag));
         }
         count_one();
     }
     void count_one() {
-        if (--waiting == 0) done(std::move(silent));
+        --waiting;
+        while (!unfinished.empty() && waiting < most_at_once) {
+            const std::uint64_t tag = unfinished.front();
+            unfinished.pop_front();
+            ask_heirs(tag);
+        }
+        if (waiting == 0) done(std::move(silent));
     }
 };
 
@@ -56,11 +68,15 @@ std::vector<ShardId> every_shard(const Calls& calls) {
 
 void ask_shards(Calls& calls, const std::vector<ShardId>& shards, const request::Any& request,
                 std::function<void(ShardId, const answer::Any&)> on_answer,
-                std::function<void(std::vector<ShardId>)> on_done) {
+                std::function<void(std::vector<ShardId>)> on_done, Haste haste) {
+    // A slice takes each of a shard's copies about a twentieth of the time until the next.
+    constexpr std::size_t shards_for_each_box = 4;
+    const std::size_t boxes = calls.map() ? std::max<std::size_t>(calls.map()->boxes.size(), 1) : 1;
     if (shards.empty()) return on_done({});
     const auto fan_out = std::make_shared<FanOut>(calls, request);
     fan_out->take = std::move(on_answer);
     fan_out->done = std::move(on_done);
+    fan_out->most_at_once = haste == Haste::all_at_once ? most_shards : shards_for_each_box * boxes;
     fan_out->ask(shards);
 }
 

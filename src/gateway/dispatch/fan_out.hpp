@@ -9,10 +9,14 @@ namespace tandem::gateway {
 
 std::vector<ShardId> every_shard(const Calls& calls);
 
+// How many shards go on with a long job at a time.
+enum class Haste : bool { few_for_each_box, all_at_once };
+
 // Calls `on_answer` for each shard that answers, and then `on_done`, once, with the shards that did not.
 // If one splits before it has answered, both halves are asked, so the answers still cover each name once.
+// One that answers Unfinished is asked again, so a job goes no faster than its shard commits.
 void ask_shards(Calls& calls, const std::vector<ShardId>& shards, const request::Any& request,
                 std::function<void(ShardId, const answer::Any&)> on_answer,
-                std::function<void(std::vector<ShardId> silent)> on_done);
+                std::function<void(std::vector<ShardId> silent)> on_done, Haste haste = Haste::few_for_each_box);
 
 }  // namespace tandem::gateway

@@ -95,10 +95,9 @@ private:
 
     void take_steps(ShardId shard, std::vector<request::Any> steps) {
         if (steps.empty()) return;
-        const request::Any step = steps.front();
-        steps.erase(steps.begin());
-        ask(shard, step, [this, shard, rest = std::move(steps)](const answer::Any* answer) {
-            if (std::get_if<answer::Modules>(answer) != nullptr) take_steps(shard, rest);
+        ask(shard, steps.front(), [this, shard, steps](const answer::Any* answer) {
+            if (std::get_if<answer::Unfinished>(answer) != nullptr) take_steps(shard, steps);
+            if (std::get_if<answer::Modules>(answer) != nullptr) take_steps(shard, {steps.begin() + 1, steps.end()});
         });
     }
 

@@ -42,7 +42,7 @@ void Image::take() {
     if (contents_.is_backup()) backlogs_ = backlog_parts(shard_);
     summary_ = {.units = first_backlog_unit_ + backlogs_.size(),
                 .modules = shard_.ran,
-                .is_deploying = shard_.prepared != nullptr,
+                .is_deploying = shard_.prepared != nullptr || shard_.later.since_9.conversion.left != 0,
                 .tables = checksum_of_tables(shard_)};
     if (contents_.has_letters()) {
         for (const auto& [from, highest] : shard_.taken.list()) summary_.taken.push_back({from, highest});

@@ -179,6 +179,7 @@ void load_part(Turn& turn, ByteView bytes) {
     }
     if (stream.size() != hold.partial_item.size()) hold.partial_item = std::string(stream);
     turn.shard.has_expiring = true;
+    turn.shard.later.since_9.forget_surveys();
     turn.killed = true;  // The census has changed.
 }
 

@@ -3,11 +3,12 @@
 #include <fmt/format.h>
 
 #include <ranges>
+#include <set>
 
 #include "protocol/parcel.hpp"
-#include "runtime/deploy/coming.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
+#include "runtime/deploy/walk.hpp"
 #include "runtime/execute/watches.hpp"
 #include "runtime/state/envelope.hpp"
 
@@ -19,7 +20,7 @@ bool is_returned(ByteView message) {
     return envelope_in(message, Envelope::Kind::returned).has_value();
 }
 
-void for_each_message_on_its_way(const ShardState& shard, const auto& visit) {
+void for_each_message_on_its_way(ShardState& shard, const auto& visit) {
     const auto visit_letters = [&](ByteView letters) {
         const auto visit_broadcast = [&](const letter::Broadcast& broadcast) {
             visit(letter::Message{broadcast.prefix, broadcast.from, broadcast.message});
@@ -36,10 +37,15 @@ void for_each_message_on_its_way(const ShardState& shard, const auto& visit) {
         for (const Broadcasts::Pending& broadcast : shard.broadcasts->pending)
             visit(letter::Message{broadcast.prefix, broadcast.from, broadcast.message});
     }
-    for (std::size_t place = 0; place < shard.processes.size(); ++place) {
-        const Process* const author = shard.processes.awake_at(place);
-        if (author == nullptr || !author->ties) continue;
+    const auto visit_unsent = [&](const Process* author) {
+        if (author == nullptr || !author->ties) return;
         author->ties->unsent.for_each([&](const Unsent& unsent) { visit_letters(unsent.frame); });
+    };
+    if (shard.protocol >= protocol_of_0_6) {
+        for (const std::string& name : shard.awaiting_tick) visit_unsent(shard.processes.find_to_read(name));
+    } else {
+        for (std::size_t place = 0; place < shard.processes.size(); ++place)
+            visit_unsent(shard.processes.awake_at(place));
     }
 }
 
@@ -48,22 +54,27 @@ class Trial {
 public:
     Trial(Turn& turn, const Program& program, const AllowedLoss& loss) : turn_(turn), program_(program), loss_(loss) {}
 
-    void process(const Process& process) {
-        if (!problem && process.instance) {
+    // Returns the work that it did.
+    std::int64_t process(const Process& process) {
+        work_ = 0;
+        if (!problem && process.instance && !is_sure_to_convert(process)) {
             Instance converted;
             problem = convert_state(turn_, process, program_, loss_, converted);
+            work_ += work::of_converting(process.audited_size);
         }
         if (!problem && process.output) problem = check_output(process);
         if (process.timers) {
             process.timers->for_each([&](ByteView waiting) { message("a timer of", process.name, waiting); });
         }
-        if (!process.ties) return;
+        if (!process.ties) return work_;
         process.ties->mail.for_each([&](const Event& mail) { message("the mail of", process.name, mail.message); });
         if (is_current_ && !process.ties->watching.empty()) message("a watch of", process.name, exited_message({}));
+        return work_;
     }
 
     void message(std::string_view place, std::string_view receiver, ByteView kept) {
         if (problem || is_returned(kept)) return;
+        work_ += work::look + std::ssize(kept);
         const ByteView message = opened(kept);
         const ProcessType* const type = program_.type_of(receiver);
         if (type == nullptr) {
@@ -90,6 +101,15 @@ public:
     schema::Problem problem;
 
 private:
+    // The types cannot show that the constructor works, nor that a large state still fits in memory. So the first state
+    // of each type is tried all the same, and so is each large one.
+    bool is_sure_to_convert(const Process& process) {
+        constexpr std::size_t most_bytes = 64 * limits::kib;
+        const ProcessType& type = process.instance.type();
+        return turn_.shard.protocol >= protocol_of_0_6 && process.audited_size <= most_bytes &&
+               program_.reads_every_state_of(type) && !tried_types_.insert(&type).second;
+    }
+
     std::string name_of(ByteView message) {
         return name_of_message(turn_.shard, turn_.workspace.programs, schema::fingerprint_in(message));
     }
@@ -187,6 +207,8 @@ private:
     Turn& turn_;
     const Program& program_;
     const AllowedLoss& loss_;
+    std::set<const ProcessType*> tried_types_;
+    std::int64_t work_ = 0;
     bool is_current_ = edition_of(turn_.shard) == schema::Edition::current;
 };
 
@@ -217,9 +239,11 @@ schema::Problem check_consumers(const ShardState& shard, const Program& program,
     return std::nullopt;
 }
 
-schema::Problem try_module(Turn& turn, const request::Check& check) {
-    const ShardState& shard = turn.shard;
-    if (shard.program == nullptr || shard.program->hash() == check.module) return std::nullopt;
+}  // namespace
+
+schema::Problem try_module(Turn& turn, const request::Check& check,
+                           const std::function<void(const TryProcess&)>& walk) {
+    ShardState& shard = turn.shard;
     const Program& program = turn.workspace.programs.get(check.module);
     const schema::Schema& running = shard.program->schema();
     if (auto problem = schema::check_upgrade(running, program.schema(), check.drops, edition_of(shard))) return problem;
@@ -229,16 +253,22 @@ schema::Problem try_module(Turn& turn, const request::Check& check) {
 
     const AllowedLoss loss{.drops = check.drops};
     if (auto problem = check_tables(turn, program, loss)) return problem;
+    if (auto problem = try_processes(turn, check, walk)) return problem;
     Trial trial(turn, program, loss);
-    shard.processes.peek_at_each([&](const Process& process) { trial.process(process); });
     for_each_message_on_its_way(
         shard, [&](const letter::Message& letter) { trial.message("a message to", letter.to, letter.message); });
     return trial.problem;
 }
 
-}  // namespace
+schema::Problem try_processes(Turn& turn, const request::Check& check,
+                              const std::function<void(const TryProcess&)>& walk) {
+    const AllowedLoss loss{.drops = check.drops};
+    Trial trial(turn, turn.workspace.programs.get(check.module), loss);
+    walk([&](const Process& process) { return trial.process(process); });
+    return trial.problem;
+}
 
-bool has_settled(const ShardState& shard) {
+bool has_settled(ShardState& shard) {
     // A held shard delivers nothing, and the trial covers its unsent letters.
     if (shard.hold && shard.protocol >= protocol_of_true_answers) return true;
     bool settled = !is_changing_a_table(shard);
@@ -248,18 +278,6 @@ bool has_settled(const ShardState& shard) {
         settled = settled && type != nullptr && type->find_accepted(opened(letter.message)) != nullptr;
     });
     return settled;
-}
-
-schema::Problem check_deploy(Turn& turn, Subscriber client, const request::Check& check, CheckFor purpose) {
-    if (turn.shard.protocol < protocol_of_true_answers) return try_module(turn, check);
-    std::optional<LatestCheck>& latest = turn.shard.later.latest_check;
-    if (latest && Subscriber{latest->gateway, latest->request} == client && latest->module == check.module)
-        return latest->problem;
-    schema::Problem problem = try_module(turn, check);
-    latest = {client.gateway, client.id, check.module, check.drops, problem, turn.shard.served()};
-    if (!problem && purpose == CheckFor::deploy)
-        expect_deploy(turn.shard, {check.module, check.drops, client.gateway, client.id, check_lease});
-    return problem;
 }
 
 schema::Problem check_new_consumer(Turn& turn, const ConsumerSpec& spec) {

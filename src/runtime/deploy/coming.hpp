@@ -1,4 +1,4 @@
-// A deploy cannot be refused once it has begun, so a shard that has passed its check keeps it true until the switch.
+// A deploy cannot be refused once it has begun, so a shard keeps its check true from its beginning until the switch.
 // After each event, a state that might not fit the new module is converted on trial. If that fails, the event is undone
 // and its process waits, until the switch or until the deploy is called off. Other processes carry on.
 #pragma once

@@ -8,6 +8,7 @@
 #include "module/schema/evolution.hpp"
 #include "runtime/deploy/coming.hpp"
 #include "runtime/deploy/versions.hpp"
+#include "runtime/deploy/walk.hpp"
 #include "runtime/execute/step.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/state/envelope.hpp"
@@ -45,15 +46,35 @@ schema::Problem fence(ShardState& shard, ModuleHash module, std::uint64_t versio
 
 void switch_to_prepared(Turn& turn) {
     ShardState& shard = turn.shard;
+    // No state may skip a module. A gateway ends one deploy before it begins the next, so this is rarely needed.
+    while (!convert_more_states(turn)) continue;
     shard.program = std::exchange(shard.prepared, nullptr);
     shard.losses.running = std::exchange(shard.losses.prepared, {});
     std::erase(shard.ran, shard.program->hash());
     shard.ran.push_back(shard.program->hash());
     end_coming_deploys(turn, [](const ComingDeploy& /*any*/) { return true; });
     upgrade_tables(turn);
-    for (std::size_t place = 0; place < shard.processes.size(); ++place) {
-        shard.processes.change(place, [&](Process& process) { upgrade_or_park(turn, process); });
+    if (shard.protocol < protocol_of_0_6) {
+        for (std::size_t place = 0; place < shard.processes.size(); ++place)
+            shard.processes.change(place, [&](Process& process) { upgrade_or_park(turn, process); });
+        return;
     }
+    shard.later.since_9.forget_surveys();
+    shard.last_active = 0;  // Copies whose walks differ must not compare a state that only one has converted.
+    if (shard.processes.size() != 0) shard.later.since_9.conversion = begin_walk(turn);
+    std::ignore = convert_more_states(turn);  // All of a small shard.
+}
+
+bool convert_more_states(Turn& turn) {
+    ShardState& shard = turn.shard;
+    return walk_on(turn, shard.later.since_9.conversion, work::slice, [&](std::size_t place) {
+        std::int64_t done = 0;
+        shard.processes.peek(place, [&](const Process& process) {
+            if (process.instance && is_left_behind(shard, process)) done = work::of_converting(process.audited_size);
+        });
+        if (done != 0) shard.processes.change(place, [&](Process& process) { upgrade_or_park(turn, process); });
+        return done;
+    });
 }
 
 schema::Problem convert_state(Turn& turn, const Process& process, const Program& program, const AllowedLoss& loss,
@@ -132,8 +153,11 @@ schema::Problem upgrade(Turn& turn, Process& process) {
     if (process.instance.type().program == turn.shard.program) return std::nullopt;
     Instance converted;
     schema::Problem problem = convert_state(turn, process, *turn.shard.program, turn.shard.losses.running, converted);
-    if (!problem) process.instance = std::move(converted);
-    return problem;
+    if (problem) return problem;
+    process.instance = std::move(converted);
+    // A check may have tried the earlier state, and takes a process for unchanged unless it has had an event.
+    if (process.is_parked()) turn.shard.later.since_9.forget_surveys();
+    return std::nullopt;
 }
 
 }  // namespace tandem::runtime

@@ -1,6 +1,6 @@
-// A deploy that has passed its check, as one shard sees it. Preparing tells the shard that it will happen. Switching
-// converts the states, at one event, so old entries always replay under old code. Messages, mail and timers stay as
-// they are, and are converted when they are delivered.
+// A deploy that has passed its check, as one shard sees it. Preparing tells the shard that it will happen. It switches
+// at one event, so old entries always replay under old code. A state is converted just before its next event, or when
+// a walk gets to it. Messages, mail and timers stay as they are, and are converted when they are delivered.
 #pragma once
 
 #include "runtime/execute/turn.hpp"
@@ -13,10 +13,17 @@ namespace tandem::runtime {
 // A process that cannot be converted after all parks, and keeps its state in the old version.
 [[nodiscard]] schema::Problem switch_module(Turn& turn, const request::Switch& next);
 
+// Converts a slice of the states that the latest switch has left. True once there are none.
+[[nodiscard]] bool convert_more_states(Turn& turn);
+
 // A message that only the prepared module could have sent shows that every shard is prepared. The shard then switches
 // at once, since the old code would lose the message's new fields.
 void switch_if_sender_has(Turn& turn, const letter::Message& letter);
 
+// Whether the process must be upgraded before its next event. Before protocol 9 only a parked one was ever left behind.
+inline bool is_left_behind(const ShardState& shard, const Process& process) {
+    return process.instance.type().program != shard.program && shard.protocol >= protocol_of_0_6;
+}
 // Brings a running process that a switch left behind to the running module.
 [[nodiscard]] schema::Problem upgrade(Turn& turn, Process& process);
 

@@ -1,6 +1,7 @@
 // What a shard remembers of its deploys, besides the modules themselves.
 #pragma once
 
+#include "base/layout.hpp"
 #include "module/schema/evolution.hpp"
 #include "protocol/requests.hpp"
 
@@ -41,7 +42,28 @@ struct LatestCheck {
     friend bool operator==(const LatestCheck&, const LatestCheck&) = default;
 };
 
-// A deploy that has passed its check on this shard, and has neither switched nor been called off.
+// How far a walk over a shard's processes has come (walk.hpp).
+struct Walk {
+    ShardId shard = 0;  // This and `edition` are of the range for which the places count.
+    Edition edition = 0;
+    std::uint64_t left = 0;  // The places below this.
+    friend bool operator==(const Walk&, const Walk&) = default;
+};
+
+// A check that is under way, or the latest one that passed.
+struct Survey {
+    ModuleHash module{};
+    std::vector<std::string> drops;
+    std::optional<std::uint64_t> binding;  // The request of its ComingDeploy, unless it is only for the answer.
+    WallTime began;
+    Walk walk;
+    Endpoint gateway;  // These three are of its latest request.
+    std::uint64_t request = 0;
+    WallTime served;
+    friend bool operator==(const Survey&, const Survey&) = default;
+};
+
+// A deploy that has not failed its check on this shard, and has neither switched nor been called off.
 struct ComingDeploy {
     ModuleHash module{};
     std::vector<std::string> drops;

@@ -220,10 +220,18 @@ std::optional<std::string> accepted_version(Turn& turn, Process& process, const 
     return run_converted(turn, process, original, envelope->message);
 }
 
+bool upgrade_for(Turn& turn, Process& process, const Event& event) {
+    schema::Problem problem = upgrade(turn, process);
+    if (!problem) return true;
+    park_on(turn, process, event, std::move(*problem));
+    return false;
+}
+
 }  // namespace
 
 bool run_with_care(Turn& turn, Process& process, const Event& event) {
     if (!process.instance && !start(turn, process, event)) return true;
+    if (is_left_behind(turn.shard, process) && !upgrade_for(turn, process, event)) return true;
     const ProcessType::Accepted* const accepted = process.instance.type().find_accepted(event.message);
     if (accepted == nullptr || vets_on_delivery(turn.shard, *accepted)) {
         return is_sealed(event.message) ? run_sealed(turn, process, event)

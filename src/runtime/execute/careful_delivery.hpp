@@ -1,5 +1,5 @@
 // Gives an event to a process when that is no routine (execute/routine.hpp): starts the process, opens an envelope,
-// converts a message of another version, times the handler, or saves the state so that the event can be undone.
+// converts a state or message of another version, times the handler, or saves the state so that it can be put back.
 #pragma once
 
 #include "runtime/execute/turn.hpp"

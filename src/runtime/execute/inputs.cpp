@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/notice.hpp"
+#include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/batch_line.hpp"
 #include "runtime/execute/delivery.hpp"
@@ -48,6 +49,7 @@ bool must_be_vetted(const ShardState& shard, const ProcessType::Accepted& accept
 bool is_ready_for(const ShardState& shard, const Process* process, ByteView message) {
     if (process == nullptr || !process->instance || process->is_behind() || message.size() > limits::message_bytes)
         return false;
+    if (is_left_behind(shard, *process)) return false;
     const ProcessType::Accepted* const accepted = process->instance.type().find_accepted(message);
     return accepted != nullptr && !must_be_vetted(shard, *accepted);
 }

@@ -9,6 +9,7 @@
 #include "runtime/deploy/check.hpp"
 #include "runtime/deploy/coming.hpp"
 #include "runtime/deploy/deploy.hpp"
+#include "runtime/deploy/survey.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/inputs.hpp"
 #include "runtime/execute/replies.hpp"
@@ -119,7 +120,10 @@ public:
     }
     void operator()(const request::PrepareFormat2& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
     void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
-    void operator()(const request::Switch& next) { answer_deploy(switch_module(turn_, next)); }
+    void operator()(const request::Switch& next) {
+        const schema::Problem problem = switch_module(turn_, next);
+        problem || convert_more_states(turn_) ? answer_deploy(problem) : answer(answer::Unfinished{});
+    }
     void operator()(const request::WhichModules& /*which*/) { answer_deploy(std::nullopt); }
 
     void operator()(const request::TryLoading& trial) {
@@ -293,7 +297,10 @@ private:
 
     void answer_check(const request::Check& check, CheckFor purpose) {
         if (awaits_backup(shard_)) return answer_deploy(std::nullopt);
-        has_settled(shard_) ? answer_deploy(check_deploy(turn_, client_, check, purpose)) : answer(answer::Busy{});
+        if (!convert_more_states(turn_)) return answer(answer::Unfinished{});
+        if (!has_settled(shard_)) return answer(answer::Busy{});
+        const CheckOutcome outcome = check_deploy(turn_, client_, check, purpose);
+        outcome.is_unfinished ? answer(answer::Unfinished{}) : answer_deploy(outcome.problem);
     }
 
     void answer_deploy(const schema::Problem& problem) {

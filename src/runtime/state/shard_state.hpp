@@ -47,7 +47,16 @@ struct StateOfProtocol9 {
     ProducerExpiry producer_expiry;
     IdOffset id_offset = 0;  // Of the records that are emitted now. It changes only together with the era.
     std::vector<ComingDeploy> coming_deploys;
-    LogIndex states_tried_at{};  // At the end of this entry, every state was loaded on trial.
+    std::vector<Survey> surveys;
+    std::optional<Survey> passed_survey;  // Of the states as the running module has them.
+    Walk conversion;                      // Of the states to the running module.
+    LogIndex states_tried_at{};           // At the end of this entry, every state was loaded on trial.
+
+    // For when states have changed in some other way than by their events.
+    void forget_surveys() {
+        surveys.clear();
+        passed_survey.reset();
+    }
     friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
 };
 

@@ -1,3 +1,4 @@
+#include <numeric>
 #include <tandem/test_kit.hpp>
 
 #include "module/module.hpp"
@@ -128,12 +129,17 @@ private:
 
     void ask_every_shard(const request::Any& request) {
         const auto refusal = std::make_shared<std::optional<std::string>>();
-        for (ShardId shard = 0; shard < cluster.map().shard_count(); ++shard) {
-            client.call(shard, request, [refusal](const answer::Any& any) {
-                if (!*refusal) *refusal = refusal_in(any);
-            });
+        const auto unfinished = std::make_shared<std::vector<ShardId>>(cluster.map().shard_count());
+        std::iota(unfinished->begin(), unfinished->end(), 0);
+        while (!unfinished->empty()) {
+            for (const ShardId shard : std::exchange(*unfinished, {})) {
+                client.call(shard, request, [refusal, unfinished, shard](const answer::Any& any) {
+                    if (std::holds_alternative<answer::Unfinished>(any)) return unfinished->push_back(shard);
+                    if (!*refusal) *refusal = refusal_in(any);
+                });
+            }
+            wait("the deploy", [&] { return client.unanswered() == 0; });
         }
-        wait("the deploy", [&] { return client.unanswered() == 0; });
         if (const std::optional<std::string>& why = *refusal) fail("the deploy was refused: " + *why);
     }
 

@@ -1,0 +1,1 @@
+# A deploy is checked and switched in slices

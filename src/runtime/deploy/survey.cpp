@@ -1,0 +1,111 @@
+#include "runtime/deploy/survey.hpp"
+
+#include <algorithm>
+
+#include "runtime/deploy/check.hpp"
+#include "runtime/deploy/coming.hpp"
+#include "runtime/deploy/walk.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+// Processes may be waiting for the pass that binds, so it takes longer slices.
+constexpr std::int64_t binding_slice = 4 * work::slice;
+
+bool is_survey_of(const Survey& survey, const request::Check& check) {
+    return survey.module == check.module && survey.drops == check.drops;
+}
+
+bool was_bound_by(const ComingDeploy& deploy, const Survey& survey) {
+    return deploy.lease && deploy.gateway == survey.gateway && deploy.request == survey.binding;
+}
+
+// Only an event changes a running process that has no ties, and each is counted in the second in which it runs.
+bool has_rested_since(const Process& process, WallTime since, WallTime now) {
+    using std::chrono::floor;
+    using std::chrono::seconds;
+    return process.instance && !process.ties && process.events != 0 &&
+           process.rate.quiet_for(now) > floor<seconds>(now) - floor<seconds>(since);
+}
+
+// Any gateway may go on with a survey that binds nothing, so a command that moves to another box loses no work.
+std::optional<Survey> take_survey(ShardState& shard, Subscriber client, const request::Check& check, CheckFor purpose) {
+    StateOfProtocol9& state = shard.later.since_9;
+    std::erase_if(state.surveys, [&](const Survey& survey) {
+        if (!survey.binding) return shard.served() - survey.served > check_lease;
+        return std::ranges::none_of(state.coming_deploys,
+                                    [&](const ComingDeploy& deploy) { return was_bound_by(deploy, survey); });
+    });
+    const auto found = std::ranges::find_if(state.surveys, [&](const Survey& survey) {
+        return is_survey_of(survey, check) &&
+               (survey.binding ? purpose == CheckFor::deploy && survey.gateway == client.gateway
+                               : purpose == CheckFor::answer);
+    });
+    if (found == state.surveys.end()) return std::nullopt;
+    Survey survey = std::move(*found);
+    state.surveys.erase(found);
+    return survey;
+}
+
+CheckOutcome survey_a_slice(Turn& turn, Subscriber client, const request::Check& check, CheckFor purpose) {
+    ShardState& shard = turn.shard;
+    StateOfProtocol9& state = shard.later.since_9;
+    const std::optional<Survey> earlier = take_survey(shard, client, check, purpose);
+    if (earlier && Subscriber{earlier->gateway, earlier->request} == client) {
+        state.surveys.push_back(*earlier);
+        return {.is_unfinished = true};
+    }
+    const auto binding = purpose == CheckFor::deploy ? std::optional(client.id) : std::nullopt;
+    Survey survey = earlier.value_or(Survey{check.module, check.drops, binding, shard.now, begin_walk(turn)});
+    survey.gateway = client.gateway;
+    survey.request = client.id;
+    survey.served = shard.served();
+
+    const bool has_passed = state.passed_survey && is_survey_of(*state.passed_survey, check);
+    bool is_over = false;
+    const auto walk = [&](const TryProcess& try_process) {
+        is_over = walk_on(turn, survey.walk, binding ? binding_slice : work::slice, [&](std::size_t place) {
+            std::int64_t done = 0;
+            shard.processes.peek(place, [&](const Process& process) {
+                if (!has_passed || !has_rested_since(process, state.passed_survey->began, shard.now))
+                    done = try_process(process);
+            });
+            return done;
+        });
+    };
+    const schema::Problem problem = earlier ? try_processes(turn, check, walk) : try_module(turn, check, walk);
+    if (problem) {
+        end_coming_deploys(turn, [&](const ComingDeploy& deploy) { return earlier && was_bound_by(deploy, survey); });
+        return {problem};
+    }
+    if (binding && !earlier) expect_deploy(shard, {check.module, check.drops, client.gateway, client.id, check_lease});
+    if (binding && earlier) std::ignore = renew_check(shard, client, check.module);
+    if (is_over) {
+        state.passed_survey = std::move(survey);
+    } else {
+        state.surveys.push_back(std::move(survey));
+    }
+    return {.is_unfinished = !is_over};
+}
+
+CheckOutcome run_check(Turn& turn, Subscriber client, const request::Check& check, CheckFor purpose) {
+    const ShardState& shard = turn.shard;
+    if (shard.program == nullptr || shard.program->hash() == check.module) return {};
+    if (shard.protocol >= protocol_of_0_6) return survey_a_slice(turn, client, check, purpose);
+    return {try_module(turn, check, [&](const TryProcess& try_process) { shard.processes.peek_at_each(try_process); })};
+}
+
+}  // namespace
+
+CheckOutcome check_deploy(Turn& turn, Subscriber client, const request::Check& check, CheckFor purpose) {
+    if (turn.shard.protocol < protocol_of_true_answers) return run_check(turn, client, check, purpose);
+    std::optional<LatestCheck>& latest = turn.shard.later.latest_check;
+    if (latest && Subscriber{latest->gateway, latest->request} == client && latest->module == check.module)
+        return {latest->problem};
+    CheckOutcome outcome = run_check(turn, client, check, purpose);
+    if (!outcome.is_unfinished)
+        latest = {client.gateway, client.id, check.module, check.drops, outcome.problem, turn.shard.served()};
+    return outcome;
+}
+
+}  // namespace tandem::runtime
