@@ -20,8 +20,10 @@ Placement fetch_placement(rest::Client& http) {
     for (const boost::json::value& names : shards.at("shards").as_array()) {
         Placement::Holders& holders = placement.shards.emplace_back();
         for (const boost::json::value& name : names.as_array()) holders.push_back(places.at(name.as_string()));
-        const boost::json::value& spare = shards.at("spares").at(placement.shards.size() - 1);
-        if (!spare.is_null()) holders.push_back(places.at(spare.as_string()));
+        for (const char* const list : {"spares", "second_spares"}) {
+            const boost::json::value& spare = shards.at(list).at(placement.shards.size() - 1);
+            if (!spare.is_null()) holders.push_back(places.at(spare.as_string()));
+        }
     }
     placement.layout = rest::layout_from(placement.shards.size(), shards.at("splits"));
     return placement;

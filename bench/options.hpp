@@ -27,7 +27,7 @@ struct Options {
     std::uint16_t nodes = 2;
     LaneId lanes = 0;
     std::uint32_t shards = 0;
-    std::uint16_t spares = 1;
+    std::uint16_t spares = 2;
     std::uint64_t journal_bytes = 0;
     bool pin = true;
 

@@ -114,7 +114,7 @@ void add_usage(const Options& options, const Results& results, double messages_p
     figures["messages_per_core_second"] = std::llround(messages_per_second / std::max(cores.cluster(), 0.01));
     figures["memory_mib"] = course_of(&Usage::memory_bytes, results.usage);
     figures["largest_host_mib"] = course_of(&Usage::largest_host_bytes, results.usage);
-    const std::uint64_t copies = std::min(3 + options.spares, int{options.boxes});
+    constexpr std::uint64_t copies = 3;  // Spares hold no process in memory.
     figures["memory_bytes_per_copy"] = results.usage.back().memory_bytes / (copies * options.processes);
     figures["disk_mib"] = course_of(&Usage::disk_bytes, results.usage);
 }

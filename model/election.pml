@@ -61,7 +61,8 @@ inline find_quorum() {
         NEXT(k);
         WHEN(!WITHIN(members[j], counted))
             is_all = false;
-            is_quorum = is_quorum && vouching + (PLANTED(ONE_VOUCHER_DOES) -> 3 : 2) >= BOXES_IN(members[j])
+            is_quorum = is_quorum && vouching + (PLANTED(ONE_VOUCHER_DOES) -> 3 : 2) >=
+                        (PLANTED(TWO_VOUCHERS_OF_FIVE_DO) -> 4 : BOXES_IN(members[j]))
         END
     NEXT(j);
     WHEN(PLANTED(ANY_TWO_ANSWERS_DO)) is_quorum = BOXES_IN(counted) >= 2 END

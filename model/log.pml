@@ -118,9 +118,10 @@ inline save_snapshot(target) {
     NEXT(j)
 }
 
-/* Replica::install for a box with a gap, and Replica::take_snapshot for one without: at entry `e`. */
-#define MAY_SNAPSHOT (HAS(committed, e) && LOG_TO(e) >= box[b].base && \
-                      (!IS_UNBROKEN(b) || (snapshots < SNAPSHOTS && HAS(box[b].log & ~box[b].base, e))))
+/* Replica::install for a box with a gap, and SavedSnapshot::save for one without: at entry `e`. */
+#define COVERED (PLANTED(SPARE_SAVES_AN_OLDER_SNAPSHOT) && IS_UNBROKEN(b) -> 0 : box[b].base)
+#define MAY_SNAPSHOT (HAS(committed, e) && LOG_TO(e) >= COVERED && \
+                      (!IS_UNBROKEN(b) || (snapshots < SNAPSHOTS && HAS(box[b].log & ~COVERED, e))))
 inline install() {
     entries = LOG_TO(e);
     WHEN(IS_UNBROKEN(b)) snapshots++ END;

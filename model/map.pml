@@ -9,10 +9,10 @@ inline open_epoch(with) {
     FOR(k, 0, BOXES) box[k].has_led = false NEXT(k)
 }
 
-/* ShardPlanner::mend and ShardPlanner::move: any three or four boxes, here all but `b` and `n`, or all but `b`. */
+/* ShardPlanner::mend and ShardPlanner::move: three boxes or more, here all but `b` and `n`, or all but `b`. */
 #define OTHERS (BELOW(BOXES) & ~BIT(b) & ~BIT(n))
 #define MAY_CHANGE_TO(set) (changes < CHANGES && epoch + 1 < EPOCHS && (set) != members[epoch] && \
-                            BOXES_IN(set) >= 3 && BOXES_IN(set) <= 4)
+                            BOXES_IN(set) >= 3 && BOXES_IN(set) <= MOST_MEMBERS)
 
 /* record, for a petition that may be late. */
 #define SETTLING (PLANTED(SETTLE_ON_COMMIT) -> committed : saved)

@@ -46,6 +46,10 @@
 #define ERASE_ONCE_DROPPED 30 /* While an earlier line-up still names the box. */
 #define CLAIM_IGNORES_THE_SETTLED_TERM 31
 
+/* Spares. */
+#define TWO_VOUCHERS_OF_FIVE_DO 32       /* As they do of four. */
+#define SPARE_SAVES_AN_OLDER_SNAPSHOT 33 /* One that was on its way while the spare saved a later one. */
+
 #ifndef BUG
 #define BUG NONE
 #endif

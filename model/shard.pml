@@ -1,9 +1,10 @@
 /*
- * One shard under "commit on any three of four": its log, claims, restarts and line-ups. journal/model.md says what is
+ * One shard under "commit on any three members": its log, claims, restarts and line-ups. journal/model.md says what is
  * left out, and what was found.
  *
  * There are no timers and no queues. A box may take any part of any term's log at any time that its promises allow, and
  * may act on any map that it could still hold, so loss, delay, pauses and partitions are all among the interleavings.
+ * Nothing executes here, so a spare is a member like any other. Any member may save a snapshot that another has taken.
  */
 
 #include "state.pml"

@@ -6,6 +6,9 @@
 #ifndef MEMBERS
 #define MEMBERS 4 /* Of the first line-up. */
 #endif
+#ifndef MOST_MEMBERS
+#define MOST_MEMBERS 4 /* Of a later one. */
+#endif
 #ifndef EPOCHS
 #define EPOCHS 1
 #endif

@@ -38,7 +38,6 @@ void require_protocol(const Map& map, BoxId self, std::uint64_t incarnation) {
 void require_agreement(const BoxConfig& config, const Map& map) {
     require_same("'shards'", config.shards, map.first_shard_count());
     require_same("'lanes'", config.lanes, map.lanes);
-    require_same("'spares'", config.spares, map.spares);
     if (config.etcd.urls.empty() == map.site_etcd) {
         throw std::runtime_error(
             fmt::format("this cluster was made {} [etcd] in its configuration, and that cannot change",

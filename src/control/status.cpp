@@ -349,6 +349,8 @@ private:
                 {"overloaded", loads_.overloaded().size()},
                 {"busiest", loads_.busiest(most_listed_shards)},
                 {"moving", mapped_.moving},
+                {"spares", map_.spares},
+                {"executing", std::min(map_.executing_per_shard(), map_.members_per_shard())},
                 {"without_spare", mapped_.without_spare},
                 {"by_complete_copies", json::value_from(by_copies)},
                 {"stopped_ids", json::value_from(stopped)},

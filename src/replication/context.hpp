@@ -135,7 +135,8 @@ struct LaneContext {
     OwnDisk own_disk{*this};
     CommittedTime committed_time;
     std::map<BinNumber, LentBin> lent_bins;
-    std::size_t downloads = 0;  // Under way.
+    std::size_t downloads = 0;  // Under way, for a repair or a move.
+    std::size_t checkpoint_downloads = 0;
     Fifo<Unsynced> unsynced;
     std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms;
     Generation last_generation = 0;

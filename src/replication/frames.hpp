@@ -73,6 +73,7 @@ enum class Readiness : std::uint8_t {
     unready,  // Its node has no state, or is being loaded.
     behind,   // Its node lags.
     ready,
+    logging,  // It is a spare, and has nothing in its node. From protocol 9 on.
 };
 
 // Backup to primary: after a probe, and unasked when its readiness changes or its node has failed or differs.
@@ -172,6 +173,9 @@ struct SnapshotFrom {
     friend bool operator==(const SnapshotFrom&, const SnapshotFrom&) = default;
 };
 
+// Asks only for the snapshot of the checkpoint that has the Fetch's ticket. No log ever reaches that entry.
+constexpr SnapshotFrom only_the_checkpoint{LogIndex{~std::uint64_t{0}}};
+
 // Asks for one chunk of a copy. With no length, it asks only whether the earlier chunks have been sent.
 struct Fetch {
     ShardId shard = 0;
@@ -201,6 +205,48 @@ struct Fetched {
     wire::Fixed64 ticket{};
 };
 
+// The next four are for spares (replication/spares), from protocol 9 on.
+
+// Primary to backup: whether it is to execute, or may only log.
+struct Duty {
+    ShardId shard = 0;
+    Term term{};
+    bool executes = false;
+    LogIndex overdue_before{};  // A replay from an earlier snapshot would take too long.
+};
+
+// Spare to primary.
+struct AskForCheckpoint {
+    ShardId shard = 0;
+    Term term{};
+    Position extends;       // As in SnapshotFrom.
+    std::uint8_t pair = 0;  // Which two of the executing members are to take it, counted from the usual two.
+};
+
+// Primary to two executing members: take a snapshot at the end of that entry.
+struct Checkpoint {
+    struct Spare {
+        BoxId box = 0;
+        BoxId source = 0;
+    };
+    ShardId shard = 0;
+    Term term{};
+    wire::Fixed64 ticket{};
+    LogIndex at{};
+    Position extends;
+    std::vector<Spare> spares;
+};
+
+// From each of those to each spare.
+struct CheckpointTaken {
+    ShardId shard = 0;
+    wire::Fixed64 ticket{};
+    Position position;
+    Position extends;
+    wire::Fixed64 digest{};
+    bool is_source = false;  // It keeps the snapshot for a Fetch with that ticket.
+};
+
 // Carries one frame of the kinds that any lane may send to any other.
 struct Relayed {
     Endpoint from;
@@ -217,6 +263,6 @@ constexpr bool may_be_relayed = boost::mp11::mp_contains<
 
 using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
                          Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
-                         AskAgeSeen, AgeSeen, Committed>;
+                         AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken>;
 
 }  // namespace tandem::peer

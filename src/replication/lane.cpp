@@ -257,7 +257,10 @@ void Lane::on_age_seen(BoxId by, const peer::AgeSeen& seen) {
 
 NodeId Lane::node_for(ShardId shard) {
     std::vector<std::size_t> loads(lane_.figures.nodes.size());
-    for (const Membership* membership : memberships_) ++loads[membership->replica.node()];
+    // Spares are spread by themselves, for the day when they wake.
+    const bool executes = lane_.map->executes(shard, lane_.self.box);
+    for (const Membership* membership : memberships_)
+        loads[membership->replica.node()] += membership->replica.executes() == executes ? 1 : 0;
     return choose_node(*lane_.map, lane_.self.box, shard, loads, lane_.tuning.cores);
 }
 
@@ -349,6 +352,10 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
         } else if constexpr (std::is_same_v<Frame, Chunk>) {
             to_member(from, frame);
             start_fetches();
+        } else if constexpr (is_one_of<Frame, Duty, AskForCheckpoint, CheckpointTaken>) {
+            to_member(from, frame);
+        } else if constexpr (std::is_same_v<Frame, Checkpoint>) {
+            if (Replica* replica = replica_of(frame.shard)) uploads_.on(frame, *replica);
         } else if constexpr (std::is_same_v<Frame, Fetched>) {
             uploads_.on(from.box, frame);
         } else {
@@ -448,6 +455,7 @@ LaneFigures Lane::take_figures() {
     lane_.figures.longest_commit = {};
     if (!old_disks_.alert().empty()) figures.alerts.push_back(old_disks_.alert());
     for (const Membership* membership : memberships_) {
+        if (!membership->replica.executes()) continue;
         LaneFigures::Node& node = figures.nodes[membership->replica.node()];
         ++(membership->primary ? node.primaries : node.backups);
         if (membership->primary && membership->census) figures.censuses.push_back(*membership->census);

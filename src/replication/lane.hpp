@@ -54,7 +54,9 @@ public:
     std::vector<LedShard> look_at_led_shards();
     // Of any copy here. It is after the cluster's time if that has gone back.
     [[nodiscard]] WallTime latest_time() const;
-    [[nodiscard]] bool is_copying() const { return lane_.downloads > 0 || !uploads_.empty(); }
+    [[nodiscard]] bool is_copying() const {
+        return lane_.downloads + lane_.checkpoint_downloads > 0 || !uploads_.empty();
+    }
     // The lanes with which this one shares a shard.
     [[nodiscard]] const std::vector<Endpoint>& partners() const { return lane_.peers.partners(); }
     // Some shard has only just lost its primary, so every delay of a turn is a client's wait.

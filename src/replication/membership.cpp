@@ -45,6 +45,27 @@ void Membership::on(BoxId from, const peer::Probe& probe) {
     if (Backup* backup = follow(from, probe.term)) backup->on(probe);
 }
 
+void Membership::on(BoxId from, const peer::Duty& duty) {
+    if (!backup_ || backup_->term() != duty.term || from != box_of(duty.term)) return;
+    if (duty.executes) return replica.wake();
+    if (!is_to_execute(lane_.self.box)) replica.rest();
+    if (replica.state() == Replica::State::logging && replica.saved().position().index < duty.overdue_before)
+        lane_.store.note_snapshot_due(replica.shard());
+}
+
+void Membership::on(BoxId /*from*/, const peer::AskForCheckpoint& ask) {
+    if (duties_) duties_->on(ask);
+}
+
+Checkpoints& Membership::checkpoints() {
+    checkpoints_.follow(backup_ && backup_->has_matched() ? std::optional(backup_->term()) : std::nullopt);
+    return checkpoints_;
+}
+
+void Membership::on(BoxId from, const peer::CheckpointTaken& taken) {
+    checkpoints().on(from, taken);
+}
+
 // No term of this run's epochs has an entry until a claim has found all that was committed before.
 void Membership::doubt_disk() {
     replica.note_lost_entries();
@@ -139,6 +160,7 @@ void Membership::on(BoxId from, const peer::Resign& resign) {
 // At once, since a promise in the same turn could win the claim, whose term would then commit on another line-up.
 void Membership::on_map() {
     if (claim_ && epoch_of(claim_->term()) != plan().epoch) end_claim();
+    if (is_to_execute(lane_.self.box) && !TANDEM_PLANTED("spare-ignores-the-map")) replica.wake();
     if (primary) primary->on_map();
 }
 
@@ -166,7 +188,7 @@ Duration Membership::wait_before_claiming() const {
     if (successor == self) return {};
     const auto rank = [&](BoxId box) { return std::pair(box != plan().home, mix(replica.shard(), box)); };
     auto turns = std::ranges::count_if(plan().members(), [&](const Member& member) {
-        return rank(member.box) < rank(self) && member.box != voter_.leader() &&
+        return rank(member.box) < rank(self) && member.box != voter_.leader() && is_to_execute(member.box) &&
                (member.complete || plan().complete_count() == 0) && !lane_.peers.misses(member.box, lane_.now);
     });
     const auto last_turns = static_cast<std::ptrdiff_t>(lane_.map->member_limit());
@@ -174,7 +196,7 @@ Duration Membership::wait_before_claiming() const {
     if (replica.readiness() != peer::Readiness::ready || replica.difference() ||
         lane_.map->boxes[self].state != BoxState::up)
         turns += last_turns;
-    const bool is_behind = !could_lead() || replica.log().last_position().term < plan().led;
+    const bool is_behind = !could_lead() || !replica.executes() || replica.log().last_position().term < plan().led;
     // Nobody waits for a shard that is not born yet, and any other first primary would have to hand it home.
     const bool awaits_home = plan().led == Term{} && replica.log().last() == LogIndex{} && self != plan().home;
     // The successor's claim takes a round trip to come. A quicker one from here would win, at every hand-over.
@@ -228,8 +250,10 @@ void Membership::advance_claim() {
     voter_.promise(term);
     backup_.reset();
     const bool is_new = !primary;
+    replica.wake();
     if (is_new) primary = std::make_unique<Primary>(lane_, replica);
     primary->begin_term(term, claim_->votes());
+    duties_.emplace(lane_, replica, primary->replicator());
     if (is_new || was_refused_) lane_.announce({replica.shard(), term, is_new});
     claim_.reset();
     missing_since_.reset();
@@ -255,6 +279,7 @@ void Membership::step_down() {
     if (!primary) return;
     TANDEM_RARE("primary becomes a backup");
     primary->log_draft();
+    duties_.reset();
     primary.reset();
     replica.execute_ahead(false);
     lane_.order(replica.node(), to_node::Follow{replica.shard()});
@@ -268,20 +293,24 @@ bool Membership::awaits_turn_to_fetch() const {
 }
 
 // A shard's second joiner starts with another source than its first, in case the first is slow because of its source.
+// So does its second spare, since a spare would not notice that its source's state is wrong.
 void Membership::start_fetching() {
     std::vector<BoxId> sources{box_of(backup_->term())};
+    const bool is_spare = !is_to_execute(lane_.self.box);
     std::size_t place = sources_tried_;
     bool is_before_this = true;
     for (const Member& member : plan().members()) {
         is_before_this = is_before_this && member.box != lane_.self.box;
-        if (is_before_this && !member.has_held) ++place;
-        if (member.complete && member.box != lane_.self.box && member.box != sources.front())
+        if (is_before_this && (is_spare ? !is_to_execute(member.box) : !member.has_held)) ++place;
+        if (member.complete && is_to_execute(member.box) && member.box != lane_.self.box &&
+            member.box != sources.front())
             sources.push_back(member.box);
     }
     download_.emplace(lane_, replica.shard(), sources[place % sources.size()], replica.snapshot_needed_from());
 }
 
 void Membership::on(BoxId from, const peer::Chunk& chunk) {
+    checkpoints().on(from, chunk);
     if (claim_) {
         claim_->on(from, chunk);
         return advance_claim();
@@ -303,6 +332,8 @@ void Membership::on_synced(WriteNumber through) {
 void Membership::sweep() {
     if (backup_) backup_->sweep();
     if (primary) primary->sweep();
+    if (duties_) duties_->sweep();
+    checkpoints().sweep();
     if (download_ && (download_->is_abandoned() || !is_member() || plan().find(download_->source()) == nullptr)) {
         TANDEM_RARE("a copy is fetched from another box");
         ++sources_tried_;

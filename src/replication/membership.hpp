@@ -8,6 +8,8 @@
 #include "replication/election/voter.hpp"
 #include "replication/log/backup.hpp"
 #include "replication/log/primary.hpp"
+#include "replication/spares/checkpoints.hpp"
+#include "replication/spares/duties.hpp"
 
 namespace tandem {
 
@@ -24,6 +26,9 @@ public:
     void on(BoxId from, const peer::Refusal& refusal);
     void on(BoxId from, const peer::Resign& resign);
     void on(BoxId from, const peer::Chunk& chunk);
+    void on(BoxId from, const peer::Duty& duty);
+    void on(BoxId from, const peer::AskForCheckpoint& ask);
+    void on(BoxId from, const peer::CheckpointTaken& taken);
     void on(const from_node::SnapshotWaits& snapshot) { waiting_snapshot_ = snapshot; }
     void on_map();
     // The disk has gone back in time, so the copy may lack entries that it held in an earlier run.
@@ -57,12 +62,14 @@ private:
     };
 
     [[nodiscard]] bool is_member() const { return plan().find(lane_.self.box) != nullptr; }
+    [[nodiscard]] bool is_to_execute(BoxId box) const { return lane_.map->executes(replica.shard(), box); }
     [[nodiscard]] bool awaits_witnesses() const;
     [[nodiscard]] bool could_lead() const;
     [[nodiscard]] Duration wait_before_claiming() const;
     [[nodiscard]] bool members_have_the_map() const;
 
     Backup* follow(BoxId from, Term term);
+    Checkpoints& checkpoints();
     void ask_to_try_loading();
     void tend_primary();
     void start_claim();
@@ -74,6 +81,8 @@ private:
     LaneContext& lane_;
     Voter voter_;
     std::optional<Backup> backup_;
+    std::optional<Duties> duties_;  // While it leads.
+    Checkpoints checkpoints_{lane_, replica};
     std::optional<Claim> claim_;
     std::optional<Download> download_;
     std::optional<Instant> missing_since_;

@@ -12,7 +12,7 @@ NodeId choose_node(const Map& map, BoxId self, ShardId shard, std::span<const st
         return static_cast<NodeId>(&*std::ranges::min_element(nodes) - loads.data());
     }
     const auto boxes = std::max<std::size_t>(1, std::ranges::count_if(map.boxes, &Box::serves));
-    const std::size_t fair_share = map.members_per_shard() * map.shards.size() / map.lanes / boxes;
+    const std::size_t fair_share = map.executing_per_shard() * map.shards.size() / map.lanes / boxes;
     const std::size_t copies = std::max(fair_share, std::reduce(loads.begin(), loads.end()) + 1);
     const auto has_room = [&](std::size_t load) { return load * loads.size() < copies; };
     const auto place = map.shards[shard].home == self ? std::ranges::find_if(loads, has_room)

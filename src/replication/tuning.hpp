@@ -28,6 +28,8 @@ struct Tuning {
     Duration lag_of_many{100'000};          // The same with a quarter of the lane's nodes this far behind.
     Duration lag_that_stops{3'000'000};     // With its node this far behind, messages stay with their senders.
     Duration upload_lifetime{10'000'000};   // How long a snapshot is kept for a joiner that has gone quiet.
+    Duration checkpoint_patience{500'000};  // A spare asks again for a snapshot after this long, which then doubles.
+    Duration spare_batch{100'000};          // How long the last spare's entries may wait, while no member is late.
 
     std::size_t entry_bytes = 256U << 10U;     // An entry is closed once it is this large.
     std::size_t window_bytes = 4U << 20U;      // Sent to a backup, or on a channel, and not yet answered.

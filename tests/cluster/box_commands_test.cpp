@@ -68,6 +68,28 @@ protected:
     TestCluster cluster{{.module = TALLY_MODULE}};
 };
 
+TEST_F(Boxes, TheSparesChangeWhileTheClusterRunsAndARestartedBoxKeepsToThat) {
+    const auto members = [&] {
+        std::int64_t sum = 0;
+        for (const BoxId id : cluster.boxes()) sum += copies_on(id);
+        return sum / cluster.status().at_pointer("/shards/total").as_int64();
+    };
+    const auto second_spare = [&] { return cluster.client().get("/v1/processes/tally/a").at("second_spare"); };
+    cluster.send("tally/a", "Add", R"({"amount":1})");
+    EXPECT_TRUE(second_spare().is_string());
+    EXPECT_THAT(cluster.tandem({"spares", "0"}), prints("0 spares"));
+    EXPECT_TRUE(eventually([&] { return members() == 3 && second_spare().is_null(); }));
+    cluster.restart(4);
+    cluster.wait_healthy();
+    EXPECT_EQ(cluster.status().at_pointer("/shards/spares"), 0);
+
+    EXPECT_THAT(cluster.tandem({"spares", "3"}), fails_with("0 to 2"));
+    EXPECT_THAT(cluster.tandem({"spares", "2", "--backups", "1"}), prints("2 spares"));
+    EXPECT_TRUE(
+        eventually([&] { return members() == 5 && cluster.status().at_pointer("/shards/without_spare") == 0; }));
+    EXPECT_EQ(cluster.status().at_pointer("/shards/executing"), 2);
+}
+
 TEST_F(Boxes, StatusSaysHowManyCanBeLostAndFailsWhenUnsafe) {
     EXPECT_THAT(cluster.tandem({"status"}), prints("It can lose 2 boxes at once"));
     cluster.kill(4);

@@ -23,7 +23,7 @@ protected:
         return json::serialize(alerts);
     }
 
-    // All three backups differ from the primary, so the process parks and each fetches the primary's state in turn.
+    // Both backups differ from the primary, so the process parks and each fetches the primary's state in turn.
     void await_repair() {
         EXPECT_THAT(await_parking(culprit), HasSubstr("not deterministic"));
         const auto repairs = [&] {
@@ -32,7 +32,7 @@ protected:
                 return alert.at("text").as_string().find("is fetched again") != json::string::npos;
             });
         };
-        EXPECT_TRUE(eventually([&] { return repairs() == 3; }));
+        EXPECT_TRUE(eventually([&] { return repairs() == 2; }));
         client.call(culprit, Add{0});
         cluster.wait_healthy();
     }
@@ -90,7 +90,7 @@ TEST_F(Divergence, AtEveryEventParksItsProcessAndTheShardKeepsItsCopies) {
     const std::int64_t replies = total / 1000;
     const json::value summary = summary_of(culprit);
     EXPECT_EQ(summary.at("events").as_int64() + summary.at_pointer("/parked/waiting").as_int64(), 30 + 1 + replies);
-    EXPECT_EQ(figure("divergences"), 3);
+    EXPECT_EQ(figure("divergences"), 2);
     EXPECT_EQ(failovers(), 0);
 
     cluster.kill_silently(cluster.boxes_of(culprit).front());

@@ -56,7 +56,9 @@ std::string Contained::await_parking(const std::string& name) {
 std::vector<BoxId> Contained::members_of(ShardId shard) {
     const json::value answer = cluster.client().get("/v1/shards");
     json::array names = answer.at("shards").at(shard).as_array();
-    if (const json::value& spare = answer.at("spares").at(shard); spare.is_string()) names.push_back(spare);
+    for (const char* const list : {"spares", "second_spares"}) {
+        if (const json::value& spare = answer.at(list).at(shard); spare.is_string()) names.push_back(spare);
+    }
     std::vector<BoxId> members;
     for (const json::value& name : names) members.push_back(cluster.box_named(name.as_string()));
     return members;
@@ -64,6 +66,7 @@ std::vector<BoxId> Contained::members_of(ShardId shard) {
 
 BoxId Contained::box_without(const std::string& name) {
     const std::vector<BoxId> holders = members_of(shard(name));
+    if (holders.size() == cluster.boxes().size()) return holders.back();
     BoxId box = 0;
     while (std::ranges::count(holders, box) > 0) ++box;
     return box;

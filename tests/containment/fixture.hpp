@@ -40,9 +40,9 @@ protected:
     // Waits until the process is parked, and returns why.
     std::string await_parking(const std::string& name);
     [[nodiscard]] ShardId shard(std::string_view name) const { return first_shard_of(name, cluster.config(0).shards); }
-    // All its boxes, the primary first and the spare last.
+    // All its boxes, the primary first and the spares last.
     std::vector<BoxId> members_of(ShardId shard);
-    // A box that holds no copy of the process.
+    // A box that is no member of the process's shard, or else one that only logs it.
     BoxId box_without(const std::string& name);
     [[nodiscard]] std::vector<pid_t> nodes_of(BoxId box) const;
     // The sum over all boxes of one of the figures in the status.

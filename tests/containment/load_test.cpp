@@ -288,6 +288,8 @@ TEST_F(Consoles, OneThatStopsForTooLongCostsItsBoxLittleAndIsToldWhatItMissed) {
 
 TEST_F(Load, ABusyProcessOf200MegabytesIsCopiedToASlowBoxThatRestartsMidway) {
     const std::string large = "account/large";
+    ASSERT_THAT(cluster.tandem({"spares", "1"}), support::prints("1 spare"));  // So that one box is left to join.
+    ASSERT_TRUE(eventually([&] { return members_of(shard(large)).size() == 4; }));
     for (int part = 0; part < 10; ++part) client.call(large, Grow{20'000'000});
     Bystanders bystanders(cluster, [&](ShardId other) { return other != shard(large); });
     const std::vector<BoxId> first = cluster.boxes_of(large);

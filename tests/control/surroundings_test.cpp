@@ -72,7 +72,6 @@ TEST_F(Surroundings, AnEditOfTheClustersPartOfAFileIsRefusedByName) {
     const std::vector<std::pair<std::string, void (*)(BoxConfig&)>> edits{
         {"'shards'", [](BoxConfig& config) { ++config.shards; }},
         {"'lanes'", [](BoxConfig& config) { config.nodes = ++config.lanes; }},
-        {"'spares'", [](BoxConfig& config) { config.spares = 0; }},
         {"'id'", [](BoxConfig& config) { ++config.cluster_id; }},
         {"'port' of b1", [](BoxConfig& config) { ++config.boxes[1].port; }},
         {"'zone' of b4", [](BoxConfig& config) { config.boxes[4].zone = "east"; }}};

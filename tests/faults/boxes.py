@@ -15,7 +15,7 @@ PORT = 7400
 
 class Shape(NamedTuple):
     boxes: int = 5
-    spares: int = 1
+    spares: int = 2
     zones: int = 0  # Box N is in zone N modulo this.
     journal_mb: int = 4  # Small, so that snapshots and trimming happen throughout a short run.
     shards: int = 0  # The default number.

@@ -57,7 +57,7 @@ def parse_arguments() -> argparse.Namespace:
     for command in (play, soak):
         command.add_argument("--boxes", type=int, choices=range(5, 26), metavar="N",
                              help="5, unless the scenario has its own number")
-        command.add_argument("--spares", type=int, choices=[0, 1], help="1, unless the scenario has its own number")
+        command.add_argument("--spares", type=int, choices=[0, 1, 2], help="2, unless the scenario has its own number")
         command.add_argument("--previous", type=Path, metavar="PROGRAM",
                              help="for `upgrading`: begin with that earlier version, and the walk.so beside it")
         command.add_argument("--lanes", type=int, choices=[1, 2], default=1)

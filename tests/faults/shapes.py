@@ -73,7 +73,7 @@ def one_then_two(stage: Stage) -> None:
 
 
 def lagging_member(stage: Stage) -> None:
-    """Each of a shard's four members in turn falls behind, and two that went on without it lose their disks."""
+    """Each of a shard's first four members in turn falls behind, and two that went on without it lose their disks."""
     for place, gap in enumerate((0.15, 0.05, 0.3, 0.6)):
         stage.await_spares()
         members = stage.members("walker/0")

@@ -90,7 +90,7 @@ class Stage:
         return [self.named(name) for name in self.ask(f"/v1/processes/{process}?state=false")["boxes"]]
 
     def members(self, process: str) -> list[Box]:
-        """Its holders and then its spare, once it has one."""
+        """Its holders and then its first spare, once it has one."""
         def listed() -> list[Box]:
             answer = self.ask(f"/v1/processes/{process}?state=false")
             return [self.named(name) for name in [*answer["boxes"], answer["spare"]]] if answer["spare"] else []
@@ -156,7 +156,7 @@ class Stage:
 
     def await_spares(self) -> None:
         self.settle()
-        self.until("every shard to have its spare", lambda: self.ask("/v1/status")["shards"]["without_spare"] == 0)
+        self.until("every shard to have its spares", lambda: self.ask("/v1/status")["shards"]["without_spare"] == 0)
 
     def until(self, what: str, look: Callable[[], Any]) -> Any:
         deadline = time.monotonic() + HEALING_TIME

@@ -22,7 +22,7 @@ TEST(Seating, EveryNodeGetsItsShareAndPrimariesKeepTogether) {
         std::vector<BoxId> members;
         placement.walk(shard, [&](BoxId box) {
             members.push_back(box);
-            return members.size() < map.members_per_shard();
+            return members.size() < map.executing_per_shard();
         });
         if (std::ranges::count(members, 0) == 0) continue;
         map.shards[shard].home = members.front();
@@ -30,8 +30,8 @@ TEST(Seating, EveryNodeGetsItsShareAndPrimariesKeepTogether) {
         ++loads[node];
         if (members.front() == 0) leading.insert(node);
     }
-    EXPECT_THAT(loads, testing::Each(8));
-    EXPECT_THAT(leading, testing::ElementsAre(0, 1, 2));
+    EXPECT_THAT(loads, testing::Each(6));
+    EXPECT_THAT(leading, testing::ElementsAre(0, 1, 2, 3));
 }
 
 TEST(Seating, PrimariesTakeNoMoreNodesThanTheirShareOfTheCores) {

@@ -323,7 +323,7 @@ TEST(Detection, TwoDisksThatStickTogetherCostNoThirdBox) {
 }
 
 TEST_P(EitherWay, ADiskThatSticksWhileItsOnlyShardIsLoadedAgainIsHidden) {
-    Options options = boxes(5);
+    Options options = boxes(with_an_outsider());
     options.shards = 1;
     options.nodes_per_lane = 1;
     Story story(options);

@@ -103,6 +103,7 @@ struct Erasing : testing::TestWithParam<std::uint64_t> {};
 TEST_P(Erasing, EndsOnEveryDiskWhateverFails) {
     const std::uint64_t seed = GetParam();
     Options options = with_spares(seed % 4 == 0 ? 0 : 1, with_boxes(5 + seed % 2, seed));
+    if (seed > 40) options.spares = 2;
     options.shards = 1 + seed % 3;
     options.lanes = seed % 5 == 0 ? 2 : 1;
     options.entries_per_snapshot = seed % 2 == 0 ? 10 : 1000;
@@ -124,7 +125,7 @@ TEST_P(Erasing, EndsOnEveryDiskWhateverFails) {
     story.finish();
 }
 
-INSTANTIATE_TEST_SUITE_P(Fixed, Erasing, testing::Range<std::uint64_t>(1, 41));
+INSTANTIATE_TEST_SUITE_P(Fixed, Erasing, testing::Range<std::uint64_t>(1, 61));
 
 TEST(Erasures, ReachAProcessThatASplitIsMoving) {
     const ExpectRarePath rare_path("an erasure waits for a split");

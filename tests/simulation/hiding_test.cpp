@@ -98,11 +98,11 @@ TEST(Hiding, ABoxThatRestartsWithItsDiskIsSentUnderATenthOfItsState) {
         is_silent ? cluster.power_off(4) : cluster.crash(4);
         cluster.run_for(2s);
 
-        const std::uint64_t before = cluster.network().lane_bytes_to(4);
+        const std::uint64_t before = cluster.network().log_bytes_to(4);
         cluster.start(4);
         ASSERT_TRUE(cluster.run_until([&] { return cluster.map().boxes[4].serves() && cluster.at_rest(); }));
-        EXPECT_LT(cluster.network().lane_bytes_to(4) - before, state / 10);
-        EXPECT_EQ(cluster.bytes_copied(), 0);
+        EXPECT_LT(cluster.network().log_bytes_to(4) - before, state / 10);
+        EXPECT_EQ(cluster.bytes_copied(), 0);  // Which leaves only the checkpoints that a spare gets in any case.
         EXPECT_LT(story.finish(), hidden);
     }
 }

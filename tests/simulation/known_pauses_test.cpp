@@ -20,20 +20,6 @@ TEST(KnownBugSickBoxes, TheSoundEndOfALossyLinkIsNotReplaced) {
     EXPECT_THAT(run_trial(1667).problems, testing::IsEmpty());
 }
 
-TEST(KnownBugRepair, AcknowledgementsDoNotWaitForAWholeCopyAfterTwoDeaths) {
-    Options options = with_boxes(5);
-    options.shards = 1;
-    options.link_bytes_per_second = 2'000'000;
-    Story story(options, {.cells = 100, .ballast = 200'000});
-    for (std::size_t cell = 0; cell < 100; ++cell) {
-        story.workload.send(story.workload.client(0), cell_name(cell));
-        story.cluster.run_for(200ms);
-    }
-    for (const BoxId box : {story.member(0), story.member(1)}) story.cluster.power_off(box);
-    story.workload.send(story.workload.client(0), story.cell);
-    EXPECT_LT(story.finish(), 5s);
-}
-
 TEST(KnownBugRepair, OneSlowDiskDoesNotProlongABlackout) {
     Options options = with_boxes(5);
     options.shards = 200;

@@ -18,6 +18,7 @@ void Nemesis::play_round() {
     favourite_ = cluster_.shard_of(cell_name(0));
     if (affected_.empty() && !beyond_promise_since_ && random_.chance(0.15)) change_boxes();
     if (cluster_.map().protocol < newest_protocol && for_upgrades_.chance(0.5)) upgrade();
+    if (for_spares_.chance(0.15)) change_spares();
     if (for_splits_.chance(0.3)) split_shards();
     if (const BoxId box = pick_victim(); random_.chance(0.7)) old_disks_[box] = cluster_.machine(box).disk;
     if (random_.chance(0.2)) workload_.poison();
@@ -431,6 +432,15 @@ void Nemesis::upgrade() {
         world_.trace("an operator asks for an upgrade");
         host->request(change::Upgrade{}, [](const std::optional<std::string>& /*refusal*/) {});
     });
+}
+
+// Nobody waits for this answer either. It is refused before the upgrade.
+void Nemesis::change_spares() {
+    const change::SetSpares set{for_spares_.one_of<std::uint8_t>({0, 1, 2, 2, 2}), for_spares_.chance(0.3)};
+    Host* const host = cluster_.host(static_cast<BoxId>(for_spares_.below(cluster_.box_count())));
+    if (host == nullptr || host->frozen()) return;
+    world_.trace("an operator asks for {} spares{}", set.spares, set.has_one_backup ? " and one backup" : "");
+    host->request(set, [](const std::optional<std::string>& /*refusal*/) {});
 }
 
 // A round of splits takes about as long as the faults that follow are spread.

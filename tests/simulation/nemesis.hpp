@@ -66,6 +66,7 @@ private:
     void change_boxes();
     void split_shards();
     void upgrade();
+    void change_spares();
     // Contests for the lead of the favourite shard.
     void harry_members();
     void corner_laggard();
@@ -78,6 +79,7 @@ private:
     Random& random_;
     Random for_splits_{cluster_.options().seed};
     Random for_upgrades_{cluster_.options().seed + 1};
+    Random for_spares_{cluster_.options().seed + 2};
     std::set<BoxId> affected_;  // Since the cluster was last healthy.
     std::set<BoxId> ever_affected_;
     std::set<BoxId> spoilt_;  // Boxes whose disks have ever lost something synced.

@@ -33,7 +33,7 @@ void expect_a_stop_until_recovery(Story& story) {
 }
 
 TEST_P(EitherWay, AnOldDiskBesideTwoEmptyOnesStopsTheShard) {
-    Story story(boxes(5));
+    Story story(boxes(with_an_outsider()));
     save_one_input(story);
     std::map<BoxId, Disk> put_back{{story.member(0), {}}, {story.member(1), {}}};
     for (const Member& member : story.cluster.plan_of(story.cell).members())

@@ -13,7 +13,7 @@ Options as_asked(Options options) {
 
 }  // namespace
 
-INSTANTIATE_TEST_SUITE_P(Spares, EitherWay, testing::Values(0, 1), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Spares, EitherWay, testing::Values(0, 1, 2), testing::PrintToStringParamName());
 
 Story::Story(Options options, Load load) : cluster(as_asked(std::move(options))), workload(cluster, load) {
     EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));

@@ -77,11 +77,13 @@ inline Options with_spares(int spares, Options options) {
     return options;
 }
 
-// For a story that is told with a spare and without.
+// For a story that is told with each number of spares.
 struct EitherWay : testing::TestWithParam<int> {
     static Options boxes(BoxId count, std::uint64_t seed = 1) {
         return with_spares(GetParam(), with_boxes(count, seed));
     }
+    // The fewest boxes, from five on, of which one is no member of a given shard.
+    static BoxId with_an_outsider() { return GetParam() == 2 ? 6 : 5; }
     static bool has_spare() { return GetParam() > 0; }
 };
 

@@ -174,7 +174,7 @@ protected:
 };
 
 TEST_F(OneProcess, AFaultOnAnyOneCopyCostsThatCopyAndParksNothing) {
-    for (int copy = 1; copy <= 4; ++copy) {
+    for (int copy = 1; copy <= 3; ++copy) {
         const std::uint64_t before = rare_paths_taken()["fault not reproduced"];
         runs_until_mishap = copy;
         order(Deed::throw_by_mishap);
@@ -182,7 +182,7 @@ TEST_F(OneProcess, AFaultOnAnyOneCopyCostsThatCopyAndParksNothing) {
         EXPECT_EQ(why_parked(), "");
         EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
     }
-    EXPECT_THAT(counts, ElementsAre(1, 2, 3, 4, 5));
+    EXPECT_THAT(counts, ElementsAre(1, 2, 3, 4));
 }
 
 TEST_F(OneProcess, AThrowCostsTwoCopiesAReloadAndTheNeighboursOnlyAHandOver) {
@@ -191,7 +191,7 @@ TEST_F(OneProcess, AThrowCostsTwoCopiesAReloadAndTheNeighboursOnlyAHandOver) {
     runs_until_mishap = 0;
     client.send(name, encode_message(Do{Deed::throw_always}));
     EXPECT_LT(neighbours_longest_wait(), 100ms);
-    EXPECT_EQ(rare_paths_taken()["a copy parks a process without a reload"], spared + 2);
+    EXPECT_EQ(rare_paths_taken()["a copy parks a process without a reload"], spared + 1);
     EXPECT_THAT(why_parked(), HasSubstr("mishap"));
     EXPECT_EQ(events(), 1);
     EXPECT_EQ(cluster.divergences(), 0);
@@ -211,7 +211,7 @@ TEST_F(OneProcess, OneThatIsNotDeterministicParksAndEveryCopyGetsThePrimarysStat
         EXPECT_EQ(events(), counts.back());
     }
     EXPECT_THAT(counts, testing::SizeIs(2));
-    EXPECT_EQ(cluster.divergences(), 3);
+    EXPECT_EQ(cluster.divergences(), 2);
 }
 
 TEST_F(OneProcess, APrimaryThatAllTheBackupsContradictTakesTheirStateAndTheProcessParks) {

@@ -219,6 +219,14 @@ Refusal make(Map& map, const change::SplitShards& split) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const change::SetSpares& set) {
+    if (set.spares > most_spares) return fmt::format("a shard has {} spares at most", most_spares);
+    if (map.protocol < protocol_of_0_6) return change::SetSpares::needs_upgrade;
+    map.spares = set.spares;
+    map.later.since_9.has_one_backup = set.has_one_backup;
+    return std::nullopt;
+}
+
 Refusal make(Map& map, const change::Upgrade& /*upgrade*/) {
     const auto [newest, behind] = survey_programs(map);
     if (!behind.empty()) {
@@ -279,7 +287,7 @@ Refusal make(Map& map, const change::CaughtUp& caught_up) {
     return std::nullopt;
 }
 
-// All boxes share one version, and each token shares one with the few whose names hash alike.
+// All boxes and the spares share one version, and each token shares one with the few whose names hash alike.
 std::optional<std::size_t> version_slot_of(const change::Any& change) {
     using Slot = std::optional<std::size_t>;
     const auto of_token = [](std::string_view name) -> Slot { return 1 + hash64(name) % (command_version_slots - 1); };
@@ -292,6 +300,7 @@ std::optional<std::size_t> version_slot_of(const change::Any& change) {
                           [&](const change::DrainBox& /*drain*/) { return of_boxes; },
                           [&](const change::RemoveBox& /*remove*/) { return of_boxes; },
                           [&](const change::Recover& /*recover*/) { return of_boxes; },
+                          [&](const change::SetSpares& /*set*/) { return of_boxes; },
                           [](const auto& /*other*/) { return Slot(); },
                       },
                       change);

@@ -103,8 +103,17 @@ struct EndSession {
     SessionId session;
 };
 
-using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
-                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession>;
+// Members are added or dropped at the pace of moves. From `protocol_of_0_6` on.
+struct SetSpares {
+    static constexpr const char* needs_upgrade = "the spares can be changed only after `tandem upgrade`";
+
+    std::uint8_t spares = 0;
+    bool has_one_backup = false;  // As in MapOfProtocol9.
+};
+
+using Any =
+    std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy, SplitShards,
+                 Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession, SetSpares>;
 
 }  // namespace change
 

@@ -61,6 +61,15 @@ void ShardPlanner::add_joiners(ShardId shard, Members& members, std::size_t want
     fill(shard, members, std::min(wanted, copies_per_shard), [&](BoxId id) { return fit_[id]; });
 }
 
+// The first members execute (Map::executes). In the target's order those are the home box and boxes of other zones.
+void ShardPlanner::rank_members(ShardId shard, ShardPlan& plan) const {
+    if (!plan.is_placed() || draft_.map().protocol < protocol_of_0_6) return;
+    const Members target = target_of(shard);
+    std::ranges::stable_sort(plan.line_ups.back().members, {}, [&](const Member& member) {
+        return std::ranges::find(target, member.box, &Member::box) - target.begin();
+    });
+}
+
 bool ShardPlanner::is_slow_to_repair(const ShardPlan& plan) const {
     const std::size_t holders = holders_among(plan.members());
     return holders > 0 && holders < copies_per_shard && age_of(plan.changed) > tuning_.slow_repair;
@@ -101,7 +110,9 @@ void ShardPlanner::mend(ShardId shard) {
     const bool has_restart = std::ranges::any_of(members, [&](Member member) { return restarted(member.box); });
     const bool is_spent = epoch_of(plan.led) == plan.epoch && round_of(plan.led) >= most_rounds;
     if (!plan.is_placed() && !members.empty()) plan.home = placement_.home(shard);
-    if (has_restart || is_spent || members != plan.members()) open_epoch(plan, members, time_);
+    const bool has_changed = members != plan.members();
+    if (has_restart || is_spent || has_changed) open_epoch(plan, members, time_);
+    if (has_changed) rank_members(shard, plan);
     store(shard, std::move(plan));
 }
 
@@ -212,7 +223,9 @@ void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
         if (members.size() >= member_limit()) members.erase(leaving);
         members.push_back(*missing);
     }
-    if (members != plan.members()) open_epoch(plan, members, time_);
+    const bool has_changed = members != plan.members();
+    if (has_changed) open_epoch(plan, members, time_);
+    if (has_changed || missing == target.end()) rank_members(shard, plan);
     store(shard, std::move(plan));
 }
 

@@ -37,6 +37,7 @@ private:
     void fill(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const;
 
     void add_joiners(ShardId shard, Members& members, std::size_t wanted) const;
+    void rank_members(ShardId shard, ShardPlan& plan) const;
     void mend(ShardId shard);
     void move(ShardId shard, std::vector<std::size_t>& copying);
     void store(ShardId shard, ShardPlan plan);

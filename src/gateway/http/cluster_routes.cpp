@@ -76,6 +76,17 @@ void post_split(Exchange& exchange) {
     make_change(exchange, change::SplitShards{static_cast<std::uint32_t>(to)}, "splitting");
 }
 
+void put_spares(Exchange& exchange) {
+    const Map& map = exchange.services.map();
+    std::uint64_t spares = 0;
+    std::uint64_t backups = map.later.since_9.has_one_backup ? 1 : 2;
+    read_json_fields(exchange.body, {{"spares", &spares}, {"backups", &backups, false}});
+    if (spares > most_spares) throw Refusal(fmt::format("spares: expected 0 to {}", most_spares));
+    if (backups != 1 && backups != 2) throw Refusal("backups: expected 1 or 2");
+    if (map.protocol < protocol_of_0_6) throw Refusal(change::SetSpares::needs_upgrade, Status::conflict);
+    make_change(exchange, change::SetSpares{static_cast<std::uint8_t>(spares), backups == 1}, "set");
+}
+
 void post_upgrade(Exchange& exchange) {
     make_change(exchange, change::Upgrade{}, [](const Map& map) {
         return json::object{{"status", "upgraded"}, {"protocol", map.protocol}};

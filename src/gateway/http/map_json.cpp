@@ -33,7 +33,7 @@ Holders holders_of(const Map& map, ShardId shard, std::optional<BoxId> primary) 
         if (holders.boxes.size() < copies_per_shard) {
             holders.boxes.push_back(name);
         } else {
-            holders.spare = name;
+            (holders.spare ? holders.second_spare : holders.spare) = name;
         }
     }
     return holders;
@@ -42,13 +42,20 @@ Holders holders_of(const Map& map, ShardId shard, std::optional<BoxId> primary) 
 std::string shards_json(const Map& map, const Calls& calls) {
     json::array shards;
     json::array spares;
+    json::array second_spares;
+    const auto name_or_null = [](std::optional<std::string_view> name) {
+        return name ? json::value(*name) : json::value();
+    };
     for (ShardId shard = 0; shard < map.shard_count(); ++shard) {
         const Holders holders = holders_of(map, shard, calls.primary(shard));
         shards.push_back(json::array(holders.boxes.begin(), holders.boxes.end()));
-        spares.push_back(holders.spare ? json::value(*holders.spare) : json::value());
+        spares.push_back(name_or_null(holders.spare));
+        second_spares.push_back(name_or_null(holders.second_spare));
     }
-    return json::serialize(json::object{
-        {"shards", std::move(shards)}, {"spares", std::move(spares)}, {"splits", rest::splits_json(calls.layout())}});
+    return json::serialize(json::object{{"shards", std::move(shards)},
+                                        {"spares", std::move(spares)},
+                                        {"second_spares", std::move(second_spares)},
+                                        {"splits", rest::splits_json(calls.layout())}});
 }
 
 }  // namespace tandem::gateway

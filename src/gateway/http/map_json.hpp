@@ -10,10 +10,11 @@ namespace tandem::gateway {
 std::string map_summary_json(const Map& map);
 std::string shards_json(const Map& map, const Calls& calls);
 
-// The names of a shard's members: the primary, two backups that are keeping up if there are, and the fourth.
+// The names of a shard's members: the primary, two backups that are keeping up if there are, and the spares.
 struct Holders {
     std::vector<std::string_view> boxes;
     std::optional<std::string_view> spare;
+    std::optional<std::string_view> second_spare;
 };
 Holders holders_of(const Map& map, ShardId shard, std::optional<BoxId> primary);
 

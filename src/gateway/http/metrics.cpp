@@ -103,7 +103,7 @@ constexpr auto cluster_metrics = std::to_array<Metric>({
     {"shards_overloaded", "/shards/overloaded", "Shards that get more work than they can do."},
     {"ended_names_bytes", "/ended_names_bytes", "Kept for good, in one copy, of names that emitted and ended."},
     {"shards_moving", "/shards/moving", "Shards that are safe, and are being copied to another box."},
-    {"shards_without_spare", "/shards/without_spare", "Shards whose fourth member is missing or being filled."},
+    {"shards_without_spare", "/shards/without_spare", "Shards of which a spare is missing or being filled."},
 });
 
 constexpr auto type_metrics = std::to_array<Metric>({

@@ -71,6 +71,7 @@ constexpr auto routes = std::to_array<Route>({
     of_the_map({verb::post, "/v1/boxes", add_box, admin, whole_cluster}),
     of_the_map({verb::post, "/v1/boxes/*/drain", drain_box, admin, whole_cluster}),
     {verb::post, "/v1/split", post_split, admin, whole_cluster},
+    of_the_map({verb::put, "/v1/spares", put_spares, admin, whole_cluster}),
     {verb::post, "/v1/upgrade", post_upgrade, admin, whole_cluster},
     of_the_map({verb::delete_, "/v1/boxes/*", remove_box, admin, whole_cluster}),
     even_in_an_outage({verb::post, "/v1/recover", post_recover, admin, whole_cluster}),

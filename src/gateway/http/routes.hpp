@@ -95,6 +95,7 @@ void post_release(Exchange& exchange);
 void add_box(Exchange& exchange);
 void drain_box(Exchange& exchange);
 void post_split(Exchange& exchange);
+void put_spares(Exchange& exchange);
 void post_upgrade(Exchange& exchange);
 void remove_box(Exchange& exchange);
 void post_recover(Exchange& exchange);

@@ -105,7 +105,7 @@ void read_cluster(const Section& cluster, BoxConfig& config) {
     config.founders = cluster.number<std::uint16_t>("founders", 1, std::ssize(config.boxes));
     config.lanes = cluster.number<LaneId>("lanes", 1, most_lanes);
     config.shards = cluster.number<std::uint32_t>("shards", config.lanes, most_shards);
-    if (cluster.has("spares")) config.spares = cluster.number<std::uint8_t>("spares", 0, 1);
+    if (cluster.has("spares")) config.spares = cluster.number<std::uint8_t>("spares", 0, 2);
 }
 
 void read_secrets(const Section& secrets, BoxConfig& config) {
@@ -221,7 +221,7 @@ format = {format}
 name = {name}
 nodes = {nodes}
 {optional}
-# The same on every box. Never edit this part; `tandem box` changes a running cluster.
+# The same on every box. Never edit this part; `tandem box` and `tandem spares` change a running cluster.
 [cluster]
 id = "{id:016x}"
 shards = {shards}

@@ -52,6 +52,7 @@ Quorum quorum_of(const Map& map, const ShardPlan& plan, Epoch from, std::span<co
     for (const LineUp& line_up : line_ups_from(plan, from)) {
         const Count counted = count(map, line_up, from, votes);
         if (counted.is_vouched_for(line_up)) continue;
+        if (TANDEM_PLANTED("two-vouchers-of-five") && counted.vouching >= 2) continue;
         if (counted.silent > 0) return Quorum::lacking;
         if (counted.bad_disks + std::min<std::size_t>(counted.torn_disks, 1) >= copies_per_shard)
             quorum = Quorum::unsound;

@@ -19,7 +19,7 @@ Replica::Replica(LaneContext& lane, ShardId shard, NodeId node, bool may_have_fi
     if (may_have_files) {
         lane_.store.read(shard_, opening_ticket_ = ++lane_.last_ticket);
     } else {
-        load({}, {});
+        executes_ ? load({}, {}) : only_log();
     }
 }
 
@@ -46,7 +46,8 @@ bool Replica::open_piece() {
     }
     if (next < chain.entries.size()) return true;
     log_.note_synced(0);
-    load(chain.start, chain.snapshot.empty() ? nullptr : holdings.bin);
+    saved_.inherit(holdings.snapshot_position, holdings.snapshot.size());
+    executes_ ? load(chain.start, chain.snapshot.empty() ? nullptr : holdings.bin) : only_log();
     stored_.reset();
     lane_.has_election = true;
     return true;
@@ -59,9 +60,36 @@ std::optional<Position> Replica::reach() const {
 
 peer::Readiness Replica::readiness() const {
     if (state_ == State::opening) return peer::Readiness::opening;
-    if (state_ != State::live || saved_.is_installing()) return peer::Readiness::unready;
-    const bool lags = lag() > lane_.tuning.lag_that_slows || supplied() < log_.base().index;
-    return lags ? peer::Readiness::behind : peer::Readiness::ready;
+    if (!executes_) return peer::Readiness::logging;
+    // A spare that has just woken is not `behind`, which would make its primary hold inputs back for the whole replay.
+    if (state_ != State::live || saved_.is_installing() || woken_at_) return peer::Readiness::unready;
+    return lags() ? peer::Readiness::behind : peer::Readiness::ready;
+}
+
+void Replica::wake() {
+    if (std::exchange(executes_, true) || state_ != State::logging) return;
+    TANDEM_RARE("a spare wakes");
+    woken_at_ = log_.committed();
+    reload();
+}
+
+void Replica::rest() {
+    if (state_ == State::empty) executes_ = false;
+    if (state_ != State::live || difference_ || saved_.wanted()) return;
+    TANDEM_RARE("a member ceases to execute");
+    executes_ = false;
+    if (orders_.give_up()) saved_.want({log_.committed()});
+    forget_node();
+    lane_.order(node_, to_node::Drop{shard_});
+    only_log();
+}
+
+void Replica::only_log() {
+    state_ = State::logging;
+    transcripts_ = Transcripts();
+    saved_.set_trusted(true);
+    woken_at_.reset();
+    is_replaying_ = false;
 }
 
 void Replica::append(const Entry& entry, ByteView bytes) {
@@ -77,7 +105,7 @@ void Replica::append(const Entry& entry, ByteView bytes) {
 void Replica::remember(const Entry& entry, ByteView bytes, WriteNumber write) {
     log_.append(entry, bytes, write);
     advance_clock_to(entry.time);
-    if (has_state()) transcripts_.read(entry);
+    if (has_state() && executes_) transcripts_.read(entry);
     parks_.read(entry);
 }
 
@@ -91,6 +119,7 @@ void Replica::skip_to(Position base) {
 
 void Replica::adopt(const Chain& chain) {
     skip_to(chain.start);
+    wake();
     install({chain.start, lane_.ports.shelf().shelve(chain.snapshot)});
     for (const ByteView bytes : chain.entries) append(wire::Reader(bytes).get<Entry>(), bytes);
 }
@@ -143,7 +172,7 @@ void Replica::catch_up_at_once() {
 // for one run, so they come more often where handlers take long.
 void Replica::catch_up() {
     if (state_ == State::live) {
-        if (!ahead_ && lane_.now < replay_at_) return;
+        if (!ahead_ && lane_.now < replay_at_ && !orders_.awaits_checkpoint()) return;
         replay_at_ = lane_.now + replay_interval_;
         feed();
     }
@@ -156,7 +185,8 @@ void Replica::trim(LogIndex unwanted_through) {
     const Tuning& tuning = lane_.tuning;
     const LogIndex for_members = std::max({kept_after_, log_.first_within(tuning.kept_bytes), unwanted_through});
     const LogIndex bound = log_.first_within(tuning.kept_bytes + tuning.tail_that_stops);
-    const LogIndex for_node = state_ == State::live && bound <= due_ ? supplied() : bound;
+    LogIndex for_node = state_ == State::live && bound <= due_ ? supplied() : bound;
+    if (state_ == State::logging) for_node = log_.last();
     const LogIndex through = std::min({for_members, for_node, log_.committed(), log_.durable()});
     if (through > log_.base().index) log_.forget_through(through);
 }
@@ -214,6 +244,7 @@ void Replica::feed() {
         is_replaying_ && !ahead_ && (stored_ || log_.between(fed_, log_.last()).size() > lane_.tuning.load_bytes);
     if (!is_replaying_) give_due();
     lane_.has_loading |= awaits_piece();
+    if (woken_at_ && executed_ >= *woken_at_ && !lags()) woken_at_.reset();
     if (executed_ >= due_ || (!awaited_.empty() && awaited_.back().through == due_)) return;
     if (awaited_.empty() || lane_.now - awaited_.back().since > lane_.tuning.lag_that_slows / 8) {
         awaited_.push_back({due_, lane_.now});
@@ -232,6 +263,7 @@ void Replica::give_due(std::size_t most_bytes) {
         lane_.order(node_, execute);
         bytes += entry.size();
         if (stored_ && stored_->next == stored_->chain.entries.size()) stored_.reset();
+        orders_.on_fed(fed_ + 1, node_);
     }
 }
 
@@ -269,7 +301,8 @@ void Replica::drop_state() {
     state_ = State::empty;
     transcripts_ = Transcripts();
     forget_node();
-    saved_.forget_install();
+    saved_.abandon();
+    woken_at_.reset();
     snapshot_needed_from_ = log_.base().index;
     lane_.order(node_, to_node::Drop{shard_});
 }
@@ -348,6 +381,7 @@ void Replica::install(const ShardSnapshot& snapshot) {
     if (index > log_.committed()) commit_through(index);
     if (TANDEM_PLANTED("snapshot-clears-the-log")) log_.start_after(snapshot.position);
     saved_.install(snapshot);
+    if (!executes_) return only_log();
     if (snapshot.position.index < log_.base().index || !snapshot.is_whole()) {
         TANDEM_RARE("joiner catches up from its journal");
         state_ = State::reading;
@@ -366,15 +400,17 @@ void Replica::on_snapshot_saved(Position position) {
 
 // After a fork the log is shorter than `through`, but has a higher term.
 bool Replica::leave_behind(Position through) {
-    if (state_ != State::live) return false;
+    if (state_ != State::live && state_ != State::logging) return false;
     if (saved_.base() >= through) {
         const LogIndex unwanted = std::min(through.index, saved_.base().index);
         trim(unwanted);
         return log_.base().index >= unwanted;
     }
     const LogIndex committed = log_.committed();
-    if (log_.position_at(committed) >= through && executed_ >= std::min(through.index, committed) &&
-        !orders_.is_under_way()) {
+    if (log_.position_at(committed) < through) return false;
+    if (state_ == State::logging) {
+        saved_.want({std::min(through.index, committed), true});
+    } else if (executed_ >= std::min(through.index, committed) && !orders_.is_under_way()) {
         orders_.want_base();
         order_snapshot();
     }
@@ -382,8 +418,23 @@ bool Replica::leave_behind(Position through) {
 }
 
 void Replica::request_snapshot(bool to_save, Position extends) {
+    if (state_ == State::logging && to_save) saved_.want({log_.committed()});
     if (state_ != State::live) return;
     to_save ? orders_.want_saved() : orders_.want_copy(extends);
+    order_snapshot();
+}
+
+bool Replica::request_checkpoint(LogIndex at, Position extends) {
+    if (state_ != State::live || difference_ || fed_ > at) return false;
+    orders_.want_checkpoint(at, extends);
+    orders_.on_fed(fed_, node_);
+    return true;
+}
+
+void Replica::take_wanted_snapshot() {
+    const std::optional<SavedSnapshot::Wanted>& wanted = saved_.wanted();
+    if (!wanted || state_ != State::live || executed_ < wanted->from || orders_.is_under_way()) return;
+    wanted->is_whole ? orders_.want_base() : orders_.want_saved();
     order_snapshot();
 }
 

@@ -23,6 +23,7 @@ public:
     enum class State : std::uint8_t {
         opening,  // Reading what an earlier run left on the disk. The log has not begun.
         empty,    // It logs, but lacks the state that the log begins from, so it needs a snapshot from another box.
+        logging,  // A spare: its disk has a snapshot and the log, and its node has nothing.
         reading,  // Waiting for the disk, to load the node again.
         live,
         faulted,  // A handler failed. Waiting for the primary's verdict.
@@ -44,6 +45,7 @@ public:
     void note_lost_entries() { tail_loss_ = TailLoss::certain; }
     // Of the latest snapshot that this run has given to the disk.
     [[nodiscard]] Position last_saved() const { return saved_.last_saved(); }
+    [[nodiscard]] const SavedSnapshot& saved() const { return saved_; }
     // What would give it state again.
     [[nodiscard]] peer::SnapshotFrom snapshot_needed_from() const {
         return {snapshot_needed_from_, saved_.for_others_to_extend()};
@@ -51,6 +53,7 @@ public:
     [[nodiscard]] const Log& log() const { return log_; }
     [[nodiscard]] const Transcripts& transcripts() const { return transcripts_; }
     [[nodiscard]] Transcripts& transcripts() { return transcripts_; }
+    [[nodiscard]] LogIndex fed() const { return fed_; }
     [[nodiscard]] LogIndex executed() const { return executed_; }
     [[nodiscard]] Generation load_generation() const { return load_generation_; }
     [[nodiscard]] const std::optional<event::Park>& fault() const { return fault_; }
@@ -85,6 +88,12 @@ public:
     void keep_after(LogIndex index) { kept_after_ = index; }
     [[nodiscard]] LogIndex kept_after() const { return std::clamp(kept_after_, log_.base().index, log_.committed()); }
 
+    // Whether its node has the state, or will be given it as soon as the copy has one. At first the map decides.
+    [[nodiscard]] bool executes() const { return executes_; }
+    void wake();
+    // It only logs from here on. That is put off while it is being loaded, has a doubt open, or owes a snapshot.
+    void rest();
+
     // The node. A primary executes ahead of the commit point; a backup never does.
     void execute_ahead(bool ahead);
     // Gives the node the entry that is to be appended next, which may gain a preface meanwhile. False if the node is
@@ -98,7 +107,10 @@ public:
     void on(const from_node::Faulted& faulted);
     void on(const from_node::Differs& differs);
     void on(const from_node::Snapshot& snapshot);
-    void on(const from_node::SnapshotDue& /*due*/) { lane_.store.note_snapshot_due(shard_); }
+    void on(const from_node::SnapshotDue& /*due*/) {
+        saved_.note_due(executed_);
+        lane_.store.note_snapshot_due(shard_);
+    }
 
     // Loading goes in pieces, which `pace_loading` shares out. This copies one from the disk's entries into the log,
     // and is false if there is none to copy.
@@ -113,6 +125,12 @@ public:
     void on_snapshot_saved(Position position);
     // For the disk, or else as a copy for another box, for which `extends` is as in peer::SnapshotFrom.
     void request_snapshot(bool to_save, Position extends = {});
+    // As in peer::Checkpoint. False if it is too late for that entry, or this copy's state is in doubt.
+    bool request_checkpoint(LogIndex at, Position extends);
+    // A spare's request only makes the snapshot wanted. It then saves one that two other members agree on, or else
+    // wakes, and takes its own once its node has come that far.
+    void save_agreed(const ShardSnapshot& snapshot) { saved_.save(snapshot); }
+    void take_wanted_snapshot();
     // Hands over a requested snapshot, once its entries and their transcripts are committed.
     [[nodiscard]] bool has_snapshot_ready() const { return is_taken_committed() && !orders_.is_taken_own_increment(); }
     [[nodiscard]] bool is_snapshot_unlogged() const {
@@ -153,6 +171,8 @@ private:
     void open(Holdings holdings);
     void remember(const Entry& entry, ByteView bytes, WriteNumber write);
     void drop_state();
+    void only_log();
+    [[nodiscard]] bool lags() const { return lag() > lane_.tuning.lag_that_slows || supplied() < log_.base().index; }
     void forget_node();
     void trim(LogIndex unwanted_through = {});
     // `stored` is the entries that lie between the snapshot and the log.
@@ -196,6 +216,8 @@ private:
 
     // The node.
     SnapshotOrders orders_{lane_, shard_, saved_};
+    bool executes_ = lane_.map->protocol < protocol_of_0_6 || lane_.map->executes(shard_, lane_.self.box);
+    std::optional<LogIndex> woken_at_;  // The commit point then, until the node has caught up.
     bool ahead_ = false;
     Generation load_generation_ = 0;
     LogIndex loaded_at_{};

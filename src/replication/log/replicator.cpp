@@ -40,9 +40,31 @@ void Replicator::ship() {
     }
 }
 
+bool Replicator::waits_for_its_batch(const Follower& follower) const {
+    const Log& log = replica_.log();
+    const Tuning& tuning = lane_.tuning;
+    if (follower.box != batched_ || lane_.now >= batch_due_ || follower.window_start < log.base().index) return false;
+    const bool commits_wait = stuck_since_ != Instant::max() && lane_.now - stuck_since_ > tuning.heartbeat;
+    const std::size_t most_bytes = std::min(tuning.kept_bytes, tuning.window_bytes) / 8;
+    return !commits_wait && log.between(follower.window_start, log.last()).size() < most_bytes;
+}
+
+void Replicator::choose_batched() {
+    const auto is_prompt = [&](const Follower& follower) {
+        const bool keeps_up = follower.held >= std::min(follower.sent, replica_.log().committed()) ||
+                              lane_.now - follower.waiting_since < lane_.tuning.probe_after;
+        return keeps_up && follower.unbroken && follower.held >= first_of_term_ &&
+               !lane_.peers.misses(follower.box, lane_.now);
+    };
+    const bool can_spare_one = followers_.size() > copies_per_shard && followers_.back().only_logs() &&
+                               std::ranges::all_of(followers_, is_prompt);
+    batched_ = can_spare_one ? std::optional(followers_.back().box) : std::nullopt;
+}
+
 void Replicator::ship(Follower& follower) {
     const Log& log = replica_.log();
     if (follower.window_start < log.base().index) return;  // It must first say where it stands.
+    if (waits_for_its_batch(follower)) return;
     LogIndex through = follower.sent;
     while (through < log.last() && log.between(follower.window_start, through).size() < lane_.tuning.window_bytes) {
         through = through + 1;
@@ -56,6 +78,7 @@ void Replicator::ship(Follower& follower) {
                                           log.between(follower.sent, through)});
     follower.sent = through;
     follower.appended_since_sweep = true;
+    if (follower.box == batched_) batch_due_ = lane_.now + lane_.tuning.spare_batch;
 }
 
 Replicator::Follower* Replicator::heed(BoxId from, Term term, LogIndex held, bool unbroken) {
@@ -206,10 +229,12 @@ void Replicator::sweep() {
     std::size_t ready = 0;
     const bool one_differs = std::ranges::any_of(followers_, &Follower::differs);
     choose_vanguard();
+    choose_batched();
     for (Follower& follower : followers_) {
         const bool is_missed = lane_.peers.misses(follower.box, lane_.now);
-        const bool quiet = !std::exchange(follower.appended_since_sweep, false);
-        const bool owes = follower.held < log.last() && lane_.now - follower.waiting_since >= tuning.probe_after;
+        const LogIndex due = waits_for_its_batch(follower) ? follower.sent : log.last();
+        const bool quiet = !std::exchange(follower.appended_since_sweep, false) && due == log.last();
+        const bool owes = follower.held < due && lane_.now - follower.waiting_since >= tuning.probe_after;
         const bool is_late = owes && follower.held < log.committed();
         if (is_missed || is_late || follower.differs || follower.readiness != peer::Readiness::ready)
             follower.steady_since = lane_.now;

@@ -33,7 +33,8 @@ public:
         Difference difference;  // The latest, even if it is over.
         LogIndex may_replay{};  // As it was last told.
 
-        [[nodiscard]] bool is_live() const { return readiness >= peer::Readiness::behind; }
+        [[nodiscard]] bool only_logs() const { return readiness == peer::Readiness::logging; }
+        [[nodiscard]] bool is_live() const { return readiness >= peer::Readiness::behind && !only_logs(); }
     };
 
     // The map's epoch must be the term's, and the next entry appended its Begin. `votes` say where logs end.
@@ -63,6 +64,8 @@ private:
     void rewind(Follower& follower, const peer::Status& status);
     void probe(Follower& follower, bool skips = false, bool repairs = false);
     void choose_vanguard();
+    void choose_batched();
+    [[nodiscard]] bool waits_for_its_batch(const Follower& follower) const;
     [[nodiscard]] LogIndex replayable_by(const Follower& follower) const;
     std::uint64_t hold_back(Follower& follower) const;
     [[nodiscard]] std::uint64_t kept() const { return replica_.log().committed() - replica_.kept_after(); }
@@ -77,6 +80,9 @@ private:
     // The one backup that replays what no copy has survived yet. So a handler that fails spoils two copies, which is
     // enough for a verdict, and the others go on with no reload.
     std::optional<BoxId> vanguard_;
+    // The one spare that gets its entries in batches, because four prompt members are enough to hide a late one.
+    std::optional<BoxId> batched_;
+    Instant batch_due_;
     boost::container::static_vector<Follower, most_members - 1> followers_;
 };
 

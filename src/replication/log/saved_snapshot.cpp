@@ -5,19 +5,26 @@
 namespace tandem {
 
 void SavedSnapshot::save(const ShardSnapshot& snapshot) {
-    if (snapshot.is_whole()) base_ = snapshot.position;
+    const std::uint64_t bytes = snapshot.state->view().size();
+    increment_bytes_ = snapshot.is_whole() ? 0 : increment_bytes_ + bytes;
+    if (snapshot.is_whole()) std::tie(base_, base_bytes_) = std::pair(snapshot.position, bytes);
+    if (wanted_ && snapshot.position.index >= wanted_->from && (snapshot.is_whole() || !wanted_->is_whole))
+        wanted_.reset();
+    note_due(position_.index);
     write(snapshot);
 }
 
 void SavedSnapshot::install(const ShardSnapshot& snapshot) {
     installing_ = snapshot.position;
     base_ = {};
+    base_bytes_ = 0;
+    overdue_before_ = {};  // After a fork, the log may be shorter.
     note_stored(snapshot.position);
     write(snapshot);
 }
 
 void SavedSnapshot::write(const ShardSnapshot& snapshot) {
-    last_saved_ = snapshot.position;
+    position_ = last_saved_ = snapshot.position;
     if (snapshot.is_whole()) return lane_.store.save_snapshot(shard_, snapshot.position, snapshot.state);
     TANDEM_RARE("a snapshot is extended");
     lane_.store.extend_snapshot(shard_, snapshot.position, snapshot.state);

@@ -18,8 +18,19 @@ struct ShardSnapshot {
 
 class SavedSnapshot {
 public:
+    struct Wanted {
+        LogIndex from{};  // It must stand at or after this entry.
+        bool is_whole = false;
+    };
+
     SavedSnapshot(LaneContext& lane, ShardId shard) : lane_(lane), shard_(shard) {}
 
+    // An earlier run left one there.
+    void inherit(Position position, std::uint64_t bytes) {
+        position_ = position;
+        base_bytes_ = bytes;
+    }
+    [[nodiscard]] Position position() const { return position_; }
     // One that follows from this copy's own log.
     void save(const ShardSnapshot& snapshot);
     // One from another box, for a copy that had no state. Its log has a gap until the disk reports the save.
@@ -27,15 +38,36 @@ public:
     void on_saved(Position position) {
         if (installing_ == position) installing_.reset();
     }
-    void forget_install() { installing_.reset(); }
+    // The copy has lost its state.
+    void abandon() {
+        installing_.reset();
+        wanted_.reset();
+    }
     [[nodiscard]] bool is_installing() const { return installing_.has_value(); }
     // Of the latest that this run has given to the disk.
     [[nodiscard]] Position last_saved() const { return last_saved_; }
+
+    // For a copy whose node cannot be asked for a snapshot. The wish stands until `save` is given one that will do.
+    void want(Wanted wanted) {
+        const Wanted earlier = wanted_.value_or(wanted);
+        wanted_ = {std::max(earlier.from, wanted.from), earlier.is_whole || wanted.is_whole};
+    }
+    [[nodiscard]] const std::optional<Wanted>& wanted() const { return wanted_; }
+
+    // A spare cannot tell how long its replay would take, so an executing copy tells it: too long from before the entry
+    // at which this one's node last said so, or from before the snapshot that this one last replaced.
+    void note_due(LogIndex index) { overdue_before_ = std::max(overdue_before_, index); }
+    [[nodiscard]] LogIndex overdue_before() const { return overdue_before_; }
 
     // It is trusted from when it is loaded until some doubt falls on it.
     void set_trusted(bool is_trusted) { is_trusted_ = is_trusted; }
     // Where it stands, if another box may send an increment to it. Otherwise {0, 0}.
     [[nodiscard]] Position for_others_to_extend() const;
+    // Whether a spare may add so much. Increments add up to half of their base, as a node's own do. What was installed
+    // rests on one member's word, so nothing is built on it.
+    [[nodiscard]] bool has_room_for(std::uint64_t bytes) const {
+        return base_bytes_ != 0 && 2 * (increment_bytes_ + bytes) <= base_bytes_;
+    }
 
     // For erasing. The base is {0, 0} unless `save` was given it in this run.
     [[nodiscard]] Position base() const { return base_; }
@@ -51,7 +83,12 @@ private:
     LaneContext& lane_;
     ShardId shard_;
     bool is_trusted_ = false;
+    Position position_;
     Position last_saved_;
+    std::uint64_t base_bytes_ = 0;
+    std::uint64_t increment_bytes_ = 0;
+    std::optional<Wanted> wanted_;
+    LogIndex overdue_before_{};
     Position base_;
     std::optional<Position> installing_;
     std::optional<Position> oldest_stored_;  // Of entries too.

@@ -2,12 +2,24 @@
 
 namespace tandem {
 
-// A copy goes first. If it is whole, it serves for the disk as well.
+// A copy goes first.
 void SnapshotOrders::order(NodeId node) {
+    send_order(node, copy_wanted_);
+}
+
+void SnapshotOrders::order_checkpoint(LogIndex fed, NodeId node) {
+    const Checkpoint checkpoint = std::exchange(checkpoint_, std::nullopt).value_or(Checkpoint{});
+    if (fed != checkpoint.at || is_under_way_) return;
+    is_wanted_saved_ |= checkpoint.extends == Position{};  // That puts off the next one which the disk would ask for.
+    send_order(node, checkpoint.extends);
+}
+
+// A copy that is whole serves for the disk as well.
+void SnapshotOrders::send_order(NodeId node, std::optional<Position> copy) {
     is_under_way_ = true;
-    is_copy_ordered_ = copy_wanted_.has_value();
-    const bool to_save = is_wanted_saved_ && copy_wanted_.value_or(Position{}) == Position{};
-    const Position extends = copy_wanted_.value_or(wants_base_ ? Position{} : lane_.store.snapshot_to_extend(shard_));
+    is_copy_ordered_ = copy.has_value();
+    const bool to_save = is_wanted_saved_ && copy.value_or(Position{}) == Position{};
+    const Position extends = copy.value_or(wants_base_ ? Position{} : lane_.store.snapshot_to_extend(shard_));
     lane_.order(node,
                 to_node::TakeSnapshot{shard_, lane_.lend(node, lane_.ports.shelf().take_bin()), to_save, extends});
 }
@@ -21,7 +33,14 @@ void SnapshotOrders::on(const from_node::Snapshot& snapshot) {
 
 void SnapshotOrders::forget_node() {
     taken_.reset();
+    checkpoint_.reset();
     is_under_way_ = false;
+}
+
+bool SnapshotOrders::give_up() {
+    copy_wanted_.reset();
+    wants_base_ = false;
+    return std::exchange(is_wanted_saved_, false);
 }
 
 ShardSnapshot SnapshotOrders::end_order() {

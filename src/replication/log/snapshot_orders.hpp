@@ -19,9 +19,18 @@ public:
 
     // Of the state after the entries that the node has been given. No other may be under way.
     void order(NodeId node);
+    // A checkpoint's snapshot is taken at exactly that entry, or not at all if another is under way then.
+    void want_checkpoint(LogIndex at, Position extends) { checkpoint_ = {at, extends}; }
+    [[nodiscard]] bool awaits_checkpoint() const { return checkpoint_.has_value(); }
+    void on_fed(LogIndex index, NodeId node) {
+        if (checkpoint_ && index >= checkpoint_->at) [[unlikely]]
+            order_checkpoint(index, node);
+    }
     [[nodiscard]] bool is_under_way() const { return is_under_way_; }
     void on(const from_node::Snapshot& snapshot);
     void forget_node();
+    // For a copy that ceases to execute. True if a snapshot was wanted for the disk.
+    bool give_up();
 
     // What the node has taken. It must not be used until its entries and their transcripts are committed.
     [[nodiscard]] const std::optional<ShardSnapshot>& taken() const { return taken_; }
@@ -31,6 +40,13 @@ public:
     ShardSnapshot hand_over();
 
 private:
+    struct Checkpoint {
+        LogIndex at{};
+        Position extends;
+    };
+
+    void order_checkpoint(LogIndex fed, NodeId node);
+    void send_order(NodeId node, std::optional<Position> copy);
     ShardSnapshot end_order();
 
     LaneContext& lane_;
@@ -41,6 +57,7 @@ private:
     bool is_under_way_ = false;
     bool is_copy_ordered_ = false;
     std::optional<Position> copy_wanted_;  // What it may extend.
+    std::optional<Checkpoint> checkpoint_;
     std::optional<ShardSnapshot> taken_;
 };
 

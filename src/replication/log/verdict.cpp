@@ -1,5 +1,6 @@
 #include "replication/log/verdict.hpp"
 
+#include <functional>
 #include <ranges>
 
 namespace tandem {
@@ -39,10 +40,14 @@ std::optional<BoxId> find_odd_copy(const LaneContext& lane, const Replica& repli
     const auto is_in_touch = [&](const Replicator::Follower& follower) {
         return !lane.peers.misses(follower.box, lane.now);
     };
-    auto present = replicator.followers() | std::views::filter(is_in_touch);
+    auto in_touch = replicator.followers() | std::views::filter(is_in_touch);
+    auto present = in_touch | std::views::filter(std::not_fn(&Replicator::Follower::only_logs));
     const auto odd = std::ranges::find_if(present, &Replicator::Follower::differs);
     // A primary that differs from its predecessor's digests first logs its own, which may set the others right.
     if (odd == present.end() || replica.state() != Replica::State::live || replica.difference()) return std::nullopt;
+    // One against one decides nothing, so the primary is about to call up a spare (spares/duties.hpp).
+    const auto can_be_called = [](const Replicator::Follower& spare) { return spare.only_logs() && spare.unbroken; };
+    if (std::ranges::distance(present) < 2 && std::ranges::any_of(in_touch, can_be_called)) return std::nullopt;
     const Difference& difference = odd->difference;
     bool is_outvoted = difference.index > replicator.first_of_term() && std::ranges::distance(present) >= 2;
     for (const Replicator::Follower& follower : present) {

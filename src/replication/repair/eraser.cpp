@@ -31,7 +31,7 @@ void Eraser::sweep() {
     if (!is_ready) return;
     TANDEM_RARE("a lane purges its files");
     for (const Erasure& erasure : round_) {
-        uploads_.drop(erasure.shard);
+        uploads_.drop(erasure);
         if (Replica* const replica = find_(erasure.shard)) replica->on_purge();
     }
     lane_.store.purge(std::exchange(round_, {}), round_number_);

@@ -20,7 +20,17 @@ wire::Fixed64 checksum_of(peer::Chunk chunk) {
 
 Download::Download(LaneContext& lane, ShardId shard, BoxId source, std::optional<peer::SnapshotFrom> snapshot_from)
     : lane_(lane), shard_(shard), source_(source), snapshot_from_(snapshot_from), ticket_{lane.ports.random_seed()} {
-    ++lane_.downloads;
+    ++of_its_kind();
+    fetch(0);
+}
+
+Download::Download(LaneContext& lane, ShardId shard, BoxId source, wire::Fixed64 checkpoint_ticket)
+    : lane_(lane),
+      shard_(shard),
+      source_(source),
+      snapshot_from_(peer::only_the_checkpoint),
+      ticket_(checkpoint_ticket) {
+    ++of_its_kind();
     fetch(0);
 }
 
@@ -39,7 +49,7 @@ void Download::fill_window() {
     const std::uint64_t for_the_link = tuning.copy_bytes_per_ms * round_trip_ / std::chrono::milliseconds(1);
     const std::uint64_t for_the_lane =
         std::clamp(for_the_link, fewest_on_order * tuning.chunk_bytes, most_on_order * tuning.chunk_bytes);
-    window_ = std::min(window_ + tuning.chunk_bytes, for_the_lane / lane_.downloads + 1);
+    window_ = std::min(window_ + tuning.chunk_bytes, for_the_lane / (lane_.downloads + lane_.checkpoint_downloads) + 1);
     while (asked_ < whole_->view().size() && asked_ - received_ < window_) fetch(tuning.chunk_bytes);
 }
 
@@ -75,7 +85,7 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
     if (chunk.offset != received_) return std::nullopt;
     received_ += chunk.bytes.copy(memory_ + received_, whole_->view().size() - received_);
     asked_ = std::max(asked_, received_);
-    lane_.figures.bytes_copied += chunk.bytes.size();
+    if (snapshot_from_ != peer::only_the_checkpoint) lane_.figures.bytes_copied += chunk.bytes.size();
     if (received_ < whole_->view().size()) {
         fill_window();
         return std::nullopt;
@@ -88,13 +98,18 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica) {
     const Log& log = replica.log();
     const bool is_of_this_history = epoch_of(log.last_position().term) >= lane_.plan_of(fetch.shard).forked;
     const Key key{fetch.shard, from};
-    if (uploads_[key].fetch.ticket != fetch.ticket) uploads_[key] = {};
+    const auto known = uploads_.find(key);
+    if (known == uploads_.end() || known->second.fetch.ticket != fetch.ticket) {
+        if (fetch.snapshot_from == peer::only_the_checkpoint) return;
+        uploads_[key] = {};
+    }
     Upload& upload = uploads_[key];
     upload.fetch = fetch;
     upload.asked_at = lane_.now;
     if (!upload.is_ready() && fetch.snapshot_from) {
         // Silence sends the joiner to another source.
-        if (!replica.has_state() || !is_of_this_history || log.committed() < fetch.snapshot_from->index)
+        if (!replica.has_state() || !replica.executes() || !is_of_this_history ||
+            log.committed() < fetch.snapshot_from->index)
             return static_cast<void>(uploads_.erase(key));
         replica.request_snapshot(false, fetch.snapshot_from->extends);
     } else if (!upload.is_ready() && upload.read_ticket == 0) {
@@ -110,7 +125,43 @@ void Uploads::on(BoxId from, const peer::Fetched& fetched) {
     if (found != uploads_.end() && found->second.fetch.ticket == fetched.ticket) uploads_.erase(found);
 }
 
+void Uploads::on(const peer::Checkpoint& checkpoint, Replica& replica) {
+    if (replica.request_checkpoint(checkpoint.at, checkpoint.extends)) checkpoints_[checkpoint.shard] = checkpoint;
+}
+
+void Uploads::report_checkpoint(const peer::Checkpoint& checkpoint, const ShardSnapshot& snapshot) {
+    for (const auto& [spare, source] : checkpoint.spares) {
+        const Key key{checkpoint.shard, spare};
+        // On a slow link, each checkpoint would otherwise cut off the one before.
+        const auto earlier = uploads_.find(key);
+        const bool is_fetching = earlier != uploads_.end() && earlier->second.fetch.stamp != Instant{} &&
+                                 lane_.now - earlier->second.asked_at < source_patience;
+        const bool is_source = source == lane_.self.box && !is_fetching;
+        if (is_source) {
+            uploads_[key] = {.fetch = {checkpoint.shard, checkpoint.ticket, peer::only_the_checkpoint},
+                             .asked_at = lane_.now,
+                             .content = snapshot,
+                             .id = wire::Fixed64{lane_.ports.random_seed() | 1U}};
+        }
+        lane_.send(spare, peer::CheckpointTaken{checkpoint.shard, checkpoint.ticket, snapshot.position,
+                                                snapshot.extends, snapshot.digest, is_source});
+    }
+}
+
+void Uploads::drop(const Erasure& erasure) {
+    std::erase_if(uploads_, [&](const auto& item) {
+        const auto& [key, upload] = item;
+        // A spare needs this one for the same erasure.
+        const bool is_clean =
+            upload.is_checkpoint() && upload.content.is_whole() && upload.content.position >= erasure.through;
+        return key.first == erasure.shard && !is_clean;
+    });
+}
+
 void Uploads::offer(ShardId shard, const ShardSnapshot& snapshot) {
+    const auto checkpoint = checkpoints_.find(shard);
+    if (checkpoint != checkpoints_.end() && snapshot.position.index >= checkpoint->second.at)
+        report_checkpoint(checkpoints_.extract(checkpoint).mapped(), snapshot);
     for (auto at = uploads_.lower_bound({shard, 0}); at != uploads_.end() && at->first.first == shard; ++at) {
         Upload& upload = at->second;
         const std::optional<peer::SnapshotFrom> from = upload.fetch.snapshot_from;

@@ -21,11 +21,14 @@ class Download {
 public:
     // `snapshot_from` is as in peer::Fetch.
     Download(LaneContext& lane, ShardId shard, BoxId source, std::optional<peer::SnapshotFrom> snapshot_from);
+    // Of the snapshot that the source keeps from that checkpoint.
+    Download(LaneContext& lane, ShardId shard, BoxId source, wire::Fixed64 checkpoint_ticket);
     Download(const Download&) = delete;
     Download& operator=(const Download&) = delete;
-    ~Download() { --lane_.downloads; }
+    ~Download() { --of_its_kind(); }
 
     [[nodiscard]] BoxId source() const { return source_; }
+    [[nodiscard]] wire::Fixed64 ticket() const { return ticket_; }
     [[nodiscard]] std::optional<peer::SnapshotFrom> snapshot_from() const { return snapshot_from_; }
     // The source says nothing, not even that the copy is being made.
     [[nodiscard]] bool is_abandoned() const;
@@ -34,6 +37,9 @@ public:
     void retry_if_overdue();
 
 private:
+    std::size_t& of_its_kind() {
+        return snapshot_from_ == peer::only_the_checkpoint ? lane_.checkpoint_downloads : lane_.downloads;
+    }
     void fetch(std::uint64_t length);
     void fill_window();
     void go_back();
@@ -55,21 +61,20 @@ private:
     Instant probe_at_;
 };
 
-// What this lane is handing out: a snapshot to each joiner, or its holdings to a claimant that needs them.
+// What this lane is handing out: a snapshot to each joiner or spare, or its holdings to a claimant that needs them.
 class Uploads {
 public:
     explicit Uploads(LaneContext& lane) : lane_(lane) {}
 
     void on(BoxId from, const peer::Fetch& fetch, Replica& replica);
     void on(BoxId from, const peer::Fetched& fetched);
+    void on(const peer::Checkpoint& checkpoint, Replica& replica);
     void offer(ShardId shard, const ShardSnapshot& snapshot);
     // Takes the holdings away if they were read for an upload.
     void on_read(std::uint64_t ticket, Holdings& holdings);
     void sweep();
-    // Whoever still wants it is given a newer one.
-    void drop(ShardId shard) {
-        std::erase_if(uploads_, [&](const auto& upload) { return upload.first.first == shard; });
-    }
+    // Drops what may hold the erased process. Whoever still wants it is given a newer one.
+    void drop(const Erasure& erasure);
     [[nodiscard]] bool empty() const { return uploads_.empty(); }
 
 private:
@@ -86,15 +91,18 @@ private:
         std::string entries;
         wire::Fixed64 id{};  // Zero until it is ready.
 
+        [[nodiscard]] bool is_checkpoint() const { return fetch.snapshot_from == peer::only_the_checkpoint; }
         [[nodiscard]] bool is_ready() const { return id != wire::Fixed64{}; }
         [[nodiscard]] std::array<ByteView, 5> parts() const;
     };
 
+    void report_checkpoint(const peer::Checkpoint& checkpoint, const ShardSnapshot& snapshot);
     void begin(Key key, Upload& upload, const ShardSnapshot& content);
     void answer(Key key, const Upload& upload);
 
     LaneContext& lane_;
     std::map<Key, Upload> uploads_;
+    std::map<ShardId, peer::Checkpoint> checkpoints_;  // Those whose snapshots have yet to be taken.
 };
 
 }  // namespace tandem

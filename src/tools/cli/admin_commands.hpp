@@ -27,6 +27,8 @@ void add_box(Session& session, const AddBoxOptions& options);
 void drain_box(Session& session, const std::string& name, bool wait);
 void upgrade_cluster(Session& session);
 void split_shards(Session& session, std::uint32_t to);
+// Without `backups`, as many execute as before.
+void set_spares(Session& session, unsigned spares, std::optional<unsigned> backups);
 void remove_box(Session& session, const std::string& name);
 
 // Asks at the terminal unless `confirmed`.

@@ -1,4 +1,4 @@
-// `tandem split` and `upgrade`.
+// `tandem split`, `spares` and `upgrade`.
 #include <fmt/format.h>
 
 #include <thread>
@@ -31,6 +31,16 @@ void split_shards(Session& session, std::uint32_t to) {
     }
     if (session.wants_json()) return say_json({{"status", "split"}, {"shards", done}});
     say("The cluster has {}.", count_of(done, "shard", "shards"));
+}
+
+void set_spares(Session& session, unsigned spares, std::optional<unsigned> backups) {
+    const std::string more = backups ? fmt::format(R"(,"backups":{})", *backups) : "";
+    const rest::Response response =
+        session.change({"PUT", "/v1/spares", fmt::format(R"({{"spares":{}{}}})", spares, more)});
+    session.report(
+        response,
+        fmt::format("Each shard is to have {}, as far as there are boxes. `tandem status` shows the progress.",
+                    count_of(spares, "spare", "spares")));
 }
 
 }  // namespace tandem::cli

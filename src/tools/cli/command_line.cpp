@@ -152,8 +152,8 @@ private:
         command
             .add_option_function<unsigned>(
                 "--spares", [&spec](unsigned count) { spec.spares = static_cast<std::uint8_t>(count); },
-                "Copies of each shard beyond three, fixed for life; by default 1")
-            ->check(CLI::Range(0, 1));
+                "Members of each shard beyond three, which only log; by default 2")
+            ->check(CLI::Range(0, 2));
     }
 
     void add_site_etcd(CLI::App& command) {
@@ -362,6 +362,11 @@ private:
             .add_option("--to", split_to_, "How many shards there should be, at least")
             ->required()
             ->check(CLI::Range(1U, most_shards));
+        CLI::App& spares = remote(app_, "spares", "Set how many members each shard has beyond three, which only log",
+                                  [this](Session& session) { set_spares(session, spares_, backups_); });
+        spares.add_option("N", spares_, "0, 1 or 2")->required()->check(CLI::Range(0, 2));
+        spares.add_option("--backups", backups_, "How many backups execute: 2, or 1 to save cores")
+            ->check(CLI::Range(1, 2));
 
         CLI::App& box = command(app_, "box", "Add, drain or remove a box", nullptr);
         CLI::App& add = remote(box, "add", "Make room for a new box and write its configuration",
@@ -489,6 +494,8 @@ private:
     bool wait_ = false;
     bool no_wait_ = false;
     std::uint32_t split_to_ = 0;
+    unsigned spares_ = 0;
+    std::optional<unsigned> backups_;
     FailedEvent failed_event_;
     bool follow_ = false;
     bool all_ = false;

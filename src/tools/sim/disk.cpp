@@ -47,6 +47,10 @@ void SimStore::save(ShardId shard, Position position, BinPtr bytes, bool is_incr
     });
 }
 
+void SimStore::note_snapshot_due(ShardId shard) {
+    operations_.emplace_back([this, shard] { listener_.on_snapshot_wanted(shard); });
+}
+
 void SimStore::read(ShardId shard, std::uint64_t ticket) {
     ++reads_waiting_;
     operations_.emplace_back([this, shard, ticket] {

@@ -56,6 +56,7 @@ public:
 
     WriteNumber append(ShardId shard, Position position, ByteView entry) override;
     void save_snapshot(ShardId shard, Position position, BinPtr state) override;
+    void note_snapshot_due(ShardId shard) override;
     [[nodiscard]] Position snapshot_to_extend(ShardId shard) const override;
     void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
     void read(ShardId shard, std::uint64_t ticket) override;

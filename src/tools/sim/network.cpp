@@ -24,7 +24,7 @@ void Network::send(Packet packet) {
     ++packets_[packet.to.box];
     if (packet.service == Service::log) senders_to_[packet.to.box].insert(packet.from.box);
     if (packet.service == Service::control) control_bytes_[packet.from.box] += packet.bytes.size();
-    if (packet.service != Service::control) lane_bytes_to_[packet.to.box] += packet.bytes.size();
+    bytes_to_[{packet.to.box, packet.service}] += packet.bytes.size();
     const auto cut = cuts_.find({packet.from.box, packet.to.box});
     if (cut == cuts_.end()) return carry(std::move(packet));
     cut->second.push_back(std::move(packet));
@@ -87,7 +87,7 @@ void Network::carry(Packet packet) {
     if (random.chance(weather.scramble)) return receiver_.deliver(std::move(packet), at + random.between(0ms, 300ms));
 
     Instant& last = last_arrival_[link_of(packet)];
-    last = std::max(last, at) + Duration(1s) * packet.bytes.size() / options_.link_bytes_per_second;
+    last = std::max(last, at) + Duration(1s) * packet.bytes.size() / link_bytes_per_second_;
     last += weather.per_kilobyte * packet.bytes.size() / 1000;
     receiver_.deliver(std::move(packet), last);
 }

@@ -52,6 +52,7 @@ public:
     void heal_all();
     // Drops what a dead box had yet to get through.
     void forget(BoxId box);
+    void set_link_speed(std::size_t bytes_per_second) { link_bytes_per_second_ = bytes_per_second; }
     void set_weather(BoxId box, Weather weather);
     // Nothing that is sent to or by the box from now on arrives before `end`.
     void hold_until(BoxId box, Instant end) { held_until_[box] = end; }
@@ -67,8 +68,9 @@ public:
     // How many boxes have sent to its lanes, other than to copy state.
     [[nodiscard]] std::size_t senders_to(BoxId box) { return senders_to_[box].size(); }
     void forget_senders() { senders_to_.clear(); }
-    // All that lanes have sent to the box.
-    [[nodiscard]] std::uint64_t lane_bytes_to(BoxId box) { return lane_bytes_to_[box]; }
+    // What lanes have sent to the box, on each of their two kinds of link.
+    [[nodiscard]] std::uint64_t log_bytes_to(BoxId box) { return bytes_to_[{box, Service::log}]; }
+    [[nodiscard]] std::uint64_t bulk_bytes_to(BoxId box) { return bytes_to_[{box, Service::bulk}]; }
 
 private:
     [[nodiscard]] Weather weather_between(BoxId one, BoxId other) const;
@@ -78,13 +80,14 @@ private:
 
     World& world_;
     const Options& options_;
+    std::size_t link_bytes_per_second_ = options_.link_bytes_per_second;
     Receiver& receiver_;
     std::map<std::pair<BoxId, BoxId>, std::vector<Packet>> cuts_;
     std::map<BoxId, Weather> weather_;
     std::map<std::uint64_t, std::pair<BoxId, BoxId>> jams_;  // By link.
     boost::unordered_flat_map<std::uint64_t, Instant> last_arrival_;
     boost::unordered_flat_map<BoxId, std::uint64_t> control_bytes_;
-    boost::unordered_flat_map<BoxId, std::uint64_t> lane_bytes_to_;
+    boost::unordered_flat_map<std::pair<BoxId, Service>, std::uint64_t> bytes_to_;
     boost::unordered_flat_map<BoxId, std::uint64_t> packets_;
     boost::unordered_flat_map<BoxId, boost::unordered_flat_set<BoxId>> senders_to_;
     boost::unordered_flat_map<BoxId, Instant> held_until_;

@@ -1,0 +1,127 @@
+#include "replication/spares/checkpoints.hpp"
+
+#include <fmt/core.h>
+
+#include "base/rare.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr unsigned tries_for_an_increment = 2;
+constexpr unsigned most_tries = 5;
+constexpr std::size_t most_unmatched = 4;
+
+}  // namespace
+
+void Checkpoints::follow(std::optional<Term> term) {
+    if (std::exchange(term_, term) == term) return;
+    unmatched_.clear();
+    download_.reset();
+    fetched_.reset();
+}
+
+void Checkpoints::sweep() {
+    if (download_ && (download_->is_abandoned() || !only_logs())) download_.reset();
+    if (download_) return download_->retry_if_overdue();
+    save_if_committed();
+    if (!replica_.saved().wanted() || !only_logs()) {
+        tries_ = 0;
+        ask_at_ = {};
+        return replica_.take_wanted_snapshot();
+    }
+    if (fetched_ || lane_.now < ask_at_) return;
+    if (tries_ < most_tries) return ask();
+    TANDEM_RARE("a spare executes to take its own snapshot");
+    replica_.wake();
+}
+
+void Checkpoints::ask() {
+    ask_at_ = lane_.now + lane_.tuning.checkpoint_patience * (1U << tries_);
+    const auto pair = static_cast<std::uint8_t>(tries_ - std::min(tries_, tries_for_an_increment));
+    if (term_) lane_.send(box_of(*term_), peer::AskForCheckpoint{replica_.shard(), *term_, snapshot_to_extend(), pair});
+    ++tries_;
+}
+
+// Two members may differ in what they take to have changed, but never in the whole.
+Position Checkpoints::snapshot_to_extend() const {
+    const SavedSnapshot& saved = replica_.saved();
+    const bool will_do = tries_ < tries_for_an_increment && saved.has_room_for(expected_increment_bytes_) &&
+                         !saved.wanted().value_or(SavedSnapshot::Wanted{}).is_whole;
+    return will_do ? saved.for_others_to_extend() : Position{};
+}
+
+// The disk has no log that leads on from a snapshot before its own.
+bool Checkpoints::can_use(Position position, Position extends) const {
+    if (!only_logs() || position.term != term_) return false;
+    const SavedSnapshot& saved = replica_.saved();
+    if (position < saved.position()) return false;
+    return extends == Position{} ||
+           (extends < position && extends == saved.for_others_to_extend() && saved.has_room_for(0));
+}
+
+void Checkpoints::decline(const Report& report) {
+    if (report.taken.is_source)
+        lane_.send(report.from, peer::Fetched{replica_.shard(), report.taken.ticket}, Traffic::bulk);
+}
+
+void Checkpoints::note_disagreement(const Report& one, const Report& other) {
+    TANDEM_RARE("two members disagree at a checkpoint");
+    if (one.taken.position != other.taken.position) return;  // One was busy with another snapshot.
+    if (one.taken.extends != Position{} || other.taken.extends != Position{}) {
+        tries_ = std::max(tries_, tries_for_an_increment);
+        ask_at_ = {};
+    } else if (!std::exchange(has_alerted_, true)) {
+        lane_.alert(fmt::format("the copies of shard {} on {} and {} have different states after the same entries",
+                                replica_.shard(), lane_.map->boxes[one.from].name, lane_.map->boxes[other.from].name));
+    }
+}
+
+void Checkpoints::on(BoxId from, const peer::CheckpointTaken& taken) {
+    const Report report{from, taken};
+    if (download_ && download_->ticket() == taken.ticket) return;
+    if (download_ || fetched_ || !can_use(taken.position, taken.extends)) return decline(report);
+    const auto found =
+        std::ranges::find(unmatched_, taken.ticket, [](const Report& each) { return each.taken.ticket; });
+    if (found == unmatched_.end()) {
+        if (unmatched_.size() == most_unmatched) unmatched_.erase(unmatched_.begin());
+        return unmatched_.push_back(report);
+    }
+    if (found->from == from) return;
+    const Report other = *found;
+    unmatched_.erase(found);
+    const Report& source = taken.is_source ? report : other;
+    const auto content = [](const peer::CheckpointTaken& each) {
+        return std::tuple(each.position, each.extends, each.digest);
+    };
+    if (content(taken) != content(other.taken)) {
+        note_disagreement(report, other);
+        return decline(source);
+    }
+    if (source.taken.is_source) download_.emplace(lane_, replica_.shard(), source.from, taken.ticket);
+}
+
+void Checkpoints::on(BoxId from, const peer::Chunk& chunk) {
+    if (!download_) return;
+    fetched_ = download_->on(from, chunk);
+    if (!fetched_) return;
+    download_.reset();
+    save_if_committed();
+}
+
+// It waits for its own log to get there, which a spare's may do late.
+void Checkpoints::save_if_committed() {
+    if (fetched_ && !can_use(fetched_->position, fetched_->extends)) fetched_.reset();
+    if (!fetched_ || fetched_->position.index > replica_.log().committed()) return;
+    const ShardSnapshot snapshot = *std::exchange(fetched_, std::nullopt);
+    if (snapshot.is_whole()) {
+        expected_increment_bytes_ -= expected_increment_bytes_ / 8;  // So that an increment is tried now and then.
+    } else {
+        TANDEM_RARE("a spare saves an increment");
+        expected_increment_bytes_ = snapshot.state->view().size();
+    }
+    replica_.save_agreed(snapshot);
+    tries_ = 0;
+    ask_at_ = {};
+}
+
+}  // namespace tandem

@@ -1,0 +1,91 @@
+#include "replication/spares/duties.hpp"
+
+#include <ranges>
+
+#include "base/rare.hpp"
+
+namespace tandem {
+
+// The verdict on a fault needs one backup that has state. That on a difference needs two, and waits for a repair.
+bool Duties::lacks_a_backup() const {
+    auto backups = replicator_.followers() | std::views::filter([&](const Follower& follower) {
+                       return is_in_touch(follower) && !follower.only_logs();
+                   });
+    const auto has_state = [&](const Follower& follower) {
+        return follower.unbroken || (follower.readiness == peer::Readiness::opening && !replica_.fault());
+    };
+    return std::ranges::none_of(backups, has_state) ||
+           (std::ranges::any_of(backups, &Follower::differs) && std::ranges::distance(backups) < 2);
+}
+
+bool Duties::may_let_spares_rest() const {
+    return !replica_.fault() && std::ranges::all_of(replicator_.followers(), [&](const Follower& follower) {
+        if (!is_named(follower)) return !follower.differs || !is_in_touch(follower);
+        return lane_.now - follower.steady_since >= lane_.tuning.settle;
+    });
+}
+
+void Duties::tell(const Follower& follower, bool executes) {
+    lane_.send(follower.box, peer::Duty{replica_.shard(), replicator_.term(), executes, told_overdue_});
+}
+
+// A spare that replayed an event which is not deterministic would differ too, so it needs a snapshot from after that.
+bool Duties::raise_overdue() {
+    const auto& followers = replicator_.followers();
+    LogIndex overdue = std::max(told_overdue_, replica_.saved().overdue_before());
+    if (std::ranges::any_of(followers, &Follower::differs)) {
+        awaits_repair_ = true;
+    } else if (std::exchange(awaits_repair_, false)) {
+        overdue = std::max(overdue, replica_.log().committed());
+    }
+    return std::exchange(told_overdue_, overdue) != overdue;
+}
+
+void Duties::sweep() {
+    if (lane_.now < tell_at_ || lane_.map->protocol < protocol_of_0_6) return;
+    tell_at_ = lane_.now + lane_.tuning.probe_after;
+    const bool is_newly_overdue = raise_overdue();
+    bool calls_one_up = lacks_a_backup();
+    const bool lets_rest = !calls_one_up && may_let_spares_rest();
+    for (const Follower& follower : replicator_.followers()) {
+        if (!is_in_touch(follower) || follower.readiness == peer::Readiness::opening) continue;
+        if (follower.only_logs() && follower.unbroken && std::exchange(calls_one_up, false)) {
+            TANDEM_RARE("a primary calls up a spare");
+            tell(follower, true);
+        } else if (follower.only_logs() ? is_newly_overdue : lets_rest && !is_named(follower)) {
+            tell(follower, false);
+        }
+    }
+}
+
+// Two backups at first, since a snapshot delays its node's entries.
+std::vector<BoxId> Duties::choose_takers(std::size_t pair) const {
+    std::vector<BoxId> takers;
+    for (const Follower& follower : replicator_.followers()) {
+        if (follower.is_live() && !follower.differs && is_in_touch(follower)) takers.push_back(follower.box);
+    }
+    takers.push_back(lane_.self.box);
+    std::rotate(takers.begin(), takers.begin() + static_cast<std::ptrdiff_t>(pair % takers.size()), takers.end());
+    takers.resize(std::min<std::size_t>(takers.size(), 2));
+    return takers;
+}
+
+void Duties::on(const peer::AskForCheckpoint& ask) {
+    // The two spares of a shard tend to ask together, and one checkpoint serves both.
+    const bool is_served = lane_.now - last_checkpoint_at_ < lane_.tuning.checkpoint_patience / 4 &&
+                           (last_extended_ == Position{} || last_extended_ == ask.extends);
+    const std::vector<BoxId> takers = choose_takers(ask.pair);
+    if (ask.term != replicator_.term() || is_served || takers.size() < 2) return;
+    last_checkpoint_at_ = lane_.now;
+    last_extended_ = ask.extends;
+    // No backup has been let past the end of this log.
+    const LogIndex at = std::max(replica_.log().last(), replica_.fed());
+    peer::Checkpoint order{replica_.shard(), ask.term, wire::Fixed64{lane_.ports.random_seed()}, at, ask.extends};
+    for (const Follower& follower : replicator_.followers()) {
+        if (follower.only_logs() && follower.unbroken && is_in_touch(follower))
+            order.spares.push_back({follower.box, takers[order.spares.size() % takers.size()]});
+    }
+    for (const BoxId taker : takers) lane_.send(taker, order);
+}
+
+}  // namespace tandem
