@@ -22,27 +22,6 @@
 
 namespace tandem {
 
-// Most channels live for one message. The buffer given back last is still in the cache, and spares an allocation.
-class SpareBuffers {
-public:
-    Buffer take() {
-        if (spares_.empty()) return {};
-        Buffer spare = std::move(spares_.back());
-        spares_.pop_back();
-        return spare;
-    }
-    void give(Buffer buffer) {
-        constexpr std::size_t largest = 1024;
-        constexpr std::size_t most = 16384;
-        if (buffer.capacity() > largest || spares_.size() == most) return;
-        buffer.clear();
-        spares_.push_back(std::move(buffer));
-    }
-
-private:
-    std::vector<Buffer> spares_;
-};
-
 struct LaneContext {
     struct Unsynced {
         WriteNumber write = 0;
@@ -129,7 +108,6 @@ struct LaneContext {
     Buffer scratch;
     Buffer packed_events;
     Buffer prefaced_events;
-    SpareBuffers spare_buffers;
     PeerWatch peers{self, ports, tuning};
     Relays relays{*this};
     OwnDisk own_disk{*this};

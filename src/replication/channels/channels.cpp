@@ -10,11 +10,52 @@ void Channels::send(const output::Send& send) {
     // The log can have a split before this box's map does. The child is then like any shard with no known primary.
     if (send.to >= lane_.routes.size()) TANDEM_RARE("a send waits for the map that has its receiver");
     last_number_ = std::max(last_number_, send.number);
+    if (!has_room_in_flight() || is_held(send.to) || (!channels_.empty() && channels_.contains(send.to))) [[unlikely]]
+        return send_on_channel(send);
+    const SendNumber previous = in_flight_.add(send, lane_.now);
+    lane_.send_to_primary(
+        send.to, peer::Message{shard_, send.to, send.number, previous == 0 ? 0 : send.number - previous, send.payload});
+}
+
+// Half of a channel's window, so that a receiver which is then given one is still within that.
+bool Channels::has_room_in_flight() {
+    if (in_flight_.bytes() < lane_.tuning.window_bytes / 2) [[likely]]
+        return true;
+    in_flight_.drop_confirmed();
+    if (in_flight_.bytes() < lane_.tuning.window_bytes / 4) return true;
+    open_channels();
+    return false;
+}
+
+void Channels::open_channels_for(ShardId to) {
+    if (in_flight_.has_any_to(to)) open_channels();
+}
+
+void Channels::open_channels() {
+    in_flight_.hand_over([&](const output::Send& send, Instant sent_at) {
+        const auto [place, fresh] = channels_.try_emplace(send.to);
+        Channel& channel = place->second;
+        if (fresh) {
+            channel.patience = lane_.tuning.channel_probe_after;
+            channel.probe_at = sent_at + channel.patience;
+        }
+        wire::put(channel.unconfirmed, Queued{send.number, send.payload});
+        channel.sent_bytes = channel.unconfirmed.size();
+        channel.last_sent = send.number;
+    });
+}
+
+void Channels::recall(ShardId to) {
+    open_channels_for(to);
+    channels_.erase(to);
+}
+
+void Channels::send_on_channel(const output::Send& send) {
+    open_channels_for(send.to);
     const auto [place, fresh] = channels_.try_emplace(send.to);
     Channel& channel = place->second;
     if (fresh) {
         renew_patience(channel);
-        channel.unconfirmed = lane_.spare_buffers.take();
     } else if (channel.waiting || channel.unconfirmed.size() >= lane_.tuning.window_bytes ||
                channel.patience >= lane_.tuning.longest_retry) {  // Its receiver has long been silent.
         if (!channel.waiting) channel.waiting = std::make_unique<Spool<Queued>>();
@@ -43,7 +84,7 @@ void Channels::take_waiting(Channel& channel, SendNumber confirmed) const {
 }
 
 void Channels::transmit(ShardId to, Channel& channel) {
-    if (held_.all || std::ranges::count(held_.to, to) != 0) return;
+    if (is_held(to)) return;
     wire::Reader unsent(channel.unconfirmed.view().substr(channel.sent_bytes));
     while (!unsent.done() && channel.sent_bytes < lane_.tuning.window_bytes) {
         const auto next = unsent.get<Queued>();
@@ -55,16 +96,10 @@ void Channels::transmit(ShardId to, Channel& channel) {
 }
 
 void Channels::on(const peer::Confirm& confirm) {
-    const auto found = channels_.find(confirm.to);
-    if (found == channels_.end()) return;
+    const auto found = channels_.empty() ? channels_.end() : channels_.find(confirm.to);
+    if (found == channels_.end()) return in_flight_.confirm(confirm.to, confirm.number);
     Channel& channel = found->second;
 
-    // The usual case, which need not touch the buffer's cold bytes.
-    if (confirm.number >= channel.last_sent && channel.sent_bytes == channel.unconfirmed.size() && !channel.waiting) {
-        lane_.spare_buffers.give(std::move(channel.unconfirmed));
-        channels_.erase(found);
-        return;
-    }
     wire::Reader queue(channel.unconfirmed.view());
     ByteView left = queue.rest();
     while (!queue.done() && queue.get<Queued>().number <= confirm.number) left = queue.rest();
@@ -73,7 +108,6 @@ void Channels::on(const peer::Confirm& confirm) {
     channel.unconfirmed.consume(confirmed_bytes);
     if (channel.waiting) take_waiting(channel, confirm.number);
     if (channel.unconfirmed.empty()) {
-        lane_.spare_buffers.give(std::move(channel.unconfirmed));
         channels_.erase(found);
         return;
     }
@@ -94,6 +128,7 @@ void Channels::on(const peer::Resend& resend) {
 }
 
 void Channels::on_new_primary(ShardId to) {
+    open_channels_for(to);
     const auto found = channels_.find(to);
     if (found == channels_.end()) return;
     renew_patience(found->second);
@@ -113,6 +148,8 @@ void Channels::renew_patience(Channel& channel) const {
 }
 
 void Channels::probe_overdue() {
+    in_flight_.drop_confirmed();
+    if (in_flight_.oldest_sent_at() <= lane_.now - lane_.tuning.channel_probe_after) open_channels();
     for (auto& [to, channel] : channels_) {
         if (lane_.now < channel.probe_at) continue;
         lane_.send_to_primary(to, peer::ChannelProbe{shard_, to, channel.last_sent, lane_.now});
@@ -122,7 +159,7 @@ void Channels::probe_overdue() {
 }
 
 SendNumber Channels::confirmed_through() const {
-    SendNumber through = last_number_;
+    SendNumber through = std::min(last_number_, in_flight_.unconfirmed_from() - 1);
     for (const auto& [to, channel] : channels_) {
         through = std::min(through, wire::Reader(channel.unconfirmed.view()).varint() - 1);
     }
@@ -133,6 +170,7 @@ std::optional<event::Confirmed> Channels::take_confirmed() {
     // The runtime keeps books on each send that is called lagging, which is slow. So sends that are merely in flight,
     // or wait out a failover, hold `through` back instead.
     const SendNumber old = std::exchange(last_number_in_round_[round_++ % last_number_in_round_.size()], last_number_);
+    if (in_flight_.unconfirmed_from() <= old) open_channels();
     event::Confirmed confirmed{.through = std::max(confirmed_through(), old)};
     if (confirmed.through == all_confirmed_through_) return std::nullopt;
     for (const auto& [to, channel] : channels_) {

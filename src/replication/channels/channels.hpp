@@ -1,7 +1,7 @@
 // The sending half of exactly-once delivery: keeps each released message until its receiver has committed it.
-// There is a channel for each receiving shard, so a stopped one holds up no other. What a channel cannot send yet
-// spills to disk. The runtime bounds that, by pressing on the processes whose sends it sees lagging in
-// event::Confirmed.
+// A receiver that needs more than one plain send gets a channel of its own, so a stopped one holds up no other. What a
+// channel cannot send yet spills to disk. The runtime bounds that, by pressing on the processes whose sends it sees
+// lagging in event::Confirmed.
 #pragma once
 
 #include <array>
@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/spool.hpp"
+#include "replication/channels/in_flight.hpp"
 #include "replication/context.hpp"
 
 namespace tandem {
@@ -21,7 +22,7 @@ public:
     // The sends up to this number that it has not been given were confirmed to an earlier primary. A split's child
     // waits for a Confirmed that covers a certain number, so those must not go back.
     void count_from(SendNumber number) { last_number_ = std::max(last_number_, number); }
-    void recall(ShardId to) { channels_.erase(to); }
+    void recall(ShardId to);
     // Replaces the last call. What is held waits as if its receiver were silent.
     void hold(HeldSends held);
     void on(const peer::Confirm& confirm);
@@ -50,6 +51,12 @@ private:
         Duration patience{};
     };
 
+    [[nodiscard]] bool is_held(ShardId to) const { return held_.all || std::ranges::count(held_.to, to) != 0; }
+    [[nodiscard]] bool has_room_in_flight();
+    void send_on_channel(const output::Send& send);
+    // Gives a channel to each receiver that has sends in flight, if this one has.
+    void open_channels_for(ShardId to);
+    void open_channels();
     void take_waiting(Channel& channel, SendNumber confirmed) const;
     void transmit(ShardId to, Channel& channel);
     void restart(ShardId to, Channel& channel);
@@ -57,6 +64,7 @@ private:
 
     LaneContext& lane_;
     ShardId shard_;
+    InFlight in_flight_;                                    // Has nothing for a receiver that has a channel.
     boost::unordered_flat_map<ShardId, Channel> channels_;  // Only those with something unconfirmed.
     HeldSends held_;
     SendNumber last_number_ = 0;

@@ -2,8 +2,6 @@
 // gate. It outlives changes of term that leave this box the primary.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "replication/channels/channels.hpp"
 #include "replication/log/gate.hpp"
 #include "replication/log/letter_window.hpp"
@@ -75,7 +73,7 @@ private:
         Channels channels;
         Gate gate;
         LetterWindow window;
-        boost::unordered_flat_map<ShardId, SendNumber> highest_taken;
+        ByShard<SendNumber> highest_taken;
         Ownership ownership;  // As of the last entry.
         LogIndex inherited_by{};
         SendNumber last_sent_before = 0;
