@@ -24,7 +24,7 @@ set(CPACK_PACKAGE_DESCRIPTION "The program, the headers and libraries to write p
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, passwd")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, passwd, libcurl4 | libcurl4t64, ca-certificates")
 # To build and test a project. A box that only runs modules needs none of them.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "g++, cmake, make, libgtest-dev, libfmt-dev, libxxhash-dev, libspdlog-dev, \
 libssl-dev, libtomlplusplus-dev, libboost${boost}-dev, libboost-json${boost}-dev, libboost-url${boost}-dev, \

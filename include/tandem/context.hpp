@@ -60,6 +60,8 @@ public:
     // Sends the message. Exactly one of these then runs, unless the returned id is cancelled first:
     //     on(Context&, const Reply&, const Purpose&)
     //     on(Context&, tandem::Timeout, const Purpose&)
+    // The name may also be "SERVICE/path", of a service that TANDEM_MODULE declares. Its refusal ends the ask too, if
+    // there is a handler on(Context&, const tandem::Undelivered&, const Purpose&).
     template <class Message, class Rep, class Period, class Purpose>
     TimerId ask(std::string_view name, const Message& message, std::chrono::duration<Rep, Period> timeout,
                 const Purpose& purpose) {

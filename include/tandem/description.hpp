@@ -113,6 +113,11 @@ inline constexpr std::string_view only_in_asks = "only in asks";  // The process
 inline constexpr std::string_view reloaded = "reloaded";          // See abi::Module::message_upgrades.
 inline constexpr std::string_view vetted = "vetted";              // Likewise.
 inline constexpr std::string_view always_loads = "always loads";  // Loading this state calls none of the author's code.
+// These two come in pairs. The service `initial` takes the first type, and answers with the second.
+inline constexpr std::string_view service_request = "service request";
+inline constexpr std::string_view service_reply = "service reply";
+// The process `initial` has a handler for tandem::Undelivered together with this purpose.
+inline constexpr std::string_view refusal_ends_ask = "refusal ends ask";
 }  // namespace remark
 
 struct Module {

@@ -56,6 +56,10 @@ concept IsPurpose = Handles<Process, Purpose, AsPurpose>;
 template <class Process, class Reply, class Purpose>
 concept HandlesReply = IsPurpose<Process, Purpose> && Handles<Process, Reply, AsReply<Purpose>>;
 
+template <class Process, class Purpose>
+concept HandlesRefusal =
+    HandlesReply<Process, Only<Undelivered>, Purpose> && !HandlesReply<Process, Unrelated, Purpose>;
+
 template <class Process, class Message, class... Listed>
 concept IsPartOfAsk = IsPurpose<Process, Message> ||(HandlesReply<Process, Message, Listed> || ...) ||
                       NamesInHandler<Process, Late<Message>>;

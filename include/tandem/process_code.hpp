@@ -134,6 +134,8 @@ struct ProcessCode {
             if (node.ending != nullptr && end_ask<Message, Listed...>(process, context, *node.ending, message)) return;
             if constexpr (Handles<Process, Message>) {
                 process.on(context, std::move(message));
+            } else if constexpr (std::is_same_v<Message, Undelivered>) {
+                context.log(message.type, " to ", message.name, " was not delivered: ", message.why);
             } else {
                 throw std::logic_error(std::string(name_of<Message>) + " has handlers only for other kinds of ask");
             }

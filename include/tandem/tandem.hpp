@@ -126,7 +126,8 @@ public:
         static_assert(HasFields<Process>, "A process must be a struct with TANDEM_FIELDS.");
         if constexpr (has_own_exited_handler<Process> && !(std::is_same_v<Messages, Exited> || ...)) {
             return process<Process, Messages..., Exited>(name, ignored);
-        } else if constexpr (detail::NamesInHandler<Process, Undelivered> &&
+        } else if constexpr ((detail::NamesInHandler<Process, Undelivered> ||
+                              (detail::HandlesRefusal<Process, Messages> || ...)) &&
                              !(std::is_same_v<Messages, Undelivered> || ...)) {
             return process<Process, Messages..., Undelivered>(name, ignored);
         } else {
@@ -169,6 +170,17 @@ public:
         offer_vetting<Table>();
     }
 
+    // Declares an outside service, which `tandem service set NAME` locates. ctx.ask("NAME/path", Request{}, ...) posts
+    // the request to it. Declare the name once for each type of request that it takes.
+    template <class Request, class Reply>
+    void service(std::string_view name) {
+        static_assert(HasFields<Request> && HasFields<Reply>,
+                      "A service's request and reply must be structs with TANDEM_FIELDS.");
+        describer_.remark(description::remark::service_request, describer_.message<Request>().type, name);
+        describer_.remark(description::remark::service_reply, describer_.message<Reply>().type, name);
+        describer_.module().sendable.push_back(fingerprint_of<Reply>);
+    }
+
 private:
     friend class detail::Exports;
 
@@ -184,6 +196,8 @@ private:
     void remark_on(std::string_view process) {
         const description::TypeId type = describer_.type<Message>();
         if (!detail::Handles<Process, Message>) describer_.remark(description::remark::only_in_asks, type, process);
+        if (detail::HandlesRefusal<Process, Message>)
+            describer_.remark(description::remark::refusal_ends_ask, type, process);
         describer_.remark(description::remark::reloaded, type);
         reloads_.push_back(&detail::reload_message<Message>);
         offer_vetting<Message>();

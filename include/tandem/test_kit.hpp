@@ -9,6 +9,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <stdexcept>
 
@@ -20,6 +21,18 @@ struct TestOptions {
     std::uint64_t seed = 1;  // Decides the network's and disks' delays, and ctx.random().
     int boxes = 5;
     std::optional<Time> start{};  // What now() is once the cluster has started. By default, a fixed day in 2027.
+};
+
+// One attempt to call an outside service, as the service sees it.
+struct ServiceAttempt {
+    std::string path;  // What follows the service's name, such as "/pay".
+    std::string key;   // The same in every attempt of one call.
+};
+
+// What a test's service throws in place of an answer such as 402.
+class ServiceRefusal : public std::runtime_error {
+public:
+    using std::runtime_error::runtime_error;
 };
 
 class TestCluster {
@@ -65,6 +78,17 @@ public:
         set_encoded_table(name, encode_message(value));
     }
 
+    // As `tandem service set`. `answer(attempt, request)` stands for the service, and returns a std::optional of the
+    // reply. An empty one is a failure such as 503, after which the call is tried again.
+    template <class Request, class Answer>
+    void serve(std::string_view service, Answer answer) {
+        serve_encoded(service, fingerprint_of<Request>,
+                      [answer](const ServiceAttempt& attempt, std::string_view bytes) {
+                          const auto reply = answer(attempt, decode_message<Request>(bytes).value());
+                          return reply ? encode_message(*reply) : std::string();
+                      });
+    }
+
     // Waits until every input is saved. The messages that they caused may still be on their way.
     void run_until_saved();
     void run_for(std::chrono::microseconds time);
@@ -105,6 +129,9 @@ public:
 private:
     class Simulation;
 
+    using EncodedService = std::function<std::string(const ServiceAttempt&, std::string_view request)>;
+
+    void serve_encoded(std::string_view service, std::uint32_t request_fingerprint, EncodedService answer);
     void submit_encoded(std::string_view process, std::string_view message);
     std::string call_encoded(std::string_view process, std::string_view message, std::uint32_t reply_fingerprint);
     std::optional<std::string> why_refused_encoded(std::string_view process, std::string_view message);

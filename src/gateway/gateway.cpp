@@ -12,6 +12,7 @@
 
 #include "gateway/client_port.hpp"
 #include "gateway/http/metrics.hpp"
+#include "gateway/outside/http_outside.hpp"
 #include "gateway/wait_watch.hpp"
 
 namespace tandem {
@@ -58,6 +59,7 @@ public:
             return catalog.can_describe(message);
         });
         services_.dispatcher.set_on_switched(std::bind_front(&gateway::Catalog::note_switch, &services_.catalog));
+        services_.dispatcher.service_callers().start({config.self, lane}, outside_);
         watch_waits();
         thread_ = std::thread([this] { run(); });
     }
@@ -239,6 +241,7 @@ private:
     asio::io_context io_{1};
     gateway::Services services_;
     gateway::ClientPort port_;
+    gateway::HttpOutside outside_{services_};
     std::shared_ptr<gateway::WaitWatch> wait_watch_;
     asio::steady_timer wait_timer_{io_};
     std::uint64_t looks_out_of_touch_ = 0;

@@ -14,6 +14,8 @@ constexpr std::size_t batch_answer_bytes = std::size_t{256} << 20U;  // Beyond t
 constexpr std::size_t module_bytes = std::size_t{64} << 20U;
 constexpr std::size_t table_json_bytes = std::size_t{16} << 20U;
 constexpr std::size_t command_bytes = std::size_t{64} << 10U;  // The body of any other request.
+// Unlike a command, such a body has secrets, and the history does not record it.
+constexpr std::size_t service_bytes = std::size_t{32} << 10U;
 constexpr std::size_t header_bytes = std::size_t{16} << 10U;
 constexpr std::size_t key_bytes = 200;
 constexpr std::size_t listed_processes = 10'000;

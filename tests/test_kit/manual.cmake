@@ -1,5 +1,5 @@
 # Takes the examples out of the manual, so that they are built and run exactly as they are shown.
-foreach(page writing-processes deploying money time asking)
+foreach(page writing-processes deploying money time asking services)
     set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/docs/${page}.md)
     file(READ ${PROJECT_SOURCE_DIR}/docs/${page}.md text)
     string(APPEND manual "${text}")
@@ -57,3 +57,8 @@ example_with("struct ForQuote" asking)
 file(GENERATE OUTPUT ${examples}/asking.cpp CONTENT "${asking}")
 tandem_add_module(manual_asking ${examples}/asking.cpp)
 add_dependencies(test_kit_test manual_asking)
+
+example_with("struct ForBill" services)
+file(GENERATE OUTPUT ${examples}/services.cpp CONTENT "${services}")
+tandem_add_module(manual_services ${examples}/services.cpp)
+add_dependencies(test_kit_test manual_services)

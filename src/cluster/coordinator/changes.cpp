@@ -15,6 +15,7 @@ namespace {
 using Refusal = std::optional<std::string>;
 
 constexpr std::size_t most_tokens = 1000;
+constexpr std::size_t most_services = 32;
 constexpr std::size_t most_ended_sessions = 1000;
 constexpr std::size_t longest_text = 256;  // Every box holds the map, and the store keeps thousands of its versions.
 constexpr std::size_t erasures_always_remembered = 256;
@@ -187,6 +188,24 @@ Refusal make(Map& map, const change::EndSession& end) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const change::SetService& set) {
+    if (Refusal refusal = check_limits(set.place)) return refusal;
+    std::vector<ServicePlace>& services = map.later.since_9.services;
+    if (const auto known = std::ranges::find(services, set.place.name, &ServicePlace::name); known != services.end()) {
+        *known = set.place;
+        return std::nullopt;
+    }
+    if (services.size() >= most_services) return fmt::format("a cluster has {} services at most", most_services);
+    services.push_back(set.place);
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::RemoveService& remove) {
+    const auto is_it = [&](const ServicePlace& place) { return place.name == remove.name; };
+    if (std::erase_if(map.later.since_9.services, is_it) != 0) return std::nullopt;
+    return fmt::format("no service named {} is set", remove.name);
+}
+
 Refusal make(Map& map, const change::BeginDeploy& begin) {
     if (begin.module.empty() || begin.module.size() > longest_text) return "a module is named by the hash of its file";
     Modules& modules = map.modules;
@@ -287,15 +306,17 @@ Refusal make(Map& map, const change::CaughtUp& caught_up) {
     return std::nullopt;
 }
 
-// All boxes and the spares share one version, and each token shares one with the few whose names hash alike.
+// All boxes and the spares share one version, and each token or service shares one with the few whose names hash alike.
 std::optional<std::size_t> version_slot_of(const change::Any& change) {
     using Slot = std::optional<std::size_t>;
-    const auto of_token = [](std::string_view name) -> Slot { return 1 + hash64(name) % (command_version_slots - 1); };
+    const auto of_name = [](std::string_view name) -> Slot { return 1 + hash64(name) % (command_version_slots - 1); };
     const Slot of_boxes = 0;
     return std::visit(wire::Overloaded{
-                          [&](const change::AddToken& add) { return of_token(add.token.name); },
-                          [&](const change::RevokeToken& revoke) { return of_token(revoke.name); },
-                          [&](const change::RevokeAdmin& revoke) { return of_token(revoke.name); },
+                          [&](const change::AddToken& add) { return of_name(add.token.name); },
+                          [&](const change::RevokeToken& revoke) { return of_name(revoke.name); },
+                          [&](const change::RevokeAdmin& revoke) { return of_name(revoke.name); },
+                          [&](const change::SetService& set) { return of_name(set.place.name); },
+                          [&](const change::RemoveService& remove) { return of_name(remove.name); },
                           [&](const change::AddBox& /*add*/) { return of_boxes; },
                           [&](const change::DrainBox& /*drain*/) { return of_boxes; },
                           [&](const change::RemoveBox& /*remove*/) { return of_boxes; },
@@ -316,6 +337,18 @@ std::optional<std::string> apply_change(Map& map, const change::Any& change) {
         versions[*slot] = map.version;
     }
     return refusal;
+}
+
+std::optional<std::string> check_limits(const ServicePlace& place) {
+    constexpr std::size_t most_bytes = 16384;
+    constexpr std::uint64_t most_at_once = 4096;
+    if (wire::encode(place).size() > most_bytes)
+        return fmt::format("a service's URL, headers and authorities may have {} bytes together", most_bytes);
+    if (place.at_once == 0 || place.at_once > most_at_once)
+        return fmt::format("at_once: expected a number from 1 to {}", most_at_once);
+    if (place.quota_bytes == 0 || place.quota_bytes > std::uint64_t{1} << 50U)
+        return "quota_bytes: expected a number from 1 to 2^50";
+    return std::nullopt;
 }
 
 CommandVersion version_for(const Map& map, const change::Any& change) {

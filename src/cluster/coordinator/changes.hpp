@@ -111,9 +111,18 @@ struct SetSpares {
     bool has_one_backup = false;  // As in MapOfProtocol9.
 };
 
-using Any =
-    std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy, SplitShards,
-                 Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession, SetSpares>;
+// Adds the service, or replaces all that was said of it. From `protocol_of_0_6` on, as is the next.
+struct SetService {
+    ServicePlace place;
+};
+
+struct RemoveService {
+    std::string name;
+};
+
+using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
+                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
+                         SetSpares, SetService, RemoveService>;
 
 }  // namespace change
 
@@ -151,6 +160,9 @@ struct ChangeResult {
 
 // Returns why the change is refused, in which case the map is untouched. The map must already have its new version.
 [[nodiscard]] std::optional<std::string> apply_change(Map& map, const change::Any& change);
+
+// Why the map cannot hold this.
+[[nodiscard]] std::optional<std::string> check_limits(const ServicePlace& place);
 
 // The version of what the change is about. It is always zero for a change that does no harm if it comes late.
 CommandVersion version_for(const Map& map, const change::Any& change);

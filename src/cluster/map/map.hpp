@@ -11,6 +11,7 @@
 #include "base/version.hpp"
 #include "base/wire.hpp"
 #include "cluster/map/revocations.hpp"
+#include "cluster/map/service_place.hpp"
 #include "cluster/map/shard_plan.hpp"
 #include "protocol/erasure.hpp"
 
@@ -106,6 +107,7 @@ struct MapOfProtocol9 {
     // Only the primary and one backup execute. That saves about a tenth of the cores, but two deaths can then leave a
     // shard to wait while a spare replays. Turn it on where cores matter more than that wait (journal/spares.md).
     bool has_one_backup = false;
+    std::vector<ServicePlace> services;
     friend bool operator==(const MapOfProtocol9&, const MapOfProtocol9&) = default;
 };
 

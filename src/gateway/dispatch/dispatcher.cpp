@@ -16,6 +16,7 @@ void Dispatcher::deliver(ByteView frames) {
     const auto on_answer = [&](const to_gateway::Answer& frame) {
         wire::for_each_frame<answer::Any>(frame.payload, [&]<class Kind>(const Kind& kind) {
             if constexpr (std::is_same_v<Kind, answer::Switched>) return on_switched_(kind);
+            if constexpr (std::is_same_v<Kind, answer::CallsWait>) return service_callers_.on_calls_wait(kind);
             // These share their id with the Subscribe, but do not answer it.
             constexpr bool streamed = std::is_same_v<Kind, answer::Records> || std::is_same_v<Kind, answer::Reminder>;
             const answer::Any answer = kind;
@@ -43,11 +44,13 @@ void Dispatcher::set_map(MapPtr map) {
     calls_.set_map(map_);
     history_.on_map(*map_);
     if (calls_.shard_count() != shards) feeds_.follow_splits();
+    service_callers_.on_map();
 }
 
 void Dispatcher::recover(ShardId shard) {
     calls_.resend_all(shard);
     feeds_.resubscribe_all(shard);
+    service_callers_.recover(shard);
 }
 
 void Dispatcher::add(std::shared_ptr<BacklogReader> reader) {
@@ -57,14 +60,17 @@ void Dispatcher::add(std::shared_ptr<BacklogReader> reader) {
 void Dispatcher::tick() {
     calls_.tick();
     feeds_.tick();
+    service_callers_.tick();
     std::erase_if(backlog_readers_, [](const auto& reader) { return reader->is_stopped(); });
     for (const auto& reader : std::vector(backlog_readers_)) reader->tick();
 }
 
 std::optional<Duration> Dispatcher::tick_interval() const {
     if (calls_.pending() > 0 || calls_.awaits_replies() || !backlog_readers_.empty()) return 20ms;
-    if (feeds_.subscriptions() > 0 || calls_.has_memory_to_free()) return 250ms;
-    return std::nullopt;
+    const std::optional<Duration> for_services = service_callers_.tick_interval();
+    if (feeds_.subscriptions() > 0 || calls_.has_memory_to_free())
+        return std::min<Duration>(250ms, for_services.value_or(250ms));
+    return for_services;
 }
 
 }  // namespace tandem

@@ -6,6 +6,7 @@
 #include "gateway/dispatch/calls.hpp"
 #include "gateway/dispatch/client_history.hpp"
 #include "gateway/dispatch/feeds.hpp"
+#include "gateway/dispatch/service_caller.hpp"
 
 namespace tandem {
 
@@ -19,6 +20,7 @@ public:
     [[nodiscard]] const Calls& calls() const { return calls_; }
     Feeds& feeds() { return feeds_; }
     ClientHistory& history() { return history_; }
+    ServiceCallers& service_callers() { return service_callers_; }
     // Starts it, and keeps it going until it is stopped.
     void add(std::shared_ptr<BacklogReader> reader);
     [[nodiscard]] std::size_t backlog_readers() const { return backlog_readers_.size(); }
@@ -48,6 +50,7 @@ private:
     Calls calls_;
     Feeds feeds_;
     ClientHistory history_{calls_};
+    ServiceCallers service_callers_{calls_};
     std::vector<std::shared_ptr<BacklogReader>> backlog_readers_;
     std::function<void(const answer::Switched&)> on_switched_ = [](const answer::Switched& /*unheeded*/) {};
 };

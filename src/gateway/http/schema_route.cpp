@@ -102,10 +102,16 @@ void get_schema(Exchange& exchange) {
     }
     json::object tables;
     for (const schema::Table& table : schema->tables()) tables[table.name] = table.value.name;
+    json::object services;
+    for (const schema::Service& service : schema->services()) {
+        json::value& replies = services[service.name];
+        (replies.is_null() ? replies.emplace_object() : replies.as_object())[service.request.name] = service.reply.name;
+    }
     for (const schema::Message& message : schema->messages()) speller.spell(message.type);
     exchange.reply.json(json::serialize(json::object{{"module", exchange.services.map().modules.current},
                                                      {"processes", std::move(processes)},
                                                      {"tables", std::move(tables)},
+                                                     {"services", std::move(services)},
                                                      {"structs", speller.take_structs()}}));
 }
 

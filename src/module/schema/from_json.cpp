@@ -82,6 +82,8 @@ public:
     JsonDecoder(const Schema& schema, std::string_view json, Path& path, Buffer& out)
         : schema_(schema), json_(json, max_input_depth), path_(path), out_(out), start_(out.size()) {}
 
+    void skip_unknown_fields() { skips_unknown_fields_ = true; }
+
     void whole_value(TypeId id) {
         value(id, Width::compact);
         json_.expect_end();
@@ -205,6 +207,7 @@ private:
         std::size_t in_order = 0;  // How many fields came in the struct's own order, from its first.
         std::size_t seen = 0;
         json_.object([&](std::string_view key) {
+            if (skips_unknown_fields_ && find_field(type, key) == nullptr) return static_cast<void>(json_.skip());
             const std::size_t place = place_of(type, key, seen);
             path_.enter(type.parts[place].name);
             if (spans[place].size != 0) throw BadValue("the field is given twice");
@@ -326,6 +329,7 @@ private:
     Path& path_;
     Buffer& out_;
     std::size_t start_;
+    bool skips_unknown_fields_ = false;
 };
 
 }  // namespace
@@ -333,6 +337,15 @@ private:
 Problem message_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out) {
     Path path(Origin::client);
     return attempt(message.name, path, out, [&] { JsonDecoder(schema, json, path, out).message(message); });
+}
+
+Problem reply_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out) {
+    Path path(Origin::client);
+    return attempt(message.name, path, out, [&] {
+        JsonDecoder decoder(schema, JsonReader(json).at_end() ? "{}" : json, path, out);
+        decoder.skip_unknown_fields();
+        decoder.message(message);
+    });
 }
 
 }  // namespace tandem::schema

@@ -95,13 +95,6 @@ std::size_t measure(const std::vector<Type>& types, TypeId id, std::size_t depth
     return sizes[id] = std::max<std::size_t>(size, 1);
 }
 
-bool is_valid_type_name(std::string_view name) {
-    const auto allowed = [](unsigned char letter) {
-        return std::isalnum(letter) != 0 || letter == '_' || letter == '-';
-    };
-    return !name.empty() && name.size() <= longest_process_type && std::ranges::all_of(name, allowed);
-}
-
 void check_names(const Schema& schema) {
     for (const Process& process : schema.processes()) {
         if (!is_valid_type_name(process.name)) {
@@ -146,7 +139,46 @@ const Item* find_by(const std::vector<Item>& items, const Key& key, Member membe
     return found == items.end() ? nullptr : &*found;
 }
 
+std::vector<Service> services_in(const Schema& schema) {
+    const auto message_of = [&](const description::Part& remark) {
+        const Message* const message = find_by(schema.messages(), remark.type, &Message::type);
+        require_sound(message != nullptr);
+        return *message;
+    };
+    std::vector<Service> services;
+    const std::span<const description::Part> remarks = schema.remarks();
+    for (std::size_t place = 0; place < remarks.size(); ++place) {
+        if (remarks[place].name != description::remark::service_request) continue;
+        require_sound(place + 1 < remarks.size() && remarks[place + 1].name == description::remark::service_reply);
+        services.push_back({remarks[place].initial, message_of(remarks[place]), message_of(remarks[place + 1])});
+    }
+    return services;
+}
+
+void check_services(const Schema& schema) {
+    for (const Service& service : schema.services()) {
+        if (!is_valid_type_name(service.name)) {
+            throw std::runtime_error(
+                fmt::format("the service {} must be named with 1 to {} letters, digits, '_' or '-'",
+                            in_quotes(service.name), longest_process_type));
+        }
+        if (schema.find_process(service.name) != nullptr)
+            throw std::runtime_error(fmt::format("\"{}\" names both a service and a type of process", service.name));
+        if (schema.find_service(service.name, service.request.name) != &service) {
+            throw std::runtime_error(
+                fmt::format("the service \"{}\" is declared twice for {}", service.name, service.request.name));
+        }
+    }
+}
+
 }  // namespace
+
+bool is_valid_type_name(std::string_view name) {
+    const auto allowed = [](unsigned char letter) {
+        return std::isalnum(letter) != 0 || letter == '_' || letter == '-';
+    };
+    return !name.empty() && name.size() <= longest_process_type && std::ranges::all_of(name, allowed);
+}
 
 Schema::Schema(ByteView description, std::size_t longest_list) : encoded_(description) {
     const std::uint64_t format = Input(description).varint();
@@ -168,6 +200,8 @@ Schema::Schema(ByteView description, std::size_t longest_list) : encoded_(descri
     has_remarks_ = !module_.types.empty() && module_.types.back().name == description::remarks_name;
     check_names(*this);
     check_tables(*this);
+    services_ = services_in(*this);
+    check_services(*this);
 }
 
 std::string_view Schema::clock_of(TypeId id) const {
@@ -188,6 +222,23 @@ bool Schema::is_only_for_asks(const Process& process, const Message& message) co
         return remark.type == message.type && remark.name == description::remark::only_in_asks &&
                remark.initial == process.name;
     });
+}
+
+bool Schema::refusal_ends_ask(const Process& process, std::string_view purpose) const {
+    return std::ranges::any_of(remarks(), [&](const description::Part& remark) {
+        return remark.name == description::remark::refusal_ends_ask && remark.initial == process.name &&
+               type(remark.type).name == purpose;
+    });
+}
+
+bool Schema::has_service(std::string_view name) const {
+    return find_by(services_, name, &Service::name) != nullptr;
+}
+
+const Service* Schema::find_service(std::string_view name, std::string_view request) const {
+    const auto found = std::ranges::find_if(
+        services_, [&](const Service& service) { return service.name == name && service.request.name == request; });
+    return found == services_.end() ? nullptr : &*found;
 }
 
 bool Schema::may_fail_to_load(const Process& process) const {
@@ -222,6 +273,8 @@ const Message* find_accepted(const Process& process, std::uint32_t fingerprint) 
 }
 
 std::string explain_unknown_process(const Schema& schema, std::string_view type_name) {
+    if (schema.has_service(type_name))
+        return fmt::format("{} is an outside service, which only a handler's ask can reach", in_quotes(type_name));
     return fmt::format("there is no process type {}; the module has: {}", in_quotes(type_name),
                        names_in(schema.processes()));
 }

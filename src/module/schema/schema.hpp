@@ -41,6 +41,13 @@ inline std::uint32_t fingerprint_in(ByteView message) {
     return message.size() < fingerprint_size ? 0 : word_at<std::uint32_t>(message.data());
 }
 
+// An outside service, for one of the requests that it takes.
+struct Service {
+    std::string name;
+    Message request;
+    Message reply;
+};
+
 class Schema {
 public:
     // From what `tandem describe-module` prints. Throws std::runtime_error unless it is a sound description.
@@ -58,6 +65,8 @@ public:
         return module_.rules[static_cast<std::size_t>(&process - module_.processes.data())];
     }
     [[nodiscard]] const std::vector<Table>& tables() const { return module_.tables; }
+    [[nodiscard]] const std::vector<Service>& services() const { return services_; }
+    [[nodiscard]] bool has_service(std::string_view name) const;
 
     [[nodiscard]] bool is_of_0_4() const { return module_.format == 1; }  // It then names no enumerator.
     // Whether anything but a client can be the source of this message.
@@ -74,6 +83,9 @@ public:
     // Whether the process handles the message only as a reply to an ask, or as its purpose.
     [[nodiscard]] bool is_only_for_asks(const Process& process, const Message& message) const;
 
+    // Whether a service's refusal ends an ask of the process that has the purpose of this name.
+    [[nodiscard]] bool refusal_ends_ask(const Process& process, std::string_view purpose) const;
+
     // Whether loading the process's state may run its author's code. Of a module from before 0.6.0, any may.
     [[nodiscard]] bool may_fail_to_load(const Process& process) const;
 
@@ -83,6 +95,7 @@ public:
     }
     [[nodiscard]] const Process* find_process(std::string_view type_name) const;
     [[nodiscard]] const Table* find_table(std::string_view name) const;
+    [[nodiscard]] const Service* find_service(std::string_view name, std::string_view request) const;
     [[nodiscard]] const Message* find_message(std::uint32_t fingerprint) const;
 
     // A type's smallest encoding is this many zero bytes, and at least one.
@@ -93,8 +106,12 @@ private:
     description::Module module_;
     std::vector<std::size_t> smallest_sizes_;
     std::vector<std::size_t> enum_places_;  // By type, and counted from 1.
+    std::vector<Service> services_;
     bool has_remarks_ = false;
 };
+
+// Of a type of process, a table or a service.
+bool is_valid_type_name(std::string_view name);
 
 // The message that the process accepts by that name or fingerprint, or null.
 const Message* find_accepted(const Process& process, std::string_view name);

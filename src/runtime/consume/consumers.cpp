@@ -17,18 +17,8 @@ constexpr std::uint64_t transient_backlog_bytes = 16 * limits::mib;
 constexpr std::size_t most_streams =
     1000;  // Of one consumer, for which records are kept. Closed ones count for a lease.
 
-Stamp stamp_at(const Consumer& consumer, WallTime now) {
-    const auto time = static_cast<Stamp>(now.time_since_epoch().count());
-    return consumer.latest - consumer.latest % stamps_per_restore + time % stamps_per_restore;
-}
-
 void catch_up(Consumer& consumer, WallTime now) {
     consumer.latest = std::max(consumer.latest, stamp_at(consumer, now));
-}
-
-std::uint64_t share_of(const ConsumerSpec& spec, const Layout& layout, ShardId shard) {
-    const double share = static_cast<double>(layout.range_of(shard).width()) / static_cast<double>(all_points.width());
-    return 1 + static_cast<std::uint64_t>(share * static_cast<double>(spec.quota_bytes));
 }
 
 // Zero while there is room, one at the quota, and more at its multiples.
@@ -84,13 +74,6 @@ std::string hold_of(const Consumer& consumer) {
     return std::string(consumer_hold) + consumer.spec.name;
 }
 
-void let_go(Turn& turn, Consumer& consumer) {
-    const std::string hold = hold_of(consumer);
-    for (const std::string& name : std::exchange(consumer.held, {})) {
-        if (turn.shard_of(name) == turn.shard.id) on_pressure(turn, {name, hold, Signal{}});
-    }
-}
-
 void let_go_if_there_is_room(Turn& turn, Consumer& consumer) {
     turn.killed = true;  // The census has changed.
     if (!consumer.held.empty() && fullness(turn, consumer) == 0) let_go(turn, consumer);
@@ -110,6 +93,34 @@ Consumer* find_reached(Turn& turn, Subscriber client, const auto& request) {
 }
 
 }  // namespace
+
+Stamp stamp_at(const Consumer& consumer, WallTime now) {
+    const auto time = static_cast<Stamp>(now.time_since_epoch().count());
+    return consumer.latest - consumer.latest % stamps_per_restore + time % stamps_per_restore;
+}
+
+std::uint64_t share_of(const ConsumerSpec& spec, const Layout& layout, ShardId shard) {
+    const double share = static_cast<double>(layout.range_of(shard).width()) / static_cast<double>(all_points.width());
+    return 1 + static_cast<std::uint64_t>(share * static_cast<double>(spec.quota_bytes));
+}
+
+void let_go(Turn& turn, Consumer& consumer) {
+    const std::string hold = hold_of(consumer);
+    for (const std::string& name : std::exchange(consumer.held, {})) {
+        if (turn.shard_of(name) == turn.shard.id) on_pressure(turn, {name, hold, Signal{}});
+    }
+}
+
+void hold_for_room(Consumer& consumer, Process& process, std::uint64_t quotas) {
+    consumer.held.insert(process.name);
+    const Signal signal{.hops = 1, .halt = quotas > 1 ? Signal::Halt::all : Signal::Halt::nobody};
+    ensure(process.ties).holds.set(hold_of(consumer), signal);
+}
+
+bool has_readers(const ShardState& shard) {
+    return shard.consumers && !std::ranges::all_of(shard.consumers->by_name,
+                                                   [](const auto& named) { return named.second.is_call_queue(); });
+}
 
 Consumer* find_consumer(ShardState& shard, std::string_view name) {
     if (!shard.consumers) return nullptr;
@@ -137,9 +148,7 @@ bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteV
         if (!consumer.life.streams.empty() && fullness(turn, consumer) != 0) drop_acknowledged(turn, consumer);
         if (const std::uint64_t quotas = fullness(turn, consumer); quotas != 0) {
             TANDEM_RARE("a full backlog holds a process");
-            consumer.held.insert(process.name);
-            const Signal signal{.hops = 1, .halt = quotas > 1 ? Signal::Halt::all : Signal::Halt::nobody};
-            ensure(process.ties).holds.set(hold_of(consumer), signal);
+            hold_for_room(consumer, process, quotas);
             is_held = true;
         }
     }
@@ -179,7 +188,9 @@ void serve_consumer(Turn& turn, Subscriber client, const request::PutConsumer& p
     Consumer* consumer = find_consumer(shard, spec.name);
     if (consumer == nullptr) {
         auto& by_name = ensure(shard.consumers).by_name;
-        const auto is_alike = [&](const auto& named) { return named.second.spec.is_transient == spec.is_transient; };
+        const auto is_alike = [&](const auto& named) {
+            return named.second.spec.is_transient == spec.is_transient && !named.second.is_call_queue();
+        };
         if (std::cmp_greater_equal(std::ranges::count_if(by_name, is_alike), most_consumers)) {
             return turn.answer(client, answer::Refused{fmt::format("a cluster may have {} {}", most_consumers,
                                                                    spec.is_transient ? "such streams" : "consumers")});
@@ -265,7 +276,7 @@ std::vector<BacklogSummary> summarize_backlogs(const ShardState& shard, const Wo
     std::vector<BacklogSummary> summaries;
     if (!shard.consumers) return summaries;
     for (const auto& [name, consumer] : shard.consumers->by_name) {
-        if (consumer.spec.is_transient) continue;
+        if (consumer.spec.is_transient || consumer.is_call_queue()) continue;
         const Backlog::Measure backlog = consumer.backlog.measure_after(consumer.life.acknowledged);
         BacklogSummary& summary =
             summaries.emplace_back(consumer.spec, backlog.records, backlog.bytes,

@@ -30,6 +30,11 @@ struct ConsumerLife {
     friend bool operator==(const ConsumerLife&, const ConsumerLife&) = default;
 };
 
+// How the queues of calls to services (outside/call_queues.hpp) begin their names and prefixes. No client can give a
+// consumer such a name, and no process has such a prefix.
+inline constexpr std::string_view call_queue_name = "service ";
+inline constexpr std::string_view call_queue_prefix = "#";
+
 struct Consumer {
     ConsumerSpec spec;
     Stamp latest = 0;         // No later record gets this stamp or a lower one.
@@ -38,6 +43,8 @@ struct Consumer {
     Names held;               // Has every process that waits for room, and perhaps some that have left in a split.
     Backlog backlog;
     ConsumerLife life;
+
+    [[nodiscard]] bool is_call_queue() const { return spec.name.starts_with(call_queue_name); }
 };
 
 struct Consumers {
@@ -72,6 +79,16 @@ void excuse_readers(ShardState& shard, Duration silence);
 // Null if there is none.
 Consumer* find_consumer(ShardState& shard, std::string_view name);
 BlockSite block_site(const Turn& turn);
+// Whether a client has made any.
+bool has_readers(const ShardState& shard);
+
+Stamp stamp_at(const Consumer& consumer, WallTime now);
+// Of the quota.
+std::uint64_t share_of(const ConsumerSpec& spec, const Layout& layout, ShardId shard);
+// For a process that has added to a backlog which is at so many times its share.
+void hold_for_room(Consumer& consumer, Process& process, std::uint64_t quotas);
+// Of all that are held so.
+void let_go(Turn& turn, Consumer& consumer);
 
 // How a consumer is named among a process's holds. No process has such a name.
 inline constexpr std::string_view consumer_hold = "consumer ";

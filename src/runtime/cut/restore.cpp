@@ -191,7 +191,7 @@ void release(ShardState& shard) {
 schema::Problem check_unused(const ShardState& shard, wire::Fixed64 backup) {
     if (shard.hold && (shard.hold->backup == backup || awaits_backup(shard))) return std::nullopt;
     if (shard.hold) return "another backup is being restored into this cluster";
-    if (!shard.was_restored && !shard.consumers && !shard.tables && shard.tallies.empty() &&
+    if (!shard.was_restored && !has_readers(shard) && !shard.tables && shard.tallies.empty() &&
         shard.processes.size() == 0)
         return std::nullopt;
     return "this cluster has been used, or has readers. Restore into a new one";

@@ -1,6 +1,8 @@
 // The calls with which a handler asks, replies later, refuses, repeats and logs.
 #include "runtime/execute/call.hpp"
 #include "runtime/execute/replies.hpp"
+#include "runtime/outside/call_queues.hpp"
+#include "runtime/outside/service_rules.hpp"
 
 namespace tandem::runtime {
 
@@ -49,11 +51,26 @@ abi::Refusal Call::ask(ByteView to, ByteView message, Duration timeout, ByteView
                                   name_of_message(shard_, turn_.workspace.programs, fingerprint)));
     }
     if (turn_.rerun != nullptr) return rerun_is_unsafe;  // The reply would bear the id of the earlier run's ask.
-    if (const abi::Refusal refusal = admit_send(to, message)) return refusal;
+    if (const abi::Refusal refusal = admit_send(to, message))
+        return names_service(shard_, to) ? call_service(to, message, timeout, purpose, id) : refusal;
     const std::string timer = seal(Envelope{Envelope::Kind::timeout, purpose});
     if (const abi::Refusal refusal = schedule(timeout, purpose, timer, id)) return refusal;
     perform<&Call::do_send>(to, ByteView(seal(Envelope{Envelope::Kind::question, message, id})));
     return nullptr;
+}
+
+abi::Refusal Call::call_service(ByteView to, ByteView message, Duration timeout, ByteView purpose, std::uint64_t& id) {
+    if (schema::Problem problem = check_call(process_.instance.type(), to, message)) return refuse(std::move(*problem));
+    if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
+    digest(to);
+    if (const abi::Refusal refusal = schedule(timeout, purpose, timer_of_call(purpose), id)) return refusal;
+    perform<&Call::do_call_service>(TimerKey{shard_.now + timeout, id}, to, message);
+    return nullptr;
+}
+
+void Call::do_call_service(TimerKey timer, ByteView to, ByteView message) {
+    if (queue_call(turn_, process_, timer, to, message)) handled_.filled_backlog = handled_.fed_congestion = true;
+    observe(Effect::sent, to, message);
 }
 
 abi::Refusal Call::every(Duration period, ByteView message, std::uint64_t& id) {

@@ -215,7 +215,9 @@ private:
         return asked == 0 ? send(to, message) : answer(to, asked, message);
     }
 
-    // These five are in asks.cpp too.
+    // These are in asks.cpp too.
+    abi::Refusal call_service(ByteView to, ByteView message, Duration timeout, ByteView purpose, std::uint64_t& id);
+    void do_call_service(TimerKey timer, ByteView to, ByteView message);
     [[nodiscard]] std::uint64_t ticket() const;
     abi::Refusal answer(ByteView to, std::uint64_t asked, ByteView message);
     void do_reply_later(Claim claim, ByteView message);

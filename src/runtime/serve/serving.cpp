@@ -14,6 +14,7 @@
 #include "runtime/execute/inputs.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/outside/call_queues.hpp"
 #include "runtime/serve/erasing.hpp"
 #include "runtime/serve/guards.hpp"
 #include "runtime/serve/listing.hpp"
@@ -176,6 +177,10 @@ public:
     void operator()(const request::ListConsumers& /*list*/) {
         if (turn_.outputs != nullptr) answer(answer::Backlogs{summarize_backlogs(shard_, turn_.workspace)});
     }
+
+    void operator()(const request::TakeCalls& take) { serve_calls(turn_, client_, take); }
+    void operator()(const request::AnswerCall& outcome) { serve_calls(turn_, client_, outcome); }
+    void operator()(const request::ListCalls& list) { serve_calls(turn_, client_, list); }
 
     void operator()(const request::Fenced& fenced) {
         using enum RecentCommands::Verdict;

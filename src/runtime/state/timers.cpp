@@ -47,6 +47,10 @@ ByteView TimerSet::message_of(std::uint64_t id) const {
     return (more_->deadlines.contains(key) ? more_->deadlines : more_->messages).at(key);
 }
 
+void TimerSet::replace(std::uint64_t id, std::string message) {
+    (only_.id == id ? only_message_ : more_->messages.at({more_->due_by_id.at(id), id})) = std::move(message);
+}
+
 std::string TimerSet::take(TimerKey key) {
     if (only_.id == key.id) {
         only_.id = 0;

@@ -40,6 +40,8 @@ public:
     [[nodiscard]] std::optional<TimerKey> earliest() const;
     // Empty if there is no such timer.
     [[nodiscard]] ByteView message_of(std::uint64_t id) const;
+    // Of a timer that exists, and is no deadline.
+    void replace(std::uint64_t id, std::string message);
     // Removes the timer and returns its message.
     std::string take(TimerKey key);
     [[nodiscard]] std::size_t size() const { return (only_.id != 0 ? 1 : 0) + (more_ ? more_->due_by_id.size() : 0); }

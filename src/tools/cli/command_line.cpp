@@ -14,6 +14,7 @@
 #include "tools/cli/admin_commands.hpp"
 #include "tools/cli/backup/commands.hpp"
 #include "tools/cli/local_commands.hpp"
+#include "tools/cli/outside_commands.hpp"
 #include "tools/cli/process_commands.hpp"
 #include "tools/cli/table_commands.hpp"
 #include "tools/cli/terminal.hpp"
@@ -79,6 +80,8 @@ public:
         add_table_commands();
         add_box_commands();
         add_token_commands();
+        add_service_commands();
+        add_consumer_commands();
         add_backup_commands();
         add_tools();
         read_numbers_as_decimal(app_);
@@ -403,6 +406,50 @@ private:
             ->required();
     }
 
+    void add_service_commands() {
+        heading_ = "Reach the outside world";
+        CLI::App& service = command(app_, "service", "Set, list or remove the services that handlers ask", nullptr);
+        CLI::App& set = remote(service, "set", "Say where a service is. This replaces all that was set for it",
+                               [this](Session& session) { set_service(session, service_); });
+        set.add_option("NAME", service_.name, "As the module declares it")->required();
+        set.add_option("--url", service_.url, "An ask of NAME/pay is posted to URL/pay")->required()->type_name("URL");
+        set.add_option("--header-file", service_.header_file, "Lines such as Authorization: Bearer SECRET")
+            ->type_name("FILE");
+        set.add_option("--ca-file", service_.ca_file, "Its authorities, in PEM; by default the system's")
+            ->type_name("FILE");
+        set.add_option("--at-once", service_.at_once, "Calls under way in the whole cluster; by default 32");
+        set.add_option("--quota", service_.quota_bytes, "Waiting calls that slow their askers; by default 256 MiB")
+            ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+            ->type_name("BYTES");
+        remote(service, "list", "List the services, with their waiting and failing calls", list_services);
+        remote(service, "remove", "Stop calling a service. Its calls wait",
+               [this](Session& session) { remove_service(session, name_); })
+            .add_option("NAME", name_, "The service's name")
+            ->required();
+    }
+
+    void add_consumer_commands() {
+        CLI::App& consumer = command(app_, "consumer", "Set, list or delete durable consumers", nullptr);
+        CLI::App& set = remote(consumer, "set", "Make a consumer, or change its quota",
+                               [this](Session& session) { set_consumer(session, consumer_); });
+        set.add_option("NAME", consumer_.name, "The consumer's name")->required();
+        CLI::Option* const prefix =
+            set.add_option("--prefix", consumer_.prefix, "Keep the records of processes whose names start so");
+        set.add_option("--types", consumer_.types, "Only these records")
+            ->type_name("NAME,...")
+            ->allow_extra_args(false)
+            ->delimiter(',')
+            ->needs(prefix);
+        set.add_option("--quota,--quota-bytes", consumer_.quota_bytes, "What it may keep; at first 1 GiB")
+            ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+            ->type_name("BYTES");
+        remote(consumer, "list", "List the consumers, with their backlogs", list_consumers);
+        remote(consumer, "delete", "Delete a consumer and the records that it keeps",
+               [this](Session& session) { delete_consumer(session, name_); })
+            .add_option("NAME", name_, "The consumer's name")
+            ->required();
+    }
+
     void add_backup_commands() {
         heading_ = "Back up and export";
         remote(app_, "backup", "Copy one consistent cut of the running cluster into a folder",
@@ -479,6 +526,8 @@ private:
     TailOptions tail_;
     AddBoxOptions add_box_;
     TokenOptions token_;
+    ServiceOptions service_;
+    ConsumerOptions consumer_;
     DeployOptions deploy_;
     ExportOptions export_;
     ReplayArguments replay_;

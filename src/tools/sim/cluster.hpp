@@ -31,6 +31,11 @@ public:
     std::optional<std::string> change(const change::Any& change);
     // Likewise. It tries again while boxes fail, for up to a minute.
     std::optional<std::string> set_table(std::string_view name, ByteView message);
+    // As `tandem service set`, with what answers there.
+    std::optional<std::string> serve(const ServicePlace& place, OutsideService service) {
+        options_.services[place.name] = std::move(service);
+        return change(change::SetService{place});
+    }
     BoxId add_box();
     // Every box has it at once. Returns the hash under which it can be deployed.
     ModuleHash add_module(std::shared_ptr<const Module> module) {

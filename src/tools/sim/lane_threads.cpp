@@ -35,11 +35,13 @@ NodeOptions node_options(const Options& options, NodeShelf& shelf) {
 
 }  // namespace
 
-GatewayThread::GatewayThread(const Site& site, LaneThread& lane)
+GatewayThread::GatewayThread(const Site& site, LaneThread& lane, LaneId id)
     : Thread(site.world),
       site_(site),
       lane_(lane),
-      dispatcher_(site.options.shards, site.world.random().below(request_ids)) {}
+      dispatcher_(site.options.shards, site.world.random().below(request_ids)) {
+    dispatcher_.service_callers().start({site.box, id}, outside_);
+}
 
 void GatewayThread::on_link_broke(BoxId peer) {
     post_soon([this, peer] {
@@ -97,7 +99,7 @@ LaneThread::LaneThread(const Site& site, LaneId id, Thread& control, Agent& agen
       agent_(agent),
       store_(site.world, site.options, *this, site.machine.disk, id, shelf_, lane_),
       lane_(self_, site.options.nodes_per_lane, *this, store_, site.options.lane_tuning),
-      gateway_(site, *this),
+      gateway_(site, *this, id),
       node_outboxes_(site.options.nodes_per_lane) {
     while (nodes_.size() < node_outboxes_.size()) nodes_.push_back(start_node());
     wake(world().now());

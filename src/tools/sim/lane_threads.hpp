@@ -8,6 +8,7 @@
 #include "runtime/node_core.hpp"
 #include "tools/sim/disk.hpp"
 #include "tools/sim/network.hpp"
+#include "tools/sim/outside.hpp"
 
 namespace tandem::sim {
 
@@ -36,7 +37,7 @@ class LaneThread;
 
 class GatewayThread final : public Thread {
 public:
-    GatewayThread(const Site& site, LaneThread& lane);
+    GatewayThread(const Site& site, LaneThread& lane, LaneId id);
 
     // For jobs on this thread.
     Dispatcher& dispatcher() { return dispatcher_; }
@@ -49,6 +50,7 @@ private:
 
     const Site& site_;
     LaneThread& lane_;
+    SimOutside outside_{site_.world, site_.options, *this};
     Dispatcher dispatcher_;
     std::optional<Reviver> reviver_;  // Only the first lane has one.
     Instant tick_at_ = never;

@@ -6,12 +6,20 @@
 
 #include "base/version.hpp"
 #include "cluster/tuning.hpp"
+#include "gateway/dispatch/outside.hpp"
 #include "protocol/requests.hpp"
 #include "replication/tuning.hpp"
 #include "runtime/node_core.hpp"
 #include "tools/sim/world.hpp"
 
 namespace tandem::sim {
+
+struct ServiceAnswer {
+    CallOutcome outcome;
+    Duration takes{2'000};
+};
+// Runs once for each attempt, as that begins.
+using OutsideService = std::function<ServiceAnswer(const ServiceCall&)>;
 
 struct Options {
     std::uint64_t seed = 1;
@@ -26,6 +34,7 @@ struct Options {
     std::shared_ptr<const Module> module;  // What every shard starts with.
     std::map<ModuleHash, std::shared_ptr<const Module>> modules_to_deploy;  // Under hashes other than `first_module`.
     WallTime start = World::first_day;                                      // What the clocks show at first.
+    std::map<std::string, OutsideService, std::less<>> services;
     Trace trace = Trace::off;
     Instant (*handler_clock)() = nullptr;  // Without one, no handler ever seems slow.
 

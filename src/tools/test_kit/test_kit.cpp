@@ -119,7 +119,8 @@ public:
 
     sim::Cluster cluster;
     sim::Client& client;
-    std::uint64_t commands = 0;  // Deploys and resumptions so far.
+    std::uint64_t commands = 0;                                                // Deploys and resumptions so far.
+    std::map<std::pair<std::string, std::uint32_t>, EncodedService> services;  // By name and request.
 
 private:
     void require_no_problem() const {
@@ -263,6 +264,25 @@ std::string TestCluster::call_encoded(std::string_view process, std::string_view
     }
     const std::optional<std::string> parked = why_parked(process);
     simulation_->fail(fmt::format("{} did not reply{}", process, parked ? ", and is parked: " + *parked : ""));
+}
+
+void TestCluster::serve_encoded(std::string_view service, std::uint32_t request_fingerprint, EncodedService answer) {
+    const std::string name(service);
+    simulation_->services[{name, request_fingerprint}] = std::move(answer);
+    const auto serve = [name, &services = simulation_->services](const ServiceCall& call) -> sim::ServiceAnswer {
+        const auto found = services.find({name, schema::fingerprint_in(call.request)});
+        if (found == services.end()) return {};
+        const ServiceAttempt attempt{std::string(call.to.substr(name.size())),
+                                     fmt::format("{:016x}{:016x}", static_cast<std::uint64_t>(call.key.high),
+                                                 static_cast<std::uint64_t>(call.key.low))};
+        try {
+            std::string reply = found->second(attempt, call.request);
+            return {{reply.empty() ? CallOutcome::Kind::failed : CallOutcome::Kind::replied, std::move(reply)}};
+        } catch (const ServiceRefusal& refusal) {
+            return {{CallOutcome::Kind::refused, refusal.what()}};
+        }
+    };
+    if (const auto refusal = simulation_->cluster.serve({.name = name}, serve)) simulation_->fail(*refusal);
 }
 
 void TestCluster::set_encoded_table(std::string_view name, std::string_view message) {

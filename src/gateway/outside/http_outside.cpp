@@ -1,0 +1,108 @@
+#include "gateway/outside/http_outside.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/pchars.hpp>
+
+#include "module/schema/json.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+constexpr std::size_t quoted_answer_bytes = 500;
+
+// It grows, so that a lost request is soon made again and a very slow service still gets through.
+Duration patience_for(const ServiceCall& call) {
+    return std::chrono::seconds(20) * (1 + std::min(call.failures, 5U));
+}
+
+// In the form of a UUID, which some services ask for.
+std::string key_header(CallKey key) {
+    const std::string digits =
+        fmt::format("{:016x}{:016x}", static_cast<std::uint64_t>(key.high), static_cast<std::uint64_t>(key.low));
+    const std::string_view text = digits;
+    return fmt::format("Idempotency-Key: {}-{}-4{}-8{}-{}", text.substr(0, 8), text.substr(8, 4), text.substr(13, 3),
+                       text.substr(17, 3), text.substr(20));
+}
+
+std::string url_of(const ServicePlace& place, std::string_view to) {
+    constexpr auto path_letters = boost::urls::pchars + '/';
+    const std::string_view path = to.substr(to.find('/') + (place.url.ends_with('/') ? 1 : 0));
+    return place.url + boost::urls::encode(path, path_letters);
+}
+
+CallOutcome outcome_of(PostResult result) {
+    using enum CallOutcome::Kind;
+    const long status = result.status;
+    if (status == 0) return {failed, std::move(result.text)};
+    // The body is left out, since every reader of the list sees this, and a service may quote a header.
+    if (status == 408 || status == 429 || status >= 500)
+        return {failed, fmt::format("the service answered {}", status), result.retry_after};
+    if (status / 100 != 2)
+        return {refused,
+                fmt::format("the service answered {}: {}", status, result.text.substr(0, quoted_answer_bytes))};
+    if (result.is_too_large) return {refused, "the service succeeded, but its answer is over the limit of 1 MiB"};
+    return {replied, std::move(result.text)};
+}
+
+}  // namespace
+
+std::vector<std::string> HttpOutside::declared_services() {
+    std::vector<std::string> names;
+    if (const schema::Schema* const schema = services_.catalog.current()) {
+        for (const schema::Service& service : schema->services()) names.push_back(service.name);
+    }
+    return names;
+}
+
+// The request is written by the module that made it, so that one key always has one body, whatever is deployed.
+void HttpOutside::attempt(const std::shared_ptr<const ServicePlace>& place, const ServiceCall& call, Instant start_by,
+                          std::function<void(CallOutcome)> done) {
+    const std::uint64_t id = ++last_id_;
+    awaited_.emplace(id, std::move(done));
+    const schema::Schema* const schema = services_.catalog.schema_of(call.request);
+    Buffer body;
+    const schema::Problem problem =
+        schema == nullptr ? "this box does not have the request's module yet"
+                          : value_to_json(*schema, schema->find_message(schema::fingerprint_in(call.request))->type,
+                                          call.request.substr(schema::fingerprint_size), body);
+    if (problem) return services_.post([this, id, why = *problem] { on_result({id, 0, why}); });
+    poster_for(*place).post({id, place, url_of(*place, call.to), key_header(call.key), std::string(body.view()),
+                             start_by, patience_for(call)});
+}
+
+Poster& HttpOutside::poster_for(const ServicePlace& place) {
+    const auto on_results = [this](std::vector<PostResult> results) {
+        services_.post([this, all = std::make_shared<std::vector<PostResult>>(std::move(results))] {
+            for (PostResult& result : *all) on_result(std::move(result));
+        });
+    };
+    return posters_.try_emplace({place.name, place.ca.empty()}, on_results).first->second;
+}
+
+void HttpOutside::on_result(PostResult result) {
+    const auto awaited = awaited_.find(result.id);
+    const std::function<void(CallOutcome)> done = std::move(awaited->second);
+    awaited_.erase(awaited);
+    done(outcome_of(std::move(result)));
+}
+
+std::string HttpOutside::type_of(const ServiceCall& call) {
+    const schema::Schema* const schema = services_.catalog.schema_of(call.request);
+    return schema == nullptr ? "" : schema->find_message(schema::fingerprint_in(call.request))->name;
+}
+
+std::optional<Outside::Reply> HttpOutside::read_reply(const ServiceCall& call, ByteView text, ModuleHash module) {
+    const schema::Schema* const schema = services_.catalog.find(module);
+    if (schema == nullptr) return std::nullopt;
+    const schema::Service* const service = schema->find_service(call.to.substr(0, call.to.find('/')), type_of(call));
+    Buffer message;
+    schema::Problem problem = service == nullptr ? "the module no longer declares this service for this request"
+                                                 : reply_from_json(*schema, service->reply, text, message);
+    if (message.size() > limits::message_bytes) problem = "it is over the limit of 1 MiB";
+    if (problem) return Reply{.problem = "the service succeeded, but its answer cannot be read: " + *problem};
+    return Reply{std::string(message.view())};
+}
+
+}  // namespace tandem::gateway

@@ -1,0 +1,239 @@
+#include "gateway/outside/poster.hpp"
+
+#include <poll.h>
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <csignal>
+#include <deque>
+
+#include "base/os/priority.hpp"
+#include "gateway/limits.hpp"
+#include "gateway/outside/curl_library.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr long connecting_ms = 5000;
+constexpr long most_idle_connections = 4096;
+
+struct Transfer {
+    CURL* handle = nullptr;
+    Post post;
+    PostResult result;
+    std::vector<curl_slist> headers;  // They point into `post`, and so cost no allocation for each line.
+};
+
+std::size_t take_body(char* bytes, std::size_t /*one*/, std::size_t count, void* transfer) {
+    PostResult& result = static_cast<Transfer*>(transfer)->result;
+    result.is_too_large = result.text.size() + count > limits::message_bytes;
+    if (result.is_too_large) return 0;
+    result.text.append(bytes, count);
+    return count;
+}
+
+// A node that the host starts must not inherit it.
+curl_socket_t open_private_socket(void* /*unused*/, curlsocktype /*purpose*/, curl_sockaddr* address) {
+    return ::socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
+}
+
+void list_headers(Transfer& transfer) {
+    std::vector<curl_slist>& lines = transfer.headers;
+    lines.clear();
+    // libcurl only reads them. NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+    const auto add = [&](const char* line) { lines.push_back({const_cast<char*>(line), nullptr}); };
+    add("Content-Type: application/json");
+    add("Expect:");
+    add(transfer.post.key_header.c_str());
+    for (const std::string& line : transfer.post.place->headers) add(line.c_str());
+    for (std::size_t place = 1; place < lines.size(); ++place) lines[place - 1].next = &lines[place];
+}
+
+}  // namespace
+
+class Poster::Loop {
+public:
+    explicit Loop(Poster& poster) : poster_(poster) {
+        if (multi_ == nullptr) throw std::bad_alloc();
+        curl_.multi_setopt(multi_, CURLMOPT_SOCKETFUNCTION, &Loop::on_socket);
+        curl_.multi_setopt(multi_, CURLMOPT_SOCKETDATA, this);
+        curl_.multi_setopt(multi_, CURLMOPT_TIMERFUNCTION, &Loop::on_timer);
+        curl_.multi_setopt(multi_, CURLMOPT_TIMERDATA, this);
+        curl_.multi_setopt(multi_, CURLMOPT_MAXCONNECTS, most_idle_connections);
+        watch(poster.posts_.fd(), EPOLLIN);
+        watch(poster.stop_.fd(), EPOLLIN);
+    }
+    Loop(const Loop&) = delete;
+    Loop& operator=(const Loop&) = delete;
+    ~Loop() {
+        for (const Transfer& transfer : transfers_) {
+            curl_.multi_remove_handle(multi_, transfer.handle);
+            curl_.easy_cleanup(transfer.handle);
+        }
+        curl_.multi_cleanup(multi_);
+    }
+
+    // False once it is to stop.
+    bool turn() {
+        std::array<epoll_event, 64> events{};
+        const auto wait = std::chrono::ceil<milliseconds>(timer_.value_or(Instant::max()) - steady_now()).count();
+        const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(),
+                                       timer_ ? static_cast<int>(std::max<std::int64_t>(wait, 0)) : -1);
+        for (const epoll_event& event : std::span(events.data(), static_cast<std::size_t>(std::max(count, 0)))) {
+            if (event.data.fd == poster_.stop_.fd()) return false;
+            if (event.data.fd == poster_.posts_.fd()) continue;
+            act(event.data.fd, ((event.events & (EPOLLIN | EPOLLHUP | EPOLLERR)) != 0 ? CURL_CSELECT_IN : 0) |
+                                   ((event.events & EPOLLOUT) != 0 ? CURL_CSELECT_OUT : 0));
+        }
+        pass_on_results();
+        poster_.posts_.take(new_posts_);
+        for (Post& post : new_posts_) begin(std::move(post));
+        if (timer_ && *timer_ <= steady_now()) {
+            timer_.reset();
+            act(CURL_SOCKET_TIMEOUT, 0);
+        }
+        pass_on_results();
+        return true;
+    }
+
+private:
+    static int on_socket(CURL* /*handle*/, curl_socket_t socket, int what, void* loop, void* /*unused*/) {
+        Loop& self = *static_cast<Loop*>(loop);
+        if (what == CURL_POLL_REMOVE) {
+            ::epoll_ctl(self.epoll_.get(), EPOLL_CTL_DEL, socket, nullptr);
+        } else {
+            self.watch(socket, (what == CURL_POLL_OUT ? 0U : EPOLLIN) | (what == CURL_POLL_IN ? 0U : EPOLLOUT));
+        }
+        return 0;
+    }
+
+    static int on_timer(CURLM* /*multi*/, long wait_ms, void* loop) {
+        static_cast<Loop*>(loop)->timer_ =
+            wait_ms < 0 ? std::nullopt : std::optional(steady_now() + milliseconds(wait_ms));
+        return 0;
+    }
+
+    void watch(int fd, std::uint32_t events) const {
+        epoll_event event{.events = events, .data = {.fd = fd}};
+        if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) != 0)
+            ::epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, fd, &event);
+    }
+
+    void act(curl_socket_t socket, int events) const {
+        int running = 0;
+        curl_.multi_socket_action(multi_, socket, events, &running);
+    }
+
+    Transfer& idle_transfer() {
+        if (!idle_.empty()) {
+            Transfer& transfer = *idle_.back();
+            idle_.pop_back();
+            return transfer;
+        }
+        CURL* const handle = curl_.easy_init();
+        if (handle == nullptr) throw std::bad_alloc();
+        Transfer& transfer = transfers_.emplace_back(handle);
+        curl_.easy_setopt(handle, CURLOPT_PRIVATE, &transfer);
+        curl_.easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
+        curl_.easy_setopt(handle, CURLOPT_WRITEFUNCTION, &take_body);
+        curl_.easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, &open_private_socket);
+        curl_.easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+        curl_.easy_setopt(handle, CURLOPT_PROXY, "");
+        curl_.easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+        curl_.easy_setopt(handle, CURLOPT_USERAGENT, "tandem");
+        curl_.easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, connecting_ms);
+        return transfer;
+    }
+
+    void begin(Post post) {
+        if (steady_now() > post.start_by) return results_.push_back({post.id, 0, "the box was too late to call"});
+        Transfer& transfer = idle_transfer();
+        transfer.post = std::move(post);
+        transfer.result = {transfer.post.id};
+        list_headers(transfer);
+        CURL* const handle = transfer.handle;
+        if (const std::string& ca = transfer.post.place->ca; !ca.empty()) {
+            // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+            curl_blob blob{const_cast<char*>(ca.data()), ca.size(), CURL_BLOB_NOCOPY};
+            curl_.easy_setopt(handle, CURLOPT_CAINFO_BLOB, &blob);
+            curl_.easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+        }
+        curl_.easy_setopt(handle, CURLOPT_URL, transfer.post.url.c_str());
+        curl_.easy_setopt(handle, CURLOPT_HTTPHEADER, transfer.headers.data());
+        curl_.easy_setopt(handle, CURLOPT_POSTFIELDSIZE, static_cast<long>(transfer.post.body.size()));
+        curl_.easy_setopt(handle, CURLOPT_POSTFIELDS, transfer.post.body.c_str());
+        curl_.easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(transfer.post.patience / milliseconds(1)));
+        curl_.multi_add_handle(multi_, handle);
+    }
+
+    void pass_on_results() {
+        int left = 0;
+        while (const CURLMsg* const news = curl_.multi_info_read(multi_, &left)) {
+            Transfer* transfer = nullptr;
+            curl_.easy_getinfo(news->easy_handle, CURLINFO_PRIVATE, &transfer);
+            end(*transfer, news->data.result);
+        }
+        if (!results_.empty()) poster_.on_results_(std::exchange(results_, {}));
+    }
+
+    void end(Transfer& transfer, CURLcode code) {
+        PostResult& result = transfer.result;
+        if (code == CURLE_OK || result.is_too_large) {
+            curl_off_t seconds = 0;
+            curl_.easy_getinfo(transfer.handle, CURLINFO_RESPONSE_CODE, &result.status);
+            curl_.easy_getinfo(transfer.handle, CURLINFO_RETRY_AFTER, &seconds);
+            result.retry_after = std::chrono::seconds(std::clamp<curl_off_t>(seconds, 0, 60));
+        } else {
+            result.text = curl_.easy_strerror(code);
+        }
+        results_.push_back(std::move(result));
+        curl_.multi_remove_handle(multi_, transfer.handle);
+        idle_.push_back(&transfer);
+    }
+
+    Poster& poster_;
+    const CurlLibrary& curl_ = CurlLibrary::get();
+    os::Fd epoll_{os::checked(::epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll")};
+    std::optional<Instant> timer_;
+    std::deque<Transfer> transfers_;
+    std::vector<Transfer*> idle_;
+    std::vector<Post> new_posts_;
+    std::vector<PostResult> results_;
+    CURLM* multi_ = curl_.multi_init();
+};
+
+Poster::Poster(OnResults on_results) : on_results_(std::move(on_results)) {}
+
+Poster::~Poster() {
+    stop_.ring();
+    thread_.join();
+}
+
+void Poster::run() {
+    ::pthread_setname_np(::pthread_self(), "poster");
+    os::give_way();
+    sigset_t broken_pipe;
+    ::sigemptyset(&broken_pipe);
+    ::sigaddset(&broken_pipe, SIGPIPE);
+    ::pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
+    std::optional<Loop> loop;
+    // While libcurl cannot be had, each post fails with the reason.
+    for (std::vector<Post> posts; !loop;) {
+        std::array<pollfd, 2> fds{{{stop_.fd(), POLLIN, 0}, {posts_.fd(), POLLIN, 0}}};
+        if (::poll(fds.data(), fds.size(), -1) > 0 && fds[0].revents != 0) return;
+        try {
+            loop.emplace(*this);
+        } catch (const std::runtime_error& error) {
+            posts_.take(posts);
+            for (const Post& post : posts) on_results_({{post.id, 0, error.what()}});
+        }
+    }
+    while (loop->turn()) {
+    }
+}
+
+}  // namespace tandem::gateway

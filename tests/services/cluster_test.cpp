@@ -1,0 +1,200 @@
+// A running cluster that calls real HTTP services on loopback.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "io/config/keys.hpp"
+#include "services/market.hpp"
+#include "support/outcomes.hpp"
+#include "support/test_cluster.hpp"
+
+namespace tandem::support {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::Not;
+
+std::int64_t total_of(TestCluster& cluster, const std::string& field) {
+    std::int64_t total = 0;
+    std::istringstream lines(cluster.tandem({"export", "payer/", "--fields", field}).out);
+    for (std::string line; std::getline(lines, line);) total += rest::parse_json(line).at("state").at(field).as_int64();
+    return total;
+}
+
+void set_market(TestCluster& cluster, const std::string& url, std::vector<std::string> more = {}) {
+    more.insert(more.begin(), {"service", "set", "market", "--url", url});
+    const Outcome set = cluster.tandem(more);
+    ASSERT_EQ(set.status, 0) << set;
+}
+
+boost::json::value listed_market(TestCluster& cluster) {
+    return cluster.client().get("/v1/services").at("services").at(1);
+}
+
+TEST(Services, PayExactlyOnceThroughFailuresKillsASplitAndADeploy) {
+    constexpr int payers = 40;
+    constexpr int each = 60;
+    Market market;
+    std::atomic<unsigned> turn = 0;
+    const HttpService service([&](const ServiceRequest& request) {
+        ServiceResponse response = market.pay(request);
+        constexpr std::array statuses{200, 500, 200, 0, 200, 429, 200, 200, 408, 200, 200};
+        response.status = statuses[turn++ % statuses.size()];
+        std::this_thread::sleep_for(20ms);
+        return response;
+    });
+    TestCluster cluster({.module = PAYERS});
+    set_market(cluster, service.url());
+    for (int payer = 0; payer < payers; ++payer)
+        cluster.send(fmt::format("payer/{}", payer), "Pay",
+                     fmt::format(R"({{"cents":3,"count":2,"then":{}}})", each - 2));
+
+    const auto make_progress = [&] {
+        const std::size_t goal = std::min<std::size_t>(market.keys() + 100, payers * each);
+        ASSERT_TRUE(eventually([&] { return market.keys() >= goal; }));
+    };
+    for (BoxId box = 0; box < 5; ++box) {  // One of them makes the calls.
+        make_progress();
+        cluster.kill(box);
+        make_progress();
+        cluster.start(box);
+        ASSERT_EQ(cluster.tandem({"status", "--wait"}).status, 0);
+        if (box == 0) {
+            ASSERT_EQ(cluster.tandem({"split", "--to", "9"}).status, 0);
+        } else if (box == 1) {
+            const Outcome deployed = cluster.tandem({"deploy", PAYERS_WITH_FEES});
+            ASSERT_EQ(deployed.status, 0) << deployed;
+        }
+    }
+    EXPECT_TRUE(eventually([&] { return total_of(cluster, "paid") == payers * each; }));
+    EXPECT_EQ(total_of(cluster, "cents"), 3 * payers * each);
+    EXPECT_EQ(total_of(cluster, "late") + total_of(cluster, "timeouts"), 0);
+    EXPECT_EQ(market.keys(), payers * each);
+    EXPECT_TRUE(market.is_consistent());
+    EXPECT_EQ(listed_market(cluster).at("waiting"), 0);
+}
+
+TEST(Services, GetTheSameKeysFromARestoredClusterOnceItIsReleased) {
+    Market market;
+    std::atomic<bool> is_up = false;
+    const HttpService service([&](const ServiceRequest& request) {
+        const ServiceResponse paid = market.pay(request);
+        return is_up ? paid : ServiceResponse{503};
+    });
+    const TempFolder backup;
+    {
+        TestCluster first({.module = PAYERS, .boxes = 3});
+        set_market(first, service.url());
+        first.send("payer/waiting", "Pay", R"({"count":5})");
+        ASSERT_TRUE(eventually([&] { return listed_market(first).at("failing") == 5; }));
+        EXPECT_THAT(first.tandem({"service", "list"}).out, HasSubstr("the service answered 503"));
+        ASSERT_EQ(first.tandem({"backup", "--to", backup.path()}).status, 0);
+        is_up = true;
+        first.send("payer/after-the-cut", "Pay", R"({"count":5})");
+        ASSERT_TRUE(eventually([&] { return total_of(first, "paid") == 10; }));
+    }
+    const std::size_t attempts = market.attempts();
+
+    TestCluster second({.module = PAYERS, .boxes = 3, .shards = 7});
+    set_market(second, service.url());
+    const Outcome restored = second.tandem({"restore", "--from", backup.path()});
+    ASSERT_EQ(restored.status, 0) << restored;
+    EXPECT_EQ(listed_market(second).at("waiting"), 5);
+    EXPECT_EQ(second.client().get("/v1/consumers").at("consumers").as_array().size(), 0U);
+    std::this_thread::sleep_for(2s);
+    EXPECT_EQ(market.attempts(), attempts);
+
+    ASSERT_EQ(second.tandem({"release"}).status, 0);
+    second.send("payer/after-the-cut", "Pay", R"({"count":5})");
+    EXPECT_TRUE(eventually([&] { return total_of(second, "paid") == 10; }));
+    EXPECT_EQ(market.keys(), 10U);
+    EXPECT_TRUE(market.is_consistent());
+}
+
+TEST(Services, TellTheAskerOfEachAnswerThatIsNoReply) {
+    const std::map<std::string, ServiceResponse> answers{{"/v2/declined", {402, "no funds"}},
+                                                         {"/v2/moved", {307, "", "Location: /v2/blank\r\n"}},
+                                                         {"/v2/garbled", {200, R"({"cents":"many"})"}},
+                                                         {"/v2/huge", {200, std::string(2 << 20, ' ')}},
+                                                         {"/v2/blank", {200, ""}},
+                                                         {"/v2/a%20b%3Fc%23/%25%C3%A9", {201, R"({"cents":9})"}}};
+    const HttpService service([&](const ServiceRequest& request) {
+        return answers.contains(request.target) ? answers.at(request.target) : ServiceResponse{404, request.target};
+    });
+    TestCluster cluster({.module = PAYERS, .boxes = 3});
+    set_market(cluster, service.url() + "/v2/");
+    const auto outcome_of = [&](const std::string& path) {
+        const std::string name = "payer/" + path;
+        cluster.send(name, "Pay", fmt::format(R"({{"to":"market/{}"}})", path));
+        boost::json::value state;
+        EXPECT_TRUE(eventually([&] {
+            state = cluster.state(name);
+            return state.at("paid") == 1 || !state.at("refusals").as_array().empty();
+        }));
+        return serialize(state.at(state.at("paid") == 1 ? "cents" : "refusals"));
+    };
+    EXPECT_EQ(outcome_of("declined"), R"(["Payment to market/declined: the service answered 402: no funds"])");
+    EXPECT_THAT(outcome_of("moved"), HasSubstr("answered 307"));
+    EXPECT_THAT(outcome_of("garbled"), HasSubstr("succeeded, but its answer cannot be read"));
+    EXPECT_THAT(outcome_of("huge"), HasSubstr("over the limit"));
+    EXPECT_EQ(outcome_of("blank"), "0");
+    EXPECT_EQ(outcome_of("a b?c#/%é"), "9");
+}
+
+TEST(Services, GetTheirSecretsOnlyOverACheckedConnectionAndNobodyElseSeesThem) {
+    const Authority authority = make_authority();
+    std::atomic<int> calls = 0;
+    const HttpService service(
+        [&](const ServiceRequest& request) {
+            ++calls;
+            return ServiceResponse{request.authorization == "Bearer hush-hush" ? 200 : 401, "{}"};
+        },
+        issue_keys(authority, {.name = "market", .address = "127.0.0.1", .port = 1}, 0));
+    const TempFolder files;
+    const std::string headers = files.path() / "headers";
+    const std::string ca = files.path() / "ca.pem";
+    std::ofstream(headers) << "Authorization: Bearer hush-hush\r\n\n";
+    std::ofstream(ca) << authority.certificate;
+
+    TestCluster cluster({.module = PAYERS, .boxes = 3});
+    set_market(cluster, service.url(), {"--header-file", headers});
+    cluster.send("payer/a", "Pay", "{}");
+    EXPECT_TRUE(eventually([&] { return cluster.tandem({"service", "list"}).out.find("certificate") != SIZE_MAX; }));
+    EXPECT_EQ(calls, 0);
+    set_market(cluster, service.url(), {"--header-file", headers, "--ca-file", ca});
+    EXPECT_TRUE(eventually([&] { return cluster.state("payer/a").at("paid") == 1; }));
+
+    for (const char* target : {"/v1/services", "/v1/history", "/v1/status", "/v1/map", "/metrics"})
+        EXPECT_THAT(cluster.call(0, {.target = target}).body, Not(HasSubstr("hush"))) << target;
+    const std::map<std::string, std::string> mistakes{
+        {R"({"url":"ftp://127.0.0.1/"})", "expected http"},
+        {R"({"url":"http://me:hush@127.0.0.1/"})", "into a header"},
+        {R"({"url":"http://127.0.0.1/?a=1"})", "cannot have ?"},
+        {R"({"url":"http://127.0.0.1/","headers":["hush"]})", "NAME: VALUE"},
+        {R"({"url":"http://127.0.0.1/","headers":["A: hush\r\nB: 1"]})", "NAME: VALUE"},
+        {R"({"url":"http://127.0.0.1/","headers":["idempotency-key: hush"]})", "itself"},
+        {R"({"url":"http://127.0.0.1/","at_once":0})", "at_once"}};
+    for (const auto& [body, words] : mistakes) {
+        const rest::Response refused = cluster.client().call({"PUT", "/v1/services/market", body});
+        EXPECT_EQ(refused.status, 400U) << body;
+        EXPECT_THAT(refused.body, testing::AllOf(HasSubstr(words), Not(HasSubstr("hush"))));
+    }
+    EXPECT_EQ(cluster.tandem({"service", "remove", "market"}).status, 0);
+    EXPECT_TRUE(eventually([&] { return listed_market(cluster).at("url").is_null(); }));
+}
+
+TEST(ConsumerCommands, SetListAndDelete) {
+    TestCluster cluster({.module = PAYERS, .boxes = 3});
+    EXPECT_THAT(cluster.tandem({"consumer", "set", "books"}).err, HasSubstr("give --prefix"));
+    EXPECT_THAT(cluster.tandem({"consumer", "set", "books", "--prefix", "payr/"}).err, HasSubstr("payer"));
+    EXPECT_EQ(cluster.tandem({"consumer", "set", "books", "--prefix", "payer/", "--types", "Payment"}).status, 0);
+    EXPECT_EQ(cluster.tandem({"consumer", "set", "books", "--quota", "2MiB"}).status, 0);
+    EXPECT_EQ(cluster.tandem({"consumer", "list", "--json"}).json().at_pointer("/consumers/0/quota_bytes"), 2 << 20);
+    EXPECT_THAT(cluster.tandem({"consumer", "list"}).out, testing::ContainsRegex("books +payer/. +Payment +0"));
+    EXPECT_EQ(cluster.tandem({"consumer", "delete", "books"}).status, 0);
+    EXPECT_THAT(cluster.tandem({"consumer", "list"}).out, Not(HasSubstr("books")));
+}
+
+}  // namespace
+}  // namespace tandem::support

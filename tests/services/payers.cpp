@@ -1,0 +1,5 @@
+#include "payers.hpp"
+
+TANDEM_MODULE(types) {
+    payers::define(types);
+}
