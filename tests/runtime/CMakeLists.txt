@@ -5,7 +5,7 @@ target_link_libraries(runtime_rig PUBLIC tandem_runtime)
 tandem_test(runtime runtime_rig)
 
 find_package(benchmark REQUIRED)
-add_executable(runtime_benchmark benchmark.cpp grid_benchmark.cpp)
+add_executable(runtime_benchmark benchmark.cpp grid_benchmark.cpp pauses_benchmark.cpp)
 target_link_libraries(runtime_benchmark PRIVATE tandem_runtime tandem_pipe benchmark::benchmark_main)
 target_compile_definitions(runtime_benchmark PRIVATE GRID_MODULE="$<TARGET_FILE:grid>")
 add_dependencies(runtime_benchmark grid)

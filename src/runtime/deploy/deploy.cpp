@@ -90,7 +90,9 @@ schema::Problem convert_state(Turn& turn, const Process& process, const Program&
     turn.workspace.activity.state_bytes = std::min(room_to_grow * state.size(), limits::state_bytes);
     schema::Conversion rules = loss.conversion(edition_of(turn.shard));
     rules.vets = turn.shard.protocol >= protocol_of_0_6;
-    const schema::Problem problem = converted.migrate(*type, state.view(), process.instance.type(), rules);
+    const bool is_same = turn.shard.protocol >= protocol_of_0_6 && program.has_same_state_as(process.instance.type());
+    const schema::Problem problem = is_same ? converted.load({type, state.view()})
+                                            : converted.migrate(*type, state.view(), process.instance.type(), rules);
     if (!problem) return std::nullopt;
     return fmt::format("the module cannot read the state of {}: {}", process.name, *problem);
 }

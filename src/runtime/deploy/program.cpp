@@ -72,11 +72,14 @@ const ProcessType* Program::table_of_type(std::uint32_t fingerprint) const {
     return found == tables_.end() ? nullptr : &*found;
 }
 
-bool Program::reads_every_state_of(const ProcessType& earlier) const {
-    const auto [known, is_new] = reads_every_state_of_.try_emplace(&earlier);
-    if (is_new) {
-        const ProcessType* const later = type_of(earlier.name + '/');
-        known->second = later != nullptr && always_converts(earlier, *later);
+Program::Fit Program::fit_of(const ProcessType& earlier) const {
+    const auto [known, is_new] = fits_.try_emplace(&earlier, Fit::unsure);
+    if (!is_new) return known->second;
+    if (const ProcessType* const later = type_of(earlier.name + '/');
+        later != nullptr && always_converts(earlier, *later)) {
+        const bool is_same = schema::identical(earlier.program->schema(), earlier.description->state, schema(),
+                                               later->description->state, schema::Edition::current);
+        known->second = is_same ? Fit::same : Fit::converts;
     }
     return known->second;
 }

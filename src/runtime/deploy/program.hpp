@@ -87,15 +87,22 @@ public:
     [[nodiscard]] const ProcessType* table_of_type(std::uint32_t fingerprint) const;
 
     // Whether the types alone show that this module can take over any state of another module's type.
-    [[nodiscard]] bool reads_every_state_of(const ProcessType& earlier) const;
+    [[nodiscard]] bool reads_every_state_of(const ProcessType& earlier) const { return fit_of(earlier) != Fit::unsure; }
+    // Whether it can even load each as it is.
+    [[nodiscard]] bool has_same_state_as(const ProcessType& earlier) const { return fit_of(earlier) == Fit::same; }
 
 private:
+    enum class Fit : std::uint8_t { unsure, converts, same };
+
+    // Remembered, since comparing two types takes longer than loading a small state.
+    [[nodiscard]] Fit fit_of(const ProcessType& earlier) const;
+
     std::vector<ProcessType> types_;
     std::vector<ProcessType> tables_;
     ModuleHash hash_;
     std::shared_ptr<const Module> module_;
     bool has_enums_ = !schema().enums().empty();  // Asked for each record, and the schema lies in cold memory.
-    mutable std::map<const ProcessType*, bool> reads_every_state_of_;
+    mutable std::map<const ProcessType*, Fit> fits_;
 };
 
 // Loads each module once and keeps it, since processes and old messages may refer to it at any later time.

@@ -20,8 +20,9 @@ public:
     Instance& operator=(const Instance&) = delete;
     ~Instance() { reset(); }
 
-    // These two are for steps. They fill an empty Instance, and leave it empty if there is a problem.
+    // These three are for steps. They fill an empty Instance, and leave it empty if there is a problem.
     [[nodiscard]] schema::Problem start(const ProcessType& type);
+    [[nodiscard]] schema::Problem load(const Saved& saved);
     [[nodiscard]] schema::Problem migrate(const ProcessType& type, ByteView state, const ProcessType& earlier,
                                           const schema::Conversion& rules);
     // Fills an empty Instance with a copy of the bytes. Having no object, it needs `load_kept`, in a step, to run.
@@ -56,7 +57,6 @@ public:
 private:
     enum class Form : std::uint8_t { object, kept_bytes, borrowed_bytes };
 
-    [[nodiscard]] schema::Problem load(const Saved& saved);
     [[nodiscard]] ByteView bytes() const { return {static_cast<const char*>(data_), size_}; }
 
     void* data_ = nullptr;
