@@ -57,7 +57,7 @@ Drill Drills::run(std::uint32_t turn) {
             scan("total");
             break;
         case Drill::Kind::backup:
-            back_up();
+            back_up(turn);
             break;
         case Drill::Kind::deploy:
             deploy(turn);
@@ -72,11 +72,9 @@ void Drills::run_tandem(std::vector<std::string> arguments) const {
     run_tool(arguments);
 }
 
-// Into an empty folder, so that each writes the whole state.
-void Drills::back_up() const {
-    const std::filesystem::path to = folder_ / "backup";
-    run_tandem({"backup", "--to", to});
-    std::filesystem::remove_all(to);
+// Into an empty folder, so that each writes the whole state. Deleting it during the run would stall the journals.
+void Drills::back_up(std::uint32_t turn) const {
+    run_tandem({"backup", "--to", folder_ / fmt::format("backup-{}", turn)});
 }
 
 // A module is known by its file's hash, so a line at the end of the file makes the same code a new one.

@@ -36,7 +36,7 @@ private:
     void broadcast();
     // Returns the lines.
     std::string scan(std::string_view fields);
-    void back_up() const;
+    void back_up(std::uint32_t turn) const;
     void deploy(std::uint32_t turn) const;
     void run_tandem(std::vector<std::string> arguments) const;
 

@@ -48,6 +48,15 @@ void File::sync() const {
     checked(::fsync(fd()), "cannot sync {}", path_.native());
 }
 
+void File::write_back(std::uint64_t offset, std::uint64_t size) const {
+    constexpr unsigned flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    // An error of the disk is reported only once, so `sync` would not find it again.
+    const int result = ::sync_file_range(fd(), static_cast<off_t>(offset), static_cast<off_t>(size), flags);
+    if (result != 0 && errno != ENOSYS && errno != EOPNOTSUPP && errno != EINVAL)
+        checked(result, "cannot write {}", path_.native());
+    ::posix_fadvise(fd(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
+}
+
 // Not std::async or std::thread, whose threads call the allocator. Each would get a heap of its own, which stays.
 void sync_together(std::span<const File* const> files) {
     struct Sync {

@@ -25,6 +25,8 @@ public:
     [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<char> into) const;
     void write_at(std::uint64_t offset, ByteView bytes) const;
     void sync() const;
+    // Waits until the disk has taken those bytes, and drops them from the cache. Only `sync` makes them safe.
+    void write_back(std::uint64_t offset, std::uint64_t size) const;
 
 private:
     std::filesystem::path path_;

@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 
 constexpr std::uint32_t backup_format = 1;
 constexpr std::uint64_t largest_extent = std::uint64_t{4} << 20U;  // Unless it is one item.
+// Left in the cache, a whole pack would reach the disk at once, and a journal on that disk would wait behind it.
+constexpr std::size_t write_bytes = std::size_t{1} << 20U;
 // A pack of which a backup uses less than this share is not used again, so the folder cannot fill with dead items.
 constexpr std::uint64_t least_live_percent = 50;
 
@@ -218,7 +220,7 @@ void ShardWriter::add(ByteView item) {
     const auto stored = stored_.find(hash_of(item));
     const Place place = stored != stored_.end() ? stored->second : Place{pack_, written_ + unwritten_.size()};
     if (stored == stored_.end()) unwritten_.append(item);
-    if (unwritten_.size() >= largest_extent) flush();
+    if (unwritten_.size() >= write_bytes) flush();
 
     const auto runs_on = [&](const Extent& last) {
         return last.pack == place.pack && last.offset + last.size == place.offset &&
@@ -237,6 +239,7 @@ void ShardWriter::flush() {
     if (unwritten_.empty()) return;
     if (!file_) file_.emplace(archive_.pack_file(pack_), O_WRONLY | O_CREAT | O_EXCL);
     file_->write_at(written_, unwritten_.view());
+    file_->write_back(written_, unwritten_.size());
     written_ += unwritten_.size();
     unwritten_.clear();
 }
