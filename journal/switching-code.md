@@ -15,6 +15,8 @@ A conversion is a step like a handler's, so a hook that crashes or loops is caug
 into a refusal. A state can go bad between the two steps. That process parks and stays an object of the old module, which
 is why each process, and not only each shard, names its module. Nothing is lost, and a rollback frees it.
 
+Since 0.6.0 both go [in slices](deploys-in-slices.md), and an event that comes before its slice converts its own process.
+
 ## Messages
 
 Mail, timers, the outbox and kept records are left alone. A fingerprint names a message's version, the shard remembers
