@@ -45,6 +45,7 @@ Drills::Drills(const Options& options, const ClusterFile& cluster, std::filesyst
     plan_.insert(plan_.end(), options.scans, Drill::Kind::scan);
     plan_.insert(plan_.end(), options.backups, Drill::Kind::backup);
     plan_.insert(plan_.end(), options.deploys, Drill::Kind::deploy);
+    plan_.insert(plan_.end(), options.splits, Drill::Kind::split);
 }
 
 Drill Drills::run(std::uint32_t turn) {
@@ -61,6 +62,9 @@ Drill Drills::run(std::uint32_t turn) {
             break;
         case Drill::Kind::deploy:
             deploy(turn);
+            break;
+        case Drill::Kind::split:
+            split();
             break;
     }
     drill.ended = steady_now();
@@ -82,6 +86,12 @@ void Drills::deploy(std::uint32_t turn) const {
     const std::filesystem::path module = folder_ / "next.so";
     os::replace_file(module, fmt::format("{}\nversion {}\n", os::read_file(grid_module()), turn));
     run_tandem({"deploy", module});
+}
+
+// The cluster halves its widest shard.
+void Drills::split() {
+    const auto shards = http_.get("/v1/status").at("shards").at("total").to_number<std::uint32_t>();
+    run_tandem({"split", "--to", std::to_string(shards + 1)});
 }
 
 void Drills::broadcast() {
@@ -123,6 +133,7 @@ void add_drills(const std::vector<Drill>& drills, const Timeline& timeline, boos
     add_kind("scan", Drill::Kind::scan, drills, timeline, figures);
     add_kind("backup", Drill::Kind::backup, drills, timeline, figures);
     add_kind("deploy", Drill::Kind::deploy, drills, timeline, figures);
+    add_kind("split", Drill::Kind::split, drills, timeline, figures);
 }
 
 }  // namespace tandem::bench

@@ -10,7 +10,7 @@
 namespace tandem::bench {
 
 struct Drill {
-    enum class Kind : std::uint8_t { broadcast, scan, backup, deploy };
+    enum class Kind : std::uint8_t { broadcast, scan, backup, deploy, split };
 
     Kind kind = Kind::broadcast;
     Instant began;
@@ -38,6 +38,7 @@ private:
     std::string scan(std::string_view fields);
     void back_up(std::uint32_t turn) const;
     void deploy(std::uint32_t turn) const;
+    void split();
     void run_tandem(std::vector<std::string> arguments) const;
 
     const Options& options_;

@@ -122,6 +122,7 @@ void add_run_flags(CLI::App& app, Options& options) {
         ->check(CLI::Range(0, 1000));
     app.add_option("--backups", options.backups, "The same for whole backups")->check(CLI::Range(0, 1000));
     app.add_option("--deploys", options.deploys, "The same for deploys")->check(CLI::Range(0, 1000));
+    app.add_option("--splits", options.splits, "The same for splits of one shard")->check(CLI::Range(0, 1000));
     app.add_flag("--after-trim,!--no-after-trim", options.after_trim,
                  "Warm up until every journal has been trimmed; the default with several kills");
     add_time(app, "--patience", options.patience, 1s, "Give up after so many seconds without progress");
@@ -203,9 +204,9 @@ void check(const Options& options) {
     const bool is_trial = options.load == Load::interfaces || options.load == Load::consumer;
     require(options.fault == Fault::none || !is_trial, "--fault", "interfaces and consumers are timed without");
     require(options.rate > 0 || options.load != Load::consumer, "--rate", "records are emitted at a given rate");
-    require(options.broadcasts + options.scans + options.backups + options.deploys == 0 ||
+    require(options.broadcasts + options.scans + options.backups + options.deploys + options.splits == 0 ||
                 (options.load == Load::grid && options.fault == Fault::none && options.cluster.empty()),
-            "--broadcasts, --scans, --backups and --deploys",
+            "--broadcasts, --scans, --backups, --deploys and --splits",
             "are for the grid, on the benchmark's own cluster and without a fault");
     require(options.part < options.parts, "--part", "counts from 0, and must be below --parts");
     require(options.parts <= substations_of(options), "--parts", "each part needs a substation of its own");

@@ -66,6 +66,7 @@ struct Options {
     std::uint32_t scans = 0;
     std::uint32_t backups = 0;
     std::uint32_t deploys = 0;
+    std::uint32_t splits = 0;
     bool after_trim = false;
     Duration patience{30'000'000};
     Duration max_wait{5'000'000};

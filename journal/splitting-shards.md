@@ -71,3 +71,7 @@ The number of lanes is still the same on every box, and fixed when the cluster i
 
 None of these can be changed in a small step, and the first touches the detection of failures, so I left it. A larger box gains through its nodes, which it chooses itself.
 To change the lanes, restore a backup into a new cluster.
+
+## Since then
+
+The seed was replaced by forking in place: see [Splitting in place](splitting-in-place.md).

@@ -1,4 +1,4 @@
-# Open: a split of hundreds of MB stops both halves, and may not end
+# A split of hundreds of MB stops both halves, and may not end
 
 **Found by** a model testing the core.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The node gives its lane the whole seed at once. The lane is taken out as stuck while it copies that, and the next primary sends the seed from its beginning. Kept output does not count towards a shard's size, so such a shard is not split while it is small.
 
-**What a fix needs.** None was tried, for lack of time. Handing the seed to the lane a window at a time would end the going round. A bound of 5 s needs the state to be copied before the processes stop.
+**Fix.** The child now [begins in place](../splitting-in-place.md), so no state moves while anyone waits.
 
-**Test.** `KnownBugSplits.AHalfThatIsLargeForItsLinkPausesNobodyForFiveSeconds`, which is expected to fail. Some inputs are still unanswered when it ends. It shows the pause, but not the stuck lane, since a simulated turn takes no time.
+**Tests.** `Splits.AHalfThatIsLargeForItsLinkPausesNobodyForFiveSeconds` failed before. `Births.ALargeHalfOnANarrowLinkCostsAFewRoundTrips` holds the same case to 100 ms.

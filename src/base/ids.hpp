@@ -9,7 +9,7 @@
 namespace tandem {
 
 using BoxId = std::uint16_t;   // A place in the map's list of boxes. Never reused.
-using LaneId = std::uint16_t;  // One of a host's threads. Shard s belongs to lane s % lanes on every box.
+using LaneId = std::uint16_t;  // One of a host's threads. A shard has the same one on every box: see Map::lane_of.
 using NodeId = std::uint16_t;  // Counted within a lane.
 using ShardId = std::uint32_t;
 

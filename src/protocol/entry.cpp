@@ -11,15 +11,23 @@ constexpr char packed_mark = 0x7F;  // No event has this tag. The plain length a
 constexpr std::size_t fewest_packed_bytes = 512;
 constexpr std::size_t best_ratio = 256;  // Of LZ4.
 
-bool is_park(ByteView events) {
-    return events.starts_with(static_cast<char>(wire::tag_of<event::Any, event::Park>));
+template <class... Events>
+bool begins_with(ByteView events) {
+    return (events.starts_with(static_cast<char>(wire::tag_of<event::Any, Events>)) || ...);
+}
+
+template <class Event>
+std::optional<Event> only_event_in(const Entry& entry) {
+    ByteView events = entry.events;
+    take_preface(events);
+    return begins_with<Event>(events) ? wire::decode<Event>(events.substr(1)) : std::nullopt;
 }
 
 }  // namespace
 
 ByteView pack_events(ByteView events, Buffer& scratch) {
-    // The lanes themselves read a Park.
-    if (events.size() < fewest_packed_bytes || events.size() > LZ4_MAX_INPUT_SIZE || is_park(events)) return events;
+    if (events.size() < fewest_packed_bytes || events.size() > LZ4_MAX_INPUT_SIZE) return events;
+    if (begins_with<event::Park, event::SplitInPlace>(events)) return events;
     scratch.clear_after_burst();
     wire::put(scratch, packed_mark, events.size());
     const std::size_t room = events.size() - events.size() / 8;
@@ -45,10 +53,15 @@ std::optional<ByteView> unpack_events(ByteView events, Buffer& scratch) {
 }
 
 std::optional<event::Park> park_in(const Entry& entry) {
-    ByteView events = entry.events;
-    take_preface(events);
-    if (!is_park(events)) return std::nullopt;
-    return wire::decode<event::Park>(events.substr(1));
+    return only_event_in<event::Park>(entry);
+}
+
+std::optional<event::SplitInPlace> split_in(const Entry& entry) {
+    return only_event_in<event::SplitInPlace>(entry);
+}
+
+std::optional<event::Inherit> inherit_in(const Entry& entry) {
+    return only_event_in<event::Inherit>(entry);
 }
 
 }  // namespace tandem

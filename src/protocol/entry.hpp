@@ -144,8 +144,26 @@ struct Reseed {
 // Follows the first Begin after a recovery that may have lost a part of this shard's log. From `protocol_of_0_6` on.
 struct Forked {};
 
-using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,
-                         Divergence, Split, UseProtocol, NewSplits, Outage, Reseed, Forked>;
+// The next three are from `protocol_of_0_6` on. This one is a NewSplits or Split that makes `child` out of this shard,
+// on the same node. Always alone in its entry.
+struct SplitInPlace {
+    ShardId child = 0;
+    std::uint32_t known = 0;
+    Splits splits;
+    bool is_orphan = false;
+};
+
+// This child takes the half that its parent set aside at that entry of its own log. Always alone in its entry.
+struct Inherit {
+    Position split;
+};
+
+// Three members of this shard's latest child have saved it, so this shard may take snapshots again.
+struct Release {};
+
+using Any =
+    std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick, Divergence,
+                 Split, UseProtocol, NewSplits, Outage, Reseed, Forked, SplitInPlace, Inherit, Release>;
 
 }  // namespace event
 
@@ -155,6 +173,9 @@ ByteView pack_events(ByteView events, Buffer& scratch);
 // Leaves out the preface. Empty if they are malformed.
 std::optional<ByteView> unpack_events(ByteView events, Buffer& scratch);
 
+// The lanes themselves read these, so they are never packed.
 std::optional<event::Park> park_in(const Entry& entry);
+std::optional<event::SplitInPlace> split_in(const Entry& entry);
+std::optional<event::Inherit> inherit_in(const Entry& entry);
 
 }  // namespace tandem

@@ -31,10 +31,11 @@ struct HeldSends {
 struct Ownership {
     std::uint32_t splits = 0;
     Edition edition = 0;
-    bool awaits_seed = false;
+    bool is_unborn = false;  // A child that has yet to get its parent's half.
     HeldSends held;
+    bool is_child_dependent = false;  // It has split in place, and logged no event::Release since.
 
-    [[nodiscard]] bool is_whole() const { return !awaits_seed && held.is_empty(); }
+    [[nodiscard]] bool is_whole() const { return !is_unborn && held.is_empty(); }
 };
 
 // What executing an entry wants to tell the world. Nothing here leaves the host before the gate opens.
@@ -90,7 +91,7 @@ struct Follow {
 };
 
 // Of the state as it is now, though later entries may run before it is reported. One at a time for each shard.
-// After a SnapshotWaits it is whole, and of a later state.
+// After a SnapshotWaits it is whole, and of a later state. So it is after a split, whose event::Release it waits for.
 struct TakeSnapshot {
     ShardId shard = 0;
     BinNumber bin = 0;
@@ -108,7 +109,14 @@ struct Park {
     event::Park park;
 };
 
-using Any = std::variant<Load, Execute, Lead, Follow, Park, TakeSnapshot, Drop>;
+// Gives the half of a Divided to the child, or else frees it. It overtakes both shards' other orders.
+struct Bequeath {
+    ShardId shard = 0;
+    ShardId child = 0;  // A parent that is replaying may have come to its next split meanwhile.
+    bool is_wanted = false;
+};
+
+using Any = std::variant<Load, Execute, Lead, Follow, Park, TakeSnapshot, Drop, Bequeath>;
 
 }  // namespace to_node
 
@@ -137,7 +145,7 @@ struct Leading {
     SendNumber last_sent = 0;
 };
 
-// Only while leading: this child has its seed, or may send more than before.
+// Only while leading: this child has its parent's half, or may send more than before.
 struct Inherited {
     ShardId shard = 0;
     Generation generation = 0;
@@ -145,7 +153,7 @@ struct Inherited {
     Ownership ownership;
 };
 
-// Only while leading: a seed or a backup has brought a later time than the log's.
+// Only while leading: a parent or a backup has brought a later time than the log's.
 struct ClockMoved {
     ShardId shard = 0;
     Generation generation = 0;
@@ -259,8 +267,16 @@ struct EndedNames {
     std::uint64_t bytes = 0;
 };
 
+// The copy has run a SplitInPlace, and keeps its child's half until a Bequeath, a Load or a Drop.
+struct Divided {
+    ShardId shard = 0;
+    Generation generation = 0;
+    ShardId child = 0;
+    Position at;
+};
+
 using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,
-                         Differs, Inherited, WantsSplit, ClockMoved, EndedNames, SnapshotWaits>;
+                         Differs, Inherited, WantsSplit, ClockMoved, EndedNames, SnapshotWaits, Divided>;
 
 }  // namespace from_node
 }  // namespace tandem

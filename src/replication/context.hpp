@@ -1,6 +1,7 @@
 // What all the shards of one lane share: the map, the time of this turn and the ways out.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <queue>
 #include <string>
@@ -21,6 +22,8 @@
 #include "replication/tuning.hpp"
 
 namespace tandem {
+
+class Replica;
 
 struct LaneContext {
     struct Unsynced {
@@ -98,6 +101,7 @@ struct LaneContext {
     Store& store;
     const Tuning tuning;
 
+    std::function<Replica*(ShardId)> find_replica;  // Null for a shard of which this lane has no copy.
     MapPtr map;
     Routes routes;
     Instant now;
@@ -123,6 +127,7 @@ struct LaneContext {
     bool is_loading = false;     // Some copy is being read or replayed, so this lane is handed no shard as its home.
     bool is_overworked = false;  // Its box is short of cores, so its primaries turn inputs away.
     bool has_loading = false;    // Some copy may be ready for its next piece.
+    bool has_births = false;     // Some copy may have a part in a split.
     bool has_election = false;   // Some shard has just lost its primary, or been refused.
     Instant hand_home_at;        // No shard is handed to its home box before then, so that they go one by one.
     LaneFigures figures;

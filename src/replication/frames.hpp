@@ -247,6 +247,19 @@ struct CheckpointTaken {
     bool is_source = false;  // It keeps the snapshot for a Fetch with that ticket.
 };
 
+// From a member of a split's child to its primary, repeated until the child is whole: my disk can replay the log
+// through that committed entry without the parent's files. From protocol 9 on, as is the next.
+struct SelfContained {
+    ShardId shard = 0;
+    Position through;
+};
+
+// From that primary to the parent's, once at least three members have said so of the entry that brought the half.
+struct Weaned {
+    ShardId shard = 0;
+    ShardId child = 0;
+};
+
 // Carries one frame of the kinds that any lane may send to any other.
 struct Relayed {
     Endpoint from;
@@ -261,8 +274,9 @@ template <class Frame>
 constexpr bool may_be_relayed = boost::mp11::mp_contains<
     std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads, Committed>, Frame>::value;
 
-using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
-                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
-                         AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken>;
+using Any =
+    std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy,
+                 Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding, AskAgeSeen, AgeSeen,
+                 Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken, SelfContained, Weaned>;
 
 }  // namespace tandem::peer

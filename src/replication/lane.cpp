@@ -38,6 +38,7 @@ bool is_overworked(std::span<Membership* const> memberships, std::size_t nodes, 
 Lane::Lane(Endpoint self, NodeId nodes, Ports& ports, Store& store, const Tuning& tuning)
     : lane_(self, ports, store, tuning), uploads_(lane_) {
     lane_.figures.nodes.resize(nodes);
+    lane_.find_replica = [this](ShardId shard) { return replica_of(shard); };
 }
 
 Lane::~Lane() = default;
@@ -56,6 +57,9 @@ void Lane::sweep() {
     if (!lane_.map) return;
     uploads_.sweep();
     eraser_.sweep();
+    for (Replica* child : births_.sweep(memberships_)) {
+        if (const NodeId node = node_for(child->shard()); node != child->node()) child->move_to(node);
+    }
     lane_.peers.sweep(*lane_.map, lane_.now);
     lane_.relays.sweep();
     lane_.own_disk.ask_if_due();
@@ -89,6 +93,7 @@ void Lane::tend_roles() {
 
 void Lane::end_turn(Entries entries) {
     if (lane_.now >= sweep_at_) sweep();
+    if (lane_.has_births) births_.tend(memberships_);
     if (lane_.has_loading) pace_loading(lane_, memberships_);
     if (lane_.has_election || lane_.now >= tend_at_ ||
         (tend_at_ == Instant::max() && lane_.peers.misses_any(lane_.now)))
@@ -188,7 +193,7 @@ void Lane::on_map(MapPtr map) {
     lane_.routes.follow(*lane_.map);
     place_shards(before.get());
     lane_.peers.watch_relays(lane_.relays.follow_map(), lane_.now);
-    lane_.has_election = true;
+    lane_.has_election = lane_.has_births = true;
     for (Membership* membership : memberships_) {
         membership->on_map();
         if (membership->primary) touch(membership->replica.shard());
@@ -216,7 +221,8 @@ void Lane::place_shards(const Map* before) {
     });
     std::set<Endpoint> partners;
     std::set<BoxId> witnesses;
-    for (ShardId shard = lane_.self.lane; shard < map.shards.size(); shard += map.lanes) {
+    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+        if (map.lane_of(shard) != lane_.self.lane) continue;
         const ShardPlan& plan = map.shards[shard];
         const bool had_files = may_have_files_[shard];
         if (TANDEM_PLANTED("files-erased-while-listed") && had_files && plan.find(self) == nullptr)
@@ -256,11 +262,15 @@ void Lane::on_age_seen(BoxId by, const peer::AgeSeen& seen) {
 }
 
 NodeId Lane::node_for(ShardId shard) {
+    const Replica* const parent = lane_.map->is_being_born(shard) ? replica_of(lane_.map->parent_of(shard)) : nullptr;
+    if (parent != nullptr) return parent->node();
     std::vector<std::size_t> loads(lane_.figures.nodes.size());
     // Spares are spread by themselves, for the day when they wake.
     const bool executes = lane_.map->executes(shard, lane_.self.box);
-    for (const Membership* membership : memberships_)
-        loads[membership->replica.node()] += membership->replica.executes() == executes ? 1 : 0;
+    for (const Membership* membership : memberships_) {
+        const Replica& other = membership->replica;
+        loads[other.node()] += other.shard() != shard && other.executes() == executes ? 1 : 0;
+    }
     return choose_node(*lane_.map, lane_.self.box, shard, loads, lane_.tuning.cores);
 }
 
@@ -276,6 +286,10 @@ void Lane::follow_routes() {
 
 // Shards that have the fewest complete copies go first.
 void Lane::start_fetches() {
+    // Their parents' copies wait for them, and may be taking all the turns meanwhile.
+    for (Membership* each : memberships_) {
+        if (each->awaits_turn_to_fetch() && lane_.map->is_being_born(each->replica.shard())) each->start_fetching();
+    }
     while (lane_.downloads < lane_.tuning.copies_at_once) {
         Membership* next = nullptr;
         for (Membership* each : memberships_) {
@@ -326,7 +340,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
         using namespace peer;
         if constexpr (is_one_of<Frame, Append, Probe, peer::Claim, Promise, Refusal, Resign>) {
             if (!holds_for_map(from, frame)) to_member(from, frame);
-        } else if constexpr (is_one_of<Frame, Ack, Status, Request>) {
+        } else if constexpr (is_one_of<Frame, Ack, Status, Request, SelfContained, Weaned>) {
             to_primary(frame.shard, from, frame);
         } else if constexpr (is_one_of<Frame, Message, ChannelProbe>) {
             // What a replaced primary still sends is committed, but its successor sends that too.

@@ -11,6 +11,7 @@
 #include "replication/repair/eraser.hpp"
 #include "replication/repair/old_disks.hpp"
 #include "replication/repair/transfer.hpp"
+#include "replication/split/births.hpp"
 
 namespace tandem {
 
@@ -95,6 +96,7 @@ private:
     Uploads uploads_;
     OldDisks old_disks_;
     Eraser eraser_{lane_, uploads_, [this](ShardId shard) { return replica_of(shard); }};
+    Births births_{lane_, [this](ShardId shard) { return touch(shard); }};
     std::vector<std::unique_ptr<Membership>> by_shard_;
     std::vector<Membership*> memberships_;
     std::vector<bool> may_have_files_;

@@ -196,6 +196,10 @@ Duration Membership::wait_before_claiming() const {
     if (replica.readiness() != peer::Readiness::ready || replica.difference() ||
         lane_.map->boxes[self].state != BoxState::up)
         turns += last_turns;
+    if (lane_.map->is_being_born(replica.shard())) {  // It may need a half from this box's copy of its parent.
+        const Replica* const parent = lane_.find_replica(lane_.map->parent_of(replica.shard()));
+        if (parent == nullptr || parent->state() != Replica::State::live) turns += last_turns;
+    }
     const bool is_behind = !could_lead() || !replica.executes() || replica.log().last_position().term < plan().led;
     // Nobody waits for a shard that is not born yet, and any other first primary would have to hand it home.
     const bool awaits_home = plan().led == Term{} && replica.log().last() == LogIndex{} && self != plan().home;
@@ -273,6 +277,11 @@ void Membership::resign(std::optional<BoxId> successor) {
     step_down();
     voter_.on(resign);
     lane_.has_election = true;
+}
+
+void Membership::hand_over_to(BoxId successor) {
+    end_claim();
+    resign(successor);
 }
 
 void Membership::step_down() {

@@ -37,6 +37,8 @@ public:
 
     // Claims, hands over or steps down, as is due. True while the shard has no settled primary, as this box sees it.
     bool tend_role();
+    // Only as the primary.
+    void hand_over_to(BoxId successor);
     void sweep();
     void add_to(LaneReport& report) const;
 

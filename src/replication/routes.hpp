@@ -14,11 +14,12 @@ public:
     static constexpr Endpoint nowhere{std::numeric_limits<BoxId>::max(), 0};
 
     void follow(const Map& map) {
-        lanes_ = map.lanes;
+        lanes_.resize(map.shards.size());
         if (layout_.size() != map.shard_count()) layout_ = map.layout();
         terms_.resize(map.shards.size());
         primaries_.resize(map.shards.size(), nowhere);
         for (ShardId shard = 0; shard < size(); ++shard) {
+            lanes_[shard] = map.lane_of(shard);
             if (map.shards[shard].primary()) learn(shard, map.shards[shard].led, false);
         }
     }
@@ -26,7 +27,7 @@ public:
     void learn(ShardId shard, Term term, bool is_new) {
         if (term < terms_[shard]) return;
         terms_[shard] = term;
-        const Endpoint primary{box_of(term), static_cast<LaneId>(shard % lanes_)};
+        const Endpoint primary{box_of(term), lanes_[shard]};
         if (std::exchange(primaries_[shard], primary) != primary || is_new) changed_.push_back(shard);
     }
 
@@ -39,7 +40,7 @@ public:
     [[nodiscard]] bool has_changed() const { return !changed_.empty(); }
 
 private:
-    LaneId lanes_ = 1;
+    std::vector<LaneId> lanes_;
     Layout layout_;
     std::vector<Endpoint> primaries_;  // Apart from the terms, to stay in the cache.
     std::vector<Term> terms_;

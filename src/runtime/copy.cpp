@@ -7,6 +7,8 @@
 #include "runtime/execute/execution.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/snapshot/snapshot.hpp"
+#include "runtime/split/half.hpp"
+#include "runtime/split/seeds_of_0_5.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -91,6 +93,11 @@ std::uint32_t Copy::execute(const Entry& entry, std::optional<ByteView> transcri
     if (!parks_.empty()) [[unlikely]] {
         std::erase_if(parks_, [&](const event::Park& park) { return park.step.index <= entry.position.index; });
     }
+    if (turn.has_new_places) [[unlikely]] {
+        has_new_places_ = true;
+        if (const std::shared_ptr<Half>& half = state_.splitting->half)
+            reports_.put(out, from_node::Divided{state_.id, generation_, half->child, state_.position});
+    }
     if (turn.finding) report_finding(turn, *turn.finding, out);
     if (leading_) {
         if (turn.ticked) wake_ = never;
@@ -121,6 +128,13 @@ void Copy::lead(Generation generation, Buffer& out) {
     wake_ = proposal_due_ = never;
     census_due_ = state_.now;
     report_as_primary(out);
+}
+
+void Copy::bequeath(const to_node::Bequeath& order) {
+    if (!state_.splitting || !state_.splitting->half || state_.splitting->half->child != order.child) return;
+    std::shared_ptr<Half> half = std::move(state_.splitting->half);
+    workspace_.has_freed_much |= !order.is_wanted;
+    if (order.is_wanted) workspace_.bequeathed[order.child] = std::move(half);
 }
 
 void Copy::prefetch_head() const {

@@ -37,6 +37,9 @@ public:
     void lead(Generation generation, Buffer& out);
     void expect(const event::Park& park) { parks_.push_back(park); }
     void follow() { leading_ = false; }
+    void bequeath(const to_node::Bequeath& order);
+    // Whether a split has numbered the processes afresh since the last call.
+    bool take_new_places() { return std::exchange(has_new_places_, false); }
 
     // Starts to load what every entry touches, without waiting for any of it.
     void prefetch_head() const;
@@ -61,6 +64,7 @@ private:
     Generation generation_;
     bool leading_ = false;
     bool stopped_ = false;  // Has faulted, or is damaged.
+    bool has_new_places_ = false;
     std::vector<event::Park> parks_;
     WallTime wake_ = never;          // The Wake that the host holds.
     WallTime proposal_due_ = never;  // Never while the digests have all been proposed.

@@ -78,6 +78,8 @@ private:
         Duration unsaved_work{};  // Spent on entries since a snapshot was last saved or said to be due.
         Buffer backlog;           // Frames of to_node::Any.
         std::unique_ptr<runtime::Snapshotter> snapshotter;  // Null unless the copy is running.
+        to_node::TakeSnapshot snapshot_order;               // The latest.
+        bool is_snapshot_postponed = false;                 // Until a split's event::Release.
         runtime::SplitAdvisor split_advisor;
     };
 
@@ -95,6 +97,8 @@ private:
         workspace_.worklist.fetch_states();
     }
 
+    // The child's next entry needs the half, however many of the parent's wait.
+    void obey_or_queue(const to_node::Bequeath& order, Buffer& out) { obey(slots_[order.shard], order, out); }
     void obey_or_queue(const auto& order, Buffer& out) {
         const ShardId shard = shard_in(order);
         Slot& slot = slots_[shard];
@@ -132,6 +136,8 @@ private:
         slot.share_left -=
             1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), execute.transcript, out);
         if (slot.copy->is_stopped()) return stop_snapshots(slot, out);
+        if (slot.copy->take_new_places()) renew_snapshotter(slot, out);
+        if (slot.is_snapshot_postponed) begin_snapshot(slot, out);
         if (slot.snapshotter->is_waiting() && slot.snapshotter->try_to_begin_again()) report_waiting(slot, out);
         if (++slot.entries % runtime::Snapshotter::entries_in_stretch == 0) slot.snapshotter->end_stretch();
         const Duration work = now() - began;
@@ -154,14 +160,16 @@ private:
     void obey(Slot& slot, const to_node::TakeSnapshot& take, Buffer& out) {
         if (!slot.snapshotter) return reports_.put(out, from_node::BinReturned{take.bin});
         while (slot.snapshotter->is_taking()) write_piece(slot, out);
-        if (slot.snapshotter->is_waiting()) return_bin(slot, out);
-        if (take.to_save) slot.unsaved_work = {};
-        slot.snapshotter->begin(take);
-        snapshotting_.insert(take.shard);
-        write_piece(slot, out);
+        if (slot.snapshotter->is_waiting() || slot.is_snapshot_postponed) return_bin(slot, out);
+        slot.snapshot_order = take;
+        begin_snapshot(slot, out);
     }
-    void obey(Slot& slot, const to_node::Drop& /*drop*/, Buffer& out) {
+    static void obey(Slot& slot, const to_node::Bequeath& order, Buffer& /*out*/) {
+        if (slot.copy) slot.copy->bequeath(order);
+    }
+    void obey(Slot& slot, const to_node::Drop& order, Buffer& out) {
         workspace_.has_freed_much |= slot.copy != nullptr;
+        workspace_.bequeathed.erase(order.shard);
         drop(slot, out);
     }
 
@@ -173,6 +181,26 @@ private:
         const runtime::ShardState& state = slot.copy->state();
         if (const auto wish = slot.split_advisor.advise(state, work, slot.copy->is_leading(), split_options_))
             reports_.put(out, from_node::WantsSplit{state.id, slot.copy->generation(), *wish});
+    }
+
+    void begin_snapshot(Slot& slot, Buffer& out) {
+        slot.is_snapshot_postponed = !runtime::may_take_snapshot(slot.copy->state());
+        if (slot.is_snapshot_postponed) return TANDEM_RARE("a parent's snapshot waits until its child has saved");
+        if (slot.snapshot_order.to_save) slot.unsaved_work = {};
+        slot.snapshotter->begin(slot.snapshot_order);
+        snapshotting_.insert(slot.snapshot_order.shard);
+        write_piece(slot, out);
+    }
+
+    // A snapshot that was under way begins again. To finish it would be to save the whole shard while clients wait.
+    void renew_snapshotter(Slot& slot, Buffer& out) {
+        runtime::ShardState& state = slot.copy->state();
+        if (slot.snapshotter->is_waiting())
+            reports_.put(out, from_node::SnapshotWaits{state.id, slot.copy->generation(), false});
+        slot.is_snapshot_postponed |= slot.snapshotter->is_taking() || slot.snapshotter->is_waiting();
+        snapshotting_.erase(state.id);
+        slot.snapshotter.reset();
+        slot.snapshotter = std::make_unique<runtime::Snapshotter>(state, runtime::LayerSizes{}, snapshot_options_);
     }
 
     void write_piece(Slot& slot, Buffer& out) {
@@ -198,13 +226,15 @@ private:
         reports_.put(out, from_node::SnapshotWaits{state.id, slot.copy->generation(), waits, state.position.index});
     }
 
-    void return_bin(const Slot& slot, Buffer& out) {
+    void return_bin(Slot& slot, Buffer& out) {
+        slot.is_snapshot_postponed = false;
         snapshotting_.erase(slot.copy->state().id);
-        reports_.put(out, from_node::BinReturned{slot.snapshotter->bin()});
+        reports_.put(out, from_node::BinReturned{slot.snapshot_order.bin});
     }
 
     void stop_snapshots(Slot& slot, Buffer& out) {
-        if (slot.snapshotter && (slot.snapshotter->is_taking() || slot.snapshotter->is_waiting()))
+        if (slot.snapshotter &&
+            (slot.snapshotter->is_taking() || slot.snapshotter->is_waiting() || slot.is_snapshot_postponed))
             return_bin(slot, out);
         slot.snapshotter.reset();
     }

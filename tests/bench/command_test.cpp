@@ -63,12 +63,13 @@ TEST(Bench, TimesBroadcastsAndScansUnderLoad) {
     EXPECT_GT(run.json().at("scan_ms").to_number<double>(), 0);
 }
 
-TEST(Bench, TimesBackupsAndDeploysUnderLoad) {
+TEST(Bench, TimesBackupsDeploysAndSplitsUnderLoad) {
     const Outcome run =
-        bench({"--boxes=3", "--nodes=1", "--processes=600", "--rate=4000", "--backups=1", "--deploys=2"});
+        bench({"--boxes=3", "--nodes=1", "--processes=600", "--rate=4000", "--backups=1", "--deploys=2", "--splits=1"});
     ASSERT_EQ(run.status, 0) << run;
     EXPECT_GT(run.json().at("backup_longest_wait_ms").to_number<double>(), 0);
     EXPECT_GT(run.json().at("deploy_longest_wait_ms").to_number<double>(), 0);
+    EXPECT_GT(run.json().at("split_longest_wait_ms").to_number<double>(), 0);
 }
 
 TEST(Bench, AnIdleClusterIsSentNothing) {

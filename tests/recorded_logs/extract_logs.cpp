@@ -87,7 +87,7 @@ void extract(const std::filesystem::path& data, const std::filesystem::path& clu
     auto missing_requests = every_kind<request::Any>();
     for (ShardId shard = 0; shard < map->shard_count(); ++shard) {
         Holdings journal;
-        journal.entries = storage::read_past(data, shard).entries;
+        journal.entries = storage::read_past(data, shard, map->lane_of(shard)).entries;
         std::string log;
         for (const Chain chain = longest_chain({&journal, 1}); const ByteView entry : chain.entries) log += entry;
         if (log.empty()) throw std::runtime_error("the journal no longer has the start of a log");

@@ -12,6 +12,14 @@ void await_first_round(Cluster& cluster) {
     ASSERT_TRUE(cluster.run_until([&] { return !cluster.map().splits.empty(); }));
 }
 
+// So that every shard has messages on their way when it splits.
+void send_until_first_round(Story& story) {
+    for (std::size_t turn = 0; story.cluster.map().splits.empty(); ++turn) {
+        story.workload.send(story.workload.client(turn), cell_name(turn % busy.cells), 1);
+        story.cluster.run_for(50us);
+    }
+}
+
 void come_to_rest(Story& story) {
     story.cluster.end_faults();
     story.cluster.run_for(1s);
@@ -50,10 +58,12 @@ TEST(Layout, GivesEveryPointToTheShardWhoseRangeHasIt) {
 TEST(Splits, CostNoProcessMoreThanAFewRoundTrips) {
     Story story(with_boxes(5), busy);
     story.workload.start();
+    const std::vector<ShardPlan> before = story.cluster.map().shards;
     ask_for(story, 64);
     come_to_rest(story);
     EXPECT_EQ(story.cluster.map().shard_count(), 64);
-    EXPECT_EQ(story.cluster.bytes_copied(), 0);
+    for (ShardId shard = 0; shard < before.size(); ++shard)
+        EXPECT_EQ(story.cluster.map().shards[shard].epoch, before[shard].epoch) << "only children move";
     EXPECT_LT(story.finish(), 100ms);
 }
 
@@ -110,7 +120,7 @@ TEST(Splits, AChildServesWhileItsParentOwesAStoppedShard) {
     const ExpectRarePath rare_path("a child holds its sends to a shard that lags");
     ask_for(story, 12);
     Cluster& cluster = story.cluster;
-    await_first_round(cluster);
+    send_until_first_round(story);
     for (const Member& member : Members(cluster.map().shards[0].members())) cluster.pause(member.box, 3s);
     cluster.run_for(4s);
     come_to_rest(story);
@@ -125,10 +135,7 @@ TEST(Splits, AChildIsLetGoByAQuietParentWhosePrimaryChangedWhileItOwedAStoppedSh
     story.promise_no_pause();
     Cluster& cluster = story.cluster;
     ask_for(story, 12);
-    for (std::size_t turn = 0; cluster.map().splits.empty(); ++turn) {
-        story.workload.send(story.workload.client(turn), cell_name(turn % busy.cells), 1);
-        cluster.run_for(50us);
-    }
+    send_until_first_round(story);
     const Members stopped = cluster.map().shards[0].members();
     for (const Member& member : stopped) cluster.pause(member.box, 4s);
     cluster.run_for(2s);
@@ -185,6 +192,7 @@ TEST(Splits, AChildThatLosesEveryDiskServesAgainOnceAnOperatorAcceptsThat) {
         cluster.machine(box).disk.shards.erase(1);
     }
     cluster.end_faults();
+    cluster.run_for(1s);  // Each box that returns begins the recovery anew.
     ASSERT_TRUE(cluster.run_until([&] { return !cluster.map().lost.empty(); }));
     ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
     come_to_rest(story);
@@ -197,7 +205,7 @@ TEST(Splits, AChildThatLosesEveryDiskServesAgainOnceAnOperatorAcceptsThat) {
     EXPECT_TRUE(cluster.run_until([&] { return is_saved; }));
 }
 
-TEST(KnownBugSplits, AHalfThatIsLargeForItsLinkPausesNobodyForFiveSeconds) {
+TEST(Splits, AHalfThatIsLargeForItsLinkPausesNobodyForFiveSeconds) {
     Options options = one_shard_on(5);
     options.link_bytes_per_second = 2'000'000;
     options.entries_per_snapshot = 10'000;
@@ -213,6 +221,7 @@ TEST(KnownBugSplits, AHalfThatIsLargeForItsLinkPausesNobodyForFiveSeconds) {
     story.workload.start();
     ask_for(story, 2);
     story.cluster.run_for(10s);
+    EXPECT_EQ(story.cluster.map().shard_count(), 2);
     EXPECT_LE(story.finish(), 5s);
 }
 

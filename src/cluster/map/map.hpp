@@ -97,6 +97,14 @@ struct Parting {
     friend bool operator==(const Parting&, const Parting&) = default;
 };
 
+// A split's child begins beside its parent's copies, and so has that one's lane for good.
+struct ChildInPlace {
+    ShardId parent = 0;
+    LaneId lane = 0;
+    std::uint32_t founding = 0;  // In which it was added.
+    friend bool operator==(const ChildInPlace&, const ChildInPlace&) = default;
+};
+
 // A coordinator of 0.5.1 would drop this, so it keeps its defaults until the upgrade.
 struct MapOfProtocol9 {
     std::vector<ErasedProcess> erased;  // The latest, and those that an absent box may still hold. Oldest first.
@@ -108,6 +116,7 @@ struct MapOfProtocol9 {
     // shard to wait while a spare replays. Turn it on where cores matter more than that wait (journal/spares.md).
     bool has_one_backup = false;
     std::vector<ServicePlace> services;
+    std::vector<ChildInPlace> children;  // For the last of the shards: all that have been added since the upgrade.
     friend bool operator==(const MapOfProtocol9&, const MapOfProtocol9&) = default;
 };
 
@@ -181,7 +190,21 @@ struct Map {
     [[nodiscard]] bool is_foreign_to(BoxId box, const Map* own) const {
         return has_parted_from(box) || (own != nullptr && own->parting().recovery > parting().recovery);
     }
-    [[nodiscard]] LaneId lane_of(ShardId shard) const { return static_cast<LaneId>(shard % lanes); }
+    [[nodiscard]] bool is_born_in_place(ShardId shard) const {
+        return shard < shards.size() && shard + later.since_9.children.size() >= shards.size();
+    }
+    // Such a child, from when it is added as a standby until it is whole.
+    [[nodiscard]] bool is_being_born(ShardId shard) const {
+        return is_born_in_place(shard) && shards[shard].birth == Birth::awaited;
+    }
+    // These two are only for such a child.
+    [[nodiscard]] const ChildInPlace& child(ShardId shard) const {
+        return later.since_9.children[shard + later.since_9.children.size() - shards.size()];
+    }
+    [[nodiscard]] ShardId parent_of(ShardId shard) const { return child(shard).parent; }
+    [[nodiscard]] LaneId lane_of(ShardId shard) const {
+        return is_born_in_place(shard) ? child(shard).lane : static_cast<LaneId>(shard % lanes);
+    }
     friend bool operator==(const Map&, const Map&) = default;
 };
 

@@ -40,6 +40,11 @@ bool well_formed(const Map& map) {
     const bool has_layout = (map.standbys == 0 && map.splits.empty()) ||
                             (std::uint64_t{map.standbys} + map.splits.size() < map.shards.size() &&
                              map.standbys <= map.shard_count() && map.layout().size() == map.shard_count());
+    const std::vector<ChildInPlace>& children = map.later.since_9.children;
+    const auto is_known = [&](const ChildInPlace& child) {
+        return child.parent < map.shards.size() && child.lane < map.lanes;
+    };
+    if (children.size() > map.standbys + map.splits.size() || !std::ranges::all_of(children, is_known)) return false;
     return has_layout && map.lanes > 0 && map.spares <= most_spares && std::ranges::all_of(map.boxes, known) &&
            std::ranges::all_of(map.shards,
                                [&](const ShardPlan& plan) { return well_formed(plan, map.boxes.size()); }) &&

@@ -58,7 +58,7 @@ void fork_history(Map& map, ShardId shard) {
     set_back(shard);
     // The shard may have lost its switch, so a deploy ends only when a gateway has asked every shard again.
     if (!map.modules.deploying.empty()) map.modules.began = map.version;
-    // Its child may get its seed before this shard has caught up.
+    // Its child may get its half before this shard has caught up.
     const ShardId child = map.layout().edition_of(shard);
     if (child > shard && map.shards[child].birth == Birth::awaited) set_back(child);
 }

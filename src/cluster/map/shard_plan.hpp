@@ -35,8 +35,8 @@ struct LineUp {
     friend bool operator==(const LineUp&, const LineUp&) = default;
 };
 
-// Of a split's child. It is `awaited` until it has its parent's half and holds no send back, and `orphaned` if an
-// operator has accepted a loss in it since.
+// Of a split's child. It is `awaited` until three of its disks have its parent's half and it holds no send back, and
+// `orphaned` if an operator has accepted a loss in it since.
 enum class Birth : std::uint8_t { whole, awaited, orphaned };
 
 struct ShardPlan {

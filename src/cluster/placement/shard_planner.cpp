@@ -33,9 +33,16 @@ void ShardPlanner::store(ShardId shard, ShardPlan plan) {
     draft_.edit().shards[shard] = std::move(plan);
 }
 
-// Takes boxes in the shard's order of preference: first one for each zone, then two, and then any.
+// Takes boxes in the shard's order of preference: first one for each zone, then two, and then any. Until a child is
+// whole, its parent's members come before all those.
 template <class Suits>
 void ShardPlanner::fill(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const {
+    if (const Map& map = draft_.map(); map.is_being_born(shard)) {
+        for (const Member& member : map.shards[map.parent_of(shard)].members()) {
+            if (members.size() < wanted && suits(member.box) && !has(members, member.box))
+                members.push_back({.box = member.box});
+        }
+    }
     for (const std::size_t most_in_zone : {std::size_t{1}, faulty_at_once, most_members}) {
         placement_.walk(shard, [&](BoxId id) {
             if (members.size() >= wanted) return false;
@@ -47,6 +54,11 @@ void ShardPlanner::fill(ShardId shard, Members& members, std::size_t wanted, Sui
             return true;
         });
     }
+}
+
+BoxId ShardPlanner::home_of(ShardId shard) const {
+    const Map& map = draft_.map();
+    return map.is_being_born(shard) ? map.shards[map.parent_of(shard)].home : placement_.home(shard);
 }
 
 Members ShardPlanner::target_of(ShardId shard) const {
@@ -109,7 +121,7 @@ void ShardPlanner::mend(ShardId shard) {
     const Members members = mended(shard, plan);
     const bool has_restart = std::ranges::any_of(members, [&](Member member) { return restarted(member.box); });
     const bool is_spent = epoch_of(plan.led) == plan.epoch && round_of(plan.led) >= most_rounds;
-    if (!plan.is_placed() && !members.empty()) plan.home = placement_.home(shard);
+    if (!plan.is_placed() && !members.empty()) plan.home = home_of(shard);
     const bool has_changed = members != plan.members();
     if (has_restart || is_spent || has_changed) open_epoch(plan, members, time_);
     if (has_changed) rank_members(shard, plan);
@@ -179,12 +191,17 @@ void ShardPlanner::move_some() {
             ++copying[*plan.primary()];
         }
     }
+    // Until a child is whole, its state is in its parent's files. The child itself moves only towards those.
+    std::vector<bool> stays(draft_.map().shards.size());
+    for (ShardId shard = 0; shard < draft_.map().shard_count(); ++shard) {
+        if (draft_.map().is_being_born(shard)) stays[draft_.map().parent_of(shard)] = true;
+    }
     for (ShardId shard = 0; shard < draft_.map().shards.size(); ++shard) {
         const ShardPlan& plan = draft_.map().shards[shard];
         const bool is_at_rest = plan.line_ups.size() == 1 && plan.line_ups.front().since == plan.epoch &&
                                 epoch_of(plan.led) == plan.epoch && plan.complete_count() == plan.members().size() &&
                                 std::ranges::all_of(plan.members(), [&](Member member) { return fit_[member.box]; });
-        if (plan.is_placed() && is_at_rest) move(shard, copying);
+        if (plan.is_placed() && is_at_rest && !stays[shard]) move(shard, copying);
     }
 }
 
@@ -198,7 +215,7 @@ void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
     ShardPlan plan = draft_.map().shards[shard];
     const Members target = target_of(shard);
     if (target.size() < copies_per_shard) return;
-    plan.home = placement_.home(shard);
+    plan.home = home_of(shard);
     const bool is_full = plan.members().size() >= draft_.map().members_per_shard();
     std::erase_if(plan.former, [&](BoxId id) { return is_full || box(id).state != BoxState::down; });
 

@@ -28,6 +28,7 @@ private:
     [[nodiscard]] bool restarted(BoxId id) const { return box(id).incarnation != draft_.base().boxes[id].incarnation; }
     [[nodiscard]] Duration age_of(WallTime time) const { return std::chrono::abs(time_ - time); }
     [[nodiscard]] std::size_t member_limit() const { return draft_.map().member_limit(); }
+    [[nodiscard]] BoxId home_of(ShardId shard) const;
     [[nodiscard]] Members target_of(ShardId shard) const;
     [[nodiscard]] Members mended(ShardId shard, const ShardPlan& plan) const;
     [[nodiscard]] bool awaits_a_return(const ShardPlan& plan) const;

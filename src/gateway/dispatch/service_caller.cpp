@@ -222,7 +222,7 @@ void ServiceCallers::start(Endpoint self, Outside& outside) {
 bool ServiceCallers::falls_here(std::string_view service) const {
     const Map& map = *calls_.map();
     const auto shard = static_cast<ShardId>(hash64(service) % map.first_shard_count());
-    return self_.lane == shard % map.lanes && calls_.primary(shard) == self_.box;
+    return self_.lane == map.lane_of(shard) && calls_.primary(shard) == self_.box;
 }
 
 void ServiceCallers::on_map() {

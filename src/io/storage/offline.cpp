@@ -88,9 +88,9 @@ void for_each_logged_entry(const fs::path& data, const std::function<void(const 
 }
 
 // A running host moves files only into the past, so that is read last.
-Past read_past(const fs::path& data, ShardId shard) {
+Past read_past(const fs::path& data, ShardId shard, LaneId lane) {
     const std::vector<Folder> lanes = lanes_of(data);
-    Past past{lanes[shard % lanes.size()], shard};
+    Past past{lanes[lane % lanes.size()], shard};
     for (const Folder& folder : {past.lane, past.lane.past()}) {
         scan_journal(folder, {.shards = {{shard, {}}}},
                      [&](ByShard<Found> found) { past.entries += found[shard].entries; });

@@ -27,6 +27,6 @@ struct Past {
     // Empty for the shard's beginning. Throws if the file is damaged, or has gone meanwhile.
     [[nodiscard]] Holdings read_snapshot(Position position) const;
 };
-Past read_past(const std::filesystem::path& data, ShardId shard);
+Past read_past(const std::filesystem::path& data, ShardId shard, LaneId lane = 0);
 
 }  // namespace tandem::storage

@@ -116,7 +116,7 @@ void Claim::splice_from_disks() {
     if (is_whole || may_fork) {
         TANDEM_RARE("shard recovered from disks");
         if (is_whole) alert_if_torn(from);
-        replica_.adopt(result->chain);
+        is_all ? replica_.adopt_without_lost_half(result->chain) : replica_.adopt(result->chain);
         state_ = State::won;
     } else if (is_all) {
         TANDEM_RARE("recovery found a hole");

@@ -39,7 +39,8 @@ std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& repl
 std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
                                    Duration settle) {
     if (!replicator.term_has_committed() || replica.fault()) return std::nullopt;
-    if (replica.state() == Replica::State::reading || lane.map->boxes[lane.self.box].state != BoxState::up)
+    if (replica.state() == Replica::State::reading || replica.awaits_half() ||
+        lane.map->boxes[lane.self.box].state != BoxState::up)
         return best_successor(lane, replica, replicator);
     if (replica.lag() > lane.tuning.lag_that_unseats) {
         return best_of(lane, replica, replicator,

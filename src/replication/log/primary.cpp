@@ -40,6 +40,7 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     replicator_ = std::make_unique<Replicator>(lane_, replica_, term, votes);
     log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}});
     in_outage_ = false;
+    self_contained_.clear();
     follow_protocol();
     const Epoch forked = lane_.plan_of(replica_.shard()).forked;
     if (protocol_ >= protocol_of_0_6 && epoch_of(replica_.log().last_position().term) < forked) log(event::Forked{});
@@ -159,7 +160,8 @@ void Primary::ship() {
     if (draft_.empty() && is_transcript_awaited() && has_room_for_transcripts()) log_transcripts();
     if (service() == nullptr) log_draft();
     replicator_->ship();
-    if (lead_generation_ < replica_.load_generation() && replica_.state() == Replica::State::live) {
+    if (lead_generation_ < replica_.load_generation() && replica_.state() == Replica::State::live &&
+        !replica_.awaits_half()) {
         service_.reset();
         lead_generation_ = ++lane_.last_generation;
         led_from_ = replica_.log().last();
@@ -200,23 +202,6 @@ void Primary::on(const from_node::Leading& leading) {
     }
 }
 
-void Primary::own(Service& service, std::span<const from_node::Leading::Taken> taken, const Ownership& ownership) {
-    for (const auto& [from, highest] : taken)
-        service.highest_taken[from] = std::max(service.highest_taken[from], highest);
-    service.ownership = ownership;
-    service.inherited_by = replica_.log().last();
-    service.channels.hold(ownership.held);
-}
-
-void Primary::on(const from_node::Inherited& inherited) {
-    Service* serving = service();
-    if (serving == nullptr || inherited.generation != lead_generation_) return;
-    // What was sent for the new range has been turned away so far.
-    if (serving->ownership.awaits_seed) lane_.announce({replica_.shard(), term(), true});
-    own(*serving, inherited.taken, inherited.ownership);
-    follow_splits();
-}
-
 void Primary::on_map() {
     follow_protocol();
     follow_splits();
@@ -224,51 +209,6 @@ void Primary::on_map() {
 
 void Primary::follow_protocol() {
     if (protocol_ != lane_.map->protocol) log(event::UseProtocol{protocol_ = lane_.map->protocol});
-}
-
-void Primary::follow_splits() {
-    Service* serving = service();
-    if (serving == nullptr) return;
-    const Map& map = *lane_.map;
-    Ownership& ownership = serving->ownership;
-    const bool is_orphan = !ownership.is_whole() && lane_.plan_of(replica_.shard()).birth == Birth::orphaned;
-    if (!is_orphan && (!ownership.is_whole() || ownership.splits >= map.splits.size())) return;
-    seal();
-    if (!is_orphan) {
-        log(event::NewSplits{ownership.splits, {map.splits.begin() + ownership.splits, map.splits.end()}});
-    } else {
-        log(event::Split{map.splits, is_orphan});
-    }
-    seal();
-    serving->split_at = replica_.log().last();
-    if (is_orphan) return;  // Its node will report what it owns.
-    ownership.splits = static_cast<std::uint32_t>(map.splits.size());
-    const Edition edition = lane_.routes.layout().edition_of(replica_.shard());
-    if (std::exchange(ownership.edition, edition) == edition) return;
-    serving->has_forked = true;
-    lane_.announce({replica_.shard(), term(), true});  // To those whose map came sooner, and who were turned away.
-}
-
-// The child may have lost parts of its seed that it had confirmed. Beginning the service anew sends all of it again.
-void Primary::reseed_child() {
-    const Service* serving = service();
-    if (serving == nullptr) return;
-    const ShardId child = serving->ownership.edition;
-    if (child <= replica_.shard() || child >= lane_.map->shard_count()) return;
-    const ShardPlan& plan = lane_.plan_of(child);
-    if (plan.birth != Birth::awaited || plan.forked == Epoch{}) return;
-    if (const std::pair loss(child, plan.forked); std::exchange(reseeded_, loss) == loss) return;
-    seal();
-    log(event::Reseed{child});
-    lead_generation_ = 0;
-    seal();
-    ship();
-}
-
-void Primary::add_to(Petition& petition) const {
-    petition.is_whole =
-        service_ && service_->ownership.is_whole() && service_->inherited_by <= replica_.log().committed();
-    if (wish_ && wish_->edition == lane_.routes.layout().edition_of(replica_.shard())) petition.wish = wish_;
 }
 
 void Primary::on(Endpoint from, const peer::Message& message) {
@@ -287,7 +227,7 @@ void Primary::take(Service& service, const peer::Message& message) {
     // In each case the sender keeps the message, and its next probe brings it again. Execution never waits for a
     // send, so leaving messages with their senders cannot deadlock a cycle.
     const bool gap = message.since_previous != 0 && message.number - message.since_previous > highest;
-    if (gap || full() || (lane_.map->stands_still(replica_.shard()) && !service.ownership.awaits_seed) ||
+    if (gap || full() || (lane_.map->stands_still(replica_.shard()) && !service.ownership.is_unborn) ||
         (parcel.edition != service.ownership.edition && !TANDEM_PLANTED("any-edition-is-taken"))) {
         TANDEM_RARE("message left with its sender");
         ++lane_.figures.frames_dropped;

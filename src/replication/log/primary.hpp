@@ -57,6 +57,16 @@ public:
     // Before this primary ends, since its node has run what the log lacks.
     void log_draft();
     void sweep();
+    // Splits (split/births.hpp). A child's log needs an event::Inherit, or else goes on without its parent's half.
+    [[nodiscard]] bool is_to_inherit() const;
+    void inherit(Position split);
+    void go_on_as_orphan();
+    void on(Endpoint from, const peer::SelfContained& report);
+    [[nodiscard]] bool has_saved_on_three() const;
+    [[nodiscard]] bool has_saved_everywhere() const;
+    // As the parent.
+    void on(Endpoint /*from*/, const peer::Weaned& weaned) { release_from(weaned.child); }
+    [[nodiscard]] bool has_released(ShardId child) const;
     // For the map: what is committed of this shard's birth, and its wish to split.
     void add_to(Petition& petition) const;
     // These two are for the status. The first counts since it was last called.
@@ -80,6 +90,7 @@ private:
         // Until this entry's outputs have left the gate, the channels are not those of the node's outbox.
         std::optional<LogIndex> split_at;
         bool has_forked = false;
+        bool is_birth_logged = false;
         std::optional<SendNumber> child_awaits;  // It sends nothing until the log has that these are confirmed.
     };
 
@@ -102,9 +113,15 @@ private:
     void log_outages();
     void reseed_child();
     void follow_splits();
+    template <class Event>
+    void log_alone(const Event& event);
+    void log_new_splits(Service& service);
+    [[nodiscard]] std::optional<ShardId> child_in_place() const;
+    void release_from(ShardId child);
     void own(Service& service, std::span<const from_node::Leading::Taken> taken, const Ownership& ownership);
     void log_confirmed(Service& service);
     Service* service();
+    [[nodiscard]] bool is_serving() const { return service_ && lead_generation_ >= replica_.load_generation(); }
     void confirm_highest(Service& service, ShardId sender);
     void judge_own_fault();
     void judge_differences();
@@ -142,6 +159,7 @@ private:
     bool in_outage_ = false;                      // As the log has it.
     Protocol protocol_ = first_rolling_protocol;  // The log has at least that.
     std::optional<SplitWish> wish_;
+    std::vector<BoxId> self_contained_;  // The members that have said so in this term.
     std::pair<ShardId, Epoch> reseeded_{};
     std::optional<Step> park_logged_;
     LogIndex divergence_logged_at_{};

@@ -63,6 +63,7 @@ peer::Readiness Replica::readiness() const {
     if (!executes_) return peer::Readiness::logging;
     // A spare that has just woken is not `behind`, which would make its primary hold inputs back for the whole replay.
     if (state_ != State::live || saved_.is_installing() || woken_at_) return peer::Readiness::unready;
+    if (awaits_half() && log_.committed() >= lineage_.birth()->at) return peer::Readiness::unready;
     return lags() ? peer::Readiness::behind : peer::Readiness::ready;
 }
 
@@ -107,6 +108,7 @@ void Replica::remember(const Entry& entry, ByteView bytes, WriteNumber write) {
     advance_clock_to(entry.time);
     if (has_state() && executes_) transcripts_.read(entry);
     parks_.read(entry);
+    lineage_.read(entry);
 }
 
 void Replica::skip_to(Position base) {
@@ -114,6 +116,7 @@ void Replica::skip_to(Position base) {
     reach_on_disk_ = std::max(reach_on_disk_, log_.last_position());
     log_.start_after(base);
     parks_.forget_log();
+    lineage_ = {};
     drop_state();
 }
 
@@ -129,6 +132,7 @@ void Replica::cut_after(LogIndex index) {
     log_.cut_after(index);
     transcripts_.cut_after(index);
     parks_.cut_after(index);
+    lineage_.cut_after(index);
     if (fed_ > index) {
         TANDEM_RARE("former primary discards its state");
         reload();
@@ -239,6 +243,7 @@ void Replica::feed() {
     }
     if (is_stopped) return;
     due_ = std::max(due_, ahead_ ? log_.last() : std::min(log_.committed(), replayable_));
+    if (awaits_half()) due_ = std::min(due_, lineage_.birth()->at - 1);
     // A primary's node gets all at once, since the orders that follow must find it at the log's end.
     is_replaying_ =
         is_replaying_ && !ahead_ && (stored_ || log_.between(fed_, log_.last()).size() > lane_.tuning.load_bytes);
@@ -332,13 +337,17 @@ void Replica::on_read(std::uint64_t ticket, Holdings holdings) {
     trim();
 }
 
-void Replica::mark_damaged(std::string_view why) {
-    if (!has_state()) return;
-    TANDEM_RARE("copy damaged");
+void Replica::give_up_state() {
     drop_state();
     saved_.set_trusted(false);
     snapshot_needed_from_ = log_.committed();
     lane_.has_election = true;
+}
+
+void Replica::mark_damaged(std::string_view why) {
+    if (!has_state()) return;
+    TANDEM_RARE("copy damaged");
+    give_up_state();
     lane_.alert(fmt::format("the copy of shard {} is fetched again: {}", shard_, why));
 }
 
@@ -396,6 +405,7 @@ void Replica::on_snapshot_saved(Position position) {
     saved_.on_saved(position);
     if (position.index > log_.committed()) return;  // Saved for an earlier copy of the shard on this box.
     parks_.on_snapshot_saved(position.index);
+    lineage_.on_saved(position.index);
 }
 
 // After a fork the log is shorter than `through`, but has a higher term.

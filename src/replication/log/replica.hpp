@@ -15,6 +15,7 @@
 #include "replication/log/snapshot_orders.hpp"
 #include "replication/log/transcripts.hpp"
 #include "replication/repair/chain.hpp"
+#include "replication/split/lineage.hpp"
 
 namespace tandem {
 
@@ -36,8 +37,11 @@ public:
     [[nodiscard]] NodeId node() const { return node_; }
     [[nodiscard]] State state() const { return state_; }
     [[nodiscard]] bool has_state() const { return state_ > State::empty; }
-    // Its own disk has a snapshot, and every entry from there up to the log's durable point.
-    [[nodiscard]] bool is_unbroken() const { return has_state() && !saved_.is_installing(); }
+    // Its own disk has a snapshot, and every entry from there up to the log's durable point. A child that has yet to
+    // save has its parent's files instead.
+    [[nodiscard]] bool is_unbroken() const {
+        return has_state() && !saved_.is_installing() && (!lineage_.birth() || has_files_of_parent());
+    }
     [[nodiscard]] peer::Readiness readiness() const;
     // The furthest entry that this box holds anywhere. Empty until the disk has been read.
     [[nodiscard]] std::optional<Position> reach() const;
@@ -77,6 +81,8 @@ public:
     void skip_to(Position base);
     // Replaces state and log with what was spliced from several disks.
     void adopt(const Chain& chain);
+    // The same when every disk has been heard. After a fork, a child gives up a log whose half nobody can make.
+    void adopt_without_lost_half(const Chain& chain);
     void append(const Entry& entry, ByteView bytes);
     void cut_after(LogIndex index);
     void note_synced(WriteNumber through) { log_.note_synced(through); }
@@ -100,7 +106,9 @@ public:
     // behind, and so would not answer soon.
     bool run_draft(const Entry& entry);
     void reload();
-    // Gives up the state, and goes on logging.
+    void move_to(NodeId node);
+    // These give up the state, and go on logging.
+    void give_up_state();
     void mark_damaged(std::string_view why);
     void on_read(std::uint64_t ticket, Holdings holdings);
     void on(const from_node::Executed& executed);
@@ -152,7 +160,30 @@ public:
     // sends have left, so this loads the shard again, for a short while. False if the fault must stand.
     bool retry_what_ran_before();
 
+    // Splits (split/births.hpp).
+    [[nodiscard]] const Lineage& lineage() const { return lineage_; }
+    // As the parent: the entry that made the child, if this copy can be replayed from before it.
+    [[nodiscard]] std::optional<Position> replayable_split(ShardId child) const;
+    void on(const from_node::Divided& divided);
+    // The child whose half the node keeps.
+    [[nodiscard]] std::optional<ShardId> half_set_aside() const;
+    [[nodiscard]] bool has_settled_half() const;
+    [[nodiscard]] bool has_spent_half_of(ShardId child) const {
+        return state_ == State::live && half_.generation >= load_generation_ && half_.child == child && is_half_spent_;
+    }
+    // The child must be on the same node. With none, the half is freed.
+    void bequeath(Replica* child);
+    // As the child: where the parent split, if the node has been given that half since its load.
+    [[nodiscard]] std::optional<Position> given_half() const;
+    // The node is held back before an event::Inherit.
+    [[nodiscard]] bool awaits_half() const;
+
 private:
+    struct GivenHalf {
+        Generation generation = 0;
+        Position split;
+    };
+
     // Entries that fell due at about the same time.
     struct Awaited {
         LogIndex through{};
@@ -188,6 +219,7 @@ private:
     }
     void save_committed_increment();
     void order_snapshot();
+    [[nodiscard]] bool has_files_of_parent() const;
 
     LaneContext& lane_;
     ShardId shard_;
@@ -198,6 +230,7 @@ private:
     Log log_;
     Transcripts transcripts_;
     Parks parks_;
+    Lineage lineage_;
     ShardClock clock_;
     SavedSnapshot saved_{lane_, shard_};
     WriteNumber last_write_ = 0;
@@ -232,6 +265,9 @@ private:
     std::optional<event::Park> fault_;
     std::optional<Difference> difference_;
     LogIndex agreed_at_{};
+    from_node::Divided half_;
+    bool is_half_spent_ = false;
+    GivenHalf given_half_;
 };
 
 }  // namespace tandem

@@ -3,7 +3,8 @@
 namespace tandem {
 
 std::optional<Recovery::Result> Recovery::advance(std::span<const Vote> votes) {
-    if (asked_ == 0 && lane_.downloads >= lane_.tuning.copies_at_once) return std::nullopt;
+    const bool needs_turn = asked_ == 0 && !lane_.map->is_being_born(shard_);  // A parent's copies wait for its child.
+    if (needs_turn && lane_.downloads >= lane_.tuning.copies_at_once) return std::nullopt;
     for (; asked_ < votes.size(); ++asked_) downloads_.emplace_back(lane_, shard_, votes[asked_].box, std::nullopt);
     for (Download& download : downloads_) download.retry_if_overdue();
     if (!downloads_.empty() || std::exchange(spliced_, asked_) == asked_) return std::nullopt;

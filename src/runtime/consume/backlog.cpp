@@ -138,6 +138,14 @@ Backlog Backlog::part(BlockSite site, const ProcessFilter& is_kept) const {
     return kept;
 }
 
+Backlog Backlog::share() const {
+    Backlog same;
+    for (const BlockPtr& block : blocks_) same.append(block);
+    same.tail_.append(tail_.view());
+    same.tail_records_ = tail_records_;
+    return same;
+}
+
 void Backlog::sort(BlockSite site) {
     Buffer all;
     for (const BlockPtr& block : blocks_) all.append(block->read().view());

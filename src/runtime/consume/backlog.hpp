@@ -78,6 +78,7 @@ public:
 
     void drop_through(BlockSite site, StreamPosition last);
     [[nodiscard]] Backlog part(BlockSite site, const ProcessFilter& is_kept) const;
+    [[nodiscard]] Backlog share() const;
     // After records of several shards have been appended.
     void sort(BlockSite site);
 

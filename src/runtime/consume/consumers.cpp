@@ -172,12 +172,18 @@ void keep_only_records_of(Turn& turn, const ProcessFilter& is_kept) {
 }
 
 std::unique_ptr<Consumers> consumers_with_records_of(Turn& turn, const ProcessFilter& is_kept) {
-    if (!turn.shard.consumers) return nullptr;
+    std::unique_ptr<Consumers> copy = share_consumers(turn.shard);
+    if (!copy) return nullptr;
+    for (auto& [name, consumer] : copy->by_name) consumer.backlog = consumer.backlog.part(block_site(turn), is_kept);
+    return copy;
+}
+
+std::unique_ptr<Consumers> share_consumers(const ShardState& shard) {
+    if (!shard.consumers) return nullptr;
     auto copy = std::make_unique<Consumers>();
-    for (const auto& [name, consumer] : turn.shard.consumers->by_name) {
-        copy->by_name.emplace(
-            name, Consumer{consumer.spec, consumer.latest, consumer.restored_from, consumer.last_read, consumer.held,
-                           consumer.backlog.part(block_site(turn), is_kept), consumer.life});
+    for (const auto& [name, consumer] : shard.consumers->by_name) {
+        copy->by_name.emplace(name, Consumer{consumer.spec, consumer.latest, consumer.restored_from, consumer.last_read,
+                                             consumer.held, consumer.backlog.share(), consumer.life});
     }
     return copy;
 }

@@ -62,6 +62,8 @@ bool has_full_backlog_for(const Turn& turn, std::string_view process);
 void keep_only_records_of(Turn& turn, const ProcessFilter& is_kept);
 // The shard's consumers with only those records. Null if it has none.
 std::unique_ptr<Consumers> consumers_with_records_of(Turn& turn, const ProcessFilter& is_kept);
+// The same with all records, whose blocks are not copied.
+std::unique_ptr<Consumers> share_consumers(const ShardState& shard);
 
 void serve_consumer(Turn& turn, Subscriber client, const request::PutConsumer& put);
 void serve_consumer(Turn& turn, Subscriber client, const request::ReadBacklog& read);

@@ -12,7 +12,7 @@
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/snapshot/snapshot.hpp"
-#include "runtime/split/seed.hpp"
+#include "runtime/split/estate.hpp"
 
 namespace tandem::runtime {
 namespace {

@@ -15,6 +15,7 @@
 #include "runtime/flow/pressure.hpp"
 #include "runtime/snapshot/audit.hpp"
 #include "runtime/snapshot/loadability.hpp"
+#include "runtime/split/seeds_of_0_5.hpp"
 #include "runtime/state/idleness.hpp"
 
 namespace tandem::runtime {
@@ -72,7 +73,13 @@ public:
         shard_.subscriptions.expire(WallTime::max(), shard_.processes);
     }
 
-    void operator()(const event::NewSplits& news) { on_new_splits(turn_, news); }
+    void operator()(const event::NewSplits& news) { on_split(turn_, news); }
+
+    void operator()(const event::SplitInPlace& split) { on_split(turn_, split); }
+
+    void operator()(const event::Inherit& /*inherit*/) { on_inherit(turn_); }
+
+    void operator()(const event::Release& /*release*/) { on_release(turn_); }
 
     void operator()(const event::Park& park) { update_earlier_runs(shard_, park); }
 
@@ -254,7 +261,7 @@ void execute(Turn& turn, Entry entry) {
     turn.workspace.transcriber.catch_up(turn, std::numeric_limits<std::uint32_t>::max());
     if (shard.in_format_2) format_2::end_entry(turn);
     if (turn.tries_loading) try_loading_all(turn);
-    if (shard.processes.size() > known) rest_idle_processes(shard, known);
+    if (shard.processes.size() > known && !turn.has_new_places) rest_idle_processes(shard, known);
     close_entry(turn);
 }
 

@@ -3,6 +3,7 @@
 #include "runtime/all/broadcasts.hpp"
 #include "runtime/execute/routine.hpp"
 #include "runtime/execute/watches.hpp"
+#include "runtime/split/seeds_of_0_5.hpp"
 
 namespace tandem::runtime {
 namespace {

@@ -45,6 +45,7 @@ struct Turn {
     bool ticked = false;
     bool killed = false;
     bool has_inherited = false;
+    bool has_new_places = false;               // A split has numbered the processes afresh.
     bool tries_loading = false;                // Every state, once the entry's events have run.
     std::optional<Pace> new_pace;              // For the primary to propose.
     std::vector<TimedBacklog> timed_backlogs;  // For its Planner.

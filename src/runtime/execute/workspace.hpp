@@ -1,6 +1,8 @@
 // What a node's shards share. Nothing in it lets one event affect another.
 #pragma once
 
+#include <map>
+
 #include "runtime/all/table_values.hpp"
 #include "runtime/execute/observer.hpp"
 #include "runtime/execute/transcriber.hpp"
@@ -9,6 +11,8 @@
 #include "runtime/serve/held_state.hpp"
 
 namespace tandem::runtime {
+
+struct Half;
 
 // What the envelope of the message that is being handled said.
 struct Occasion {
@@ -52,6 +56,7 @@ struct Workspace {
     TableValues table_values;  // After the modules that destroy them.
     Spill spill;
     HeldState held_state;
+    std::map<ShardId, std::shared_ptr<Half>> bequeathed;  // By child, until that runs its event::Inherit.
 };
 
 }  // namespace tandem::runtime

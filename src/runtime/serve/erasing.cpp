@@ -74,7 +74,7 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
     ShardState& shard = turn.shard;
     if (!is_process_name(erase.name)) return turn.answer(client, answer::Refused{explain_bad_name(nullptr, {})});
     if (!may_have_traces_of(turn, erase.name)) return turn.answer(client, answer::Done{});
-    if (is_in_a_split(shard, turn.workspace)) {  // The seed may hold the process.
+    if (is_in_a_split(shard, turn.workspace)) {  // The child's half may hold the process.
         TANDEM_RARE("an erasure waits for a split");
         return turn.answer(client, answer::Busy{});
     }

@@ -43,6 +43,8 @@ public:
     }
     // For a process that has ended, whose record may go before its events have been checked.
     void keep_name(const std::string& process);
+    // Leaves it as if it had just been loaded. The total still proves a difference in the events so far.
+    void forget_events() { forget(trail_.size() / sizeof(Event)); }
     // In format 2, notes that were made before a park rewrote history do not apply.
     void count_park() { ++parks_; }
 

@@ -400,7 +400,7 @@ WallTime time_of_snapshot(ByteView snapshot) {
 
 void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
     if (snapshot.empty()) {
-        // A later shard gets its modules with its seed.
+        // A later shard gets its modules from its parent.
         if (shard.id < workspace.first_layout.size()) run_first_module(shard, workspace);
         return;
     }

@@ -41,7 +41,7 @@ struct Weights {
     std::uint64_t largest = 0;
 };
 
-// The processes that move pause while they do, so a very large shard gives up a piece at a time.
+// A parent takes no snapshot until its child has saved, so a very large shard gives up a piece at a time.
 std::optional<Point> cut_for_size(const ProcessTable& processes, std::uint64_t large_bytes) {
     std::uint64_t total = 0;
     for (std::size_t place = 0; place < processes.size(); ++place) total += bytes_of(processes.awake_at(place));

@@ -7,40 +7,14 @@
 #include "runtime/execute/turn.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/snapshot/snapshot.hpp"
-#include "runtime/split/seed.hpp"
+#include "runtime/split/estate.hpp"
+#include "runtime/split/half.hpp"
+#include "runtime/split/seeds_of_0_5.hpp"
 
 namespace tandem::runtime {
 namespace {
 
-// A seed's parts are numbered below every other send, so that they come first on their channel.
-constexpr SendNumber last_seed_number = (SendNumber{1} << 40U) - 1;
-constexpr std::size_t most_parts = 4096;
-constexpr std::size_t smallest_part = 256 * limits::kib;
-
-Splitting& splitting_of(Turn& turn) {
-    auto& splitting = turn.shard.splitting;
-    if (!splitting) splitting = std::make_unique<Splitting>(Splitting{turn.workspace.first_layout});
-    return *splitting;
-}
-
-bool awaits_seed(const ShardState& shard, const Workspace& workspace) {
-    return shard.id >= layout_of(shard, workspace).size();
-}
-
-void fork(Turn& turn, ShardId child) {
-    TANDEM_RARE("a shard forks");
-    ShardState& shard = turn.shard;
-    // The rest of the backup's stream would come to the parent alone.
-    if (shard.hold && shard.hold->phase == Hold::Phase::loading && shard.hold->received != 0)
-        shard.hold->phase = Hold::Phase::failed;
-    Splitting& splitting = *shard.splitting;
-    splitting.bequest.reset();
-    std::string seed = make_seed(turn, splitting.layout.range_of(child));
-    splitting.bequest = {child, shard.position.index, shard.outbox.closing_number(), std::move(seed)};
-    if (turn.outputs != nullptr) append_seed(shard, *turn.outputs);
-    // So that something is to be confirmed, even if nothing else was on its way.
-    turn.post(letter::Handover{.shard = child, .held = {.all = true}});
-}
+enum class Manner : std::uint8_t { in_place, by_seed };
 
 void begin_to_own(Turn& turn) {
     const Layout& layout = turn.layout();
@@ -50,82 +24,116 @@ void begin_to_own(Turn& turn) {
     turn.has_inherited = true;
 }
 
-}  // namespace
-
-const Layout& layout_of(const ShardState& shard, const Workspace& workspace) {
-    return shard.splitting ? shard.splitting->layout : workspace.first_layout;
+void divide(Turn& turn, ShardId child) {
+    Splitting& splitting = *turn.shard.splitting;
+    std::optional<Splitting::Bequest> bequest = std::exchange(splitting.bequest, std::nullopt);  // Not the child's.
+    splitting.half = set_aside_half(turn, child);
+    splitting.bequest = std::move(bequest);
+    splitting.is_child_dependent = true;
 }
 
-void on_split(Turn& turn, const event::Split& split) {
+Splits splits_after(const Turn& turn, std::uint32_t known, const Splits& news) {
+    Splits splits = turn.layout().splits();
+    if (splits.size() < known) throw std::runtime_error("a split is out of place");
+    splits.resize(known);
+    splits.insert(splits.end(), news.begin(), news.end());
+    return splits;
+}
+
+void follow_splits(Turn& turn, const Splits& splits, bool is_orphan, Manner manner) {
     ShardState& shard = turn.shard;
     Splitting& splitting = splitting_of(turn);
-    Layout after(splitting.layout.first_count(), split.splits);
+    Layout after(splitting.layout.first_count(), splits);
     if (after.size() < splitting.layout.size() || after.size() <= shard.id)
         throw std::runtime_error("a Split is malformed");
-    const bool was_seeded = !awaits_seed(shard, turn.workspace);
+    const bool was_born = !is_unborn(shard, turn.workspace);
     shard.outbox.pack_all();
     const Layout before = std::exchange(splitting.layout, std::move(after));
-    const Edition edition = splitting.layout.edition_of(shard.id);
-    // An orphan that has split has nothing to bequeath, but its latest child may be waiting for a seed.
-    const bool starts_empty = split.is_orphan && !was_seeded;
-    const bool may_fork = was_seeded || (starts_empty && shard.protocol >= protocol_of_true_answers);
+    const Layout& layout = splitting.layout;
+    const Edition edition = layout.edition_of(shard.id);
+    // An orphan that has split has nothing to bequeath, but its latest child may be waiting for a half.
+    const bool starts_empty = is_orphan && !was_born;
+    const bool may_fork = was_born || (starts_empty && shard.protocol >= protocol_of_true_answers);
     if (starts_empty) run_first_module(shard, turn.workspace);
     const bool has_split = may_fork && edition != before.edition_of(shard.id);
     if (shard.cuts) shard.cuts->end_unsealed();
-    if (has_split) fork(turn, edition);
-    apply_debts(turn, shard.outbox.readdress(before, splitting.layout, turn.workspace.spill, turn.outputs));
-    if (has_split) shed(turn);
-    if (!split.is_orphan) return;
+    if (has_split) {
+        begin_bequest(turn, edition);
+        manner == Manner::in_place ? divide(turn, edition) : bequeath_seed(turn);
+    }
+    apply_debts(turn, shard.outbox.readdress(before, layout, turn.workspace.spill, turn.outputs));
+    // A shard that a recovery has set back can have missed the births of earlier children too.
+    const bool has_missed_births = was_born && layout.heirs_of(shard.id, before.size()).size() > 2;
+    if (has_split && (manner == Manner::by_seed || has_missed_births)) shed(turn);
+    if (!is_orphan) return;
     TANDEM_RARE("a child goes on without its parent's half");
     splitting.arrival = {};
     splitting.held = {};
     begin_to_own(turn);
 }
 
-void on_new_splits(Turn& turn, const event::NewSplits& news) {
-    TANDEM_RARE("a shard is told only of the new splits");
-    Splits splits = turn.layout().splits();
-    // A copy with an older program could not have read it, so none may take it.
-    if (turn.shard.protocol < protocol_of_new_splits || splits.size() < news.known)
-        throw std::runtime_error("a NewSplits is out of place");
-    splits.resize(news.known);
-    splits.insert(splits.end(), news.splits.begin(), news.splits.end());
-    on_split(turn, {std::move(splits)});
+}  // namespace
+
+const Layout& layout_of(const ShardState& shard, const Workspace& workspace) {
+    return shard.splitting ? shard.splitting->layout : workspace.first_layout;
 }
 
-// If the child had confirmed its seed, that is gone, and the child gets one without processes.
-void on_reseed(Turn& turn, const event::Reseed& reseed) {
-    if (reseed.child <= turn.shard.id || turn.layout().edition_of(turn.shard.id) != reseed.child) return;
-    const std::optional<Splitting::Bequest>& bequest = splitting_of(turn).bequest;
-    if (!bequest || bequest->seed.empty()) fork(turn, reseed.child);
+Splitting& splitting_of(Turn& turn) {
+    auto& splitting = turn.shard.splitting;
+    if (!splitting) splitting = std::make_unique<Splitting>(Splitting{turn.workspace.first_layout});
+    return *splitting;
 }
 
-// Copies of a process that is not deterministic save different bytes, so each primary sends the whole seed afresh,
-// under higher numbers than the one before.
-void append_seed(const ShardState& shard, Buffer& outputs) {
-    if (!shard.splitting || !shard.splitting->bequest) return;
-    const Splitting::Bequest& bequest = *shard.splitting->bequest;
-    const ByteView seed = bequest.seed;
-    const std::size_t part_bytes = std::max(smallest_part, seed.size() / most_parts + 1);
-    SendNumber number = (shard.position.index - bequest.forked_at) * most_parts;
-    letter::Seed part{.checksum = wire::Fixed64{hash64(seed)}, .total = seed.size()};
-    for (Buffer parcel; part.offset < seed.size(); part.offset += part_bytes, parcel.clear()) {
-        part.bytes = seed.substr(part.offset, part_bytes);
-        wire::put_frame<letter::Any>(parcel, part);
-        wire::put_frame<output::Any>(outputs, output::Send{bequest.child, ++number, parcel.view()});
-    }
+bool is_unborn(const ShardState& shard, const Workspace& workspace) {
+    return shard.id >= layout_of(shard, workspace).size();
 }
 
-void on_seed(Turn& turn, const letter::Seed& part) {
-    if (!awaits_seed(turn.shard, turn.workspace)) return;
-    Splitting::Arrival& arrival = splitting_of(turn).arrival;
-    if (part.offset == 0) arrival = {part.checksum};
-    if (part.checksum != arrival.checksum || part.offset != arrival.bytes.size()) return;
-    arrival.bytes += part.bytes;
-    if (arrival.bytes.size() < part.total) return;
-    plant_seed(turn, std::exchange(arrival.bytes, {}));
+void begin_bequest(Turn& turn, ShardId child) {
+    TANDEM_RARE("a shard forks");
+    ShardState& shard = turn.shard;
+    // The rest of the backup's stream would come to the parent alone.
+    if (shard.hold && shard.hold->phase == Hold::Phase::loading && shard.hold->received != 0)
+        shard.hold->phase = Hold::Phase::failed;
+    shard.splitting->bequest = {child, shard.position.index, shard.outbox.closing_number()};
+    // So that something is to be confirmed, even if nothing else was on its way.
+    turn.post(letter::Handover{.shard = child, .held = {.all = true}});
+}
+
+void begin_as_heir(Turn& turn) {
     turn.shard.splitting->held.all = !TANDEM_PLANTED("child-sends-at-once");
     begin_to_own(turn);
+}
+
+void on_split(Turn& turn, const event::Split& split) {
+    follow_splits(turn, split.splits, split.is_orphan, Manner::by_seed);
+}
+
+void on_split(Turn& turn, const event::NewSplits& news) {
+    TANDEM_RARE("a shard is told only of the new splits");
+    // A copy with an older program could not have read it, so none may take it.
+    if (turn.shard.protocol < protocol_of_new_splits) throw std::runtime_error("a NewSplits is out of place");
+    follow_splits(turn, splits_after(turn, news.known, news.splits), false, Manner::by_seed);
+}
+
+void on_split(Turn& turn, const event::SplitInPlace& split) {
+    if (turn.shard.protocol < protocol_of_0_6) throw std::runtime_error("a SplitInPlace is out of place");
+    follow_splits(turn, splits_after(turn, split.known, split.splits), split.is_orphan, Manner::in_place);
+}
+
+void on_inherit(Turn& turn) {
+    const auto half = turn.workspace.bequeathed.extract(turn.shard.id);
+    if (half.empty() || !is_unborn(turn.shard, turn.workspace))
+        throw std::runtime_error("its parent's half is not at hand");
+    take_half(turn, *half.mapped());
+    begin_as_heir(turn);
+}
+
+void on_release(Turn& turn) {
+    splitting_of(turn).is_child_dependent = false;
+}
+
+bool may_take_snapshot(const ShardState& shard) {
+    return !shard.splitting || !shard.splitting->is_child_dependent || TANDEM_PLANTED("parent-saves-past-its-split");
 }
 
 void hand_over(Turn& turn, const event::Confirmed& confirmed) {
@@ -155,18 +163,20 @@ void on_handover(Turn& turn, const letter::Handover& handover) {
 Ownership ownership_of(const ShardState& shard, const Workspace& workspace) {
     const Layout& layout = layout_of(shard, workspace);
     return {static_cast<std::uint32_t>(layout.splits().size()), layout.edition_of(shard.id),
-            awaits_seed(shard, workspace), shard.splitting ? shard.splitting->held : HeldSends{}};
+            is_unborn(shard, workspace), shard.splitting ? shard.splitting->held : HeldSends{},
+            shard.splitting && shard.splitting->is_child_dependent};
 }
 
 bool is_in_a_split(const ShardState& shard, const Workspace& workspace) {
-    return !ownership_of(shard, workspace).is_whole() || (shard.splitting && shard.splitting->bequest);
+    const Ownership ownership = ownership_of(shard, workspace);
+    return !ownership.is_whole() || ownership.is_child_dependent || (shard.splitting && shard.splitting->bequest);
 }
 
 void save_splitting(const ShardState& shard, Buffer& out) {
     wire::put(out, shard.splitting != nullptr);
     if (!shard.splitting) return;
-    const auto& [layout, bequest, arrival, held] = *shard.splitting;
-    wire::put(out, layout.splits(), bequest, arrival, held);
+    const Splitting& splitting = *shard.splitting;
+    wire::put(out, splitting.layout.splits(), splitting.bequest, splitting.arrival, splitting.held);
 }
 
 void load_splitting(ShardState& shard, wire::Reader& in, const Workspace& workspace) {

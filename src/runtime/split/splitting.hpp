@@ -1,8 +1,11 @@
 // A shard's part in splits (journal/splitting-shards.md). Every shard logs each round of them, and a parent then
 //
-//   forks       It saves the processes that it no longer owns as a *seed*, sends that to the child, and drops them.
-//   hands over  The child runs once it has the seed, but holds its sends. The parent lets them go when what those
-//               processes had sent before is confirmed, so that the order for each pair carries through.
+//   divides     It sets aside the processes that it no longer owns as a *half* (half.hpp). The child's copy on the same
+//               node takes that when the child's log says so.
+//   hands over  The child then runs, but holds its sends. The parent lets them go when what those processes had sent
+//               before is confirmed, so that the order for each pair carries through.
+//   releases    Until three of the child's members have saved it, the half can be had again only by replaying the
+//               parent. So no copy of the parent takes a snapshot between its split and its release.
 //
 // Nothing is forwarded. A sender addresses its unconfirmed letters again under their old numbers, and the child
 // inherits the numbers that its parent had taken.
@@ -17,6 +20,7 @@
 
 namespace tandem::runtime {
 
+struct Half;
 struct ShardState;
 struct Turn;
 struct Workspace;
@@ -28,10 +32,10 @@ struct Splitting {
         ShardId child = 0;
         LogIndex forked_at{};
         SendNumber through = 0;                    // Of all that was sent before the fork.
-        std::string seed;                          // Empty once the child has committed it.
+        std::string seed;                          // Only for seeds_of_0_5.hpp, until the child has committed it.
         std::optional<std::vector<ShardId>> held;  // What the child was last told.
     };
-    // A child's, until its seed is whole.
+    // Only for seeds_of_0_5.hpp: a child's, until its seed is whole.
     struct Arrival {
         wire::Fixed64 checksum{};
         std::string bytes;
@@ -41,20 +45,34 @@ struct Splitting {
     std::optional<Bequest> bequest;
     Arrival arrival;
     HeldSends held;
+    // From the split until the release. No snapshot is taken meanwhile, so none has this.
+    bool is_child_dependent = false;
+    std::shared_ptr<Half> half;  // No part of the state. It stays until the host says what is to become of it.
 };
 
+// A seed's parts were numbered below every other send, so that they came first on their channel.
+inline constexpr SendNumber last_seed_number = (SendNumber{1} << 40U) - 1;
+
 void on_split(Turn& turn, const event::Split& split);
-void on_reseed(Turn& turn, const event::Reseed& reseed);
-void on_new_splits(Turn& turn, const event::NewSplits& news);
-void on_seed(Turn& turn, const letter::Seed& part);
+void on_split(Turn& turn, const event::NewSplits& news);
+void on_split(Turn& turn, const event::SplitInPlace& split);
+// Throws std::runtime_error unless the workspace has the shard's half.
+void on_inherit(Turn& turn);
+void on_release(Turn& turn);
 void on_handover(Turn& turn, const letter::Handover& handover);
 void hand_over(Turn& turn, const event::Confirmed& confirmed);
 
 [[nodiscard]] const Layout& layout_of(const ShardState& shard, const Workspace& workspace);
 [[nodiscard]] Ownership ownership_of(const ShardState& shard, const Workspace& workspace);
 [[nodiscard]] bool is_in_a_split(const ShardState& shard, const Workspace& workspace);
-// Appends output::Send frames, which must go before any other to the child.
-void append_seed(const ShardState& shard, Buffer& outputs);
+// A child that has yet to get its parent's half.
+[[nodiscard]] bool is_unborn(const ShardState& shard, const Workspace& workspace);
+[[nodiscard]] bool may_take_snapshot(const ShardState& shard);
+
+// The steps that seeds_of_0_5.hpp shares.
+Splitting& splitting_of(Turn& turn);
+void begin_bequest(Turn& turn, ShardId child);
+void begin_as_heir(Turn& turn);
 
 void save_splitting(const ShardState& shard, Buffer& out);
 void load_splitting(ShardState& shard, wire::Reader& in, const Workspace& workspace);

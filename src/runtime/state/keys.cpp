@@ -113,6 +113,12 @@ std::uint64_t Keys::process_hash_of(KeyNumber number) const {
     return static_cast<std::uint64_t>(uses_.at(oldest_first_[number - first_number_].id).process);
 }
 
+Keys Keys::share() const {
+    Keys keys = *this;
+    keys.watcher_ = keys.cut_watcher_ = nullptr;
+    return keys;
+}
+
 void Keys::save(Buffer& out) const {
     wire::put(out, is_closed_, first_number_, oldest_first_.size());
 }

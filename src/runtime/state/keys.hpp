@@ -55,6 +55,9 @@ public:
     void watch_for_cut(ChangeWatcher* watcher) { cut_watcher_ = watcher; }
     [[nodiscard]] std::uint64_t process_hash_of(KeyNumber number) const;
 
+    // For a split: a table of the same keys, which nobody watches.
+    [[nodiscard]] Keys share() const;
+
     // The table is saved without its keys, and each key by itself. Loading returns how many must follow, oldest first.
     void save(Buffer& out) const;
     void save_key(KeyNumber number, Buffer& out) const;

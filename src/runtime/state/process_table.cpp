@@ -5,6 +5,8 @@
 namespace tandem::runtime {
 namespace {
 
+constexpr std::size_t look_ahead = 16;  // How many records a walk prefetches.
+
 // A lookup that goes past its first slot is mispredicted, so an index is kept sparse while that costs little memory.
 std::size_t most_records_in(std::size_t slots) {
     constexpr std::size_t most_sparse_slots = 4096;
@@ -102,12 +104,60 @@ std::size_t ProcessTable::slot_of(Record record, std::uint64_t hash) const {
     return at;
 }
 
-void ProcessTable::index(Record record) {
-    const std::uint64_t hash = hash64(record.name());
+void ProcessTable::index(Record record, std::uint64_t hash) {
     std::size_t at = hash & mask();
     while (!slots_[at].is_free()) at = (at + 1) & mask();
     slots_[at] = {hash, record};
     TANDEM_CHECK(slots_[at].record() == record);
+}
+
+// `hashes` are those of the names, by place.
+void ProcessTable::index_afresh(std::span<const std::uint64_t> hashes) {
+    std::size_t slots = fewest_slots;
+    while (size() > most_records_in(slots)) slots *= 2;
+    slots_.assign(slots, Slot{});
+    for (std::size_t place = 0; place < size(); ++place) {
+        if (place + look_ahead < size()) prefetch_slot(hashes[place + look_ahead]);
+        index(all_[place], hashes[place]);
+    }
+}
+
+void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_moved) {
+    for (std::size_t place = 0; cut_watcher_ != nullptr && place < size(); ++place)
+        cut_watcher_->before_process_changes(place);
+    other.habits_ = habits_;
+    checksum_ = 0;
+    const std::vector<Record> whole = std::exchange(all_, {});
+    std::vector<std::uint64_t> own_hashes;
+    std::vector<std::uint64_t> other_hashes;
+    for (std::size_t place = 0; place < whole.size(); ++place) {
+        if (place + look_ahead < whole.size())
+            prefetch_lines<sizeof(Process) / cache_line + 1>(whole[place + look_ahead].process());
+        if (place + look_ahead / 2 < whole.size()) prefetch_lines<1>(whole[place + look_ahead / 2].name().data());
+        const Record record = whole[place];
+        const bool moves = range.contains(point_of(record.name()));
+        ProcessTable& table = moves ? other : *this;
+        record.place() = static_cast<std::uint32_t>(table.size());
+        table.all_.push_back(record);
+        table.toggle_in_checksum(record);
+        (moves ? other_hashes : own_hashes).push_back(hash64(record.name()));
+        if (!moves) continue;
+        if (record.rests()) {
+            on_moved(record.resting()->tally(habits_), nullptr);
+        } else {
+            const Process& process = *record.process();
+            on_moved(process.instance ? std::optional(process.tally) : std::nullopt, &process);
+        }
+    }
+    index_afresh(own_hashes);
+    other.index_afresh(other_hashes);
+}
+
+void ProcessTable::swap_records(ProcessTable& other) {
+    all_.swap(other.all_);
+    slots_.swap(other.slots_);
+    habits_.swap(other.habits_);
+    std::swap(checksum_, other.checksum_);
 }
 
 void ProcessTable::index_all(std::size_t slots) {

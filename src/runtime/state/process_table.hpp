@@ -5,8 +5,10 @@
 
 #include <boost/container/small_vector.hpp>
 #include <functional>
+#include <span>
 #include <vector>
 
+#include "base/layout.hpp"
 #include "base/prefetch.hpp"
 #include "runtime/state/change_watcher.hpp"
 #include "runtime/state/place_set.hpp"
@@ -122,6 +124,16 @@ public:
         if (rested) rest(place, [](const Process& /*process*/) {});
     }
 
+    // For a split. Neither of these tells a snapshot's watcher, so no snapshot that has begun can be finished or
+    // extended. The first moves the records in that range to an empty table, where they keep their order and addresses.
+    // It calls `on_moved` with each one's tally, if it is running, and with its record, if it is awake.
+    using OnMoved = std::function<void(std::optional<std::uint16_t> tally, const Process* awake)>;
+    void divide(Range range, ProcessTable& other, const OnMoved& on_moved);
+    void swap_records(ProcessTable& other);
+    [[nodiscard]] bool holds(const Process& process) const {
+        return process.place < size() && awake_at(process.place) == &process;
+    }
+
     void forget_producer(ProducerId producer);
     // Unlike the above, it also frees the memory of a process that is left with one producer.
     void forget_producers(const std::function<bool(ProducerId)>& is_unwanted);
@@ -191,7 +203,9 @@ private:
     Process& wake(Record record);
     void replace(Record old, Record fresh);
     [[nodiscard]] std::size_t slot_of(Record record, std::uint64_t hash) const;
-    void index(Record record);
+    void index(Record record) { index(record, hash64(record.name())); }
+    void index(Record record, std::uint64_t hash);
+    void index_afresh(std::span<const std::uint64_t> hashes);
     void index_all(std::size_t slots);
     void unindex(Record record);
     void tidy_rare(Process& process);

@@ -86,6 +86,11 @@ Instance::Saved Resting::unpack(const Habits& habits, Process& process) const {
     return {habit.type, in.rest()};
 }
 
+std::optional<std::uint16_t> Resting::tally(const Habits& habits) const {
+    const Habit& habit = habits[wire::Reader(bytes()).get<Head>().habit];
+    return habit.type == nullptr ? std::nullopt : std::optional(habit.tally);
+}
+
 std::unique_ptr<Process> Resting::wake(const Habits& habits) const {
     auto process = std::make_unique<Process>();
     if (const Instance::Saved saved = unpack(habits, *process); saved.type != nullptr) process->instance.keep(saved);

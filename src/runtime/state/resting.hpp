@@ -35,6 +35,8 @@ public:
     }
 
     [[nodiscard]] std::string_view name() const { return wire::Reader(bytes()).get<ByteView>(); }
+    // Empty once the process has ended.
+    [[nodiscard]] std::optional<std::uint16_t> tally(const Habits& habits) const;
 
     // The bytes follow the object.
     static void* operator new(std::size_t size, ByteView bytes) { return ::operator new(size + bytes.size()); }

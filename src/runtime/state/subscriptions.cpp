@@ -36,6 +36,20 @@ void Subscriptions::remove(Subscriber subscriber, ProcessTable& processes) {
     processes.tidy(process);
 }
 
+Subscriptions Subscriptions::take_if(const std::function<bool(const Process&)>& leaves) {
+    Subscriptions taken;
+    for (auto& [gateway, lease] : leases_) {
+        Lease part{lease.renewed};
+        for (auto subscription = lease.by_id.begin(); subscription != lease.by_id.end();) {
+            const auto each = subscription++;
+            if (leaves(*each->second)) part.by_id.insert(part.by_id.end(), lease.by_id.extract(each));
+        }
+        if (!part.by_id.empty()) taken.leases_.emplace(gateway, std::move(part));
+    }
+    std::erase_if(leases_, [](const auto& lease) { return lease.second.by_id.empty(); });
+    return taken;
+}
+
 answer::Renewed Subscriptions::renew(Endpoint gateway, WallTime now) {
     answer::Renewed renewed;
     if (const auto lease = leases_.find(gateway); lease != leases_.end()) {

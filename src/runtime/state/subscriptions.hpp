@@ -13,6 +13,8 @@ public:
     // The subscriber must have none yet.
     void add(Subscriber subscriber, Process& process, WallTime now);
     void remove(Subscriber subscriber, ProcessTable& processes);
+    // For a split: takes out the subscriptions to those processes, which keep their subscribers.
+    Subscriptions take_if(const std::function<bool(const Process&)>& leaves);
     answer::Renewed renew(Endpoint gateway, WallTime now);
     // For the time between two entries. A long one may be a step of the clock, in which no gateway could have renewed.
     void excuse_silence(Duration silence) {

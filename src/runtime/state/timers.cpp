@@ -1,5 +1,8 @@
 #include "runtime/state/timers.hpp"
 
+#include <boost/container/static_vector.hpp>
+
+#include "base/prefetch.hpp"
 #include "runtime/state/process.hpp"
 
 namespace tandem::runtime {
@@ -129,6 +132,26 @@ void TimerQueue::remove(Process& process) {
     if (!process.timers || process.timers->queued_as_.id == 0) return;
     queue_.erase({std::exchange(process.timers->queued_as_, {}), &process});
     note_front();
+}
+
+TimerQueue TimerQueue::take_if(const std::function<bool(const Process&)>& leaves) {
+    TimerQueue taken;
+    // Each process is fetched while the tree is walked on, since both are usually out of the cache.
+    constexpr std::size_t batch_size = 16;
+    for (auto next = queue_.begin(); next != queue_.end();) {
+        boost::container::static_vector<decltype(next), batch_size> batch;
+        for (; next != queue_.end() && batch.size() < batch_size; ++next) {
+            prefetch_bytes(&next->second->place);
+            batch.push_back(next);
+        }
+        for (const auto each : batch) {
+            if (leaves(*each->second)) taken.queue_.insert(taken.queue_.end(), queue_.extract(each));
+        }
+    }
+    taken.insertions_ = insertions_;
+    taken.note_front();
+    note_front();
+    return taken;
 }
 
 Process* TimerQueue::take_due(TimerKey last) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -90,6 +91,8 @@ public:
     // Makes sure that the process comes up no later than its earliest timer.
     void enqueue(Process& process);
     void remove(Process& process);
+    // For a split: takes those processes out, into a queue of their own.
+    TimerQueue take_if(const std::function<bool(const Process&)>& leaves);
     // Takes the process with the shard's earliest timer out of the queue. Null if that timer comes after `last`.
     Process* take_due(TimerKey last);
     // A `last` that lets at most that many processes through. Empty if the queue has no more. To be quick, it may leave

@@ -10,6 +10,7 @@
 #include "runtime/deploy/module_folder.hpp"
 #include "runtime/execute/execution.hpp"
 #include "runtime/snapshot/snapshot.hpp"
+#include "runtime/split/half.hpp"
 #include "tools/replay/narrator.hpp"
 #include "tools/replay/past.hpp"
 
@@ -47,7 +48,7 @@ std::optional<PastSource> best_past_of(ShardId shard, const Map& map, const std:
                                        const ReplayOptions& options, WallTime until) {
     std::optional<PastSource> best;
     for (const std::filesystem::path& data : folders) {
-        auto past = std::make_unique<storage::Past>(storage::read_past(data, shard));
+        auto past = std::make_unique<storage::Past>(storage::read_past(data, shard, map.lane_of(shard)));
         const auto time_of = [&](Position at) { return runtime::time_of_snapshot(past->read_snapshot(at).snapshot); };
         auto stretch = find_stretch(*past, options.since.value_or(WallTime{}), until, time_of);
         if (stretch && (!best || stretch->is_better_than(best->stretch))) {
@@ -106,8 +107,8 @@ struct Progress {
 
 // Tells the part of the story that lies in one shard's log. If `has_heir`, a later shard's may follow.
 // Returns nothing once the story has ended.
-std::optional<Progress> tell_part(ShardId id, const Chain& chain, const NodeOptions& node, const ReplayOptions& options,
-                                  Progress earlier, bool has_heir) {
+std::optional<Progress> tell_part(ShardId id, const Chain& chain, runtime::Workspace& workspace,
+                                  const ReplayOptions& options, Progress earlier, bool has_heir) {
     std::vector<Entry> entries;
     std::vector<event::Park> parks;
     for (const ByteView bytes : chain.entries) {
@@ -115,14 +116,14 @@ std::optional<Progress> tell_part(ShardId id, const Chain& chain, const NodeOpti
         if (auto park = park_in(entries.back()); park && !options.run_faults) parks.push_back(std::move(*park));
     }
 
-    runtime::Workspace workspace(node);
+    workspace.observer = nullptr;
     runtime::ShardState shard;
     shard.id = id;
     shard.position = chain.start;
     runtime::load_snapshot(shard, chain.snapshot, workspace);
     const auto owner = [&] { return runtime::layout_of(shard, workspace).shard_of(options.process); };
 
-    const bool had_left = owner() != id && !runtime::ownership_of(shard, workspace).awaits_seed;
+    const bool had_left = owner() != id && !runtime::ownership_of(shard, workspace).is_unborn;
     if (has_heir && had_left) return earlier;
 
     // Otherwise some of the log between the two is missing, which a new beginning shows.
@@ -145,6 +146,7 @@ std::optional<Progress> tell_part(ShardId id, const Chain& chain, const NodeOpti
         }
         if (was_here && owner() != id) break;
     }
+    if (const auto half = shard.splitting ? shard.splitting->half : nullptr) workspace.bequeathed[half->child] = half;
     // An heir's log begins a little before the split, so the time asked for may still lie in this one.
     const bool log_goes_on = options.at && !entries.empty() && entries.back().time > *options.at;
     if (has_heir && !(log_goes_on && owner() == id)) {
@@ -158,15 +160,36 @@ std::optional<Progress> tell_part(ShardId id, const Chain& chain, const NodeOpti
     return std::nullopt;
 }
 
+// Such a log can be replayed only with the half that its parent's log yields.
+bool has_birth(const Chain& chain) {
+    return std::ranges::any_of(chain.entries,
+                               [](ByteView bytes) { return inherit_in(wire::Reader(bytes).get<Entry>()).has_value(); });
+}
+
+void begin_after_birth(PastSource& source, const ReplayOptions& options) {
+    Chain& chain = source.stretch.chain;
+    bool is_born = false;
+    const auto saved = std::ranges::find_if(chain.entries, [&](ByteView bytes) {
+        const auto entry = wire::Reader(bytes).get<Entry>();
+        is_born = is_born || inherit_in(entry);
+        return is_born && source.past->snapshots.contains(entry.position);
+    });
+    if (saved == chain.entries.end()) fail_to_find(options.process);
+    chain.start = wire::Reader(*saved).get<Entry>().position;
+    chain.entries.erase(chain.entries.begin(), std::next(saved));
+}
+
 void replay_past(const std::vector<std::filesystem::path>& folders, const ReplayOptions& options) {
     std::deque<PastSource> sources = read_past_sources(folders, options);
     if (sources.empty()) fail_to_find(options.process);
     Progress told;
+    runtime::Workspace workspace(sources.back().node);
     for (PastSource& source : sources) {
         Chain& chain = source.stretch.chain;
+        if (has_birth(chain) && !workspace.bequeathed.contains(source.shard)) begin_after_birth(source, options);
         const Holdings snapshot = source.past->read_snapshot(chain.start);
         chain.snapshot = snapshot.snapshot;
-        const auto progress = tell_part(source.shard, chain, source.node, options, told, &source != &sources.back());
+        const auto progress = tell_part(source.shard, chain, workspace, options, told, &source != &sources.back());
         if (!progress) return;
         told = *progress;
     }
@@ -182,11 +205,13 @@ void replay_from_disk(const std::vector<std::filesystem::path>& data_folders, co
         if (Source source = read_source(data, options.process); source.end > best.end) best = std::move(source);
     }
     if (best.end == Position{}) fail_to_find(options.process);
-    replay_chain(best.shard, longest_chain({&best.holdings, 1}), best.node, options);
+    const Chain chain = longest_chain({&best.holdings, 1});
+    has_birth(chain) ? replay_past(data_folders, options) : replay_chain(best.shard, chain, best.node, options);
 }
 
 void replay_chain(ShardId id, const Chain& chain, const NodeOptions& node, const ReplayOptions& options) {
-    tell_part(id, chain, node, options, {}, false);
+    runtime::Workspace workspace(node);
+    tell_part(id, chain, workspace, options, {}, false);
 }
 
 }  // namespace tandem

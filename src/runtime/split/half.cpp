@@ -1,0 +1,87 @@
+#include "runtime/split/half.hpp"
+
+#include <ranges>
+
+#include "runtime/split/estate.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+// Exchanges the parts that a half holds as objects.
+void swap_objects(ShardState& shard, Half& half) {
+    shard.processes.swap_records(half.processes);
+    std::swap(shard.subscriptions, half.subscriptions);
+    std::swap(shard.keys, half.keys);
+    shard.consumers.swap(half.consumers);
+}
+
+Names take_names(Names& names, Range range) {
+    Names taken;
+    for (auto name = names.begin(); name != names.end();) {
+        const auto each = name++;
+        if (range.contains(point_of(*each))) taken.insert(taken.end(), names.extract(each));
+    }
+    return taken;
+}
+
+// Drops what belongs to the processes of the other half. It does not walk them.
+void keep_own_part(Turn& turn, const ProcessFilter& is_own) {
+    ShardState& shard = turn.shard;
+    std::erase_if(shard.later.since_9.earlier_runs, [&](const EarlierRun& run) { return !is_own(run.process); });
+    keep_only_records_of(turn, is_own);
+    shard.last_active = 0;
+    turn.killed = true;  // The census has changed.
+    turn.has_new_places = true;
+}
+
+}  // namespace
+
+std::shared_ptr<Half> set_aside_half(Turn& turn, ShardId child) {
+    ShardState& parent = turn.shard;
+    const Range range = turn.layout().range_of(child);
+    auto half = std::make_shared<Half>();
+    half->child = child;
+    swap_objects(parent, *half);
+    half->estate = end_estate(begin_estate(parent));
+    swap_objects(parent, *half);
+
+    parent.digests.forget_events();  // They point to the names of processes, which the child may end.
+    half->counts.resize(parent.tallies.size());
+    parent.processes.divide(range, half->processes, [&](std::optional<std::uint16_t> tally, const Process* awake) {
+        if (tally) ++half->counts[*tally];
+        if (awake == nullptr || !(awake->ties || awake->has_deadlines())) return;
+        forget_deadlines(parent, *awake);
+        half->unusual.push_back(awake->place);
+    });
+    for (std::size_t tally = 0; tally < half->counts.size(); ++tally)
+        parent.tallies[tally].processes -= half->counts[tally];
+    const auto has_left = [&](const Process& process) { return half->processes.holds(process); };
+    half->timers = parent.timers.take_if(has_left);
+    half->subscriptions = parent.subscriptions.take_if(has_left);
+    half->parked = take_names(parent.parked, range);
+    half->awaiting_tick = take_names(parent.awaiting_tick, range);
+    half->keys = parent.keys.share();
+    half->consumers = share_consumers(parent);
+    keep_own_part(turn, [&](ByteView process) { return !range.contains(point_of(process)); });
+    return half;
+}
+
+void take_half(Turn& turn, Half& half) {
+    ShardState& shard = turn.shard;
+    load_estate(turn, half.estate);
+    swap_objects(shard, half);
+    shard.timers = std::move(half.timers);
+    shard.parked = std::move(half.parked);
+    shard.awaiting_tick = std::move(half.awaiting_tick);
+    for (std::size_t tally = 0; tally < half.counts.size(); ++tally)
+        shard.tallies[tally].processes = half.counts[tally];
+    for (const std::uint32_t place : std::views::reverse(half.unusual)) {  // A removal moves the last one.
+        if (const Process& process = shard.processes.at(place); process.has_deadlines())
+            index_deadlines(shard, process);
+        cancel_debts(turn, place);
+    }
+    const Range own = turn.layout().range_of(shard.id);
+    keep_own_part(turn, [&](ByteView process) { return own.contains(point_of(process)); });
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,148 @@
+#include "runtime/family.hpp"
+#include "runtime/fixture.hpp"
+#include "runtime/serve/census.hpp"
+
+namespace tandem::rig {
+namespace {
+
+using runtime::ShardState;
+
+// All that a shard holds, but for the order of its processes.
+std::map<std::string, std::string> contents_of(ShardState& shard) {
+    std::map<std::string, std::string> contents;
+    Buffer out;
+    const auto add = [&](const std::string& name) { contents[name] += std::exchange(out, {}).view(); };
+    shard.processes.peek_at_each([&](const runtime::Process& process) {
+        runtime::save_process(process, shard.ran, out);
+        add(process.name);
+    });
+    for (std::size_t place = 0; place < shard.processes.size(); ++place)
+        EXPECT_EQ(shard.processes.find_to_read(std::string(shard.processes.name_at(place)))->place, place);
+    for (auto key = shard.keys.first_number(); key < shard.keys.end_number(); ++key) shard.keys.save_key(key, out);
+    add("keys");
+    shard.subscriptions.save(out);
+    add("subscriptions");
+    wire::put(out, runtime::take_census(shard), shard.taken.list(), shard.roll_call->deadlines.earliest());
+    add("census");
+    for (const std::string& name : shard.parked) contents["parked"] += name;
+    shard.consumers->by_name.at("c").backlog.read({}, runtime::limits::mib, out);
+    add("backlog");
+    while (const runtime::Process* due = shard.timers.take_due(runtime::TimerKey::last_at(WallTime::max())))
+        contents["timers"] += due->name;
+    return contents;
+}
+
+class Halves : public Story {
+protected:
+    static constexpr int count = 300;
+
+    Halves() {
+        rig.ask(0, request::PutConsumer{{"c"}});
+        rig.stopped = {1};
+        for (int nth = 0; nth < count; ++nth) {
+            const std::string name = name_on(0, nth);
+            const std::vector<std::vector<Action>> scripts{{{add, nth}},
+                                                           {{emit, 3, name}},
+                                                           {{after, 60'000 + nth % 7}, {add, 1}},
+                                                           {{deadline, 90'000 + nth}, {add, 1}},
+                                                           {{watch, 0, a}},
+                                                           {{send, 0, b}, {add, 1}},
+                                                           {{reply, 10}, {exit}},
+                                                           {{grow, 2000}}};
+            rig.run(name, scripts[nth % scripts.size()]);
+            if (nth % 11 == 0) rig.ask(request::Subscribe{name});
+            if (nth % 50 == 7) rig.run(name, {{fail}});
+        }
+        rig.pass(2s);
+    }
+
+    std::unique_ptr<Family> family() {
+        return std::make_unique<Family>(rig.snapshot_of(0, true), rig.shards[0].position, rig.now);
+    }
+};
+
+TEST_F(Halves, HoldWhatTheSeedsOfEarlierVersionsDid) {
+    const auto in_place = family();
+    const auto by_seed = family();
+    in_place->divide();
+    in_place->inherit();
+    by_seed->split_by_seed();
+    ASSERT_GT(in_place->child.processes.size(), count / 4);
+    ASSERT_GT(in_place->parent.processes.size(), count / 4);
+    EXPECT_EQ(contents_of(in_place->parent), contents_of(by_seed->parent));
+    EXPECT_EQ(contents_of(in_place->child), contents_of(by_seed->child));
+}
+
+TEST_F(Halves, AChildRunsItsParentsOwnObjects) {
+    const auto both = family();
+    std::map<std::string, const void*> objects;
+    for (int nth = 0; nth < count; ++nth) {
+        const std::string name = name_on(0, nth);
+        if (const auto* process = both->parent.processes.find(name)) objects[name] = process;
+    }
+    both->divide();
+    both->inherit();
+    for (const auto& [name, object] : objects) {
+        const bool has_moved = Layout(shard_count, Family::halving()).shard_of(name) == Family::child_id;
+        EXPECT_EQ((has_moved ? both->child : both->parent).processes.find(name), object);
+        EXPECT_EQ((has_moved ? both->parent : both->child).processes.find(name), nullptr);
+    }
+}
+
+TEST_F(Halves, EachChangesOnlyItsOwnKeys) {
+    const auto both = family();
+    const KeyId key{wire::Fixed64{1}};
+    both->parent.keys.add(a, key, 1, "before", both->parent.served());
+    both->divide();
+    both->inherit();
+    both->child.keys.set_reply(a, key.low, "after");
+    EXPECT_EQ(both->parent.keys.reply(a, key.low), "before");
+    EXPECT_EQ(both->child.keys.reply(a, key.low), "after");
+    both->parent.keys.drop_replies(wire::Fixed64{hash64(a)}, false);
+    EXPECT_EQ(both->parent.keys.find(a, key)->reply, "");
+    both->child.keys.expire(both->now + 2 * runtime::limits::key_age);
+    EXPECT_EQ(both->child.keys.find(a, key), nullptr);
+    EXPECT_NE(both->parent.keys.find(a, key), nullptr);
+    both->child.keys.add(a, key, 2, "again", both->now);
+    EXPECT_EQ(both->child.keys.reply(a, key.low), "again");
+}
+
+TEST_F(Halves, AChildWithoutOneCannotGoOn) {
+    const auto both = family();
+    EXPECT_THROW(both->log(both->child, event::Inherit{}), std::runtime_error);
+}
+
+TEST_F(Halves, AParentsSnapshotWaitsForItsRelease) {
+    HeapShelf shelf;
+    const BinPtr loaded = shelf.shelve(rig.snapshot_of(0, true));
+    const BinPtr saved = shelf.take_bin();
+    NodeCore node({shard_count, first_version, test_module, nullptr, &shelf, {}, {}, {.piece_bytes = 64}});
+    Position position = rig.shards[0].position;
+    std::optional<Position> taken_at;
+    const auto order = [&](const auto& frame, bool works = true) {
+        Buffer orders;
+        Buffer reports;
+        wire::put_frame<to_node::Any>(orders, frame);
+        node.receive(orders.view(), reports);
+        while (works && node.has_backlog()) node.work(reports);
+        const auto on_snapshot = [&](const from_node::Snapshot& snapshot) { taken_at = snapshot.position; };
+        wire::for_each_frame<from_node::Any>(reports.view(), wire::Overloaded{on_snapshot, [](const auto&) {}});
+    };
+    const auto log = [&](const auto& event) {
+        Buffer events;
+        wire::put_frame<event::Any>(events, event);
+        position.index = position.index + 1;
+        order(to_node::Execute{wire::encode(Entry{0, position, position.term, rig.now, events.view()})});
+    };
+    order(to_node::Load{.position = position, .snapshot = loaded->contents()});
+    order(to_node::TakeSnapshot{0, saved->number(), true}, /*works=*/false);
+    log(event::SplitInPlace{Family::child_id, 0, Family::halving()});
+    log(event::Tick{});
+    EXPECT_EQ(taken_at, std::nullopt);
+    log(event::Release{});
+    EXPECT_EQ(taken_at, position);
+    EXPECT_EQ(loaded_and_saved(0, saved->view()).size(), saved->view().size());
+}
+
+}  // namespace
+}  // namespace tandem::rig
