@@ -10,7 +10,7 @@ namespace tandem {
 struct Tuning {
     Duration heartbeat{15'000};        // The longest gap between packets to a partner, while the lane has work,
     Duration idle_heartbeat{100'000};  // and once it has logged nothing for a second.
-    Duration least_patience{35'000};   // How late a partner may be. It grows with the lateness that most of them show.
+    Duration least_patience{28'000};   // How late a partner may be. It grows with the lateness that most of them show.
     Duration claim_stagger{15'000};    // Between one member's turn to claim and the next one's.
     Duration settle{1'000'000};        // For how long a home box must keep up before it is handed the lead.
 

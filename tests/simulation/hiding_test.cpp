@@ -44,6 +44,20 @@ TEST_P(SilentKills, AreHiddenWhoeverDiesAndCopyNothing) {
 
 INSTANTIATE_TEST_SUITE_P(AHundred, SilentKills, testing::Range<std::uint64_t>(0, 100, 20));
 
+TEST(Hiding, CostsNoQuickHeartbeatsForTheProbesOfIdleShards) {
+    Story story(with_boxes(7), busy);
+    const auto packets_in_a_second = [&] {
+        const std::uint64_t before = story.cluster.network().packets(story.member(0));
+        story.cluster.run_for(1s);
+        return story.cluster.network().packets(story.member(0)) - before;
+    };
+    story.cluster.run_for(3s);
+    const std::uint64_t undisturbed = packets_in_a_second();
+    story.client_at(story.member(0)).call(story.cluster.shard_of(story.cell), request::WhichModules{}, [](const auto&) {
+    });
+    EXPECT_LT(packets_in_a_second(), undisturbed * 5 / 4);
+}
+
 TEST(Hiding, ALateOrDeadBackupAddsTenMillisecondsAtMost) {
     const auto longest_wait = [](const std::function<void(Cluster&, BoxId)>& inflict) {
         Options options = with_boxes(7);
