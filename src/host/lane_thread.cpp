@@ -74,7 +74,7 @@ void LaneThread::run(const std::stop_token& stop) {
             const Instant began = steady_now();
             const std::uint64_t wakeups_before = wakeups();
             const std::uint64_t letters_before = lane_.letters_taken();
-            cores_.keep_to_own(pace_.keeps_the_beat());
+            cores_.keep_to_own(pace_.is_busy());
             if (pace_.keeps_the_beat() && !lane_.is_in_a_hurry()) {
                 cycle_on_the_beat();
             } else {
@@ -125,6 +125,11 @@ void LaneThread::cycle_on_the_beat() {
 
     std::this_thread::sleep_until(beat.release_step);
     turn((ready_sources(Duration{}) | gateway_source) & ~bulk_source, Lane::Entries::leave_open);
+    flush_links();
+    if (!beat.relay_step) return;
+
+    std::this_thread::sleep_until(*beat.relay_step);
+    turn(1U << from_log_links, Lane::Entries::leave_open);
     flush_links();
 }
 

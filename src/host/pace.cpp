@@ -21,12 +21,21 @@ constexpr Duration longest_cycle = 18ms;
 constexpr double many_letters_per_second = 20'000;
 constexpr Duration memory_of_letters = 50ms;
 
-// Lanes on the beat all wake at once, so each waits for about half of the share of the cores that they take together.
-// Twice the beat takes about 0.6 of the time, so the two bounds leave a margin between them.
-constexpr double starved_share = 0.3;
-constexpr double calm_share = 0.1;
+// The shares of its time that a lane may wait for a core. Lanes on the beat all wake at once, so each waits for about
+// half of the share of the cores that they take together. Twice the beat takes about 0.6 of the time, so the two bounds
+// leave a margin between them.
+struct Starvation {
+    double to_reach = 0;  // A level of stretch.
+    double to_leave = 0;
+};
+constexpr Starvation usual_starvation{0.3, 0.1};
+constexpr Starvation starvation_for_last_level{0.6, 0.25};  // At that level a message waits most of a second.
 constexpr int calm_looks_before_shrinking = 8;
 constexpr int most_doublings = 3;
+
+Starvation starvation_for(int level) {
+    return level > most_doublings ? starvation_for_last_level : usual_starvation;
+}
 
 }  // namespace
 
@@ -40,8 +49,9 @@ void Pace::set_cluster_size(std::size_t lanes) {
 }
 
 void Pace::note_starvation(double share) {
-    calm_looks_ = share < calm_share ? calm_looks_ + 1 : 0;
-    if (share > starved_share) stretch(std::max(stretch_, keeps_the_beat() ? 1 : 0) + 1);
+    calm_looks_ = share < starvation_for(stretch_).to_leave ? calm_looks_ + 1 : 0;
+    const int next = std::max(stretch_, keeps_the_beat() ? 1 : 0) + 1;
+    if (share > starvation_for(next).to_reach) stretch(next);
     if (calm_looks_ < calm_looks_before_shrinking) return;
     calm_looks_ = 0;
     stretch(stretch_ - 1);
@@ -89,13 +99,16 @@ bool Pace::keeps_the_beat() const {
 
 Pace::Beat Pace::next_beat(Instant now, WallTime wall) {
     const Duration into = wall.time_since_epoch() % beat_;
-    const Duration release = beat_ * 5 / 6;
+    const bool is_stretched = stretch_ > 1;
+    const Duration release = is_stretched ? beat_ * 9 / 16 : beat_ * 5 / 6;
     // The cluster's clock wobbles, which must not bring the same beat twice.
     const bool is_over = into >= release || now - into < last_start_ + beat_ / 2;
     const Instant start = last_start_ = now - into + (is_over ? beat_ : Duration{});
     const std::int64_t number = wall.time_since_epoch() / beat_ + (is_over ? 1 : 0);
     const bool ends_cycle = number % beats_in_cycle_ == 0 || start > cycle_ended_ + cycle_length();
     if (ends_cycle) cycle_ended_ = start;
+    if (is_stretched)
+        return {start, start + beat_ / 4, start + release, start + release, ends_cycle, start + beat_ * 13 / 16};
     return {start, start + beat_ / 3, start + beat_ * 2 / 3, start + release, ends_cycle};
 }
 

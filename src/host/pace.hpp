@@ -10,6 +10,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/ids.hpp"
 
@@ -23,6 +24,8 @@ public:
         Instant answer_step;
         Instant release_step;
         bool ends_cycle = true;
+        // A stretched beat has time for a relay to pass on what it was given, which halves the wait for a message.
+        std::optional<Instant> relay_step;
     };
     // What one cycle took.
     struct Cycle {

@@ -51,10 +51,21 @@ TEST(Pace, AStarvedLaneStretchesTheBeatAsFarAsItsClustersSizeCallsFor) {
     for (const auto& [lanes, longest] : {std::pair(5, 4500us), {25, 9000us}, {50, 18'000us}, {4000, 72'000us}}) {
         Pace pace;
         pace.set_cluster_size(lanes);
-        for (int look = 0; look < 10; ++look) pace.note_starvation(0.6);
+        for (int look = 0; look < 10; ++look) pace.note_starvation(0.9);
         EXPECT_EQ(pace.beat(), longest);
         EXPECT_EQ(pace.keeps_the_beat(), lanes > 25);
     }
+}
+
+TEST(Pace, AStretchedBeatEndsWithAStepForRelaying) {
+    Pace pace;
+    pace.set_cluster_size(400);
+    EXPECT_FALSE(pace.next_beat(Instant{9s}, WallTime{9s}).relay_step);
+    for (int look = 0; look < 10; ++look) pace.note_starvation(0.5);
+    ASSERT_EQ(pace.beat(), 36ms);
+    const Pace::Beat beat = pace.next_beat(Instant{18s}, WallTime{18s});
+    EXPECT_GT(beat.relay_step, beat.release_step);
+    EXPECT_LT(beat.relay_step, beat.start + 36ms);
 }
 
 TEST(Pace, AStretchedBeatShrinksOnlyOnceTheLaneHasLongHadItsCore) {
