@@ -199,8 +199,7 @@ void Driver::drain(const std::function<std::uint64_t()>& awaited, const std::fun
 
 void Driver::acknowledge(const Outcome& outcome, Instant due) {
     if (!outcome.saved()) throw WrongAnswer("an input was not saved: {}", outcome.detail);
-    Duration& longest = recent_.at(due).longest_acknowledgement;
-    longest = std::max(longest, now_ - due);
+    recent_.note_acknowledgement(due, now_);
     longest_ = std::max(longest_, now_ - due);
     ++saved_;
 }

@@ -119,14 +119,20 @@ void add_usage(const Options& options, const Results& results, double messages_p
     figures["disk_mib"] = course_of(&Usage::disk_bytes, results.usage);
 }
 
+// A backlog at the stop was offered but not carried, so the time that it takes beyond a normal wait counts too. Some of
+// that time goes to what the warm-up left behind, so its messages count as well.
+double messages_per_second(const Results& results, const Slot& all) {
+    const Duration overrun = std::max(results.measured.drained - results.to - Timeline::normal_wait, Duration{});
+    const auto inherited = static_cast<double>(results.timeline.backlog_at(results.from));
+    const double scale = 1 + inherited / static_cast<double>(std::max<std::uint64_t>(all.inputs, 1));
+    return scale * static_cast<double>(all.messages) / in_seconds(results.to - results.from + overrun);
+}
+
 }  // namespace
 
 json::object figures_of(const Options& options, const Results& results) {
-    // A backlog at the stop was offered but not carried, so the time that it takes beyond a normal wait counts too.
-    constexpr Duration normal_wait = 250ms;
-    const Duration overrun = std::max(results.measured.drained - results.to - normal_wait, Duration{});
     const Slot all = results.timeline.between(results.from, results.to);
-    const double rate = static_cast<double>(all.messages) / in_seconds(results.to - results.from + overrun);
+    const double rate = messages_per_second(results, all);
     json::object figures{{"ok", true},
                          {"hardware", describe_hardware()},
                          {"load", name_of(options.load)},

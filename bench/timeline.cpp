@@ -63,6 +63,8 @@ Duration Histogram::quantile(double fraction) const {
 void Slot::merge(const Slot& other) {
     inputs += other.inputs;
     messages += other.messages;
+    backlog_joined += other.backlog_joined;
+    backlog_left += other.backlog_left;
     waits.merge(other.waits);
     bystanders.merge(other.bystanders);
     longest_past_backup = std::max(longest_past_backup, other.longest_past_backup);
@@ -84,6 +86,19 @@ Instant Timeline::align(Instant moment) const {
 
 Slot& Timeline::at(Instant due) {
     return slots_[place_of(due)];
+}
+
+void Timeline::note_acknowledgement(Instant due, Instant now) {
+    Slot& slot = at(due);
+    slot.longest_acknowledgement = std::max(slot.longest_acknowledgement, now - due);
+    if (now - due <= normal_wait) return;
+    ++slot.backlog_joined;
+    ++at(now - normal_wait).backlog_left;
+}
+
+std::uint64_t Timeline::backlog_at(Instant moment) const {
+    const Slot before = between(start_, moment);
+    return before.backlog_joined - before.backlog_left;
 }
 
 void Timeline::merge(const Timeline& other) {

@@ -39,6 +39,9 @@ struct Slot {
     Histogram bystanders;                // Those of `waits` whose path a faulty box did not touch.
     Duration longest_past_backup{};      // Of those on whose path it was only a backup.
     Duration longest_acknowledgement{};  // A reply comes with it.
+    // Inputs that took over `normal_wait`. The second counts those that were acknowledged that long after this slot.
+    std::uint64_t backlog_joined = 0;
+    std::uint64_t backlog_left = 0;
 
     void merge(const Slot& other);
     // For a record, a reply or an acknowledgement. Empty if nothing was awaited.
@@ -48,10 +51,14 @@ struct Slot {
 class Timeline {
 public:
     static constexpr Duration slot_length{100'000};
+    static constexpr Duration normal_wait{250'000};
 
     explicit Timeline(Instant start = {}) : start_(start) {}
 
     Slot& at(Instant due);
+    void note_acknowledgement(Instant due, Instant now);
+    // How many of the inputs that were due before then had no acknowledgement a normal wait after it.
+    [[nodiscard]] std::uint64_t backlog_at(Instant moment) const;
     void merge(const Timeline& other);
     void clear() { slots_.clear(); }
     // The slots that begin at or after `from`, and before `to`.

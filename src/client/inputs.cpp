@@ -73,14 +73,32 @@ void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome d
     to.last = &call;
     if (to.unsent == nullptr) to.unsent = &call;
     if (to.abandoned) return retry_soon(to);
-    if (to.burst == 0) transmit(to, everything);
+    if (to.burst != 0) return;
+    to.turns == 0 ? transmit(to, everything) : await_credit(to);
+}
+
+// A process has a turn for each input that it was given meanwhile, so the oldest inputs go first.
+void Inputs::await_credit(Process& process) {
+    auto* const limit = credits_.limit_on(process.name);
+    if (limit == nullptr) return transmit(process, everything);
+    ++process.turns;
+    limit->line.push_back(&process);
+}
+
+void Inputs::on(const to_client::Credit& frame) {
+    credits_.grant(frame, [&](Process* process) { transmit(*process, --process->turns == 0 ? everything : 1); });
 }
 
 void Inputs::transmit(Process& process, std::size_t most) {
     if (outbox_ == nullptr || process.abandoned || process.has_expired) return;
+    auto* const limit = credits_.limit_on(process.name);
     for (; process.unsent != nullptr && most > 0; process.unsent = process.unsent->next, --most) {
         Call& call = *process.unsent;
         if (call.status) continue;
+        if (limit != nullptr && !limit->spend()) {
+            if (process.turns == 0) await_credit(process);
+            return;
+        }
         name_producer_of(process);
         outbox_->put(from_client::Input{call.id, process.name, call.seq, call.refusal ? ByteView{} : call.bytes});
         call.sent_first = &call == process.first;
@@ -104,6 +122,7 @@ void Inputs::attach(Outbox& outbox) {
 
 void Inputs::detach() {
     if (std::exchange(outbox_, nullptr) == nullptr) return;
+    credits_.clear([](Process* process) { process->turns = 0; });
     for (Call& call : calls_) {
         if (call.to == nullptr) continue;
         call.copies = 0;

@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "client/catalogue.hpp"
+#include "client/credits.hpp"
 #include "client/failures.hpp"
 
 namespace tandem::client {
@@ -42,6 +43,7 @@ public:
     void on_failed(CallId id, to_client::Fault fault, ByteView detail);
     void on(const to_client::Uncompared& frame);
     void on(const to_client::Expired& frame);
+    void on(const to_client::Credit& frame);
 
     // While this is true, call `retry` every few milliseconds.
     [[nodiscard]] bool has_retries() const { return !retrying_.empty(); }
@@ -76,6 +78,7 @@ private:
         std::uint64_t numbered = 0;
         const std::string* producer = nullptr;
         std::uint32_t burst = 0;  // How many the next retry sends. Zero unless the process is in `retrying_`.
+        std::uint32_t turns = 0;  // How often it stands in line for credit.
         bool abandoned = false;
         bool has_expired = false;  // Nothing is sent until every copy is answered, and it has a new producer.
     };
@@ -83,6 +86,7 @@ private:
     Process& process_named(std::string_view name);
     Call* take_answered(CallId id);
     void transmit(Process& process, std::size_t most);
+    void await_credit(Process& process);
     void name_producer_of(const Process& process);
     [[nodiscard]] static bool will_be_sent(const Call& call);
     void on_reused(Call& call, ByteView detail);
@@ -104,6 +108,7 @@ private:
     std::deque<Process> processes_;
     boost::unordered_flat_map<std::string_view, Process*, std::hash<std::string_view>> by_name_;
     std::deque<Process*> retrying_;
+    Credits<Process*> credits_;
     std::size_t bytes_ = 0;
     std::string reported_;
 };

@@ -149,6 +149,7 @@ bool Session::receive(Instant now) {
                                   },
                                   [this](const to_client::Uncompared& frame) { inputs_.on(frame); },
                                   [this](const to_client::Expired& frame) { inputs_.on(frame); },
+                                  [this](const to_client::Credit& frame) { inputs_.on(frame); },
                                   [this](const to_client::Subscribed& frame) { queries_.on(frame); },
                                   [this](const to_client::Reset& frame) { queries_.on(frame); },
                                   [this](const to_client::NewEra& frame) { queries_.on(frame); },

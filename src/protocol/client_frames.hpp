@@ -278,7 +278,7 @@ struct Mark {
     std::uint64_t mark = 0;
 };
 
-// These two are sent only if the producer is one that expires (expiring_producer.hpp).
+// These three are sent only if the producer is one that expires (expiring_producer.hpp).
 
 // It comes before an input's answer, if the shard could not compare the input with the one that used its number.
 struct Uncompared {
@@ -293,8 +293,16 @@ struct Expired {
     bool is_forgotten = false;  // A copy that was sent over a day ago may have been applied.
 };
 
+// The shard that owns these names is short of time. From the first such frame on, the client may send it only as many
+// inputs as the frames add up to, until one has no number. Inputs beyond that wait in the gateway or fail as `busy`.
+struct Credit {
+    std::uint64_t from = 0;  // The points of the names (base/layout.hpp). Ranges that are in force never overlap.
+    std::uint64_t to = 0;
+    std::optional<std::uint32_t> inputs;
+};
+
 using Any = std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State,
-                         Reset, History, NewEra, Done, Consuming, Consumed, Mark, Uncompared, Expired>;
+                         Reset, History, NewEra, Done, Consuming, Consumed, Mark, Uncompared, Expired, Credit>;
 
 }  // namespace to_client
 }  // namespace tandem

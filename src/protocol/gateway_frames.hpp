@@ -2,6 +2,7 @@
 // brings the answers back, in order unless a link breaks. It never retries: the gateway does.
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "base/layout.hpp"
@@ -9,14 +10,26 @@
 
 namespace tandem {
 
+// Inputs need credit. Reads and operators' commands do not, so that no flood can lock them out.
+enum class RequestKind : std::uint8_t {
+    other,
+    input,
+    light_input,  // Of a client that has few open. It goes ahead of the others. From `protocol_of_0_6` on.
+};
+
+// So many inputs of each kind may be on their way from a gateway to a shard, unless that has granted fewer.
+inline constexpr std::uint32_t full_credit = 32768;
+
 namespace from_gateway {
 
 struct Request {
     ShardId shard = 0;
     std::uint64_t id = 0;  // Answers meant for an earlier run of the gateway can arrive, so ids start at random.
     ByteView payload;
-    bool is_input = false;  // Under overload, inputs are turned away before reads and commands are.
+    RequestKind kind = RequestKind::other;
     Edition edition = 0;
+
+    [[nodiscard]] bool is_input() const { return kind != RequestKind::other; }
 };
 
 using Any = std::variant<Request>;
@@ -30,7 +43,7 @@ struct Answer {
     ByteView payload;
 };
 
-// The primary is overloaded and did not log the request.
+// The primary has neither logged the request nor kept it.
 struct Busy {
     std::uint64_t id = 0;
 };
@@ -52,7 +65,17 @@ struct Committed {
     WallTime time;
 };
 
-using Any = std::variant<Answer, Busy, LinkBroke, Led, Committed>;
+// From a primary at which the gateway's inputs of that kind wait, or their acknowledgements do. It is repeated for as
+// long as it holds. From `protocol_of_0_6` on.
+struct Credit {
+    ShardId shard = 0;
+    RequestKind kind = RequestKind::input;
+    std::optional<std::uint64_t> taken;  // The input with this id is logged, so it and those before it need no credit.
+    std::uint32_t inputs = 0;            // So many more may be on their way or waiting.
+    bool is_holding = false;             // Some are waiting.
+};
+
+using Any = std::variant<Answer, Busy, LinkBroke, Led, Committed, Credit>;
 
 }  // namespace to_gateway
 }  // namespace tandem

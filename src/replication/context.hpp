@@ -15,6 +15,7 @@
 #include "replication/channels/relays.hpp"
 #include "replication/committed_time.hpp"
 #include "replication/frames.hpp"
+#include "replication/headroom.hpp"
 #include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
 #include "replication/repair/own_disk.hpp"
@@ -116,6 +117,7 @@ struct LaneContext {
     Relays relays{*this};
     OwnDisk own_disk{*this};
     CommittedTime committed_time;
+    Headroom headroom;
     std::map<BinNumber, LentBin> lent_bins;
     std::size_t downloads = 0;  // Under way, for a repair or a move.
     std::size_t checkpoint_downloads = 0;
@@ -124,12 +126,11 @@ struct LaneContext {
     Generation last_generation = 0;
     std::uint64_t last_ticket = 0;
     bool new_petition = false;
-    bool is_loading = false;     // Some copy is being read or replayed, so this lane is handed no shard as its home.
-    bool is_overworked = false;  // Its box is short of cores, so its primaries turn inputs away.
-    bool has_loading = false;    // Some copy may be ready for its next piece.
-    bool has_births = false;     // Some copy may have a part in a split.
-    bool has_election = false;   // Some shard has just lost its primary, or been refused.
-    Instant hand_home_at;        // No shard is handed to its home box before then, so that they go one by one.
+    bool is_loading = false;    // Some copy is being read or replayed, so this lane is handed no shard as its home.
+    bool has_loading = false;   // Some copy may be ready for its next piece.
+    bool has_births = false;    // Some copy may have a part in a split.
+    bool has_election = false;  // Some shard has just lost its primary, or been refused.
+    Instant hand_home_at;       // No shard is handed to its home box before then, so that they go one by one.
     LaneFigures figures;
 };
 

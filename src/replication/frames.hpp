@@ -86,7 +86,7 @@ struct Status {
     LogIndex committed{};
     LogIndex executed{};
     Readiness readiness = Readiness::opening;
-    bool is_lane_loading = false;
+    bool lacks_room = false;  // Its lane is loading copies, or its node is short of processor time.
     std::optional<Step> fault;
     std::optional<Difference> difference;
     std::optional<Instant> missed;  // The stamp of a probe that told of an entry which it lacks.
@@ -166,6 +166,7 @@ using from_gateway::Request;
 using to_gateway::Answer;
 using to_gateway::Busy;
 using to_gateway::Committed;
+using to_gateway::Credit;
 
 struct SnapshotFrom {
     LogIndex index{};  // It must stand at or after this entry.
@@ -272,11 +273,12 @@ struct Relayed {
 
 template <class Frame>
 constexpr bool may_be_relayed = boost::mp11::mp_contains<
-    std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads, Committed>, Frame>::value;
+    std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads, Committed, Credit>,
+    Frame>::value;
 
 using Any =
     std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy,
                  Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding, AskAgeSeen, AgeSeen,
-                 Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken, SelfContained, Weaned>;
+                 Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken, SelfContained, Weaned, Credit>;
 
 }  // namespace tandem::peer

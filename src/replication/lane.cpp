@@ -22,15 +22,12 @@ constexpr Duration hurry{60'000};
 template <class Frame, class... Kinds>
 constexpr bool is_one_of = (std::is_same_v<Frame, Kinds> || ...);
 
-// One late node has a slow handler, and many have too few cores. Left to each shard's own limit, their backlogs would
-// start hand-overs, spilling and back pressure, all of which take more of the cores.
-bool is_overworked(std::span<Membership* const> memberships, std::size_t nodes, Duration limit) {
-    constexpr std::size_t fewest = 4;
-    std::set<NodeId> late;
+std::vector<bool> find_late_nodes(std::span<Membership* const> memberships, std::size_t nodes, Duration limit) {
+    std::vector<bool> is_late(nodes);
     for (const Membership* each : memberships) {
-        if (!each->replica.is_replaying() && each->node_lag() > limit) late.insert(each->replica.node());
+        if (!each->replica.is_replaying() && each->node_lag() > limit) is_late[each->replica.node()] = true;
     }
-    return late.size() >= std::max(fewest, nodes / 4);
+    return is_late;
 }
 
 }  // namespace
@@ -67,7 +64,8 @@ void Lane::sweep() {
                            const peer::Readiness readiness = membership->replica.readiness();
                            return readiness == peer::Readiness::opening || readiness == peer::Readiness::behind;
                        });
-    lane_.is_overworked = is_overworked(memberships_, lane_.figures.nodes.size(), lane_.tuning.lag_of_many);
+    lane_.headroom.judge(find_late_nodes(memberships_, lane_.figures.nodes.size(), lane_.tuning.lag_of_many),
+                         lane_.now);
     for (Membership* membership : memberships_) {
         membership->sweep();
         if (membership->primary) touch(membership->replica.shard());
@@ -347,7 +345,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             if (lane_.routes[frame.from] == from) to_primary(frame.to, from, frame);
         } else if constexpr (is_one_of<Frame, Confirm, Resend>) {
             to_primary(frame.from, from, frame);
-        } else if constexpr (is_one_of<Frame, Answer, Busy, Committed>) {
+        } else if constexpr (is_one_of<Frame, Answer, Busy, Committed, Credit>) {
             wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
         } else if constexpr (std::is_same_v<Frame, Relayed>) {
             if (lane_.relays.take(frame)) dispatch(frame.from, frame.frame);

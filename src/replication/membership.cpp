@@ -224,9 +224,11 @@ void Membership::tend_primary() {
         return;
     }
     const Duration settle = voter_.backoff() * lane_.tuning.settle;
-    if (const auto successor = due_successor(lane_, replica, primary->replicator(), settle); successor && !new_epoch_) {
+    const auto successor = due_successor(lane_, replica, primary->replicator(), settle, primary->starved_for());
+    if (successor && !new_epoch_) {
         TANDEM_RARE("a primary hands over");
         lane_.hand_home_at = lane_.now + hand_home_gap;
+        if (primary->starved_for() >= settle) lane_.headroom.on_shed(replica.node(), lane_.now);
         resign(successor);
     }
 }

@@ -76,6 +76,20 @@ TEST(Figures, TellTheSteadyWaitFromTheFault) {
     EXPECT_EQ(figures.at("cores"), 3.0);
 }
 
+// It is offered 100 inputs a second and takes 50, through 10 s of warm-up and 10 s that are measured.
+TEST(Figures, OfAnOverloadedClusterGiveTheRateThatItCarried) {
+    const Instant start(100s);
+    Results results{.from = start + 10s, .to = start + 20s, .timeline = Timeline(start), .measured = {start + 40s}};
+    for (Instant due = start; due < results.to; due += 10ms) {
+        Slot& slot = results.timeline.at(due);
+        ++slot.inputs;
+        slot.messages += 4;
+        results.timeline.note_acknowledgement(due, due + (due - start));
+    }
+    results.usage = {{start}, {results.to}};
+    EXPECT_NEAR(figures_of({}, results).at("messages_per_second").to_number<double>(), 200, 1);
+}
+
 TEST(Figures, CountAnAcknowledgementAsAWaitAndFailPastFiveSeconds) {
     Results results = run_with_a_kill();
     Duration& acknowledgement = results.timeline.at(results.from + 5s).longest_acknowledgement;

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/layout.hpp"
 #include "protocol/expiring_producer.hpp"
 #include "protocol/notice.hpp"
 
@@ -231,7 +232,38 @@ TEST(Inputs, BusyProcessGetsItsBacklogInGrowingBurstsAndHoldsUpNoOther) {
     EXPECT_EQ(story.take_sent().size(), 128);
 }
 
-void suffer(Story& story, std::mt19937& random, unsigned bad_percent) {
+TEST(Inputs, AreSentToAShardThatIsShortOfTimeOnlyWithCreditAndOldestFirst) {
+    Story story;
+    const std::uint64_t point = point_of("p/{slow}1");
+    const auto grant = [&](std::optional<std::uint32_t> inputs) {
+        story.inputs.on(to_client::Credit{point, point + 1, inputs});
+        std::string messages;
+        for (const Copy& copy : story.take_sent()) messages += copy.message;
+        return messages;
+    };
+    grant(0);
+    for (const char* message : {"a", "b", "c"}) story.send("p/{slow}1", message);
+    story.send("p/{slow}2", "d");
+    story.send("p/{slow}1", "e");
+    story.send("p/{slow}2", "f");
+    story.send("p/other", "x");
+    EXPECT_EQ(grant(0), "x");
+    EXPECT_EQ(grant(4), "abcd");
+    EXPECT_EQ(grant(3), "ef");
+    story.send("p/{slow}2", "g");
+    story.send("p/{slow}2", "h");
+    EXPECT_EQ(grant(0), "g");
+    EXPECT_EQ(grant(std::nullopt), "h");
+
+    grant(0);
+    story.send("p/{slow}3", "i");
+    story.change_gateway();
+    story.run_until_quiet();
+    EXPECT_THAT(story.applied["p/{slow}3"], ElementsAre("i"));
+    EXPECT_EQ(story.inputs.size(), 0);
+}
+
+void suffer(Story& story, std::mt19937& random, unsigned bad_percent, bool is_short_of_credit) {
     std::deque<Copy> on_the_way;
     std::vector<Copy> adrift;
     for (int step = 0; step < 600; ++step) {
@@ -240,6 +272,8 @@ void suffer(Story& story, std::mt19937& random, unsigned bad_percent) {
             story.send("p/" + std::to_string(random() % 3),
                        (random() % 100 < bad_percent ? "bad" : "") + std::to_string(step));
         } else if (dice < 35) {
+            if (is_short_of_credit)
+                story.inputs.on(to_client::Credit{0, all_points.to, static_cast<std::uint32_t>(step % 3)});
             std::ranges::move(story.take_sent(), std::back_inserter(on_the_way));
         } else if (dice < 36) {
             std::ranges::move(std::exchange(on_the_way, {}), std::back_inserter(adrift));
@@ -255,17 +289,18 @@ void suffer(Story& story, std::mt19937& random, unsigned bad_percent) {
         }
     }
     for (const Copy& copy : on_the_way) story.arrive(copy);
+    story.inputs.on(to_client::Credit{0, all_points.to, std::nullopt});
     story.run_until_quiet();
     for (const Copy& copy : adrift) story.arrive_unanswered(copy);
 }
 
 TEST(Inputs, ExactlyThoseReportedSavedAreAppliedWhateverGoesWrong) {
-    for (unsigned seed = 0; seed < 2000; ++seed) {
+    for (unsigned seed = 0; seed < 3000; ++seed) {
         SCOPED_TRACE(seed);
         std::mt19937 random(seed);
         Story story;
         const unsigned bad_percent = seed % 2 * 3;
-        suffer(story, random, bad_percent);
+        suffer(story, random, bad_percent, /*is_short_of_credit=*/seed >= 2000);
         ASSERT_EQ(story.inputs.size(), 0);
         for (const auto& [process, outcomes] : story.outcomes) {
             std::vector<std::string> saved;

@@ -29,7 +29,7 @@ struct CallsTest : testing::Test {
         EXPECT_EQ(sent().size(), last);
     }
 
-    Rig rig{{.calls = 16, .standing_calls = 1}};
+    Rig rig{{.calls = 16}};
     std::shared_ptr<Outcomes> outcomes = std::make_shared<Outcomes>();
     std::map<std::uint64_t, RequestId> id_of;
     std::map<std::uint64_t, bool> follows;
@@ -312,23 +312,17 @@ TEST_F(CallsTest, InputsAndDeferredRepliesAreSoonGivenUpOnceTheirClientHasLeft) 
     EXPECT_EQ(rig.dispatcher.calls().pending(), 0);
 }
 
-TEST_F(CallsTest, AShardThatStaysOverloadedIsOfferedNoNewInputsNorThoseBehindThem) {
-    EXPECT_TRUE(send(1));
-    for (int step = 0; step < 30; ++step) {
-        rig.pass(20ms);
-        if (!sent().empty()) rig.dispatcher.deliver(Rig::frame_of(to_gateway::Busy{id_of[1]}));
-    }
-    EXPECT_FALSE(send(2));
-    rig.pass(30ms);
-    EXPECT_THAT(sent(), ElementsAre(1));
-    rig.answer(id_of[1], answer::Saved{});
-    EXPECT_FALSE(send(3));
-    EXPECT_TRUE(send(2));
-    EXPECT_TRUE(send(3));
+TEST_F(CallsTest, AnInputBehindOneThatFoundNoRoomIsNotTakenEither) {
+    send_through(4);
+    EXPECT_FALSE(send(5));
+    for (std::uint64_t seq = 1; seq <= 4; ++seq) rig.answer(id_of[seq], answer::Saved{});
+    EXPECT_FALSE(send(6));
+    EXPECT_TRUE(send(5));
+    EXPECT_TRUE(send(6));
 }
 
-TEST(Window, AnOverloadedPrimaryIsSentLittleUntilItAnswersAgain) {
-    Rig rig;
+TEST(Window, APrimaryThatRefusesInPlaceOfGrantingCreditIsSentLittleUntilItAnswersAgain) {
+    Rig rig{{.light_inputs = 0}};
     const auto outcomes = std::make_shared<Outcomes>();
     for (std::uint64_t nth = 0; nth < 1000; ++nth) {
         const std::string process = "meter/" + std::to_string(nth);

@@ -14,6 +14,7 @@ struct SentRequest {
     RequestId id = 0;
     request::Any request;
     InputNotes notes;
+    RequestKind kind{};
 
     template <class Kind>
     [[nodiscard]] bool is() const {
@@ -55,6 +56,7 @@ public:
             wire::Reader payload(frame.payload);
             wire::read_frame<request::Any>(payload, [&](const auto& kind) { requests.push_back({frame.id, kind}); });
             requests.back().notes.read(payload.rest());
+            requests.back().kind = frame.kind;
         });
         return requests;
     }

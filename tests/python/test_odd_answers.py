@@ -58,6 +58,18 @@ class OddAnswers(unittest.TestCase):
         self.assertEqual(self.connect(serve).send_many(("a/b", "A", {"place": place}) for place in range(500)), 500)
         self.assertEqual(seen, list(range(500)))
 
+    def test_keeps_its_batches_within_the_credit_that_a_box_grants(self) -> None:
+        sizes: list[int] = []
+
+        def serve(body: bytes) -> bytes:
+            sizes.append(body.count(b"\n"))
+            credit = b"Tandem-Credit: 50\r\n" if len(sizes) <= 4 else b""
+            return answer(b'{"status":"saved"}\n' * sizes[-1], headers=credit)
+
+        self.assertEqual(self.connect(serve).send_many(("a/b", "A", {}) for _ in range(10_000)), 10_000)
+        self.assertLessEqual(max(sizes[1:5]), 50)
+        self.assertGreater(max(sizes[5:]), 500)
+
     def test_each_try_at_making_a_consumer_names_a_version(self) -> None:
         answers = iter([answer(b"", 412, b'ETag: "7"\r\n'), answer(b"", 503), answer(b"", 412, b'ETag: "8"\r\n'),
                         answer(b"", 403)])

@@ -223,15 +223,15 @@ TEST(Overload, ALateNodeWithManyCopiesDoesNotStopTheOtherNodesOfItsBox) {
     Story story(options, {.cells = 200, .gap = 3ms});
     story.workload.start();
     story.cluster.run_for(1s);
-    const std::uint64_t before = rare_paths_taken()["request refused as busy"];
+    const std::uint64_t before = rare_paths_taken()["an input waits at its primary"];
     story.cluster.host(0)->lane(0).node(1).pause_until(story.cluster.world().now() + 450ms);
     story.cluster.run_for(450ms);
-    EXPECT_EQ(rare_paths_taken()["request refused as busy"], before);
+    EXPECT_EQ(rare_paths_taken()["an input waits at its primary"], before);
     story.finish();
 }
 
 // Their lag stays under each shard's own limit.
-TEST(Overload, ABoxWhoseNodesAreAllLateTurnsInputsAwayAndOneLateNodeDoesNot) {
+TEST(Overload, ABoxWhoseNodesAreAllLateHoldsInputsBackAndOneLateNodeDoesNot) {
     Options options = with_boxes(4);
     options.nodes_per_lane = 8;
     options.lanes = 1;
@@ -241,26 +241,27 @@ TEST(Overload, ABoxWhoseNodesAreAllLateTurnsInputsAwayAndOneLateNodeDoesNot) {
     Client& prober = story.cluster.add_client("prober");
     std::size_t probes = 0;
     const auto probe_every_shard = [&] {
-        for (ShardId shard = 0; shard < options.shards; ++shard) {
+        // Enough of them that the prober is no light client.
+        for (std::size_t nth = 0; nth < 2 * CallLimits().light_inputs; ++nth) {
             std::string name;
             do name = fmt::format("cell/probe{}", ++probes);
-            while (story.cluster.shard_of(name) != shard);
+            while (story.cluster.shard_of(name) != nth % options.shards);
             prober.send(name, encode_message(Start{}));
         }
     };
-    const auto refusals_with_paused = [&](NodeId nodes) {
+    const auto waits_with_paused = [&](NodeId nodes) {
         story.cluster.run_for(1s);
-        const std::uint64_t before = rare_paths_taken()["request refused as busy"];
+        const std::uint64_t before = rare_paths_taken()["an input waits at its primary"];
         for (NodeId node = 0; node < nodes; ++node)
             story.cluster.host(0)->lane(0).node(node).pause_until(story.cluster.world().now() + 450ms);
         probe_every_shard();
         story.cluster.run_for(400ms);
         probe_every_shard();
         story.cluster.run_for(50ms);
-        return rare_paths_taken()["request refused as busy"] - before;
+        return rare_paths_taken()["an input waits at its primary"] - before;
     };
-    EXPECT_EQ(refusals_with_paused(1), 0);
-    EXPECT_GT(refusals_with_paused(8), 0);
+    EXPECT_EQ(waits_with_paused(1), 0);
+    EXPECT_GT(waits_with_paused(8), 0);
     story.finish();
 }
 

@@ -302,7 +302,7 @@ TEST(Scenario, OnlySickBoxesAreTakenDown) {
 TEST_P(EitherWay, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
     Story story(boxes(12), {.cells = 1, .steps = 0});
     Cluster& cluster = story.cluster;
-    const ExpectRarePath rare_path("request refused as busy");
+    const ExpectRarePath rare_path("an input waits at its primary");
     std::string name = "cell/flooded";
     while (cluster.plan_of(name).find(story.member(0)) != nullptr) name += '+';
     const ShardPlan flooded = cluster.plan_of(name);

@@ -176,6 +176,21 @@ test("a batch that something on the way finds too large is split, and sizes coun
     assert.ok(largest <= 500_000, `${largest} bytes`);
 });
 
+test("batches keep within the credit that a box grants, and grow again once it sets none", async () => {
+    const sizes: number[] = [];
+    const box: RequestListener = (request, response) => {
+        void text(request).then((body) => {
+            const lines = numbersIn(["", body]).length;
+            const headers = sizes.push(lines) <= 3 ? { "Tandem-Credit": "50" } : {};
+            return response.writeHead(200, headers).end('{"status":"saved"}\n'.repeat(lines));
+        });
+    };
+    await withBoxes([box], async (client) => {
+        await Promise.all(Array.from({ length: 2450 }, () => client.send("tally/a", "Add", {})));
+    });
+    assert.deepEqual(sizes, [2000, 50, 50, 50, 100, 200]);
+});
+
 test("a request that is turned down unread says nothing of an earlier copy", async () => {
     const answers: [number, string][] = [
         [503, ""],

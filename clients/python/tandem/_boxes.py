@@ -223,6 +223,9 @@ class Exchange:
             self.close(is_reusable=not response.will_close)
             return result
 
+    def header(self, name: str) -> str | None:
+        return self._response.getheader(name) if self._response else None
+
     def more(self, separator: bytes, parse: Callable[[bytes], Result]) -> Result:
         """Waits for more of a stream. `parse` gets what has been completed by a separator, which may be nothing."""
         with self._guarded():

@@ -21,6 +21,7 @@ _MOST_WORKERS = 3  # And one for each `ask`.
 _LONGEST_REPLY = 25.0  # A box waits 20 s for a reply that the handler has deferred.
 _WORKER_IDLE_SECONDS = 1.0
 _BATCH_LINES = 2000
+_FEWEST_LINES = 32
 _BATCH_BYTES = 500_000
 _TOO_LARGE = 413
 _NO_WAITING = "application/x-ndjson;replies=immediate"  # The box then waits for no deferred reply.
@@ -60,6 +61,8 @@ class _Batch:
         self.lines: list[bytes] = []
         self.size = 0
         self.wants_reply = False
+        self.is_answered = False
+        self.credit: int | None = None  # The lines that a box which is short of time wants in the next batch.
 
 
 class Sender:
@@ -79,6 +82,7 @@ class Sender:
         self._busy_workers = 0
         self._asks = 0  # In flight.
         self._most_bytes = _BATCH_BYTES  # Lowered when something on the way, such as a proxy, finds a batch too large.
+        self._most_lines = _BATCH_LINES
 
     def begin(self, wants_reply: bool = False) -> Call:
         return Call(self._lock, wants_reply)
@@ -157,9 +161,10 @@ class Sender:
 
     def _gather(self, waiting: deque[_Destination]) -> _Batch:
         batch = _Batch()
-        while waiting and batch.size < self._most_bytes and len(batch.lines) < _BATCH_LINES and not batch.wants_reply:
+        most_lines = self._most_lines
+        while waiting and batch.size < self._most_bytes and len(batch.lines) < most_lines and not batch.wants_reply:
             room = self._most_bytes - batch.size
-            lines, size = waiting[0].take(_BATCH_LINES - len(batch.lines), room)
+            lines, size = waiting[0].take(most_lines - len(batch.lines), room)
             wants_reply = waiting[0].queue[len(lines) - 1].caller.wants_reply
             # A huge input goes alone, so that no other is refused with it. So does an ask, whose reply may be slow.
             if batch.parts and (size > room or wants_reply):
@@ -187,18 +192,32 @@ class Sender:
         request = Request("POST", "/v1/inputs", b"".join(batch.lines), "*/*" if batch.wants_reply else _NO_WAITING)
         exchange = Exchange(self._boxes, request, failures, timing)
         try:
-            return exchange.whole(parse), TandemError("unavailable", _STALLED)
+            answers = exchange.whole(parse)
+            credit = exchange.header("Tandem-Credit") or ""
+            batch.is_answered = True
+            batch.credit = int(credit) if credit.isdecimal() and len(credit) < 10 else None
+            return answers, TandemError("unavailable", _STALLED)
         except TandemError as error:
             if error.kind == "denied" or not exchange.has_left:
                 return None, error
             answer = {"status": "unread" if error.kind == "refused" else "unknown", "detail": str(error)}
             return [answer] * len(batch.lines), error
 
+    def _follow_credit(self, batch: _Batch, trouble: TandemError) -> None:
+        """A full batch that got no answer may have been given up while it waited for its turn."""
+        lines = self._most_lines
+        if batch.is_answered:
+            lines = 2 * lines if batch.credit is None else batch.credit
+        elif trouble.kind == "unavailable" and 2 * len(batch.lines) > lines:
+            lines = len(batch.lines) // 4
+        self._most_lines = min(max(lines, _FEWEST_LINES), _BATCH_LINES)
+
     def _settle(self, batch: _Batch, answers: list[Answer] | None, trouble: TandemError) -> None:
         if trouble.status == _TOO_LARGE and len(batch.lines) > 1:
             self._most_bytes = min(self._most_bytes, batch.size // 2)
             self._ready.extend(to for to, _ in batch.parts)
             return
+        self._follow_credit(batch, trouble)
         now = time.monotonic()
         is_hopeless = trouble.kind in ("denied", "unknown") or self._boxes.closed.is_set()
         due_at: dict[int, float] = {}  # Those that failed together come back together.

@@ -27,6 +27,8 @@ export class Attempt {
     waiting = false;
     /** By the client's own wish, so the box is not at fault. */
     isEnded = false;
+    /** Of a success, once it has begun. */
+    headers?: Headers;
     private readonly aborter = new AbortController();
 
     /** `limitMs` says how long a step that sends so many characters may take. Its answer can grow meanwhile. */
@@ -88,6 +90,7 @@ export class Attempt {
         }
         if (!response.ok) throw await this.inTime(failureOf(response));
         this.link.noteUpload(chars, performance.now() - began);
+        this.headers = response.headers;
         return response;
     }
 

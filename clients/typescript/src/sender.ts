@@ -9,6 +9,7 @@ import { Producer } from "./producer.js";
 // A browser opens six connections to a box, and readers need two.
 const mostBatches = 3;
 const batchLines = 2000;
+const fewestLines = 32;
 const batchBytes = 500_000;
 const tooLarge = 413;
 // A box that waited for a deferred reply would hold one of those connections. So the client asks again instead.
@@ -42,6 +43,8 @@ export class Sender {
     private batches = 0;
     /** Lowered when something on the way, such as a proxy, finds a batch too large. */
     private mostBytes = batchBytes;
+    /** Lowered by a box that is short of time, and doubled by each answer that sets no limit. */
+    private mostLines = batchLines;
 
     constructor(private readonly boxes: Boxes) {}
 
@@ -84,14 +87,14 @@ export class Sender {
             retrying ??= to.failures > 0;
             if (retrying !== to.failures > 0) continue;
             const room = this.mostBytes - batch.bytes;
-            const { lines, bytes } = to.numbering.take(batchLines - batch.lines.length, room);
+            const { lines, bytes } = to.numbering.take(this.mostLines - batch.lines.length, room);
             // A huge input goes alone, so that no other is refused with it.
             if (bytes > room && batch.parts.length > 0) break;
             this.ready.delete(to);
             batch.parts.push({ to, lines: lines.length });
             batch.lines.push(...lines);
             batch.bytes += bytes;
-            if (batch.bytes >= this.mostBytes || batch.lines.length === batchLines) break;
+            if (batch.bytes >= this.mostBytes || batch.lines.length === this.mostLines) break;
         }
         return batch;
     }
@@ -121,12 +124,18 @@ export class Sender {
         }
     }
 
+    private limitLines(lines: number): void {
+        this.mostLines = Math.min(Math.max(lines, fewestLines), batchLines);
+    }
+
     /** There are no answers if the batch certainly was not taken, and sending it again would not help. */
     private async post(lines: string[], failures: number): Promise<{ answers?: Answer[]; trouble: TandemError }> {
         if (this.boxes.closed) return { trouble: new TandemError("unavailable", "the client is closed") };
         try {
             const answers = await this.boxes.once(failures, async (attempt) => {
                 const text = await attempt.text("/v1/inputs", lines.join("\n"), { accept: noWaiting });
+                const credit = Number.parseInt(attempt.headers?.get("Tandem-Credit") ?? "", 10);
+                this.limitLines(Number.isNaN(credit) ? 2 * this.mostLines : credit);
                 return text
                     .trimEnd()
                     .split("\n")
@@ -139,7 +148,11 @@ export class Sender {
         } catch (error) {
             const trouble = error as TandemError;
             if (trouble.kind === "denied") return { trouble };
-            if (trouble.kind !== "refused") return { answers: [], trouble };
+            if (trouble.kind !== "refused") {
+                // A full batch may have been given up while it waited for its turn.
+                if (2 * lines.length > this.mostLines) this.limitLines(Math.floor(lines.length / 4));
+                return { answers: [], trouble };
+            }
             return { answers: lines.map(() => ({ status: "unread", detail: trouble.message })), trouble };
         }
     }

@@ -97,9 +97,14 @@ public:
 
     [[nodiscard]] bool has_left() const override { return !attached(); }
 
-    // A client of 0.5.1 would take the frame for damage, and its producer never expires.
+    [[nodiscard]] bool takes_credit() const override { return knows_frames_of_0_6(); }
+
+    void on_credit(Range names, std::optional<std::uint32_t> inputs) override {
+        send(to_client::Credit{names.from, names.to, inputs});
+    }
+
     void on_uncompared(std::uint64_t id, std::uint64_t next) override {
-        if (producer_expiry_ != WallTime::max()) send(to_client::Uncompared{id, next});
+        if (knows_frames_of_0_6()) send(to_client::Uncompared{id, next});
     }
 
     void on_answer(std::uint64_t id, const answer::Any& answer) override {
@@ -171,6 +176,9 @@ private:
         CallId id_;
         bool knows_eras_;
     };
+
+    // A client of 0.5.1 would take them for damage, and its producer never expires.
+    [[nodiscard]] bool knows_frames_of_0_6() const { return producer_expiry_ != WallTime::max(); }
 
     bool take_preamble(Buffer& input) {
         opened_ = input.size() >= client_preamble.size();

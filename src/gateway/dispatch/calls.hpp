@@ -1,93 +1,29 @@
 // A gateway's requests to shards. Each ends exactly once, in an answer or a failure. Until then it is sent again
-// whenever it may have been lost, and always in the order in which its shard's requests were made. Does no I/O.
+// whenever it may have been lost, and one caller's inputs to one process always go in the order in which they were
+// made. An input goes only with its shard's credit, and waits here for that. Does no I/O.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
-#include <boost/smart_ptr/local_shared_ptr.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
-#include <memory>
 #include <vector>
 
 #include "cluster/map/map.hpp"
-#include "gateway/dispatch/attempts.hpp"
-#include "gateway/dispatch/batch_order.hpp"
-#include "gateway/dispatch/call_table.hpp"
+#include "gateway/dispatch/call.hpp"
 #include "gateway/dispatch/wait_histogram.hpp"
 #include "protocol/input_notes.hpp"
-#include "protocol/requests.hpp"
 
 namespace tandem {
 
-using RequestId = std::uint64_t;
-
-enum class Failure : std::uint8_t {
-    busy,     // Every attempt was turned away, so it had no effect.
-    unknown,  // Some attempt was never answered.
-    split,    // As unknown, because its shard has split. A call about one process follows that process instead.
-};
-
-// Either function may make further calls. `tag` is the caller's own, to tell its calls apart.
-class Caller {
-public:
-    virtual ~Caller() = default;
-
-    // Never answer::Busy, Withheld or Uncompared. Views in the answer last until this returns.
-    virtual void on_answer(std::uint64_t tag, const answer::Any& answer) = 0;
-    virtual void on_failure(std::uint64_t tag, Failure failure) = 0;
-    // Before the acknowledgement of an input that the shard could not compare with the one that used its number.
-    virtual void on_uncompared(std::uint64_t /*tag*/, std::uint64_t /*next*/) {}
-    // For a state that came in parts, which a caller may keep without copying it.
-    virtual void on_large_state(std::uint64_t tag, const std::shared_ptr<const answer::State>& state) {
-        on_answer(tag, *state);
-    }
-    // While this is true its deferred calls are not sent again, so the replies that shards withheld stay there.
-    [[nodiscard]] virtual bool is_full() const { return false; }
-    // Its client is gone, so its inputs get the shortest patience, and nobody asks for their deferred replies.
-    [[nodiscard]] virtual bool has_left() const { return false; }
-    // Otherwise it is told at once, with a Notice, that the handler has deferred its reply.
-    [[nodiscard]] virtual bool waits_for_reply(std::uint64_t /*tag*/) const { return true; }
-    // Before its first input. Those to one process are then taken in order, whatever their producers and numbers.
-    void make_batch() { batch_ = std::make_unique<BatchOrder>(); }
-
-private:
-    friend class Calls;
-
-    // What has befallen some of its inputs, and so bears on the later ones. The maps are by series.
-    struct Setbacks {
-        struct Reuse {
-            std::uint64_t call = 0;  // The number of the call that was answered so.
-            std::uint64_t seq = 0;
-            answer::Reused answer;
-            std::optional<std::uint64_t> ended_by;  // It does not bear on calls with higher numbers.
-        };
-        boost::unordered_flat_map<std::uint64_t, Reuse> reuses;
-        boost::unordered_flat_map<std::uint64_t, std::uint64_t> turned_away;  // The lowest such input's number.
-        Instant turned_away_until;
-        Instant fetched_at;  // When a reply that had been withheld last came.
-    };
-
-    Setbacks& setbacks() { return *(setbacks_ ? setbacks_ : setbacks_ = std::make_unique<Setbacks>()); }
-
-    std::unique_ptr<Setbacks> setbacks_;
-    std::unique_ptr<BatchOrder> batch_;
-    boost::local_shared_ptr<const std::string> latest_producer_;  // For its calls to share.
-};
-
-// In words for the client.
-std::string explain(const answer::Reused& reused);
-
 struct CallLimits {
-    // One shard may take a quarter of either, so that a stopped shard holds up only those who talk to it.
+    // One shard may take a quarter of either, so that a stopped shard holds up only those who talk to it. The last
+    // eighth is kept for light callers.
     std::size_t calls = std::size_t{1} << 19U;
     std::size_t bytes = std::size_t{256} << 20U;
+    // A caller with no more inputs open is *light*. They go ahead of other inputs, here and at the primary.
+    std::uint32_t light_inputs = 32;
     Duration patience = std::chrono::seconds(10);      // Twice the longest failover.
     Duration busy_patience = std::chrono::seconds(2);  // For a call that has only ever been turned away.
     Duration first_timeout = std::chrono::seconds(1);  // Doubles while a shard stays silent.
-    // An overloaded shard is offered no new inputs while this many wait to be sent again, the oldest for this long.
-    std::uint32_t standing_calls = 256;
-    Duration standing_wait = std::chrono::milliseconds(500);
     // Of the inputs that are on their way to one box, of which one shard may take half. A link drops what overflows it.
     std::size_t link_bytes = std::size_t{16} << 20U;
     std::size_t awaited_replies = 100'000;  // Beyond this, no caller is kept waiting for a deferred one.
@@ -107,13 +43,15 @@ public:
     [[nodiscard]] std::uint32_t shard_count() const { return layout_.size(); }
     [[nodiscard]] std::size_t pending() const { return slots_.size(); }
     [[nodiscard]] bool awaits_replies() const { return !awaited_.empty() || !undescribed_.empty(); }
+    // Some call is pending, or has been until lately.
+    [[nodiscard]] bool has_shards_to_tend() const { return !waiting_shards_.empty(); }
     // Ticks are wanted for it even when nothing is pending.
     [[nodiscard]] bool has_memory_to_free() const { return slots_.is_large(); }
     [[nodiscard]] std::uint64_t resends() const { return resends_; }
     [[nodiscard]] const WaitHistogram& waits() const { return waits_; }
     // When the call that waited longest was made and ended, of those that have ended since this was last called.
     std::pair<Instant, Instant> take_longest_wait() { return std::exchange(longest_wait_, {}); }
-    // Whether an input has found no room, or has run out of time, since this was last called.
+    // Whether an input has found no room or run out of time, or a client has long lacked credit, since the last call.
     bool take_turned_away() { return std::exchange(has_turned_away_, false); }
     // No client waits for this caller, so the waits leave its calls out. It has one at most with each shard.
     void set_prober(const Caller* prober) { prober_ = prober; }
@@ -141,12 +79,13 @@ public:
     void tell(ShardId shard, const request::Any& request);
 
     // Hints that save waiting for memory: an input to the process, or an answer with the id, is about to come.
-    void expect_input(ByteView process) const { prefetch_bytes(&shards_[shard_of(process)]); }
+    void expect_input(ByteView process) const { prefetch_lines<2>(&shards_[shard_of(process)]); }
     void expect_answer(RequestId id);
 
     // False if no call has that id.
     bool on_answer(RequestId id, const answer::Any& answer);
     void on_busy(RequestId id);
+    void on_credit(const to_gateway::Credit& credit);
     void set_map(MapPtr map);
     // Shards can run a module before this box has heard of it. Its replies and records wait until the test passes.
     void set_describable(std::function<bool(ByteView message)> test) { is_describable_ = std::move(test); }
@@ -161,71 +100,17 @@ public:
     void tick();
 
     // Frames of from_gateway::Any, for the owner to take.
-    Buffer& outbox() { return outbox_; }
+    Buffer& outbox() {
+        if (!credited_shards_.empty()) use_returned_credit();
+        return outbox_;
+    }
 
 private:
     class AwaitedReply;
     using Slot = CallSlot;
-    using Payload = boost::container::small_vector<char, 72>;
-
-    static constexpr std::uint32_t open_window = 1U << 17U;
-
-    struct Links {
-        Slot earlier = no_slot;
-        Slot later = no_slot;
-    };
-
-    // One producer's inputs to one process form a series. An input that overtook another of its series would only be
-    // answered with a gap, so whenever one is deferred, all the later ones are too.
-    struct alignas(64) Call {
-        std::uint64_t number = 0;
-        Links in_shard;
-        Links in_series;
-        std::uint64_t series = 0;  // Zero unless it is an input.
-        std::uint64_t seq = 0;
-        ShardId shard = 0;
-        Attempts attempts;      // Only an input's have ids of their own.
-        bool deferred = false;  // Waiting for its shard's next retry.
-        bool is_on_link = false;
-        bool awaits_link = false;  // It was deferred for want of room there.
-        bool was_withheld = false;
-        std::uint8_t rebuffs = 0;  // How often in a row its process has turned away the first of its series.
-        Instant made;
-        Instant sent;
-        std::shared_ptr<Caller> caller;
-        std::uint64_t tag = 0;
-        Payload payload;  // A numbered input's ends in input_note::Follows, which is sent only if it is true.
-        boost::local_shared_ptr<const std::string> unsent_producer;
-
-        [[nodiscard]] bool is_stuck() const { return rebuffs >= 3; }
-    };
-
-    struct alignas(64) Queue {
-        Slot oldest = no_slot;
-        Slot newest = no_slot;
-        std::uint32_t calls = 0;
-        std::uint32_t deferred = 0;
-        std::size_t bytes = 0;
-        std::size_t bytes_on_link = 0;
-        Instant answered;
-        std::uint8_t timeouts = 0;  // Since the shard last answered.
-        std::optional<BoxId> primary;
-        bool awaits_link = false;  // Some call does, and new inputs wait behind it.
-        bool listed = false;       // In `waiting_shards_`.
-        // Retries for pressed processes are paced apart from the window, so that they hold up no other input.
-        bool turned_away = false;           // Since the last retry.
-        bool has_hopeful_retries = false;   // Some deferred call may not be stuck.
-        std::uint32_t retry_window = 4096;  // For the calls that are stuck, and as much again for the others.
-        Instant advanced_at;                // When the oldest call was last answered.
-        // How many calls may be on their way. An overloaded primary halves it, and each answer adds one.
-        std::uint32_t window = open_window;
-        Instant window_cut_at = Instant::min();
-        Instant overloaded_until;  // The window has lately held inputs back.
-        Instant retry_at;
-        Instant waiting_since;  // No pending call is older.
-
-        [[nodiscard]] std::uint32_t room_in_window() const { return window - std::min(window, calls - deferred); }
-    };
+    using Call = dispatch::Call;
+    using Queue = dispatch::Queue;
+    using Stage = dispatch::Stage;
 
     // An acknowledgement whose call has ended.
     struct UndescribedReply {
@@ -236,37 +121,53 @@ private:
         Instant since;
     };
 
-    [[nodiscard]] bool has_room(Queue& queue);
-    [[nodiscard]] bool has_room_on_link(const Queue& queue, const Call& call);
-    void set_on_link(Call& call, bool is_on_link);
-    [[nodiscard]] bool admits(Queue& queue, Caller& caller, std::uint64_t series, std::uint64_t seq);
-    [[nodiscard]] static const answer::Reused* reuse_before(const Call& call);
-    [[nodiscard]] bool follows_line_given_up(const Call& call);
-    static void settle_line(const Call& call, const answer::Any& answer);
-    ByteView with_place_in_batch(const Call& call, ByteView payload);
-    void end_unapplied(Slot slot, RequestId id, const answer::Any& refusal);
-    bool take_answer(RequestId id, const answer::Any& answer, const answer::Uncompared* uncompared);
-    void resend_with_producer(Slot first);
-    bool absorbs(Slot slot, RequestId id, const answer::Any& answer);
-    // False unless the reply is deferred. The call has then ended.
-    bool awaits_reply(Slot slot, ByteView reply, bool is_repeat);
-    void ask_for_replies();
-    void pass_on_described_replies();
+    // Beginning and ending (calls.cpp).
+    [[nodiscard]] bool has_room(const Queue& queue, const Caller& caller) const;
+    [[nodiscard]] bool admits(const Queue& queue, Caller& caller, std::uint64_t series, std::uint64_t seq);
     Slot enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag);
     void join_queue(Slot slot);
     void leave_queue(Call& call);
-    bool follows_split(Slot slot);
     void join_series(Slot slot);
     void leave_series(const Call& call);
     std::shared_ptr<Caller> release(Slot slot);
     [[nodiscard]] bool has_primary(ShardId shard) const { return shards_[shard].primary.has_value(); }
-    void transmit(Call& call);
-    void defer_from(Slot first);
-    void await_link(Slot slot);
+
+    // Credit (calls_sending.cpp).
+    void offer(Slot slot);
+    [[nodiscard]] bool has_credit(Queue& queue, const Call& call, RequestKind kind);
+    void transmit(Call& call, RequestKind kind);
+    void unplace(Call& call);
+    void return_credit(const Call& call);
+    void note_credit(ShardId shard);
+    void use_returned_credit();
+    void advance_line(Queue& queue);
+    void tend_line(Queue& queue);
+    // Null if the ticket is stale.
+    Call* holder_of(FairLine::Ticket ticket);
+
+    // Answers (calls_answered.cpp).
+    bool take_answer(RequestId id, const answer::Any& answer, const answer::Uncompared* uncompared);
+    bool absorbs(Slot slot, RequestId id, const answer::Any& answer);
+    [[nodiscard]] static const answer::Reused* reuse_before(const Call& call);
+    void resend_with_producer(Slot first);
+    void end_unapplied(Slot slot, RequestId id, const answer::Any& refusal);
     bool closes_gap(const Call& call, const answer::Gap& gap);
-    void expire(ShardId shard);
+
+    // Retries and timeouts (calls_again.cpp).
+    void defer_from(Slot first);
     void retry_deferred(Queue& queue);
+    void expire(ShardId shard);
     void resend_if_overdue(ShardId shard);
+
+    // Batches, deferred replies and splits.
+    [[nodiscard]] bool follows_line_given_up(const Call& call);
+    static void settle_line(const Call& call, const answer::Any& answer);
+    ByteView with_place_in_batch(const Call& call, ByteView payload);
+    // False unless the reply is deferred. The call has then ended.
+    bool awaits_reply(Slot slot, ByteView reply, bool is_repeat);
+    void ask_for_replies();
+    void pass_on_described_replies();
+    bool follows_split(Slot slot);
 
     CallLimits limits_;
     MapPtr map_;
@@ -277,10 +178,11 @@ private:
     boost::unordered_flat_map<std::uint64_t, Slot> newest_in_series_;
     std::vector<Queue> shards_;
     std::vector<ShardId> waiting_shards_;
+    std::vector<ShardId> credited_shards_;                           // Their lines may be able to move.
     std::multimap<Instant, std::shared_ptr<AwaitedReply>> awaited_;  // By when to ask again.
     std::vector<UndescribedReply> undescribed_;
     std::function<bool(ByteView)> is_describable_;
-    boost::unordered_flat_map<BoxId, std::size_t> bytes_on_link_;
+    std::vector<std::size_t> bytes_on_link_;  // By box.
     std::size_t bytes_ = 0;
     std::uint64_t resends_ = 0;
     std::pair<Instant, Instant> longest_wait_;

@@ -61,7 +61,7 @@ private:
 
 bool Calls::awaits_reply(Slot slot, ByteView reply, bool is_repeat) {
     const std::optional<Notice> notice = notice_in(reply, Notice::Kind::awaited);
-    if (!notice || slots_[slot].series == 0) return false;
+    if (!notice || !slots_[slot].is_input()) return false;
     TANDEM_RARE("dispatch: a reply is deferred");
     const std::uint64_t tag = slots_[slot].tag;
     const bool waits = awaited_.size() < limits_.awaited_replies && slots_[slot].caller->waits_for_reply(tag);

@@ -8,9 +8,12 @@ namespace tandem {
 void Calls::set_primary(ShardId shard, BoxId box) {
     if (shard >= shards_.size()) shards_.resize(shard + 1);
     Queue& queue = shards_[shard];
-    if (queue.primary) bytes_on_link_[*queue.primary] -= queue.bytes_on_link;
-    bytes_on_link_[box] += queue.bytes_on_link;
+    if (box >= bytes_on_link_.size()) bytes_on_link_.resize(box + 1);
+    if (queue.primary) bytes_on_link_[*queue.primary] -= queue.bytes_on_link();
+    bytes_on_link_[box] += queue.bytes_on_link();
     queue.primary = box;
+    queue.for_inputs.forget_grant();
+    queue.for_light_inputs.forget_grant();
 }
 
 void Calls::set_map(MapPtr map) {
@@ -21,6 +24,7 @@ void Calls::set_map(MapPtr map) {
     std::vector<Slot> failed;
     for (ShardId shard = 0; shard < before.size(); ++shard) {
         if (layout_.edition_of(shard) == before.edition_of(shard)) continue;
+        if (const auto line = std::exchange(shards_[shard].line, nullptr)) line->lift_limits();  // Its range has ended.
         for (Slot slot = shards_[shard].oldest; slot != no_slot;) {
             const Slot pending = std::exchange(slot, slots_[slot].in_shard.later);
             if (!follows_split(pending)) failed.push_back(pending);

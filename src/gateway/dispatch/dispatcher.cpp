@@ -34,8 +34,9 @@ void Dispatcher::deliver(ByteView frames) {
         recover(frame.shard);
     };
     const auto on_committed = [&](const to_gateway::Committed& frame) { history_.on_committed(frame.time); };
-    wire::for_each_frame<to_gateway::Any>(frames,
-                                          wire::Overloaded{on_answer, on_busy, on_link_broke, on_led, on_committed});
+    const auto on_credit = [&](const to_gateway::Credit& frame) { calls_.on_credit(frame); };
+    wire::for_each_frame<to_gateway::Any>(
+        frames, wire::Overloaded{on_answer, on_busy, on_link_broke, on_led, on_committed, on_credit});
 }
 
 void Dispatcher::set_map(MapPtr map) {
@@ -66,7 +67,7 @@ void Dispatcher::tick() {
 }
 
 std::optional<Duration> Dispatcher::tick_interval() const {
-    if (calls_.pending() > 0 || calls_.awaits_replies() || !backlog_readers_.empty()) return 20ms;
+    if (calls_.has_shards_to_tend() || calls_.awaits_replies() || !backlog_readers_.empty()) return 20ms;
     const std::optional<Duration> for_services = service_callers_.tick_interval();
     if (feeds_.subscriptions() > 0 || calls_.has_memory_to_free())
         return std::min<Duration>(250ms, for_services.value_or(250ms));

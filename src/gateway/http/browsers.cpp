@@ -25,7 +25,8 @@ std::string cross_origin_headers(std::string_view origin, const Map* map) {
     };
     const bool is_own = map != nullptr && std::ranges::any_of(map->boxes, serves_origin);
     return fmt::format(
-        "Access-Control-Allow-Origin: {}\r\n{}Access-Control-Expose-Headers: Tandem-History, ETag, Retry-After, *\r\n",
+        "Access-Control-Allow-Origin: {}\r\n{}Access-Control-Expose-Headers: Tandem-History, ETag, Retry-After, "
+        "Tandem-Credit, *\r\n",
         is_own ? origin : "*", is_own ? "Access-Control-Allow-Credentials: true\r\n" : "");
 }
 

@@ -173,6 +173,7 @@ public:
     Batch(const Catalog& catalog, Reply reply, std::size_t lines, bool waits_for_replies)
         : catalog_(catalog),
           reply_(std::move(reply)),
+          began_(steady_now()),
           spans_(lines),
           missing_(lines),
           waits_for_replies_(waits_for_replies) {
@@ -223,10 +224,21 @@ public:
             for (const auto& [start, size] : spans_) in_order.append(text_.view().substr(start, size));
             text_ = std::move(in_order);
         }
-        reply_.send({.body = text_.view(), .content_type = "application/x-ndjson"});
+        reply_.send({.body = text_.view(), .content_type = "application/x-ndjson", .headers = credit_header()});
     }
 
 private:
+    // A batch is its client's credit, since the next waits for its answer. One that has had to wait is told the size
+    // that would be answered well within the client libraries' limit on silence.
+    [[nodiscard]] std::string credit_header() const {
+        constexpr Duration good_wait = std::chrono::milliseconds(250);
+        constexpr std::int64_t fewest_lines = 32;
+        if (!has_lacked_credit()) return {};
+        const Duration took = steady_now() - began_;
+        const std::int64_t lines = std::ssize(spans_) * good_wait / std::max(took, Duration{1});
+        return fmt::format("Tandem-Credit: {}\r\n", std::clamp<std::int64_t>(lines, fewest_lines, limits::batch_lines));
+    }
+
     void answer_with(std::size_t line, std::string_view json) {
         const std::size_t start = text_.size();
         text_.append(json);
@@ -242,6 +254,7 @@ private:
 
     const Catalog& catalog_;
     Reply reply_;
+    Instant began_;
     Buffer text_;                                             // The answers, in the order in which they came.
     std::vector<std::pair<std::size_t, std::size_t>> spans_;  // Where each line's answer is.
     std::map<std::uint64_t, std::string> more_members_;       // For the answers of some lines.

@@ -37,7 +37,7 @@ std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& repl
 }
 
 std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
-                                   Duration settle) {
+                                   Duration settle, Duration starved_for) {
     if (!replicator.term_has_committed() || replica.fault()) return std::nullopt;
     if (replica.state() == Replica::State::reading || replica.awaits_half() ||
         lane.map->boxes[lane.self.box].state != BoxState::up)
@@ -47,8 +47,9 @@ std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& repli
                        [&](const Follower& follower) { return follower.executed > replica.executed(); });
     }
     if (lane.now < lane.hand_home_at) return std::nullopt;
+    const bool sheds = starved_for >= settle && lane.headroom.may_shed(lane.now);
     return best_of(lane, replica, replicator, [&](const Follower& follower) {
-        return follower.box == lane.plan_of(replica.shard()).home && !follower.differs &&
+        return (sheds || follower.box == lane.plan_of(replica.shard()).home) && !follower.differs &&
                lane.now - follower.steady_since >= settle;
     });
 }

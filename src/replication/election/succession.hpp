@@ -9,8 +9,9 @@ namespace tandem {
 std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator);
 
 // Empty if the primary does best to go on. It yields if its node is being loaded or lags, if its box is to stop
-// leading, or if the shard's home box has kept up for `settle`.
+// leading, or if the shard's home box has kept up for `settle`. If it has been starved of processor time for that long,
+// it yields to any backup that has had room meanwhile.
 std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
-                                   Duration settle);
+                                   Duration settle, Duration starved_for);
 
 }  // namespace tandem

@@ -107,7 +107,7 @@ void Backup::report_status(std::optional<Instant> missed) {
                             .committed = log.committed(),
                             .executed = std::min(replica_.executed(), log.committed()),
                             .readiness = reported_,
-                            .is_lane_loading = lane_.is_loading,
+                            .lacks_room = lane_.is_loading || !lane_.headroom.has_room_on(replica_.node(), lane_.now),
                             .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
                             .difference = differs_at() <= log.committed() ? replica_.difference() : std::nullopt,
                             .missed = missed});

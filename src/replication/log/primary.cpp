@@ -17,10 +17,10 @@ using Deferred = std::variant<peer::Message, peer::ChannelProbe, peer::Request>;
 // have left behind, so it takes only what revives it. Once it has caught up, a late copy of that could set it back.
 std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer::Request& request) {
     // This one has no answer, and the copies that a revival needs may be waiting for it.
-    if (!request.is_input && request::is_any_of<request::TryLoading>(request.payload)) return request.payload;
+    if (!request.is_input() && request::is_any_of<request::TryLoading>(request.payload)) return request.payload;
     wire::Reader reader(request.payload);
-    if (request.is_input || reader.varint() != wire::tag_of<request::Any, request::Revive>) {
-        const bool waits = map.is_set_back(shard) && (request.is_input || map.protocol >= protocol_of_0_6);
+    if (request.is_input() || reader.varint() != wire::tag_of<request::Any, request::Revive>) {
+        const bool waits = map.is_set_back(shard) && (request.is_input() || map.protocol >= protocol_of_0_6);
         return waits ? std::nullopt : std::optional(request.payload);
     }
     const auto revive = reader.get<request::Revive>();
@@ -79,7 +79,11 @@ bool Primary::overloaded(const Service& service) const {
     const std::size_t tail = tail_bytes() + draft_.size() + events_.size();
     // An event's outputs are often several times its size, one for each reader, and so have a wider bound.
     return tail > tuning.tail_that_slows || service.gate.bytes() > 2 * tuning.tail_that_slows ||
-           replica_.lag() > tuning.lag_that_slows || replicator_->every_backup_is_behind() || lane_.is_overworked;
+           replica_.lag() > tuning.lag_that_slows || replicator_->every_backup_is_behind();
+}
+
+bool Primary::holds_acknowledgements() const {
+    return protocol_ >= protocol_of_0_6 && replicator_->saved() < replica_.log().committed();
 }
 
 bool Primary::full() const {
@@ -134,6 +138,7 @@ void Primary::append(Buffer& events, WallTime time) {
 }
 
 void Primary::close_entry() {
+    admit_inputs();
     if (lane_.now >= draft_due_) log_draft();
     if (draft_.empty() && !events_.empty()) {
         draft_time_ = replica_.time();
@@ -184,7 +189,8 @@ void Primary::defer(Endpoint from, const Frame& frame) {
 void Primary::on(const from_node::Leading& leading) {
     if (leading.generation != lead_generation_) return;
     replica_.advance_clock_to(leading.time);
-    Service& service = service_.emplace(Service{Channels(lane_, replica_.shard())});
+    Service& service = service_.emplace(
+        Service{Channels(lane_, replica_.shard()), Admission(lane_, replica_.shard(), replica_.node())});
     own(service, leading.taken, leading.ownership);
     if (TANDEM_PLANTED("channels-forgotten")) service.highest_taken.clear();
     // The previous primary may or may not have let these out. Receivers drop the repeats.
@@ -270,16 +276,32 @@ void Primary::on(Endpoint /*from*/, const peer::Resend& resend) {
 }
 
 void Primary::on(Endpoint from, const peer::Request& request) {
-    const Service* serving = service();
+    Service* serving = service();
     if (serving == nullptr) return defer(from, request);
-    if (request.edition != serving->ownership.edition) return TANDEM_RARE("request for another edition dropped");
+    // Readers and operators are few. Held up with the inputs, they would never get through a flood of those.
+    if (!request.is_input()) return full() ? refuse(from, request) : take(*serving, from, request);
+    if (serving->admission.lets_in(request.kind) && !overloaded(*serving)) return take(*serving, from, request);
+    if (!serving->admission.hold(from, request)) refuse(from, request);
+}
+
+// After this entry's messages and timers.
+void Primary::admit_inputs() {
+    Service* serving = service();
+    if (serving == nullptr || !serving->admission.is_holding()) return;
+    serving->admission.admit([&] { return overloaded(*serving); },
+                             [&](Endpoint from, const peer::Request& input) { take(*serving, from, input); });
+}
+
+void Primary::refuse(Endpoint from, const peer::Request& request) {
+    TANDEM_RARE("request refused as busy");
+    ++lane_.figures.requests_refused;
+    lane_.send(from, peer::Busy{request.id});
+}
+
+void Primary::take(Service& service, Endpoint from, const peer::Request& request) {
+    if (request.edition != service.ownership.edition) return TANDEM_RARE("request for another edition dropped");
     const std::optional<ByteView> payload = admitted_part(*lane_.map, replica_.shard(), request);
-    // Readers and operators are few. Turned away with the inputs, they would never get through a flood of those.
-    if (!payload || (request.is_input ? overloaded(*serving) : full())) {
-        TANDEM_RARE("request refused as busy");
-        ++lane_.figures.requests_refused;
-        return lane_.send(from, peer::Busy{request.id});
-    }
+    if (!payload) return refuse(from, request);
     if (lane_.map->is_held() && request::awaits_release(*payload)) {
         Buffer held;
         wire::put_frame<answer::Any>(held, answer::Held{});
@@ -287,9 +309,10 @@ void Primary::on(Endpoint from, const peer::Request& request) {
     }
     // Gateways probe idle shards, which must not look like work.
     const bool is_probe =
-        !request.is_input && wire::Reader(*payload).varint() == wire::tag_of<request::Any, request::WhichModules>;
+        !request.is_input() && wire::Reader(*payload).varint() == wire::tag_of<request::Any, request::WhichModules>;
     log(event::Request{from, request.id, *payload}, is_probe ? 0 : 1);
     const LogIndex entry = open_index();
+    if (request.is_input()) service.admission.on_logged(from, request, entry, holds_acknowledgements());
     if (!uncommitted_requests_.empty() && uncommitted_requests_.back().first == entry) uncommitted_requests_.pop_back();
     uncommitted_requests_.push_back({entry, replica_.time()});
 }
@@ -300,6 +323,7 @@ void Primary::on(const from_node::Executed& executed) {
     if (serving == nullptr || executed.generation != lead_generation_) return;
     serving->gate.hold(executed.index, executed.outputs);
     serving->window.on_executed(executed.index, lane_.now);
+    serving->admission.on_executed(executed.index);
     while (!deferred_.empty() && serving->window.has_room(lane_.tuning.window_letters, lane_.now)) {
         TANDEM_RARE("a message waited for the node");
         wire::Reader reader(deferred_.view());
@@ -407,6 +431,7 @@ void Primary::sweep() {
     if (replica_.time() > lane_.wall) aim_alarm();
     judge_own_fault();
     judge_differences();
+    if (Service* serving = service()) serving->admission.sweep(holds_acknowledgements(), !deferred_.empty());
     if (lane_.now < trim_at_) return;
     trim_at_ = lane_.now + lane_.tuning.confirmed_interval;
     const bool is_quiet = std::exchange(last_at_trim_, replica_.log().last()) == replica_.log().last();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "replication/channels/channels.hpp"
+#include "replication/log/admission.hpp"
 #include "replication/log/gate.hpp"
 #include "replication/log/letter_window.hpp"
 #include "replication/log/replicator.hpp"
@@ -71,7 +72,11 @@ public:
     void add_to(Petition& petition) const;
     // These two are for the status. The first counts since it was last called.
     std::uint64_t take_event_count() { return std::exchange(event_count_, 0); }
-    [[nodiscard]] bool pushes_back() const { return service_ && overloaded(*service_); }
+    [[nodiscard]] bool pushes_back() const {
+        return service_ && (overloaded(*service_) || service_->admission.is_holding());
+    }
+    // For how long work has been waiting because its node is short of processor time.
+    [[nodiscard]] Duration starved_for() const { return service_ ? service_->admission.starved_for() : Duration{}; }
     // How long the node has owed its answer to Lead. Nothing is logged meanwhile, so no entry would show it stuck.
     [[nodiscard]] Duration lead_lag() const {
         return !service_ && lead_generation_ > replica_.load_generation() ? lane_.now - lead_ordered_at_ : Duration{};
@@ -81,6 +86,7 @@ private:
     // What is known only once the node has run the whole log, and is lost when the node is loaded again.
     struct Service {
         Channels channels;
+        Admission admission;
         Gate gate;
         LetterWindow window;
         ByShard<SendNumber> highest_taken;
@@ -100,6 +106,9 @@ private:
     template <class Frame>
     void defer(Endpoint from, const Frame& frame);
     void take(Service& service, const peer::Message& message);
+    void take(Service& service, Endpoint from, const peer::Request& request);
+    void refuse(Endpoint from, const peer::Request& request);
+    void admit_inputs();
     void answer(Service& service, Endpoint from, const peer::ChannelProbe& probe);
     void seal();
     // Logs what the node has run, without waiting for an event that it could go with.
@@ -130,6 +139,7 @@ private:
     [[nodiscard]] std::size_t tail_bytes() const;
     [[nodiscard]] bool has_room_for_transcripts() const;
     [[nodiscard]] bool overloaded(const Service& service) const;
+    [[nodiscard]] bool holds_acknowledgements() const;
     [[nodiscard]] bool full() const;
 
     LaneContext& lane_;

@@ -107,7 +107,7 @@ void Replicator::on(BoxId from, const peer::Status& status) {
     Follower* follower = heed(from, status.term, status.held, status.unbroken);
     if (follower == nullptr) return;
     follower->readiness = status.readiness;
-    if (status.is_lane_loading) follower->steady_since = lane_.now;
+    if (status.lacks_room) follower->steady_since = lane_.now;
     follower->knows_committed = status.committed;
     follower->executed = status.executed;
     follower->fault = status.fault;

@@ -1,0 +1,84 @@
+// What a gateway keeps of each pending request, and of each shard that it sends them to. Only Calls uses these.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "gateway/dispatch/attempts.hpp"
+#include "gateway/dispatch/call_table.hpp"
+#include "gateway/dispatch/fair_line.hpp"
+#include "gateway/dispatch/shard_credit.hpp"
+
+namespace tandem::dispatch {
+
+struct Links {
+    CallSlot earlier = no_slot;
+    CallSlot later = no_slot;
+};
+
+enum class Stage : std::uint8_t {
+    unplaced,  // Only within a function of Calls.
+    in_line,   // For its shard's credit.
+    sent,
+    deferred,  // Until its shard's next round of retries.
+};
+
+// One producer's inputs to one process form a series. An input that overtook another of its series would only be
+// answered with a gap, so whenever one is deferred, all the later ones are too.
+struct alignas(64) Call {
+    using Payload = boost::container::small_vector<char, 72>;
+    static constexpr std::uint16_t first_burst = 256;
+
+    std::uint64_t number = 0;
+    Links in_shard;
+    Links in_series;
+    std::uint64_t series = 0;  // Zero unless it is an input.
+    std::uint64_t seq = 0;
+    ShardId shard = 0;
+    Attempts attempts;  // Only an input's have ids of their own.
+    ShardCredit::Mark mark;
+    Stage stage = Stage::unplaced;
+    RequestKind kind = RequestKind::other;  // An input's, as it was last sent.
+    bool was_withheld = false;
+    std::uint16_t ticket_issue = 0;
+    // A deferred series is sent again in bursts, which shrink while its process turns them away and double otherwise.
+    std::uint16_t burst = first_burst;
+    std::uint16_t left_of_burst = first_burst;  // Zero if it is to wait for one more round.
+    Instant made;
+    Instant sent;
+    std::shared_ptr<Caller> caller;
+    std::uint64_t tag = 0;
+    Payload payload;  // A numbered input's ends in input_note::Follows, which is sent only if it is true.
+    boost::local_shared_ptr<const std::string> unsent_producer;
+
+    [[nodiscard]] bool is_input() const { return series != 0; }
+    [[nodiscard]] bool can_have_had_effect() const { return stage == Stage::sent || attempts.has_open(); }
+};
+
+// The calls to one shard, in the order in which they were made.
+struct alignas(64) Queue {
+    CallSlot oldest = no_slot;
+    CallSlot newest = no_slot;
+    std::uint32_t calls = 0;
+    std::uint32_t deferred = 0;
+    std::size_t bytes = 0;
+    std::unique_ptr<FairLine> line;
+    Instant answered;
+    Instant advanced_at;    // When the oldest call was last answered, or known to be safe at the primary.
+    Instant waiting_since;  // No pending call is older.
+    std::optional<BoxId> primary;
+    std::uint8_t timeouts = 0;  // Since the shard last answered.
+    std::uint8_t retry_round = 0;
+    bool listed = false;    // In `waiting_shards_`.
+    bool credited = false;  // In `credited_shards_`.
+    ShardCredit for_inputs;
+    ShardCredit for_light_inputs;
+    Instant retry_at;
+
+    ShardCredit& credit(RequestKind kind) { return kind == RequestKind::light_input ? for_light_inputs : for_inputs; }
+    [[nodiscard]] std::size_t bytes_on_link() const {
+        return std::size_t{for_inputs.bytes_out()} + for_light_inputs.bytes_out();
+    }
+    [[nodiscard]] bool has_line() const { return line && !line->empty(); }
+};
+
+}  // namespace tandem::dispatch

@@ -1,0 +1,85 @@
+// Decides when a primary logs an input. Messages and timers finish work that the cluster has already taken on, so they
+// go first, and inputs get what the node has left: only so many may be logged and not yet run, and that allowance
+// follows the node's delay. The others wait here, gateway by gateway in turn. A gateway whose inputs keep waiting is
+// granted less credit, so that its backlog stays with it and its clients. Nothing here affects an answer.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+
+#include "replication/context.hpp"
+
+namespace tandem {
+
+class Admission {
+public:
+    using Take = std::function<void(Endpoint, const peer::Request&)>;
+
+    Admission(LaneContext& lane, ShardId shard, NodeId node)
+        : lane_(lane), shard_(shard), node_(node), allowance_(lane.tuning.first_inputs) {}
+
+    // Whether an input that has just come may be logged now. Until the upgrade the others are refused, which makes
+    // gaps and retries, so the allowance does not apply then.
+    [[nodiscard]] bool lets_in(RequestKind kind) const {
+        if (line_of(kind).turns.empty() && has_room(kind)) return true;
+        return lane_.map->protocol < protocol_of_0_6 && !lane_.headroom.is_overworked();
+    }
+    // False if it must be refused instead.
+    [[nodiscard]] bool hold(Endpoint from, const peer::Request& input);
+    [[nodiscard]] bool is_holding() const { return held_bytes_ != 0; }
+    // Passes on held inputs for as long as there is room, and the primary is not at one of its own bounds.
+    void admit(const std::function<bool()>& is_shut, const Take& take);
+
+    void on_logged(Endpoint from, const peer::Request& input, LogIndex entry, bool holds_acknowledgements);
+    void on_executed(LogIndex through);
+    // Grants credit. Messages that wait for the node count as its being late.
+    void sweep(bool holds_acknowledgements, bool do_messages_wait);
+    // For how long work has been waiting here because the node is short of processor time.
+    [[nodiscard]] Duration starved_for() const;
+
+private:
+    // A gateway has one only while its inputs wait or their acknowledgements do, and until it has full credit again.
+    struct Account {
+        Buffer held;  // Requests.
+        std::uint32_t credit = full_credit;
+        std::uint32_t taken_in_period = 0;
+        bool ran_dry = true;                 // In this period.
+        std::optional<std::uint64_t> taken;  // The id of the latest, until the gateway has been told.
+    };
+    // Each kind of input has the whole allowance, so neither can starve the other.
+    struct Line {
+        std::uint32_t unrun = 0;
+        std::map<Endpoint, Account> accounts;
+        std::vector<Endpoint> turns;  // Those with held inputs.
+        std::size_t next_turn = 0;
+    };
+    struct Logged {
+        LogIndex entry{};
+        Instant at;
+        std::array<std::uint32_t, 2> inputs{};  // By line.
+    };
+
+    static std::size_t place_of(RequestKind kind) { return kind == RequestKind::light_input ? 0 : 1; }
+    [[nodiscard]] const Line& line_of(RequestKind kind) const { return lines_[place_of(kind)]; }
+    [[nodiscard]] bool has_room(RequestKind kind) const {
+        return line_of(kind).unrun < allowance_ &&
+               (kind == RequestKind::light_input || !lane_.headroom.is_overworked());
+    }
+    void slow_down();
+    void grant(RequestKind kind, bool holds_acknowledgements, bool ends_period);
+
+    LaneContext& lane_;
+    ShardId shard_;
+    NodeId node_;
+    std::uint32_t allowance_;
+    std::size_t held_bytes_ = 0;
+    Fifo<Logged> unrun_;
+    std::array<Line, 2> lines_;
+    Instant slowed_at_ = Instant::min();
+    Instant period_ends_;
+    Instant starved_since_;
+    Instant starved_until_ = Instant::min();
+};
+
+}  // namespace tandem

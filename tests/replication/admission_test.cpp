@@ -1,0 +1,77 @@
+// Inputs that come faster than a primary's node runs them.
+#include <gmock/gmock.h>
+
+#include "replication/stepped_shard.hpp"
+
+namespace tandem {
+namespace {
+
+using testing::IsEmpty;
+
+// Box 4 stands for a gateway. It takes no turns, so what it is sent stays in its inbox.
+struct AdmissionTest : testing::Test {
+    static constexpr BoxId gateway = 4;
+
+    AdmissionTest() { shard.boxes[gateway].lane_is_busy = true; }
+
+    void send(std::size_t count, ByteView text, RequestKind kind = RequestKind::input, BoxId from = gateway) {
+        Buffer packet;
+        for (; count > 0; --count) wire::put_frame<peer::Any>(packet, peer::Request{0, ++last_id, text, kind});
+        shard.boxes[0].inbox.emplace_back(from, packet.view());
+    }
+    template <class Frame>
+    std::vector<Frame> heard() {
+        std::vector<Frame> frames;
+        for (const auto& [from, packet] : shard.boxes[gateway].inbox) {
+            wire::for_each_frame<peer::Any>(
+                packet, wire::Overloaded{[&](const Frame& frame) { frames.push_back(frame); }, [](const auto&) {}});
+        }
+        return frames;
+    }
+    [[nodiscard]] const std::string& run_so_far() const { return shard.boxes[0].state; }
+
+    stepped::Shard shard{{0, 1, 2}};
+    const std::size_t allowance = Tuning().first_inputs;
+    std::uint64_t last_id = 0;
+};
+
+TEST_F(AdmissionTest, AShardThatKeepsUpSaysNothingOfCredit) {
+    send(100, "a");
+    shard.run();
+    EXPECT_EQ(run_so_far().size(), 100);
+    EXPECT_THAT(heard<peer::Credit>(), IsEmpty());
+}
+
+TEST_F(AdmissionTest, InputsWaitForALateNodeGatewayByGatewayAndALightOnePassesThem) {
+    shard.boxes[0].node_stuck = true;
+    send(allowance + 3, "a");
+    send(2, "b", RequestKind::input, 3);
+    send(1, "c", RequestKind::light_input);
+    shard.run(400);
+    EXPECT_LT(heard<peer::Credit>().back().inputs, full_credit / 2);
+    EXPECT_TRUE(heard<peer::Credit>().back().is_holding);
+
+    shard.boxes[0].node_stuck = false;
+    shard.run(1000);
+    EXPECT_EQ(run_so_far(), std::string(allowance, 'a') + "cababa");
+    EXPECT_THAT(heard<peer::Busy>(), IsEmpty());
+    EXPECT_EQ(heard<peer::Credit>().back().inputs, full_credit);
+    shard.boxes[gateway].inbox.clear();
+    shard.run();
+    EXPECT_THAT(heard<peer::Credit>(), IsEmpty());
+}
+
+TEST_F(AdmissionTest, CreditComesBackWhileAcknowledgementsWaitForACopy) {
+    shard.boxes[3].saves_stuck = true;
+    shard.cut_off = {2};
+    shard.line_up({0, 1, 3});
+    shard.run();
+    send(10, "a");
+    shard.run(100);
+    EXPECT_EQ(heard<peer::Answer>().size(), 10) << "only the records have left";
+    const std::vector<peer::Credit> credits = heard<peer::Credit>();
+    EXPECT_TRUE(std::ranges::any_of(credits, [&](const peer::Credit& credit) { return credit.taken == last_id; }));
+}
+
+}  // namespace
+}  // namespace tandem
