@@ -72,6 +72,9 @@ struct Calls {
     Refusal (*after_delivered)(Context* context, std::int64_t time_us, Bytes message, std::uint64_t* timer);
     // `*value` is an object that the table's ProcessType has made. It lasts until the handler returns.
     Refusal (*table)(Context* context, std::uint32_t fingerprint, const void** value);
+    // At least `size` bytes on a page boundary, or null. They start as zeros, and then hold whatever a handler of any
+    // module last left there. So they are for caches that are checked before use, and never for state.
+    void* (*scratch)(std::size_t size);
 };
 
 struct Context {

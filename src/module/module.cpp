@@ -74,6 +74,7 @@ Module::Module(Library library, abi::Entry entry)
     }
     for (const description::Part& remark : schema_.remarks()) {
         if (remark.name == description::remark::vetted) vettings_[remark.type] = exports_.message_upgrades[place++];
+        if (remark.name == description::remark::always_vetted) always_vetted_.insert(remark.type);
     }
 }
 
@@ -112,6 +113,7 @@ schema::Problem Module::load_earlier_state(const schema::Process& process, void*
 
 schema::Problem Module::check_loaded(const abi::ProcessType& code, const void* object, schema::TypeId type,
                                      ByteView loaded, const schema::Conversion& rules) const {
+    if (always_vetted_.contains(type)) return vet(type, loaded, rules).problem;
     if (!(rules.vets ? may_arrive_changed(type) : schema::holds_map_or_set(schema_, type))) return std::nullopt;
     Buffer saved;
     {

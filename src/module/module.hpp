@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <set>
 #include <tandem/abi.hpp>
 
 #include "module/library.hpp"
@@ -89,6 +90,7 @@ private:
     std::vector<abi::ProcessType> code_;
     std::map<schema::TypeId, abi::UpgradeMessage> reloads_;
     std::map<schema::TypeId, abi::UpgradeMessage> vettings_;
+    std::set<schema::TypeId> always_vetted_;
 };
 
 }  // namespace tandem

@@ -1,4 +1,5 @@
 #include "runtime/execute/handler.hpp"
+#include "module/scratch.hpp"
 
 #include "base/rare.hpp"
 #include "runtime/deploy/coming.hpp"
@@ -76,6 +77,7 @@ constinit const abi::Calls node_calls{
         },
     .table = [](abi::Context* context, std::uint32_t fingerprint,
                 const void** value) { return call_of(context).table(fingerprint, *value); },
+    .scratch = &thread_scratch,
 };
 
 std::optional<abi::Status> call_undoably(Turn& turn, Process& process, const RunningStep& step, abi::Context& context,
