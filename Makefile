@@ -18,13 +18,20 @@ To keep a cluster running, and give it a reading:
 endef
 export NEXT_STEPS
 
-.PHONY: all demo simulate check test test-release test-sanitize soak lint install package clean
+.PHONY: all engine typescript demo simulate check test test-release test-sanitize soak lint install package clean
 .NOTPARALLEL:
 
 all:
 	scripts/install-packages build
 	cmake -G Ninja -B $(RELEASE)
 	cmake --build $(RELEASE) --parallel $(JOBS) --target product
+
+# What the engine of processes in TypeScript is built from. `all` builds it whenever it finds these.
+engine:
+	scripts/install-packages typescript
+	scripts/fetch-quickjs
+
+typescript: engine all
 
 demo: all
 	$(RELEASE)/bin/tandem bench --demo
@@ -36,15 +43,15 @@ simulate:
 	cmake --build $(RELEASE) --parallel $(JOBS) --target tandem-simulate
 	$(RELEASE)/bin/tandem-simulate --from 0 --seeds $(SEEDS) --seconds 3600
 
-check:
+check: engine
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) plain --no-clusters
 
-test:
+test: engine
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) plain sanitized
 
-test-release:
+test-release: engine
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) plain
 
@@ -62,10 +69,12 @@ lint:
 	scripts/install-packages build lint
 	scripts/lint
 
-install: all
+install:
+	$(MAKE) engine || echo 'Going on without processes in TypeScript.'
+	$(MAKE) all
 	cmake --install $(RELEASE) --prefix $(abspath $(PREFIX))
 
-package: all
+package: typescript
 	scripts/install-packages package
 	cpack --config $(RELEASE)/CPackConfig.cmake -B dist
 

@@ -127,12 +127,14 @@ public:
     }
 
 private:
+    friend class JsonCluster;  // For tests in TypeScript.
     class Simulation;
 
     using EncodedService = std::function<std::string(const ServiceAttempt&, std::string_view request)>;
 
     void serve_encoded(std::string_view service, std::uint32_t request_fingerprint, EncodedService answer);
     void submit_encoded(std::string_view process, std::string_view message);
+    std::string call_for_any_reply(std::string_view process, std::string_view message);
     std::string call_encoded(std::string_view process, std::string_view message, std::uint32_t reply_fingerprint);
     std::optional<std::string> why_refused_encoded(std::string_view process, std::string_view message);
     void set_encoded_table(std::string_view name, std::string_view message);

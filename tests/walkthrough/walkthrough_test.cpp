@@ -1,4 +1,4 @@
-// Installs Tandem away from the checkout, and types docs/walkthrough.md into one shell as a new user would.
+// Installs Tandem away from the checkout, and types a page of the manual into one shell as a new user would.
 #include <boost/algorithm/string.hpp>
 #include <fstream>
 
@@ -41,10 +41,10 @@ void expect_shown(const Step& step, const std::string& output) {
     }
 }
 
-TEST(Walkthrough, WorksAsWrittenFromAnInstallation) {
+void type_into_a_shell(const std::string& page, const std::string& project) {
     const TempFolder home;
     ASSERT_THAT(Program({"cmake", "--install", installation_prefix(), "--prefix", home / "usr"}).finish(), prints());
-    const std::vector<Step> steps = steps_of(WALKTHROUGH);
+    const std::vector<Step> steps = steps_of(std::filesystem::path(DOCS) / page);
     ASSERT_FALSE(steps.empty());
 
     const FreePorts ports(20);
@@ -55,12 +55,20 @@ TEST(Walkthrough, WorksAsWrittenFromAnInstallation) {
         script += fmt::format("{} || exit\necho '{}'\n", command, mark);
     }
     const Outcome outcome = Program({"bash", "-c", script}).finish(10 * patience);
-    run_tandem({"down", "--dir", home / "counters/cluster"});
+    run_tandem({"down", "--dir", home / project / "cluster"});
     ASSERT_THAT(outcome, prints());
 
     std::vector<std::string> outputs;
     boost::iter_split(outputs, outcome.out, boost::first_finder(mark));
     for (std::size_t step = 0; step < steps.size(); ++step) expect_shown(steps[step], outputs.at(step));
+}
+
+TEST(Walkthrough, WorksAsWrittenFromAnInstallation) {
+    type_into_a_shell("walkthrough.md", "counters");
+}
+
+TEST(Walkthrough, TheOneInTypeScriptDoesToo) {
+    type_into_a_shell("typescript-processes.md", "plant");
 }
 
 }  // namespace

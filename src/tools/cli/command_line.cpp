@@ -13,6 +13,7 @@
 #include "module/commands.hpp"
 #include "tools/cli/admin_commands.hpp"
 #include "tools/cli/backup/commands.hpp"
+#include "tools/cli/develop_commands.hpp"
 #include "tools/cli/local_commands.hpp"
 #include "tools/cli/outside_commands.hpp"
 #include "tools/cli/process_commands.hpp"
@@ -474,12 +475,31 @@ private:
         states.add_flag("--csv", export_.csv, "A table in place of JSON lines");
     }
 
+    void add_project_commands() {
+        CLI::App& project = command(app_, "new", "Write a small project with a failover test", [this] {
+            return new_project(path_, language_ == "cpp" ? Language::cpp : Language::typescript, session_.json);
+        });
+        project.add_option("DIR", path_, "A new folder, which also names the project")->required();
+        project.add_option("--language", language_, "What its processes are written in")
+            ->check(CLI::IsMember({"cpp", "typescript"}))
+            ->capture_default_str();
+        CLI::App& build = command(app_, "build", "Make a module of processes that are written in TypeScript",
+                                  [this]() -> int { build_module(build_); });
+        build.add_option("FILE", build_.source, "The .ts file that exports the processes' classes")->required();
+        build.add_option("--output", build_.output, "The module to write, such as plant.so")
+            ->type_name("FILE")
+            ->required();
+        build.add_option("--with", build_.cpp_files, "A C++ file whose types join the module. One has TANDEM_MODULE")
+            ->type_name("FILE")
+            ->allow_extra_args(false);
+        remote(app_, "schema", "Show the running module's types", [this](Session& session) {
+            print_schema(session, as_typescript_);
+        }).add_flag("--typescript", as_typescript_, "As a file of types for the TypeScript client");
+    }
+
     void add_tools() {
         heading_ = "Develop";
-        command(app_, "new", "Write a small project with a failover test",
-                [this] { return new_project(path_, session_.json); })
-            .add_option("DIR", path_, "A new folder, which also names the project")
-            ->required();
+        add_project_commands();
         CLI::App& replay = command(app_, "replay", "Run a process again from a box's disk, and show each event",
                                    [this] { return cli::replay(replay_, session_.cluster_file, session_.json); });
         add_process_name(replay, replay_.process);
@@ -531,6 +551,9 @@ private:
     DeployOptions deploy_;
     ExportOptions export_;
     ReplayArguments replay_;
+    BuildOptions build_;
+    std::string language_ = "cpp";
+    bool as_typescript_ = false;
     std::filesystem::path path_;
     std::filesystem::path data_;
     bool allow_volatile_data_ = false;

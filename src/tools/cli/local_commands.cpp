@@ -22,7 +22,6 @@
 #include "tools/replay/logged_inputs.hpp"
 #include "tools/replay/narrator.hpp"
 #include "tools/replay/replay.hpp"
-#include "tools/scaffold/scaffold.hpp"
 
 namespace tandem::cli {
 namespace {
@@ -142,8 +141,8 @@ void leave_terminal(const ClusterFolder& folder, os::Fd parent, bool healthy) {
 
 }  // namespace
 
-int new_project(const std::filesystem::path& folder, bool json) {
-    write_new_project(folder, installation_prefix());
+int new_project(const std::filesystem::path& folder, Language language, bool json) {
+    write_new_project(folder, installation_prefix(), language);
     if (json) {
         say_json({{"project", std::filesystem::absolute(folder).string()}});
     } else {

@@ -5,10 +5,11 @@
 #include <optional>
 
 #include "io/config/founding.hpp"
+#include "tools/scaffold/scaffold.hpp"
 
 namespace tandem::cli {
 
-int new_project(const std::filesystem::path& folder, bool json);
+int new_project(const std::filesystem::path& folder, Language language, bool json);
 
 struct ReplayArguments {
     std::string process;

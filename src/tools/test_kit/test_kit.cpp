@@ -253,15 +253,11 @@ std::optional<std::string> TestCluster::why_refused_encoded(std::string_view pro
     return *refusal;
 }
 
-std::string TestCluster::call_encoded(std::string_view process, std::string_view message,
-                                      std::uint32_t reply_fingerprint) {
+std::string TestCluster::call_for_any_reply(std::string_view process, std::string_view message) {
     const auto result = simulation_->submit(process, message, /*waits_for_reply=*/true);
     simulation_->wait(fmt::format("{} to reply", process), [&] { return result->has_value(); });
-    const std::string reply = result->value_or("");
-    if (schema::fingerprint_in(reply) == reply_fingerprint) return reply.substr(schema::fingerprint_size);
-    if (const schema::Message* other = simulation_->schema().find_message(schema::fingerprint_in(reply))) {
-        simulation_->fail(fmt::format("{} replied with another type: {}", process, other->name));
-    }
+    std::string reply = result->value_or("");
+    if (simulation_->schema().find_message(schema::fingerprint_in(reply)) != nullptr) return reply;
     const std::optional<std::string> parked = why_parked(process);
     simulation_->fail(fmt::format("{} did not reply{}", process, parked ? ", and is parked: " + *parked : ""));
 }
@@ -283,6 +279,14 @@ void TestCluster::serve_encoded(std::string_view service, std::uint32_t request_
         }
     };
     if (const auto refusal = simulation_->cluster.serve({.name = name}, serve)) simulation_->fail(*refusal);
+}
+
+std::string TestCluster::call_encoded(std::string_view process, std::string_view message,
+                                      std::uint32_t reply_fingerprint) {
+    const std::string reply = call_for_any_reply(process, message);
+    if (schema::fingerprint_in(reply) == reply_fingerprint) return reply.substr(schema::fingerprint_size);
+    const schema::Message& other = *simulation_->schema().find_message(schema::fingerprint_in(reply));
+    simulation_->fail(fmt::format("{} replied with another type: {}", process, other.name));
 }
 
 void TestCluster::set_encoded_table(std::string_view name, std::string_view message) {

@@ -1,0 +1,385 @@
+// What a script can ask of its host. runtime/host.ts declares the same calls, and says what each is for.
+#include <cmath>
+#include <tandem/asking.hpp>
+#include <tandem/zone.hpp>
+
+#include "script/event.hpp"
+
+namespace tandem::script {
+
+class Event::Calls {
+public:
+    struct Entry {
+        std::string_view name;
+        Value (Calls::*run)();
+    };
+
+    Calls(Event& event, std::string_view arguments) : event_(event), engine_(event.engine_), arguments_(arguments) {}
+
+    static std::span<const Entry> entries() {
+        static constexpr std::array all = std::to_array<Entry>({
+            {"self", &Calls::self},
+            {"key", &Calls::key},
+            {"sender", &Calls::sender},
+            {"now", &Calls::now},
+            {"random", &Calls::random},
+            {"send", &Calls::address<&abi::Calls::send>},
+            {"broadcast", &Calls::address<&abi::Calls::broadcast>},
+            {"emit", &Calls::give<&abi::Calls::emit>},
+            {"reply", &Calls::give<&abi::Calls::reply>},
+            {"replyTo", &Calls::reply_to},
+            {"defer", &Calls::defer},
+            {"refuse", &Calls::refuse},
+            {"log", &Calls::log},
+            {"after", &Calls::after},
+            {"at", &Calls::at},
+            {"every", &Calls::every},
+            {"afterDelivered", &Calls::after_delivered},
+            {"cancel", &Calls::cancel},
+            {"ask", &Calls::ask},
+            {"watch", &Calls::watch},
+            {"exit", &Calls::exit},
+            {"table", &Calls::table},
+            {"zoneOffset", &Calls::zone_offset},
+            {"zoneToUtc", &Calls::zone_to_utc},
+            {"loadState", &Calls::load_state},
+            {"saveState", &Calls::save_state},
+            {"flowsStore", &Calls::flows_store},
+            {"storeGet", &Calls::store_get},
+            {"storeHas", &Calls::store_has},
+            {"storeSet", &Calls::store_set},
+            {"storeDelete", &Calls::store_delete},
+            {"storeClear", &Calls::store_clear},
+            {"storeSize", &Calls::store_size},
+            {"storeNext", &Calls::store_next},
+            {"copy", &Calls::copy},
+            {"setClock", &Calls::set_clock},
+            {"runJobs", &Calls::run_jobs},
+            {"throwUnhandled", &Calls::throw_unhandled},
+            {"fail", &Calls::fail},
+            {"guard", &Calls::guard},
+        });
+        return all;
+    }
+
+private:
+    // Arguments.
+
+    Value next() {
+        Value value = undefined;
+        if (arguments_.size() < sizeof value) return value;
+        std::memcpy(&value, arguments_.data(), sizeof value);
+        arguments_.remove_prefix(sizeof value);
+        return value;
+    }
+
+    std::string next_text() {
+        const Value value = next();
+        if (engine_.kind_of(value) != engine_string) throw std::invalid_argument("a name or a text must be a string");
+        return engine_.text_of(value);
+    }
+
+    double next_number() {
+        const Value value = next();
+        const std::uint32_t kind = engine_.kind_of(value);
+        if ((kind != engine_number && kind != engine_date) || std::isnan(engine_.number_of(value)))
+            throw std::invalid_argument("a time or a delay must be a number of milliseconds");
+        return engine_.number_of(value);
+    }
+
+    // From milliseconds, and within a thousand years as the node requires.
+    std::int64_t next_us() {
+        constexpr auto longest = static_cast<double>(std::chrono::microseconds(std::chrono::years(1000)).count());
+        constexpr double us_per_ms = 1000;
+        return static_cast<std::int64_t>(std::ceil(std::clamp(next_number() * us_per_ms, -longest, longest)));
+    }
+
+    TypeId next_type() {
+        const Value value = next();
+        const TypeId type = static_cast<TypeId>(value) - type_mark;
+        if (has_tag(value, engine_tag_int) && type < shapes().list.size()) return type;
+        throw std::invalid_argument("the compiler did not see this call's type. Call it on a typed `ctx`, directly");
+    }
+
+    abi::Bytes next_message(TypeId type, detail::Scratch& out) {
+        event_.write_message(type, next(), out);
+        return bytes_of(out.view());
+    }
+
+    // One of Tandem's own structs, which has the same fields in both languages.
+    template <class Own>
+    Own next_own(TypeId type) {
+        detail::Scratch out;
+        ValueWriter(shapes(), out, engine_).write_whole(type, next());
+        Own own;
+        if (!decode_value(out.view(), own)) throw Malformed();
+        return own;
+    }
+
+    [[nodiscard]] const Shapes& shapes() const { return event_.program_.shapes; }
+    [[nodiscard]] const OwnTypes& own() const { return event_.program_.plan.own; }
+    static abi::Bytes bytes_of(std::string_view text) { return {text.data(), text.size()}; }
+
+    [[nodiscard]] abi::Context* node() const {
+        if (event_.node_ == nullptr) throw Trap("the context and random numbers exist only inside a handler");
+        return event_.node_;
+    }
+
+    static Value require(abi::Refusal refusal) {
+        if (refusal != nullptr) throw std::invalid_argument(refusal);
+        return undefined;
+    }
+
+    // The context.
+
+    Value self() { return engine_.string({node()->self.data, node()->self.size}); }
+    Value sender() { return engine_.string({node()->sender.data, node()->sender.size}); }
+    Value now() { return engine_.number(event_.now_ms()); }
+    Value random() { return engine_.number(static_cast<double>(node()->calls->random(node()) >> 11U) * 0x1p-53); }
+    Value refuse() { return require(node()->calls->refuse(node(), bytes_of(next_text()))); }
+    Value watch() { return require(node()->calls->watch(node(), bytes_of(next_text()))); }
+
+    Value key() {
+        const std::string_view name(node()->self.data, node()->self.size);
+        return engine_.string(name.substr(name.find('/') + 1));
+    }
+
+    // At the top level and in a hook there is no log to write to.
+    Value log() {
+        if (event_.node_ != nullptr) node()->calls->log(node(), bytes_of(next_text()));
+        return undefined;
+    }
+
+    Value exit() {
+        node()->calls->exit(node());
+        return undefined;
+    }
+
+    template <auto Call>
+    Value address() {
+        const TypeId type = next_type();
+        const std::string to = next_text();
+        detail::Scratch out;
+        return require((node()->calls->*Call)(node(), bytes_of(to), next_message(type, out)));
+    }
+
+    template <auto Call>
+    Value give() {
+        detail::Scratch out;
+        return require((node()->calls->*Call)(node(), next_message(next_type(), out)));
+    }
+
+    Value defer() {
+        abi::Asker asker{};
+        node()->calls->defer(node(), &asker);
+        const Asker kept{{asker.process.data, asker.process.size}, asker.is_client, asker.producer, asker.number};
+        return event_.read(own().asker, encode_value(kept));
+    }
+
+    Value reply_to() {
+        const TypeId type = next_type();
+        const auto asker = next_own<Asker>(own().asker);
+        const abi::Asker given{bytes_of(asker.process), asker.is_client, asker.producer, asker.number};
+        detail::Scratch out;
+        return asker ? require(node()->calls->reply_to(node(), &given, next_message(type, out))) : undefined;
+    }
+
+    // `to_us` turns the script's time or delay into the one that the node takes.
+    Value schedule(auto call, const auto& to_us) {
+        const TypeId type = next_type();
+        const std::int64_t us = to_us(next_us());
+        detail::Scratch out;
+        TimerId timer;
+        require(call(node(), us, next_message(type, out), &timer.id));
+        return event_.read(own().timer, encode_value(timer));
+    }
+
+    static std::int64_t not_negative(std::int64_t us) { return std::max<std::int64_t>(us, 0); }
+    Value after() { return schedule(node()->calls->after, not_negative); }
+    Value every() { return schedule(node()->calls->every, not_negative); }
+    Value after_delivered() { return schedule(node()->calls->after_delivered, std::identity()); }
+    Value at() {
+        return schedule(node()->calls->after, [&](std::int64_t us) { return not_negative(us - node()->now_us); });
+    }
+
+    Value cancel() {
+        if (const Value given = Calls(*this).next(); given == undefined || given == null) return undefined;
+        if (const auto timer = next_own<TimerId>(own().timer)) node()->calls->cancel(node(), timer.id);
+        return undefined;
+    }
+
+    Value ask() {
+        const TypeId type = next_type();
+        const std::string to = next_text();
+        detail::Scratch message;
+        const abi::Bytes request = next_message(type, message);
+        const std::int64_t timeout_us = not_negative(next_us());
+        detail::Scratch purpose;
+        std::uint64_t timer = 0;
+        return require(node()->calls->ask(node(), bytes_of(to), request, timeout_us,
+                                          next_message(own().awaited, purpose), &timer));
+    }
+
+    Value table() {
+        const void* value = nullptr;
+        require(node()->calls->table(node(), event_.program_.fingerprints[next_type()], &value));
+        State& state = *static_cast<State*>(const_cast<void*>(value));  // `writable_store` keeps it as it is.
+        return event_.make_object(state, event_.open_stores(state, /*is_of_table=*/true), undefined);
+    }
+
+    Value zone_offset() {
+        const Zone zone(next_text());
+        const std::chrono::milliseconds offset = zone.offset_at(Time(std::chrono::microseconds(next_us())));
+        return engine_.number(static_cast<double>(offset.count()));
+    }
+
+    Value zone_to_utc() {
+        const Zone zone(next_text());
+        const LocalTime local{std::chrono::microseconds(next_us())};
+        const Time time = zone.to_sys(local, next() == tagged(engine_tag_bool, 1) ? Choose::latest : Choose::earliest);
+        return engine_.number(std::chrono::duration<double, std::milli>(time.time_since_epoch()).count());
+    }
+
+    // The process's state.
+
+    Value load_state() { return event_.make_object(*event_.state_, 0, event_.class_->prototype); }
+    Value flows_store() { return tagged(engine_tag_int, event_.state_->stores.size() - 1); }
+
+    Value save_state() {
+        event_.take_state(*event_.state_, next());
+        return undefined;
+    }
+
+    const OpenStore& next_store() {
+        const Value number = next();
+        if (has_tag(number, engine_tag_int)) return event_.stores_.at(static_cast<std::uint32_t>(number));
+        throw std::invalid_argument("a new Store can be used from the next event on. To empty one, call clear()");
+    }
+
+    Store& writable_store() {
+        const OpenStore& open = next_store();
+        if (open.is_of_table) throw std::invalid_argument("a table is read-only");
+        return *open.store;
+    }
+
+    [[nodiscard]] TypeId part_of(const Store& store, std::size_t place) const {
+        return shapes()[store.type].type.parts[place].type;
+    }
+
+    StoreKey key_from(const Store& store, Value key) {
+        detail::Scratch out;
+        Misfit::within([] { return "a Store's key"; },
+                       [&] { ValueWriter(shapes(), out, engine_).write(part_of(store, 0), key); });
+        detail::Input in(out.view());
+        return read_key(shapes(), store, in);
+    }
+
+    Value store_get() {
+        const Store& store = *next_store().store;
+        const auto found = store.entries.find(key_from(store, next()));
+        return found == store.entries.end() ? undefined : event_.read(part_of(store, 1), found->second);
+    }
+
+    Value store_has() {
+        const Store& store = *next_store().store;
+        return tagged(engine_tag_bool, store.entries.count(key_from(store, next())));
+    }
+
+    Value store_set() {
+        Store& store = writable_store();
+        StoreKey key = key_from(store, next());
+        detail::Scratch out;
+        Misfit::within([] { return "a Store's value"; },
+                       [&] { ValueWriter(shapes(), out, engine_).write(part_of(store, 1), next()); });
+        store.entries[std::move(key)] = out.view();
+        return undefined;
+    }
+
+    Value store_delete() {
+        Store& store = writable_store();
+        return tagged(engine_tag_bool, store.entries.erase(key_from(store, next())));
+    }
+
+    Value store_clear() {
+        writable_store().entries.clear();
+        return undefined;
+    }
+
+    Value store_size() { return engine_.number(static_cast<double>(next_store().store->entries.size())); }
+
+    Value store_next() {
+        const Store& store = *next_store().store;
+        const auto& entries = store.entries;
+        const Value from = next();
+        const bool is_inclusive = next() == tagged(engine_tag_bool, 1);
+        const bool goes_back = next() == tagged(engine_tag_bool, 1);
+        auto found = goes_back ? entries.end() : entries.begin();
+        if (from != undefined) {
+            const StoreKey key = key_from(store, from);
+            found = is_inclusive != goes_back ? entries.lower_bound(key) : entries.upper_bound(key);
+        }
+        if (found == (goes_back ? entries.begin() : entries.end())) return undefined;
+        detail::Scratch out;
+        write_key(shapes(), store, (goes_back ? std::prev(found) : found)->first, out);
+        return event_.read(part_of(store, 0), out.view());
+    }
+
+    // What Tandem's own JavaScript needs.
+
+    Value copy() {
+        const TypeId type = next_type();
+        detail::Scratch out;
+        ValueWriter(shapes(), out, engine_).write_whole(type, next());
+        return event_.read(type, out.view());
+    }
+
+    Value set_clock() {
+        event_.clock_ms_ = next_number();
+        return undefined;
+    }
+
+    Value run_jobs() { return engine_(tandem_engine_run_jobs); }
+    Value throw_unhandled() { return engine_(tandem_engine_throw_unhandled); }
+    Value fail() { throw Trap(next_text()); }
+
+    Value guard() {
+        const Value holder = next();
+        const std::string variable = next_text();
+        for (std::uint32_t place = 0; event_.guarded_ != nullptr; ++place) {
+            const std::uint64_t bytes = engine_(tandem_engine_bytes_of, holder, place);
+            if (bytes == 0) break;
+            const auto address = static_cast<EngineAddress>(bytes);
+            if (std::ranges::count(*event_.guarded_, address, &Guarded::address) == 0)
+                event_.guarded_->push_back({address, static_cast<std::uint32_t>(bytes >> 32U), variable});
+        }
+        return undefined;
+    }
+
+    Event& event_;
+    const Engine& engine_;
+    std::string_view arguments_;
+};
+
+Value Event::make_host() {
+    const Value host = engine_(tandem_engine_new_object, undefined);
+    for (std::uint32_t number = 0; const Calls::Entry& entry : Calls::entries())
+        engine_(tandem_engine_define, host, engine_.name(entry.name),
+                engine_(tandem_engine_new_host_function, number++));
+    return host;
+}
+
+// A call that is turned down becomes an exception of JavaScript, which has the caller's line and can be caught.
+Value Event::answer(std::uint32_t call, std::string_view arguments) {
+    try {
+        if (call >= Calls::entries().size()) tandem_machine_trap(engine_.machine().raw(), machine_broken);
+        return (Calls(*this, arguments).*Calls::entries()[call].run)();
+    } catch (const Thrown&) {
+        return tagged(engine_tag_exception);
+    } catch (const Misfit& misfit) {
+        return engine_(tandem_engine_throw_error, engine_.string(misfit.what()));
+    } catch (const std::invalid_argument& refusal) {
+        return engine_(tandem_engine_throw_error, engine_.string(refusal.what()));
+    }
+}
+
+}  // namespace tandem::script

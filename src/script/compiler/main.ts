@@ -1,0 +1,83 @@
+// Usage: node compiler.cjs FILE.ts OUTPUT.so [FILE.cpp...]
+// What `tandem build` runs.
+import { existsSync, realpathSync } from "node:fs";
+import type { Outline } from "../runtime/host.js";
+import { bundle } from "./bundle.js";
+import { Calls } from "./calls.js";
+import { link } from "./link.js";
+import { encodePlan, typeMark, type OwnTypes, type Plan, type TypeId } from "./plan.js";
+import { Processes } from "./processes.js";
+import { Shapes } from "./shapes.js";
+import { Source } from "./source.js";
+import { BuildError, loadTools } from "./tools.js";
+import { protectModuleVariables } from "./writes.js";
+
+function findOwnTypes(source: Source, shapes: Shapes): OwnTypes {
+    const entries = source.ownTypes.getProperties().map((property) => {
+        return [property.name, shapes.ofField(source.typeOf(property), { node: source.entry, path: property.name })];
+    });
+    const own = Object.fromEntries(entries) as OwnTypes;
+    for (const message of [own.exited, own.undelivered, own.awaited]) shapes.claimName(message, source.entry);
+    return own;
+}
+
+function makePlan(source: Source, shapes: Shapes, calls: Calls, own: OwnTypes): Plan {
+    const processes = new Processes(source, shapes, own).findAll();
+    const sendable = new Set([...calls.sendable, ...calls.services.map((service) => service.reply)]);
+    for (const process of processes) {
+        for (const { reply } of process.handlers) if (reply !== undefined) sendable.add(reply);
+        if (!process.handlers.some((handler) => handler.isAsync)) continue;
+        // An ask may be made in any function, so each such type takes every reply that the program waits for.
+        process.partsOfAsks = [own.awaited, ...calls.replies, ...(calls.services.length > 0 ? [own.undelivered] : [])];
+        sendable.add(own.awaited);
+    }
+    const { tables, services, messageHooks } = calls;
+    return {
+        ...{ shapes: shapes.finish(), own, processes, sendable: [...sendable], emitted: [...calls.emitted] },
+        ...{ tables, services, messageHooks, readsCaller: calls.used.has("caller") },
+    };
+}
+
+function makeOutline(plan: Plan, shapes: Shapes, calls: Calls): Outline {
+    const mark = (type: TypeId | undefined): number | undefined => (type === undefined ? type : typeMark + type);
+    const handled = plan.processes.flatMap((process) => process.handlers.map((handler) => handler.takes));
+    const recorded = [...handled, ...plan.sendable, ...plan.emitted, ...calls.replies, ...calls.results];
+    const describe = (type: TypeId): Outline["recorded"][0] => ({
+        name: shapes.at(type).name ?? "",
+        enumerators: shapes.enumeratorsIn(type),
+    });
+    return {
+        processes: plan.processes.map(({ exportName, handlers }) => ({
+            exportName,
+            asyncHandlers: Object.fromEntries(
+                handlers
+                    .filter((handler) => handler.isAsync)
+                    .map(({ name, takes, reply }) => [name, { takes: typeMark + takes, reply: mark(reply) }]),
+            ),
+        })),
+        recorded: Object.fromEntries(recorded.map((type) => [typeMark + type, describe(type)])),
+        awaited: typeMark + plan.own.awaited,
+        undelivered: typeMark + plan.own.undelivered,
+    };
+}
+
+async function build([file = "", output = "", ...cppFiles]: string[]): Promise<void> {
+    const missing = [file, ...cppFiles].find((each) => !existsSync(each));
+    if (missing !== undefined) throw new BuildError(`there is no file ${missing}`);
+    if (!/\.m?ts$/.test(file)) throw new BuildError(`${file} is not TypeScript. A module in C++ is built with CMake`);
+    if (!output.endsWith(".so")) throw new BuildError(`the output's name must end in .so, and ${output} does not`);
+    loadTools(realpathSync(file));
+    const source = new Source(realpathSync(file));
+    const shapes = new Shapes(source);
+    const own = findOwnTypes(source, shapes);
+    const calls = new Calls(source, shapes);
+    const plan = makePlan(source, shapes, calls, own);
+    protectModuleVariables(source);
+    const code = await bundle(source, makeOutline(plan, shapes, calls));
+    link(encodePlan(plan, code), cppFiles, calls.used.has("zone"), output);
+}
+
+build(process.argv.slice(2)).catch((error: unknown) => {
+    console.error(error instanceof BuildError ? error.message : error);
+    process.exitCode = 1;
+});

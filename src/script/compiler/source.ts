@@ -1,0 +1,108 @@
+// A program as TypeScript's own compiler sees it, checked for type errors.
+import path from "node:path";
+import type TS from "typescript";
+import { BuildError, home, ts } from "./tools.js";
+
+const declarations = path.join(home, "package/index.d.ts");
+const ownDeclarations = path.join(home, "package/own.d.ts");
+
+/** The project's tsconfig.json, except where it would change what types mean or offer what the engine lacks. */
+function optionsFor(file: string): TS.CompilerOptions {
+    const config = ts.findConfigFile(path.dirname(file), (name) => ts.sys.fileExists(name));
+    const reader = { ...ts.sys, onUnRecoverableConfigFileDiagnostic: failFor };
+    const given = config === undefined ? undefined : ts.getParsedCommandLineOfConfigFile(config, {}, reader)?.options;
+    const isRecent = !ts.version.startsWith("4.");
+    const node10: TS.ModuleResolutionKind = 2;
+    return {
+        ...(given ?? { strict: true, esModuleInterop: true }),
+        ...{ strictNullChecks: true, skipLibCheck: true, noEmit: true, rootDir: undefined, composite: false },
+        ...{ target: ts.ScriptTarget.ES2022, module: ts.ModuleKind.ES2022, types: [] },
+        lib: [isRecent ? "lib.es2023.d.ts" : "lib.es2022.d.ts"],
+        moduleResolution: isRecent ? ts.ModuleResolutionKind.Bundler : node10,
+    };
+}
+
+function failFor(...problems: TS.Diagnostic[]): never {
+    throw new BuildError(ts.formatDiagnostics(problems, ts.createCompilerHost({})).trim());
+}
+
+function createProgram(file: string): TS.Program {
+    const options = optionsFor(file);
+    const host = ts.createCompilerHost(options);
+    // "tandem" is always this installation's, whatever the project has installed for its editor.
+    // eslint-disable-next-line @typescript-eslint/no-deprecated -- Debian 12's TypeScript lacks its successor.
+    host.resolveModuleNames = (names, from) =>
+        names.map((name) =>
+            name === "tandem"
+                ? { resolvedFileName: declarations, extension: ts.Extension.Dts }
+                : ts.resolveModuleName(name, from, options, host).resolvedModule,
+        );
+    return ts.createProgram([file, ownDeclarations], options, host);
+}
+
+export class Source {
+    readonly checker: TS.TypeChecker;
+    readonly entry: TS.SourceFile;
+    /** The user's own TypeScript. */
+    readonly files: TS.SourceFile[];
+    readonly ownTypes: TS.Type;
+    /** Text to put into each file before it is bundled. None has a line break, so lines keep their numbers. */
+    private readonly insertions = new Map<TS.SourceFile, [number, string][]>();
+
+    constructor(readonly file: string) {
+        const program = createProgram(file);
+        const problems = ts.getPreEmitDiagnostics(program);
+        if (problems.length > 0) failFor(...problems);
+        this.checker = program.getTypeChecker();
+        this.entry = program.getSourceFile(file) as TS.SourceFile;
+        this.files = program
+            .getSourceFiles()
+            .filter((each) => !each.isDeclarationFile && /\.[cm]?ts$/.test(each.fileName));
+        const own = program.getSourceFile(ownDeclarations)?.statements.at(-1);
+        this.ownTypes = this.checker.getTypeAtLocation(own as TS.Node);
+    }
+
+    isTandems(declaration: TS.Node | undefined): boolean {
+        return declaration?.getSourceFile().fileName === declarations;
+    }
+
+    /** From the entry's folder, so that a module does not depend on where it was built. */
+    shortName(file: string): string {
+        return path.relative(path.dirname(this.file), file);
+    }
+
+    placeOf(node: TS.Node): string {
+        return `${this.shortName(node.getSourceFile().fileName)}:${lineOf(node)}`;
+    }
+
+    fail(node: TS.Node, why: string): never {
+        throw new BuildError(`${path.relative(".", node.getSourceFile().fileName)}:${lineOf(node)}: ${why}`);
+    }
+
+    /** What a name refers to, through any imports. */
+    resolve(symbol: TS.Symbol): TS.Symbol {
+        return symbol.flags & ts.SymbolFlags.Alias ? this.checker.getAliasedSymbol(symbol) : symbol;
+    }
+
+    typeOf(symbol: TS.Symbol): TS.Type {
+        return this.checker.getTypeOfSymbolAtLocation(symbol, this.entry);
+    }
+
+    insert(file: TS.SourceFile, position: number, text: string): void {
+        this.insertions.set(file, [...(this.insertions.get(file) ?? []), [position, text]]);
+    }
+
+    textWithInsertions(file: TS.SourceFile): string {
+        const lastFirst = [...(this.insertions.get(file) ?? [])].sort(([one], [other]) => other - one);
+        return lastFirst.reduce((text, [at, added]) => text.slice(0, at) + added + text.slice(at), file.text);
+    }
+}
+
+function lineOf(node: TS.Node): number {
+    return node.getSourceFile().getLineAndCharacterOfPosition(node.getStart()).line + 1;
+}
+
+export function forEachNode(root: TS.Node, visit: (node: TS.Node) => void): void {
+    visit(root);
+    ts.forEachChild(root, (child) => forEachNode(child, visit));
+}

@@ -1,0 +1,106 @@
+// All that passes between the engine and the C++ around it. Both sides include this: inside WebAssembly an EXPORT is
+// `engine_NAME(...)`, and outside it is `tandem_engine_NAME(machine, ...)`.
+//
+// An EngineValue is QuickJS's JSValue. A function borrows its arguments unless it says that it takes them, and the
+// caller owns the result. An address is a place in the machine's memory.
+#pragma once
+
+#include <stdint.h>
+
+typedef uint64_t EngineValue;
+typedef uint32_t EngineAddress;
+typedef uint32_t EngineName;  // A property's name, interned.
+
+// The upper half of a value. That of a float is none of these. bindings.c checks them against QuickJS's.
+enum {
+    engine_tag_int = 0,
+    engine_tag_bool = 1,
+    engine_tag_null = 2,
+    engine_tag_undefined = 3,
+    engine_tag_exception = 6
+};
+
+typedef enum {
+    engine_other,
+    engine_number,
+    engine_string,
+    engine_bigint,
+    engine_object,  // One that is none of those below, and no function.
+    engine_array,
+    engine_map,
+    engine_set,
+    engine_date,
+    engine_typed_array,  // Plus its place in QuickJS's JSTypedArrayEnum.
+} EngineKind;
+
+#ifdef __wasm__
+#define EXPORT(Result, name, ...) __attribute__((export_name(#name))) Result engine_##name(__VA_ARGS__)
+#define IMPORT(Result, name, ...) __attribute__((import_name(#name))) Result host_##name(__VA_ARGS__)
+#else
+struct TandemMachine;
+#define EXPORT(Result, name, ...) Result tandem_engine_##name(struct TandemMachine* __VA_OPT__(, ) __VA_ARGS__)
+#define IMPORT(Result, name, ...) Result tandem_host_##name(struct TandemMachine* __VA_OPT__(, ) __VA_ARGS__)
+#endif
+
+// A script has called the function that `new_host_function(number)` made.
+IMPORT(EngineValue, call, uint32_t number, uint32_t count, EngineAddress arguments);
+IMPORT(double, now_ms);
+
+EXPORT(void, start);
+// Once the program has loaded, and before its memory becomes the image. Returns the end of what is in use.
+EXPORT(EngineAddress, settle);
+
+EXPORT(EngineAddress, allocate, uint32_t size);
+EXPORT(void, release, EngineValue value);
+// These take the block of UTF-8, which for `evaluate` ends with a zero that `size` does not count.
+EXPORT(EngineValue, evaluate, EngineAddress code, uint32_t size);
+EXPORT(EngineValue, new_string, EngineAddress text, uint32_t size);
+EXPORT(EngineName, new_name, EngineAddress text, uint32_t size);
+
+EXPORT(EngineValue, new_host_function, uint32_t number);
+EXPORT(EngineValue, call, EngineValue function, EngineValue self, EngineValue first, EngineValue second,
+       EngineValue third);
+// Runs promises' reactions until none is left. Undefined, or an exception.
+EXPORT(EngineValue, run_jobs);
+// Undefined, or an exception: the reason of the first rejected promise that nothing has handled yet.
+EXPORT(EngineValue, throw_unhandled);
+EXPORT(EngineValue, throw_error, EngineValue message);
+EXPORT(EngineValue, take_exception);
+// After a trap: the line in the upper half and the column in the lower, of that call from the innermost. Zero past the
+// last.
+EXPORT(uint64_t, position_of_call, uint32_t level);
+EXPORT(EngineAddress, spare_stack);  // The top of a small stack for that.
+
+EXPORT(uint32_t, kind_of, EngineValue value);
+EXPORT(EngineValue, new_number, double number);
+EXPORT(double, number_of, EngineValue number_or_date);
+EXPORT(EngineValue, new_date, double ms);
+EXPORT(EngineValue, new_bigint, uint64_t bits, uint32_t is_signed);
+EXPORT(uint64_t, bits_of, EngineValue bigint);
+EXPORT(uint32_t, is_same, EngineValue one, EngineValue other);
+// The size in the upper half, and in the lower the address of UTF-8 that `release_text` frees. Zero if `toString`
+// threw.
+EXPORT(uint64_t, text_of, EngineValue value);
+EXPORT(void, release_text, EngineAddress text);
+
+EXPORT(EngineValue, new_object, EngineValue prototype_or_undefined);
+EXPORT(void, define, EngineValue object, EngineName name, EngineValue taken);
+EXPORT(EngineValue, get, EngineValue object, EngineName name);
+EXPORT(void, prevent_extensions, EngineValue object);
+
+// An array, a map or a set.
+EXPORT(EngineValue, new_collection, uint32_t kind);
+// Takes both. An array and a set have no use for the second. An object gets a property.
+EXPORT(void, add, EngineValue collection, EngineValue item_or_key, EngineValue value);
+// An array of a set's items, or of each key and then its value for a map or an object.
+EXPORT(EngineValue, flatten, EngineValue collection);
+EXPORT(uint32_t, length_of, EngineValue array);
+EXPORT(EngineValue, item_at, EngineValue array, uint32_t place);
+
+EXPORT(EngineValue, new_typed_array, uint32_t kind, uint32_t length);
+// The size in the upper half and the address in the lower, of a typed array's items or of the variable that a function
+// has captured at that place. Zero if there is none.
+EXPORT(uint64_t, bytes_of, EngineValue value, uint32_t place);
+
+#undef EXPORT
+#undef IMPORT

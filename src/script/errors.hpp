@@ -1,0 +1,13 @@
+// Words for what has stopped a script, with the files and lines of its TypeScript.
+#pragma once
+
+#include "script/program.hpp"
+
+namespace tandem::script {
+
+// Takes the exception that the engine holds. `place` is used if it has no line of the program's own.
+std::string explain_exception(const Program& program, const Engine& engine, std::string_view place);
+// The calls that were under way are still in the engine's memory.
+std::string explain_trap(const Program& program, const Engine& engine, const Trap& trap, std::string_view place);
+
+}  // namespace tandem::script

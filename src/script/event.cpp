@@ -1,0 +1,249 @@
+#include "script/event.hpp"
+
+#include <tandem/asking.hpp>
+
+#include "script/errors.hpp"
+
+namespace tandem::script {
+namespace {
+
+struct Opened {
+    std::uint32_t fingerprint = 0;
+    std::string_view body;
+};
+
+Opened open_message(std::string_view message) {
+    Opened opened;
+    detail::Input in(message);
+    in.copy_to(&opened.fingerprint, sizeof opened.fingerprint);
+    opened.body = in.take(in.left());
+    return opened;
+}
+
+Event& event_of(TandemMachine* machine) {
+    return *static_cast<Event*>(machine->host);
+}
+
+}  // namespace
+
+Event::Event(const Program& program, Machine& machine, abi::Context* node)
+    : program_(program), engine_(machine), node_(node) {
+    constexpr std::int64_t us_per_ms = 1000;
+    machine.rewind(program.image);
+    machine.raw()->host = this;
+    if (node != nullptr) clock_ms_ = static_cast<std::int64_t>(node->now_us / us_per_ms);
+}
+
+Event::Event(const Program& program, Machine& machine, std::vector<Guarded>* guarded)
+    : program_(program), engine_(machine), guarded_(guarded) {
+    machine.raw()->host = this;
+}
+
+double Event::now_ms() const {
+    if (!clock_ms_) throw Trap("the clock exists only inside a handler");
+    return *clock_ms_;
+}
+
+void Event::explain_failure(std::string_view place) const {
+    try {
+        throw;
+    } catch (const Thrown&) {
+        throw std::runtime_error(explain_exception(program_, engine_, place));
+    } catch (const Trap& trap) {
+        throw std::runtime_error(explain_trap(program_, engine_, trap, place));
+    } catch (const Misfit& misfit) {
+        throw std::runtime_error(std::string(misfit.what()).append(", in ").append(place));
+    }
+}
+
+void Event::require_variables_unchanged(std::string_view place) const {
+    if (guarded_ != nullptr) return;
+    for (const Guarded& guarded : program_.guarded) {
+        if (!engine_.machine().has_changed(program_.image, guarded.address, guarded.size)) continue;
+        throw std::runtime_error("what the module's variable " + guarded.variable + " holds was changed in " +
+                                 std::string(place) + ", and would be forgotten. Keep it in a field of the process");
+    }
+}
+
+void Event::settle_promises() {
+    Engine::checked(engine_(tandem_engine_run_jobs));
+    Engine::checked(engine_(tandem_engine_throw_unhandled));
+}
+
+Value Event::read(TypeId type, std::string_view bytes) const {
+    return ValueReader(program_.shapes, bytes, engine_).read_whole(type);
+}
+
+void Event::write_message(TypeId type, Value value, abi::Output& out) const {
+    detail::put_bytes(out, &program_.fingerprints[type], sizeof(std::uint32_t));
+    ValueWriter(program_.shapes, out, engine_).write_whole(type, value);
+}
+
+void Event::attend(const Class& its_class, State& state) {
+    class_ = &its_class;
+    state_ = &state;
+    open_stores(state);
+}
+
+std::size_t Event::open_stores(State& state, bool is_of_table) {
+    for (Store& store : state.stores) stores_.push_back({&store, is_of_table});
+    return stores_.size() - state.stores.size();
+}
+
+Value Event::make_object(State& state, std::size_t first_store, Value prototype) {
+    const Shapes& shapes = program_.shapes;
+    const Value object = engine_(tandem_engine_new_object, prototype);
+    const std::size_t fields = state.field_count(shapes);
+    Misfit::within([&] { return shapes[state.type].type.name; },
+                   [&] { ValueReader(shapes, state.fields, engine_).read_fields(state.type, fields, object); });
+    for (std::size_t place = 0; place < state.stores.size() - (program_.has_flows(state) ? 1 : 0); ++place) {
+        const Value is_of_table = tagged(engine_tag_bool, stores_[first_store + place].is_of_table ? 1 : 0);
+        const Value number = tagged(engine_tag_int, first_store + place);
+        engine_(tandem_engine_define, object, shapes.field_names[state.type][fields + place],
+                engine_.call(program_.open_store, undefined, number, is_of_table));
+    }
+    engine_(tandem_engine_prevent_extensions, object);
+    return object;
+}
+
+void Event::take_state(State& state, Value object) {
+    const Shapes& shapes = program_.shapes;
+    const description::Type& type = shapes[state.type].type;
+    const std::size_t fields = state.field_count(shapes);
+    detail::Scratch out;
+    Misfit::within([&] { return type.name; },
+                   [&] { ValueWriter(shapes, out, engine_).write_fields(state.type, fields, object); });
+    state.fields = out.view();
+    for (std::size_t place = 0; place < state.stores.size() - (program_.has_flows(state) ? 1 : 0); ++place) {
+        const Value field = engine_.get(object, shapes.field_names[state.type][fields + place]);
+        const Value number = engine_.call(program_.close_store, undefined, field);
+        Store& own = state.stores[place];
+        if (number == undefined) {  // It is a new Store.
+            own.entries.clear();
+            continue;
+        }
+        const auto given = static_cast<std::size_t>(engine_.number_of(number));
+        const OpenStore& open = stores_.at(given);
+        if (open.store == &own) continue;
+        const bool is_of_earlier_state = given >= state.stores.size() && !open.is_of_table;
+        if (!is_of_earlier_state || open.store->type != own.type) {
+            throw Trap(type.name + "." + type.parts[fields + place].name +
+                       " was given another Store. Only a hook may do that, with an earlier Store of the same type");
+        }
+        own.entries = open.store->entries;
+    }
+}
+
+abi::Status Event::handle(const Class& its_class, State& state, std::string_view message) {
+    using Ending = abi::Ending::Kind;
+    attend(its_class, state);
+    const auto [fingerprint, body] = open_message(message);
+    const auto is_this = [&, wanted = fingerprint](TypeId type) { return program_.fingerprints[type] == wanted; };
+    const ProcessPlan& plan = *its_class.plan;
+    const auto handler = std::ranges::find_if(plan.handlers, is_this, &Method::takes);
+    const auto part = std::ranges::find_if(plan.parts_of_asks, is_this);
+    if (handler == plan.handlers.end() && part == plan.parts_of_asks.end()) return abi::Status::unknown_message;
+    const TypeId type = handler != plan.handlers.end() ? handler->takes : *part;
+
+    const abi::Ending* const ending = node_->ending;
+    if (ending != nullptr && ending->kind == Ending::late) return abi::Status::ok;
+    const bool is_reply = ending != nullptr && ending->kind == Ending::reply;
+    const Opened purpose = is_reply ? open_message({ending->purpose.data, ending->purpose.size}) : Opened();
+    if (is_reply && purpose.fingerprint == program_.fingerprints[program_.plan.own.awaited]) {
+        resume_flow(purpose.body, type, body);
+    } else if (type == program_.plan.own.awaited) {
+        resume_flow(body, std::nullopt, {});
+    } else if (handler != plan.handlers.end()) {
+        run_handler(handler - plan.handlers.begin(), body);
+    } else if (Undelivered returned; type == program_.plan.own.undelivered && decode_value(body, returned)) {
+        const std::string line = returned.type + " was not delivered to " + returned.name + ": " + returned.why;
+        node_->calls->log(node_, {line.data(), line.size()});
+    } else {
+        throw std::runtime_error(program_.shapes[type].type.name + " has no handler, and is not the reply to an ask");
+    }
+    return abi::Status::ok;
+}
+
+void Event::run_handler(std::size_t place, std::string_view body) {
+    const Method& handler = class_->plan->handlers[place];
+    run(handler.place, [&] {
+        const Value message = read(handler.takes, body);
+        if (handler.is_async) {
+            const Value process = tagged(engine_tag_int, class_ - program_.classes.data());
+            engine_.call(program_.start_flow, undefined, process, engine_.string(handler.name), message);
+            return;
+        }
+        const Value object = make_object(*state_, 0, class_->prototype);
+        const Value reply = engine_.call(class_->handlers[place], object, program_.context, message);
+        settle_promises();
+        if (handler.reply && reply != undefined) {
+            detail::Scratch out;
+            write_message(*handler.reply, reply, out);
+            if (const abi::Refusal refusal = node_->calls->reply(node_, {out.view().data(), out.view().size()}))
+                throw Trap(refusal);
+        }
+        take_state(*state_, object);
+    });
+}
+
+void Event::resume_flow(std::string_view awaited, std::optional<TypeId> reply, std::string_view body) {
+    run("an async handler", [&] {
+        const Value result = engine_(tandem_engine_new_collection, engine_array);
+        if (reply) {
+            engine_(tandem_engine_add, result, tagged(engine_tag_int, type_mark + *reply), undefined);
+            engine_(tandem_engine_add, result, read(*reply, body), undefined);
+        }
+        const Value process = tagged(engine_tag_int, class_ - program_.classes.data());
+        engine_.call(program_.resume_flow, undefined, process, read(program_.plan.own.awaited, awaited), result);
+    });
+}
+
+void Event::rehearse(const Class& its_class, State& state) {
+    attend(its_class, state);
+    // Each gets the fuel and the memory that its next event will have.
+    for (const auto& [id, flow] : state.stores.back().entries) {
+        engine_.machine().rewind(program_.image);
+        run("an async handler", [&, number = id.number] {
+            const Value process = tagged(engine_tag_int, class_ - program_.classes.data());
+            engine_.call(engine_.get(program_.runtime, "rehearseFlow"), undefined, process,
+                         engine_.number(static_cast<double>(number)));
+        });
+    }
+}
+
+void Event::upgrade(const Class& its_class, const Method& hook, State& earlier, State& state) {
+    attend(its_class, state);
+    run(hook.place, [&] {
+        const Value object = make_object(state, 0, its_class.prototype);
+        engine_.call(engine_.get(object, hook.name), object, make_object(earlier, open_stores(earlier), undefined));
+        settle_promises();
+        take_state(state, object);
+    });
+    if (!program_.has_flows(earlier) || earlier.stores.back().entries.empty()) return;
+    if (!program_.has_flows(state)) throw std::runtime_error("an async handler is waiting, and the class now has none");
+    state.stores.back().entries = earlier.stores.back().entries;
+}
+
+void Event::upgrade_message(std::size_t hook, std::string_view earlier, abi::Output& later) {
+    const MessageHookPlan& plan = program_.plan.message_hooks[hook];
+    run("the hook for " + program_.shapes[plan.later].type.name, [&] {
+        const Value function = engine_.item(engine_.get(program_.runtime, "messageHooks"), hook);
+        const Value message = engine_.call(function, undefined, read(plan.earlier, earlier));
+        settle_promises();
+        detail::Scratch out;  // This may run twice, so `later` gets nothing until all has worked.
+        write_message(plan.later, message, out);
+        detail::put_bytes(later, out.view().data(), out.view().size());
+    });
+}
+
+}  // namespace tandem::script
+
+EngineValue tandem_host_call(TandemMachine* machine, std::uint32_t number, std::uint32_t count,
+                             EngineAddress arguments) {
+    using namespace tandem::script;
+    return event_of(machine).answer(number, Machine(machine, machine->capacity).read(arguments, count * sizeof(Value)));
+}
+
+double tandem_host_now_ms(TandemMachine* machine) {
+    return tandem::script::event_of(machine).now_ms();
+}

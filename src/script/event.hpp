@@ -1,0 +1,73 @@
+// One use of the engine: an event, an upgrade hook, or the loading of the program. It answers the calls that the script
+// makes to its host, which runtime/host.ts declares.
+#pragma once
+
+#include <functional>
+
+#include "script/program.hpp"
+
+namespace tandem::script {
+
+class Event {
+public:
+    // Rewinds the machine. Without a node, the script can reach nothing but the states that it is given.
+    Event(const Program& program, Machine& machine, abi::Context* node);
+    // While the program loads, with the list that its variables are added to.
+    Event(const Program& program, Machine& machine, std::vector<Guarded>* guarded);
+    Event(const Event&) = delete;
+    Event& operator=(const Event&) = delete;
+    ~Event() = default;
+
+    // These throw std::runtime_error with a sentence for the program's author.
+    abi::Status handle(const Class& its_class, State& state, std::string_view message);
+    void upgrade(const Class& its_class, const Method& hook, State& earlier, State& state);
+    void upgrade_message(std::size_t hook, std::string_view earlier, abi::Output& later);
+    // Runs each waiting async handler up to its `await`, with no effect, to see that this code still gets there.
+    void rehearse(const Class& its_class, State& state);
+
+    // For loading. `run` turns whatever stops the script into such a sentence.
+    void run(std::string_view place, const auto& body) {
+        try {
+            body();
+            require_variables_unchanged(place);
+        } catch (...) {
+            explain_failure(place);
+        }
+    }
+    Value make_host();
+    void take_state(State& state, Value object);
+    void settle_promises();
+
+    // For the engine.
+    Value answer(std::uint32_t call, std::string_view arguments);
+    [[nodiscard]] double now_ms() const;
+
+private:
+    class Calls;
+
+    struct OpenStore {
+        Store* store;
+        bool is_of_table;
+    };
+
+    [[noreturn]] void explain_failure(std::string_view place) const;
+    void require_variables_unchanged(std::string_view place) const;
+    void attend(const Class& its_class, State& state);
+    Value make_object(State& state, std::size_t first_store, Value prototype);
+    std::size_t open_stores(State& state, bool is_of_table = false);
+    Value read(TypeId type, std::string_view bytes) const;
+    void write_message(TypeId type, Value value, abi::Output& out) const;
+    void run_handler(std::size_t place, std::string_view body);
+    void resume_flow(std::string_view awaited, std::optional<TypeId> reply, std::string_view body);
+
+    const Program& program_;
+    const Engine engine_;
+    abi::Context* node_ = nullptr;
+    std::vector<Guarded>* guarded_ = nullptr;
+    const Class* class_ = nullptr;
+    State* state_ = nullptr;
+    std::vector<OpenStore> stores_;  // The script knows each by its place. Those of `state_` come first.
+    std::optional<double> clock_ms_;
+};
+
+}  // namespace tandem::script

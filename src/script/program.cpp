@@ -1,0 +1,68 @@
+#include "script/program.hpp"
+
+#include "script/event.hpp"
+
+namespace tandem::script {
+namespace {
+
+void intern_names(Shapes& shapes, const Engine& engine) {
+    shapes.field_names.assign(shapes.list.size(), {});
+    shapes.tags.assign(shapes.list.size(), 0);
+    for (TypeId type = 0; type < shapes.list.size(); ++type) {
+        if (!shapes[type].tag.empty()) shapes.tags[type] = engine.name(shapes[type].tag);
+        if (shapes[type].type.kind != Kind::structure) continue;
+        for (const description::Part& field : shapes[type].type.parts)
+            shapes.field_names[type].push_back(engine.name(field.name));
+    }
+}
+
+void find_classes(Program& program, Event& loading, const Engine& engine) {
+    program.classes.clear();
+    for (const ProcessPlan& plan : program.plan.processes) {
+        const Value constructor = engine.item(engine.get(program.runtime, "classes"), program.classes.size());
+        Class& found = program.classes.emplace_back(
+            Class{&plan, engine.get(constructor, "prototype"), {}, State(program.shapes, plan.state)});
+        for (const Method& handler : plan.handlers)
+            found.handlers.push_back(engine.get(handler.is_async ? constructor : found.prototype, handler.name));
+        loading.take_state(found.initial, engine.call(engine.get(program.runtime, "create"), undefined, constructor));
+    }
+}
+
+void load(Program& program, Machine& machine) {
+    const Engine engine(machine);
+    machine.initialize();
+    program.image.stack_pointer = machine.raw()->stack_pointer;
+    program.guarded.clear();
+    Event loading(program, machine, &program.guarded);
+    loading.run("the module's top level", [&] {
+        engine(tandem_engine_start);
+        intern_names(program.shapes, engine);
+        const std::string& code = program.plan.code;
+        const EngineAddress source = engine.copy_in({code.c_str(), code.size() + 1});
+        const Value main = Engine::checked(engine(tandem_engine_evaluate, source, code.size()));
+        program.runtime = engine.call(main, undefined, loading.make_host());
+        program.context = engine.get(program.runtime, "context");
+        program.open_store = engine.get(program.runtime, "openStore");
+        program.close_store = engine.get(program.runtime, "closeStore");
+        program.start_flow = engine.get(program.runtime, "startFlow");
+        program.resume_flow = engine.get(program.runtime, "resumeFlow");
+        find_classes(program, loading, engine);
+        loading.settle_promises();
+    });
+    program.image = machine.take_image(engine(tandem_engine_settle));
+}
+
+}  // namespace
+
+Program::Program(std::string_view encoded_plan) {
+    if (!decode_value(encoded_plan, plan)) throw Malformed();
+    shapes.list = std::move(plan.shapes);
+    fingerprints.resize(shapes.list.size());
+    constexpr std::size_t for_the_engine_itself = 1 << 20;
+    constexpr std::size_t for_each_byte_of_code = 8;
+    Machine::borrow(for_the_engine_itself + for_each_byte_of_code * plan.code.size(),
+                    [&](Machine& machine) { load(*this, machine); });
+    plan.code = std::string();
+}
+
+}  // namespace tandem::script

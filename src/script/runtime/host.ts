@@ -1,0 +1,76 @@
+// The only way out of the engine. calls.cpp implements it.
+import type { Asker, Timer } from "../package/index.js";
+
+/** A type's place in the plan, plus script::type_mark. The compiler adds these to the arguments of the user's calls. */
+export type TypeMark = number;
+/** A Store's place among those that the event has opened. That of a new one is undefined, and the host refuses it. */
+export type StoreNumber = number | undefined;
+export type Key = string | number;
+
+type Schedule = (type: TypeMark, when: number | Date, message: unknown) => Timer;
+
+export interface Host {
+    self: () => string;
+    key: () => string;
+    sender: () => string;
+    now: () => number;
+    random: () => number;
+    send: (type: TypeMark, to: string, message: unknown) => void;
+    broadcast: (type: TypeMark, prefix: string, message: unknown) => void;
+    emit: (type: TypeMark, record: unknown) => void;
+    reply: (type: TypeMark, message: unknown) => void;
+    replyTo: (type: TypeMark, asker: Asker, message: unknown) => void;
+    defer: () => Asker;
+    refuse: (why: string) => void;
+    log: (line: string) => void;
+    after: Schedule;
+    at: Schedule;
+    every: Schedule;
+    afterDelivered: Schedule;
+    cancel: (timer: Timer | undefined) => void;
+    ask: (type: TypeMark, to: string, message: unknown, timeoutMs: number, purpose: unknown) => void;
+    watch: (name: string) => void;
+    exit: () => void;
+    table: (type: TypeMark) => object;
+    zoneOffset: (zone: string, time: number | Date) => number;
+    zoneToUtc: (zone: string, local: number | Date, takesLatest: boolean) => number;
+
+    /** A new object with the process's fields, and the way back. */
+    loadState: () => object;
+    saveState: (process: object) => void;
+    /** The Store that holds the process's waiting handlers. */
+    flowsStore: () => number;
+    storeGet: (store: StoreNumber, key: Key) => unknown;
+    storeHas: (store: StoreNumber, key: Key) => boolean;
+    storeSet: (store: StoreNumber, key: Key, value: unknown) => void;
+    storeDelete: (store: StoreNumber, key: Key) => boolean;
+    storeClear: (store: StoreNumber) => void;
+    storeSize: (store: StoreNumber) => number;
+    storeNext: (store: StoreNumber, from: Key | undefined, isInclusive: boolean, goesBack: boolean) => Key | undefined;
+
+    /** The value as it would be after being stored and loaded. It throws if the type cannot hold it. */
+    copy: (type: TypeMark, value: unknown) => unknown;
+    /** Sets what `now` and Date give for the rest of the event. */
+    setClock: (ms: number) => void;
+    /** Runs promises' reactions until none is left. */
+    runJobs: () => void;
+    /** Throws the reason of a rejected promise that nothing has handled, if there is one. */
+    throwUnhandled: () => void;
+    /** Ends the event with an error that no script can catch. */
+    fail: (why: string) => never;
+    /** Makes it an error for an event to change a typed array's items, or the variables that a function has captured. */
+    guard: (holder: object, variable: string) => void;
+}
+
+// The bundle is the body of a function with this parameter.
+declare const __tandemHost: Host;
+export const host: Host = __tandemHost;
+
+/** What the compiler tells the runtime of a program. */
+export interface Outline {
+    processes: { exportName: string; asyncHandlers: Record<string, { takes: TypeMark; reply?: TypeMark }> }[];
+    /** For each type that a journal can hold: its name, and the members of its numeric enums, such as "Mode.off = 0". */
+    recorded: Record<TypeMark, { name: string; enumerators: string[] }>;
+    awaited: TypeMark;
+    undelivered: TypeMark;
+}

@@ -1,0 +1,57 @@
+// What a program gets when it imports "tandem". This runs in the engine, before the program's own files.
+import { context, type TableHandle } from "./context.js";
+import { Flows, running } from "./flow.js";
+import { host, type Outline, type TypeMark } from "./host.js";
+import { Store } from "./store.js";
+import { freezeVariables, keepVariables } from "./variables.js";
+
+export { AskError } from "./replay.js";
+export { Store } from "./store.js";
+export { scratch } from "./variables.js";
+
+const messageHooks: unknown[] = [];
+
+// The compiler has read these declarations, and gives each call a first argument.
+
+export function table(type: TypeMark): TableHandle {
+    return { type };
+}
+
+export function service(): void {
+    // It is all in the module's description.
+}
+
+export function upgradeMessage(place: number, hook: unknown): void {
+    messageHooks[place] = hook;
+}
+
+const log = (...parts: unknown[]): void => (running ?? context).log(...parts);
+// The engine's own generator would begin again in every event.
+Math.random = (): number => (running ?? context).random();
+Object.assign(globalThis, {
+    console: { log, info: log, warn: log, error: log, debug: log },
+    __tandemKeep: keepVariables,
+});
+
+/** The engine makes a built-in function when it is first named. In the image, that is done once and not in each event. */
+function makeCommonFunctions(): void {
+    for (const owner of [Object, Array, String, Number, Map, Set, Date, Promise, Function]) {
+        Object.getOwnPropertyDescriptors(owner);
+        Object.getOwnPropertyDescriptors(owner.prototype);
+    }
+    for (const owner of [Math, JSON]) Object.getOwnPropertyDescriptors(owner);
+}
+
+/** The bundle ends by calling this. program.cpp takes the result apart. */
+export function start(exported: Record<string, unknown>, outline: Outline): object {
+    host.runJobs();
+    freezeVariables();
+    makeCommonFunctions();
+    const classes = outline.processes.map((process) => exported[process.exportName]);
+    const flows = new Flows(outline, classes);
+    return {
+        ...{ classes, context, messageHooks, openStore: Store.open.bind(Store), closeStore: Store.close.bind(Store) },
+        ...{ startFlow: flows.start, resumeFlow: flows.resume, rehearseFlow: flows.rehearse },
+        create: (Class: new () => object): object => new Class(),
+    };
+}

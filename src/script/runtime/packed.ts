@@ -1,0 +1,63 @@
+// Values as a journal holds them: JSON, with an array for whatever JSON lacks. Such an array begins with what it is.
+// A journal outlasts deploys, so this form may only grow.
+
+export type Packed = string | number | boolean | null | Packed[] | { [field: string]: Packed };
+
+const typedArrays = {
+    ...{ Int8Array, Uint8Array, Int16Array, Uint16Array, Int32Array, Uint32Array },
+    ...{ BigInt64Array, BigUint64Array, Float32Array, Float64Array },
+} as unknown as Record<string, new (items: unknown[]) => unknown>;
+
+function mapFields<From, To>(object: Record<string, From>, convert: (value: From) => To): Record<string, To> {
+    return Object.fromEntries(Object.entries(object).map(([field, value]) => [field, convert(value)]));
+}
+
+/** The value has come from the host, so it is one that Tandem can store. */
+export function pack(value: unknown): Packed {
+    if (typeof value === "string" || typeof value === "boolean" || value === null) return value;
+    if (typeof value === "number") {
+        if (Object.is(value, -0)) return ["number", "-0"];
+        return Number.isFinite(value) ? value : ["number", String(value)];
+    }
+    if (value === undefined) return ["undefined"];
+    if (typeof value === "bigint") return ["bigint", String(value)];
+    if (value instanceof Date) return ["Date", value.getTime()];
+    if (Symbol.iterator in (value as object))
+        return [value.constructor.name, ...Array.from(value as Iterable<unknown>, pack)];
+    return mapFields(value as Record<string, unknown>, pack);
+}
+
+export function unpack(packed: Packed): unknown {
+    if (typeof packed !== "object" || packed === null) return packed;
+    if (!Array.isArray(packed)) return mapFields(packed, unpack);
+    const [kind, ...items] = packed.map(unpack) as [string, ...unknown[]];
+    switch (kind) {
+        case "Array":
+            return items;
+        case "undefined":
+            return undefined;
+        case "number":
+            return Number(items[0]);
+        case "bigint":
+            return BigInt(items[0] as string);
+        case "Date":
+            return new Date(items[0] as number);
+        case "Map":
+            return new Map(items as [unknown, unknown][]);
+        case "Set":
+            return new Set(items);
+        default:
+            return new (typedArrays[kind] as new (items: unknown[]) => unknown)(items);
+    }
+}
+
+/** The name of a field that `earlier` has somewhere, and `later` lacks there. */
+export function findLostField(earlier: Packed, later: Packed | undefined): string | undefined {
+    if (typeof earlier !== "object" || earlier === null) return undefined;
+    for (const [field, value] of Object.entries(earlier)) {
+        const kept = (later as Record<string, Packed | undefined>)[field];
+        const lost = kept === undefined ? field : findLostField(value, kept);
+        if (lost !== undefined) return lost;
+    }
+    return undefined;
+}

@@ -1,0 +1,252 @@
+// How `await` lasts. An async handler's calls and their results go into a journal, which is part of its process's state.
+// Each new result runs the handler again from its start. A call that the journal has is not made again, and results are
+// given in the order in which they came, so the handler arrives where it was and goes on.
+import type { Asker } from "../package/index.js";
+import { host, type Outline, type TypeMark } from "./host.js";
+import { findLostField, pack, unpack, type Packed } from "./packed.js";
+
+export class AskError extends Error {
+    override name = "AskError";
+    constructor(
+        readonly kind: Failure["kind"],
+        message: string,
+    ) {
+        super(message);
+    }
+}
+
+export interface Failure {
+    kind: "timeout" | "refused" | "unexpected";
+    why: string;
+}
+
+interface Call {
+    /** Such as "ask meter/a GetTotal for Total". A later version of the handler must make the same call here. */
+    what: string;
+    value?: Packed;
+    /** The host's reason, if it turned the call down. */
+    refusal?: string;
+    /** Until its result has come: the name of an ask's reply, or true for a sleep. */
+    awaits?: string | true;
+}
+
+interface Result {
+    call: number;
+    /** How many calls had been made when it came. */
+    after: number;
+    time: number;
+    value?: Packed;
+    failure?: Failure;
+}
+
+/** It is stored as JSON, and outlasts deploys, so its form may only grow. */
+export interface Journal {
+    self: string;
+    sender: string;
+    time: number;
+    message: Packed;
+    calls: Call[];
+    results: Result[];
+    /** The handler has returned, but some call that it started has no result yet. */
+    hasReturned: boolean;
+    /** The journal holds numeric enums by number, so these must keep their meaning. */
+    enumerators: string[];
+}
+
+export interface Handler {
+    name: string;
+    takes: TypeMark;
+    reply?: TypeMark;
+    run: (replay: Replay, message: unknown) => Promise<unknown>;
+}
+
+/** Each result replays all the calls before it, so a handler's cost grows with the square of their number. */
+const mostCalls = 1000;
+
+export class Replay {
+    asker: Asker | undefined;
+    /** While `ctx.state` runs its function. That runs only once, so its calls go straight to the host. */
+    isInState = false;
+    #hasAnswered = false;
+    #made = 0;
+    #given = 0;
+    #resumers: ((result: Result) => void)[] = [];
+    #failures: Map<number, Result> | undefined;
+    #outcome: { reply: unknown } | undefined;
+    #thrown: { error: unknown } | undefined;
+
+    /** A rehearsal only finds out whether this version of the handler fits the journal. */
+    constructor(
+        readonly outline: Outline,
+        readonly handler: Handler,
+        readonly id: number,
+        readonly journal: Journal,
+        readonly isRehearsal = false,
+    ) {}
+
+    /** Whether the handler has passed all that it did in earlier events. */
+    get isLive(): boolean {
+        return !this.isRehearsal && this.#given === this.journal.results.length;
+    }
+
+    get isWaiting(): boolean {
+        return this.journal.calls.some((call) => call.awaits !== undefined);
+    }
+
+    nameOf(type: TypeMark): string {
+        return this.outline.recorded[type]?.name ?? host.fail("the compiler did not see this call's type");
+    }
+
+    /** The value has come from the host. */
+    record(type: TypeMark, value: unknown): Packed {
+        const known = this.journal.enumerators;
+        known.push(...(this.outline.recorded[type]?.enumerators.filter((each) => !known.includes(each)) ?? []));
+        return pack(value);
+    }
+
+    recall(type: TypeMark, packed: Packed | undefined): unknown {
+        const value = packed === undefined ? undefined : unpack(packed);
+        if (!this.isRehearsal) return value;
+        let lost: string | undefined;
+        try {
+            lost = findLostField(packed ?? null, pack(host.copy(type, value)));
+        } catch (error) {
+            this.#stray(`it holds a value that no longer fits: ${(error as Error).message.trim()}`);
+        }
+        if (lost !== undefined) this.#stray(`it holds a value with the field ${lost}, which its type no longer has`);
+        return value;
+    }
+
+    /** Calls `act`, unless an earlier event has. Either way it returns what `act` did, or throws the host's refusal. */
+    once(what: string, act: () => unknown): Call {
+        const { calls } = this.journal;
+        const number = this.#made++;
+        let call = calls[number];
+        if (call === undefined && this.isLive) {
+            if (number === mostCalls) host.fail(`an async handler can make at most ${mostCalls} calls`);
+            calls.push((call = { what }));
+            try {
+                call.value = act() as Packed | undefined;
+            } catch (error) {
+                call.refusal = (error as Error).message;
+            }
+        }
+        if (call?.what !== what) this.#stray(`it now calls "${what}" where it ${describePast(call)}`);
+        if (call.refusal !== undefined) throw new TypeError(call.refusal);
+        return call;
+    }
+
+    /** A call with no result. */
+    effect(what: string, act: () => void): void {
+        if (this.isInState) act();
+        else this.once(what, act);
+    }
+
+    /** `reply` is undefined for a sleep. */
+    wait(what: string, reply: TypeMark | undefined, act: (awaited: { flow: number; call: number }) => void): unknown {
+        if (this.isInState) host.fail("the function that is given to ctx.state cannot wait");
+        const number = this.#made;
+        const call = this.once(what, () => {
+            act({ flow: this.id, call: number });
+        });
+        if (this.isLive) call.awaits = reply === undefined ? true : this.nameOf(reply);
+        // The error is made here, so that it has the line of the call.
+        const failure = reply === undefined ? undefined : this.#failedResultOf(number)?.failure;
+        const error = failure && new AskError(failure.kind, `${what}: ${failure.why}`);
+        return new Promise((resolve, reject) => {
+            this.#resumers[number] = ({ value }) => {
+                if (error) reject(error);
+                else resolve(reply === undefined ? undefined : this.recall(reply, value));
+            };
+        });
+    }
+
+    /** For `reply` and `refuse`, which the host takes only in the event of the handler's own message. */
+    answerAtOnce(what: string, act: () => void): void {
+        if (this.#given > 0) host.fail(`an async handler can ${what} only before it first waits. Return its reply`);
+        this.#hasAnswered = true;
+        this.effect(what, act);
+    }
+
+    /** Ends the event with this error, whether or not the handler catches it. */
+    abort(error: unknown): void {
+        this.#thrown ??= { error };
+    }
+
+    run(): void {
+        const { journal } = this;
+        if (this.isRehearsal) this.#requireSameEnums();
+        host.setClock(journal.time);
+        this.handler.run(this, this.recall(this.handler.takes, journal.message)).then(
+            (reply) => (this.#outcome = { reply }),
+            (error: unknown) => this.abort(error),
+        );
+        this.#settle();
+        for (const result of journal.results) {
+            this.#requireMade(result.after);
+            if (++this.#given === journal.results.length && !this.isRehearsal) this.#requireSameProgress();
+            host.setClock(result.time);
+            this.#resumers[result.call]?.(result);
+            this.#settle();
+        }
+        if (this.isRehearsal) {
+            this.#requireMade(journal.calls.length);
+            this.#requireSameProgress();
+        } else {
+            this.#conclude();
+        }
+    }
+
+    #failedResultOf(call: number): Result | undefined {
+        this.#failures ??= new Map(
+            this.journal.results.filter((each) => each.failure).map((each) => [each.call, each]),
+        );
+        return this.#failures.get(call);
+    }
+
+    #settle(): void {
+        host.runJobs();
+        if (this.#thrown) throw this.#thrown.error;
+    }
+
+    #conclude(): void {
+        const { journal, handler, isWaiting } = this;
+        const owesReply = handler.reply !== undefined && !this.#hasAnswered && !journal.hasReturned;
+        const reply = this.#outcome?.reply;
+        if (owesReply && handler.reply !== undefined && reply !== undefined) {
+            if (this.#given === 0) host.reply(handler.reply, reply);
+            else if (this.asker) host.replyTo(handler.reply, this.asker, reply);
+        }
+        if (owesReply && !this.#outcome && this.#given === 0) this.asker = host.defer();
+        journal.hasReturned = this.#outcome !== undefined;
+        if (isWaiting) return;
+        // Until now, the handler could still have come to await a promise that was rejected.
+        host.throwUnhandled();
+        if (!this.#outcome) host.fail(`${handler.name} awaits a promise that no ask or sleep can settle`);
+    }
+
+    #requireMade(count: number): void {
+        if (this.#made > count) this.#stray(`it now calls "${this.journal.calls[count]?.what ?? ""}" earlier`);
+        if (this.#made < count)
+            this.#stray(`it no longer gets to where it ${describePast(this.journal.calls[this.#made])}`);
+    }
+
+    #requireSameProgress(): void {
+        if (this.journal.hasReturned === (this.#outcome !== undefined)) return;
+        this.#stray(this.#outcome ? "it now returns where it is waiting" : "it now waits where it had returned");
+    }
+
+    #requireSameEnums(): void {
+        const now = new Set(Object.values(this.outline.recorded).flatMap((type) => type.enumerators));
+        const changed = this.journal.enumerators.find((enumerator) => !now.has(enumerator));
+        if (changed !== undefined) this.#stray(`its journal needs ${changed}`);
+    }
+
+    #stray(how: string): never {
+        return host.fail(`the waiting handler ${this.handler.name} would be stranded: ${how}`);
+    }
+}
+
+function describePast(call: Call | undefined): string {
+    return call ? `had called "${call.what}"` : "had made no call";
+}

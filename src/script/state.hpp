@@ -1,0 +1,44 @@
+// A TypeScript process, or a table, as the node holds it between events. Saving, loading and JSON never meet the
+// engine.
+#pragma once
+
+#include <map>
+
+#include "script/values.hpp"
+
+namespace tandem::script {
+
+// A Store's key is a whole number or a string, and leaves the other member empty.
+struct StoreKey {
+    std::int64_t number = 0;
+    std::string text;
+    friend auto operator<=>(const StoreKey&, const StoreKey&) = default;
+};
+
+struct Store {
+    TypeId type = 0;
+    std::map<StoreKey, std::string> entries;  // The values are encoded.
+};
+
+StoreKey read_key(const Shapes& shapes, const Store& store, detail::Input& in);
+void write_key(const Shapes& shapes, const Store& store, const StoreKey& key, abi::Output& out);
+
+// The compiler puts a struct's Stores after its other fields, and the journals of its async handlers after those.
+struct State {
+    State() = default;
+    // With no entries, and no `fields` yet.
+    State(const Shapes& shapes, TypeId its_type);
+
+    // Throws Malformed.
+    void load(const Shapes& shapes, std::string_view bytes);
+    void save(const Shapes& shapes, abi::Output& out) const;
+    [[nodiscard]] std::size_t field_count(const Shapes& shapes) const {
+        return shapes[type].type.parts.size() - stores.size();
+    }
+
+    TypeId type = 0;
+    std::string fields;  // All but the Stores, encoded.
+    std::vector<Store> stores;
+};
+
+}  // namespace tandem::script

@@ -1,0 +1,146 @@
+#include <set>
+
+#include "script/values.hpp"
+
+namespace tandem::script {
+
+Value ValueReader::read_whole(TypeId type) {
+    const Value value = Misfit::within([&] { return shapes_[type].type.name; }, [&] { return read(type); });
+    require_finished();
+    return value;
+}
+
+void ValueReader::require_finished() const {
+    if (!in_.ok() || in_.left() != 0) throw Malformed();
+}
+
+Value ValueReader::read(TypeId type, Width width) {
+    const Shape& shape = shapes_[type];
+    switch (shape.type.kind) {
+        case Kind::boolean: {
+            const bool flag = in_.flag();
+            if (checks_ && !holds_number(shape, flag ? 1 : 0)) throw Misfit(shape.choices, flag ? "true" : "false");
+            return tagged(engine_tag_bool, flag ? 1 : 0);
+        }
+        case Kind::signed_integer:
+        case Kind::unsigned_integer:
+            return read_integer(shape, width);
+        case Kind::floating: {
+            float narrow = 0;
+            double wide = 0;
+            shape.type.size == sizeof narrow ? in_.copy_to(&narrow, sizeof narrow) : in_.copy_to(&wide, sizeof wide);
+            return read_number(shape, shape.type.size == sizeof narrow ? narrow : wide);
+        }
+        case Kind::text:
+            return read_text(shape);
+        case Kind::optional:
+            if (in_.flag()) return read(shape.type.parts[0].type);
+            return shape.form == Form::null ? null : undefined;
+        default: {
+            constexpr std::size_t deepest = 1000;  // As the node's own walks.
+            if (++depth_ > deepest || !in_.ok()) throw Malformed();
+            const Value value = read_parts(type);
+            --depth_;
+            return value;
+        }
+    }
+}
+
+Value ValueReader::read_integer(const Shape& shape, Width width) {
+    const bool is_signed = shape.type.kind == Kind::signed_integer;
+    std::uint64_t bits = 0;
+    if (width == Width::full || shape.type.size == 1) {
+        in_.copy_to(&bits, shape.type.size);
+        const std::size_t unused = 64 - 8 * shape.type.size;
+        if (is_signed) bits = static_cast<std::int64_t>(bits << unused) >> unused;
+    } else {
+        bits = is_signed ? detail::unzigzag(in_.varint()) : in_.varint();
+    }
+    if (shape.form == Form::bigint)
+        return engine_ == nullptr ? undefined : (*engine_)(tandem_engine_new_bigint, bits, is_signed ? 1 : 0);
+    const double number = is_signed ? static_cast<double>(static_cast<std::int64_t>(bits)) : static_cast<double>(bits);
+    if (checks_ && !holds_number(shape, number)) {
+        throw Misfit(describe(shape),
+                     is_signed ? std::to_string(static_cast<std::int64_t>(bits)) : std::to_string(bits));
+    }
+    if (engine_ == nullptr) return undefined;
+    return shape.form == Form::date ? (*engine_)(tandem_engine_new_date, number) : engine_->number(number);
+}
+
+Value ValueReader::read_number(const Shape& shape, double number) {
+    if (checks_ && !holds_number(shape, number)) throw Misfit(describe(shape), spell_number(number));
+    return engine_ == nullptr ? undefined : engine_->number(number);
+}
+
+Value ValueReader::read_text(const Shape& shape) {
+    const std::string_view text = in_.take(in_.count(1));
+    if (checks_ && !holds_text(shape, text)) throw Misfit(describe(shape), spell_text(text));
+    return engine_ == nullptr ? undefined : engine_->string(text);
+}
+
+Value ValueReader::read_parts(TypeId type) {
+    const Shape& shape = shapes_[type];
+    const std::vector<description::Part>& parts = shape.type.parts;
+    if (shape.type.kind == Kind::variant) {
+        const std::uint64_t place = in_.varint();
+        if (place >= parts.size()) throw Malformed();
+        return read(parts[place].type);
+    }
+    if (shape.type.kind == Kind::structure) {
+        const Value object = engine_ == nullptr ? undefined : (*engine_)(tandem_engine_new_object, undefined);
+        read_fields(type, parts.size(), object, /*omits_undefined=*/true);
+        return object;
+    }
+    return shape.form == Form::typed_array ? read_typed_array(shapes_[parts[0].type]) : read_items(shape);
+}
+
+void ValueReader::read_fields(TypeId type, std::size_t count, Value object, bool omits_undefined) {
+    const std::vector<description::Part>& fields = shapes_[type].type.parts;
+    if (fields.empty() && in_.flag()) throw Malformed();
+    for (std::size_t place = 0; place < count; ++place) {
+        const description::Part& field = fields[place];
+        const Value value = Misfit::within([&] { return "." + field.name; }, [&] { return read(field.type); });
+        if (engine_ != nullptr && !(omits_undefined && value == undefined))
+            (*engine_)(tandem_engine_define, object, shapes_.field_names[type][place], value);
+    }
+}
+
+Value ValueReader::read_typed_array(const Shape& item) {
+    const std::size_t length = in_.count(item.type.size);
+    const std::string_view bytes = in_.take(length * item.type.size);
+    if (engine_ == nullptr) return undefined;
+    const Engine& engine = *engine_;
+    const Value array = Engine::checked(engine(tandem_engine_new_typed_array, kind_of_typed_array(item.type), length));
+    engine.machine().write(static_cast<EngineAddress>(engine(tandem_engine_bytes_of, array, 0)), bytes);
+    return array;
+}
+
+// Of a list, a tuple, a set or a map.
+Value ValueReader::read_items(const Shape& shape) {
+    const Kind kind = shape.type.kind;
+    const std::vector<description::Part>& parts = shape.type.parts;
+    Value items = undefined;
+    if (engine_ != nullptr) {
+        const EngineKind made = kind == Kind::map ? engine_map : kind == Kind::set ? engine_set : engine_array;
+        items = shape.form == Form::record ? (*engine_)(tandem_engine_new_object, undefined)
+                                           : (*engine_)(tandem_engine_new_collection, made);
+    }
+    const bool looks_for_repeats = engine_ == nullptr && checks_ && (kind == Kind::set || kind == Kind::map);
+    std::set<std::string_view> keys;
+    const Width width = kind == Kind::list || kind == Kind::set ? Width::full : Width::compact;
+    const std::size_t count = kind == Kind::tuple ? parts.size() : in_.count(1);
+    for (std::size_t place = 0; place < count && in_.ok(); ++place) {
+        const auto read_item = [&] {
+            const char* const start = in_.position();
+            const Value item = read(parts[kind == Kind::tuple ? place : 0].type, width);
+            if (looks_for_repeats && !keys.emplace(start, in_.position()).second)
+                throw Misfit("unlike the others", "a repeat");
+            const Value mapped = kind == Kind::map ? read(parts[1].type) : undefined;
+            if (engine_ != nullptr) (*engine_)(tandem_engine_add, items, item, mapped);
+        };
+        Misfit::within([&] { return "[" + std::to_string(place) + "]"; }, read_item);
+    }
+    return items;
+}
+
+}  // namespace tandem::script

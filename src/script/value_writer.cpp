@@ -1,0 +1,188 @@
+#include "script/values.hpp"
+
+namespace tandem::script {
+namespace {
+
+std::string spell_value(const Engine& engine, Value value) {
+    if (value == undefined || value == null || has_tag(value, engine_tag_bool)) return engine.text_of(value);
+    switch (engine.kind_of(value)) {
+        case engine_number:
+            return spell_number(engine.number_of(value));
+        case engine_string:
+            return spell_text(engine.text_of(value));
+        case engine_bigint:
+            return engine.text_of(value) + "n";
+        case engine_object:
+            return "an object";
+        case engine_array:
+            return "an array of " + std::to_string(engine(tandem_engine_length_of, value));
+        case engine_map:
+            return "a Map";
+        case engine_set:
+            return "a Set";
+        case engine_date:
+            return "a Date of " + spell_number(engine.number_of(value));
+        case engine_other:
+            return "a function, a promise or the like";
+        default:
+            return "a typed array";
+    }
+}
+
+}  // namespace
+
+void ValueWriter::refuse(const Shape& shape, Value value) const {
+    throw Misfit(describe(shape), spell_value(engine_, value));
+}
+
+void ValueWriter::write_whole(TypeId type, Value value) {
+    Misfit::within([&] { return shapes_[type].type.name; }, [&] { write(type, value); });
+}
+
+bool ValueWriter::has_kind(const Shape& shape, Value value) const {
+    if (shape.type.kind == Kind::boolean) return has_tag(value, engine_tag_bool);
+    const std::uint32_t kind = engine_.kind_of(value);
+    if (shape.form == Form::bigint) return kind == engine_bigint;
+    if (shape.form == Form::date) return kind == engine_date;
+    if (shape.form == Form::record) return kind == engine_object;
+    if (shape.form == Form::typed_array) return kind == kind_of_typed_array(shapes_[shape.type.parts[0].type].type);
+    switch (shape.type.kind) {
+        case Kind::text:
+            return kind == engine_string;
+        case Kind::list:
+            return kind == engine_array;
+        case Kind::tuple:
+            return kind == engine_array && engine_(tandem_engine_length_of, value) == shape.type.parts.size();
+        case Kind::set:
+            return kind == engine_set;
+        case Kind::map:
+            return kind == engine_map;
+        case Kind::structure:
+            return kind == engine_object;
+        default:
+            return kind == engine_number;
+    }
+}
+
+// The shape is that of a boolean, a number or a string.
+bool ValueWriter::is_choice(const Shape& shape, Value value) const {
+    if (!has_kind(shape, value)) return false;
+    if (shape.type.kind == Kind::text) return holds_text(shape, engine_.text_of(value));
+    return holds_number(shape, engine_.number_of(value));
+}
+
+void ValueWriter::write(TypeId type, Value value, Width width) {
+    const Shape& shape = shapes_[type];
+    const Kind kind = shape.type.kind;
+    if (kind == Kind::optional) {
+        const bool is_given = value != (shape.form == Form::null ? null : undefined);
+        detail::put(out_, is_given);
+        if (is_given) write(shape.type.parts[0].type, value);
+        return;
+    }
+    if (kind == Kind::variant) return write_alternative(type, value);
+    if (!has_kind(shape, value)) refuse(shape, value);
+    switch (kind) {
+        case Kind::boolean:
+            if (!shape.numbers.empty() && !is_choice(shape, value)) refuse(shape, value);
+            return detail::put(out_, value != tagged(engine_tag_bool));
+        case Kind::signed_integer:
+        case Kind::unsigned_integer:
+            return write_integer(shape, value, width);
+        case Kind::floating:
+            return write_float(shape, value);
+        case Kind::text:
+            return engine_.with_text(value, [&](std::string_view text) {
+                if (!holds_text(shape, text)) refuse(shape, value);
+                detail::put_varint(out_, text.size());
+                detail::put_bytes(out_, text.data(), text.size());
+            });
+        default:
+            constexpr std::size_t deepest = 200;
+            if (++depth_ > deepest) throw Trap("a value holds itself, or is nested more than 200 deep");
+            kind == Kind::structure ? write_fields(type, shape.type.parts.size(), value) : write_items(shape, value);
+            --depth_;
+    }
+}
+
+void ValueWriter::write_integer(const Shape& shape, Value value, Width width) {
+    const bool is_signed = shape.type.kind == Kind::signed_integer;
+    std::uint64_t bits = 0;
+    if (shape.form == Form::bigint) {
+        bits = engine_(tandem_engine_bits_of, value);
+        const Value stored = engine_(tandem_engine_new_bigint, bits, is_signed ? 1 : 0);
+        if (engine_(tandem_engine_is_same, value, stored) == 0) refuse(shape, value);
+        engine_.release(stored);
+    } else {
+        const double number = engine_.number_of(value);
+        if (!holds_number(shape, number)) refuse(shape, value);
+        bits = static_cast<std::int64_t>(number);
+    }
+    if (width == Width::full || shape.type.size == 1) return detail::put_bytes(out_, &bits, shape.type.size);
+    detail::put_varint(out_, is_signed ? detail::zigzag(static_cast<std::int64_t>(bits)) : bits);
+}
+
+void ValueWriter::write_float(const Shape& shape, Value value) {
+    const double number = engine_.number_of(value);
+    if (!holds_number(shape, number)) refuse(shape, value);
+    shape.type.size == sizeof number ? detail::put(out_, number) : detail::put(out_, static_cast<float>(number));
+}
+
+void ValueWriter::write_fields(TypeId type, std::size_t count, Value object) {
+    const std::vector<description::Part>& fields = shapes_[type].type.parts;
+    if (fields.empty()) detail::put(out_, false);
+    for (std::size_t place = 0; place < count; ++place) {
+        const Value value = engine_.get(object, shapes_.field_names[type][place]);
+        Misfit::within([&] { return "." + fields[place].name; }, [&] { write(fields[place].type, value); });
+        engine_.release(value);
+    }
+}
+
+// Of a list, a tuple, a set or a map.
+void ValueWriter::write_items(const Shape& shape, Value value) {
+    const Kind kind = shape.type.kind;
+    const std::vector<description::Part>& parts = shape.type.parts;
+    if (shape.form == Form::typed_array) {
+        const std::string_view bytes = engine_.bytes_at(engine_(tandem_engine_bytes_of, value, 0));
+        detail::put_varint(out_, bytes.size() / shapes_[parts[0].type].type.size);
+        return detail::put_bytes(out_, bytes.data(), bytes.size());
+    }
+    const bool is_array = kind == Kind::list || kind == Kind::tuple;
+    const Value items = is_array ? value : Engine::checked(engine_(tandem_engine_flatten, value));
+    const std::size_t count = engine_(tandem_engine_length_of, items);
+    const std::size_t per_entry = kind == Kind::map ? 2 : 1;
+    const Width width = kind == Kind::list || kind == Kind::set ? Width::full : Width::compact;
+    if (kind != Kind::tuple) detail::put_varint(out_, count / per_entry);
+    for (std::size_t place = 0; place < count; ++place) {
+        const auto step = [&] {
+            if (kind != Kind::map) return "[" + std::to_string(place) + "]";
+            return place % 2 == 0 ? "'s key" : "[" + spell_value(engine_, engine_.item(items, place - 1)) + "]";
+        };
+        const Value item = engine_.item(items, place);
+        Misfit::within(step, [&] { write(parts[place % parts.size()].type, item, width); });
+        engine_.release(item);
+    }
+    if (!is_array) engine_.release(items);
+}
+
+// The compiler has made sure that at most one alternative fits.
+void ValueWriter::write_alternative(TypeId type, Value value) {
+    const Shape& variant = shapes_[type];
+    const bool is_tagged = !variant.tag.empty() && engine_.kind_of(value) == engine_object;
+    const Value tag = is_tagged ? engine_.get(value, shapes_.tags[type]) : undefined;
+    for (std::size_t place = 0; place < variant.type.parts.size(); ++place) {
+        const Shape& shape = shapes_[variant.type.parts[place].type];
+        if (!has_kind(shape, value)) continue;
+        if (is_tagged) {
+            const auto field = std::ranges::find(shape.type.parts, variant.tag, &description::Part::name);
+            if (!is_choice(shapes_[field->type], tag)) continue;
+        }
+        engine_.release(tag);
+        detail::put_varint(out_, place);
+        return write(variant.type.parts[place].type, value);
+    }
+    if (!is_tagged) refuse(variant, value);
+    throw Misfit(describe(variant), "an object whose " + variant.tag + " is " + spell_value(engine_, tag));
+}
+
+}  // namespace tandem::script

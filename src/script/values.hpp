@@ -1,0 +1,119 @@
+// Between the field encoding and JavaScript's values. TypeScript's types prove nothing at run time, so every value is
+// checked in both directions, and one that would change on its way is refused.
+#pragma once
+
+#include <tandem/encoding.hpp>
+
+#include "script/engine.hpp"
+#include "script/plan.hpp"
+
+namespace tandem::script {
+
+struct Shapes {
+    std::vector<Shape> list;
+    std::vector<std::vector<EngineName>> field_names;  // For each struct. They are valid in the image.
+    std::vector<EngineName> tags;                      // For each variant that has one.
+
+    const Shape& operator[](TypeId type) const { return list[type]; }
+};
+
+// A value that its type cannot hold.
+class Misfit : public std::exception {
+public:
+    Misfit(std::string_view wanted, std::string_view found);
+
+    // Runs `body`, and adds `step()`, such as ".total", to the front of the path of a misfit in it.
+    static auto within(const auto& step, const auto& body) {
+        try {
+            return body();
+        } catch (Misfit& misfit) {
+            misfit.text_.insert(0, step());
+            throw;
+        }
+    }
+
+    [[nodiscard]] const char* what() const noexcept override { return text_.c_str(); }
+
+private:
+    std::string text_;
+};
+
+// Bytes that are no value of the type at all.
+struct Malformed : std::runtime_error {
+    Malformed() : runtime_error("a value's bytes are damaged") {}
+};
+
+// A number that is an item of a list or a set keeps its full width.
+enum class Width : bool { compact, full };
+
+class ValueReader {
+public:
+    enum class Purpose : bool { skipping, vetting };
+
+    ValueReader(const Shapes& shapes, std::string_view bytes, const Engine& engine)
+        : shapes_(shapes), in_(bytes), engine_(&engine) {}
+    // With no engine, it makes no values.
+    ValueReader(const Shapes& shapes, std::string_view bytes, Purpose purpose)
+        : shapes_(shapes), in_(bytes), checks_(purpose == Purpose::vetting) {}
+
+    Value read(TypeId type, Width width = Width::compact);
+    // All of the bytes. A misfit's path begins with the type's name.
+    Value read_whole(TypeId type);
+    // Defines the struct's first `count` fields on the object, also those that are undefined.
+    void read_fields(TypeId type, std::size_t count, Value object, bool omits_undefined = false);
+
+    detail::Input& input() { return in_; }
+    void require_finished() const;
+
+private:
+    Value read_integer(const Shape& shape, Width width);
+    Value read_number(const Shape& shape, double number);
+    Value read_text(const Shape& shape);
+    Value read_typed_array(const Shape& item);
+    Value read_items(const Shape& shape);
+    Value read_parts(TypeId type);
+
+    const Shapes& shapes_;
+    detail::Input in_;
+    const Engine* engine_ = nullptr;
+    bool checks_ = true;
+    std::size_t depth_ = 0;
+};
+
+class ValueWriter {
+public:
+    ValueWriter(const Shapes& shapes, abi::Output& out, const Engine& engine)
+        : shapes_(shapes), out_(out), engine_(engine) {}
+
+    void write(TypeId type, Value value, Width width = Width::compact);
+    // A misfit's path begins with the type's name.
+    void write_whole(TypeId type, Value value);
+    void write_fields(TypeId type, std::size_t count, Value object);
+
+private:
+    [[noreturn]] void refuse(const Shape& shape, Value value) const;
+    [[nodiscard]] bool has_kind(const Shape& shape, Value value) const;
+    [[nodiscard]] bool is_choice(const Shape& shape, Value value) const;
+    void write_integer(const Shape& shape, Value value, Width width);
+    void write_float(const Shape& shape, Value value);
+    void write_items(const Shape& shape, Value value);
+    void write_alternative(TypeId type, Value value);
+
+    const Shapes& shapes_;
+    abi::Output& out_;
+    const Engine& engine_;
+    std::size_t depth_ = 0;
+};
+
+// What both directions share.
+
+// For a sentence such as "total must be ...".
+std::string describe(const Shape& shape);
+std::string spell_number(double number);
+std::string spell_text(std::string_view text);
+// Whether a number or a date can be stored as this shape, and read back the same.
+bool holds_number(const Shape& shape, double number);
+bool holds_text(const Shape& shape, std::string_view text);
+std::uint32_t kind_of_typed_array(const description::Type& item);
+
+}  // namespace tandem::script

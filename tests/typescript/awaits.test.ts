@@ -1,0 +1,124 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { buildEdited, buildFile, killPrimaryOf, TestCluster, type Cluster, type Edit } from "./support.js";
+
+interface Price {
+    number: number;
+    cents: number;
+    missing: number;
+    waitedMs: number;
+    isSteady: boolean;
+}
+
+const module = await buildFile("awaits.ts");
+const hour = 3_600_000;
+
+/** The desk then sleeps for an hour, with two totals and a timeout in its journal. */
+async function startWaiting(): Promise<Cluster> {
+    const cluster = await TestCluster.start(module);
+    await cluster.submit("meter/a", "Add", { watts: 100 });
+    await cluster.submit("meter/b", "Add", { watts: 11 });
+    await cluster.runUntilSaved();
+    const quote = { meters: ["meter/a", "meter/mute", "meter/b"], waitMs: hour, speed: "fast", note: "urgent" };
+    await cluster.submit("desk/1", "Quote", quote);
+    await cluster.runFor(8000);
+    return cluster;
+}
+
+async function expectPrice(cluster: Cluster, cents: number): Promise<void> {
+    await cluster.skip(hour);
+    const [price, ...others] = await cluster.output<Price>("desk/1", "Price");
+    assert.deepEqual({ ...price, waitedMs: 0 }, { number: 1, cents, missing: 1, waitedMs: 0, isSteady: true });
+    assert.ok(price && price.waitedMs >= hour + 6000 && others.length === 0);
+    assert.deepEqual((await cluster.state<{ flows: object }>("desk/1")).flows, {});
+    await cluster.close();
+}
+
+test("a handler waits through two deaths, and does nothing twice", async () => {
+    const cluster = await startWaiting();
+    await killPrimaryOf(cluster, "desk/1");
+    await cluster.runFor(10_000);
+    await killPrimaryOf(cluster, "desk/1");
+    await cluster.submit("meter/a", "Add", { watts: 1000 });
+    assert.deepEqual(await cluster.logs("desk/1"), ["quote 1"]);
+    await expectPrice(cluster, 222);
+});
+
+test("handlers of one process wait side by side, and each answers its own client", async () => {
+    const cluster = await startWaiting();
+    const price = await cluster.call<Price>("desk/1", "Quote", { meters: ["meter/b"], waitMs: 100 });
+    assert.deepEqual([price.number, price.cents], [2, 22]);
+    assert.equal(await cluster.whyRefused("desk/1", "Quote"), "name a meter");
+    assert.equal(Object.keys((await cluster.state<{ flows: object }>("desk/1")).flows).length, 1);
+    await cluster.close();
+});
+
+test("promises behave as in JavaScript, and a race's loser still ends", async () => {
+    const cluster = await TestCluster.start(module);
+    assert.deepEqual(await cluster.call("desk/1", "Race"), { text: "quick TypeError unexpected" });
+    await cluster.skip(70_000);
+    assert.deepEqual(await cluster.output("desk/1", "Outcome"), [{ text: "the loser ended" }]);
+    assert.deepEqual(await cluster.state("desk/1"), { quotes: 0, lucky: 0, flows: {} });
+    await cluster.close();
+});
+
+test("a handler awaits a service, which may fail at first, refuse or stay silent", async () => {
+    const cluster = await TestCluster.start(module);
+    const keys: string[] = [];
+    await cluster.serve<{ cents: number }>("bank", ({ cents }, { path, key }) => {
+        if (cents === 0) throw new Error("nothing to pay");
+        return cents === 1 || keys.push(key) === 1 ? undefined : { id: `${path} ${cents}` };
+    });
+    const pay = async (cents: number): Promise<string> =>
+        (await cluster.call<{ text: string }>("desk/1", "Payment", { cents })).text;
+    assert.equal(await pay(5), "/pay 5");
+    assert.deepEqual(keys, [keys[0], keys[0]]);
+    assert.match(await pay(0), /^refused true ask bank\/pay Payment for Receipt: .*nothing to pay/);
+    assert.match(await pay(1), /^timeout true/);
+    await cluster.close();
+});
+
+test("a deploy may change what comes after the await, and add fields and log lines", async () => {
+    const [cluster, dearer] = await Promise.all([
+        startWaiting(),
+        buildEdited(
+            "awaits.ts",
+            ["0) * 2;", "0) * ctx.state((desk) => desk.rate);"],
+            ["lucky = 0;", "lucky = 0; rate: Int = 3;"],
+            ["note?: string", "note?: string; customer?: string"],
+            ["slow, fast", "slow, fast, rushed"],
+            ["const answers", "console.log('asking'); const answers"],
+        ),
+    ]);
+    await cluster.deploy(dearer);
+    await expectPrice(cluster, 333);
+});
+
+test("a hook carries a waiting handler over", async () => {
+    const hook = "interface Earlier { quotes: Int; lucky: number }\nexport class Desk {\n label = '';";
+    const upgrade = "upgrade(old: Earlier) { this.quotes = old.quotes; this.lucky = old.lucky; this.label = 'new'; }";
+    const [cluster, hooked] = await Promise.all([
+        startWaiting(),
+        buildEdited("awaits.ts", ["export class Desk {", hook + upgrade]),
+    ]);
+    await cluster.deploy(hooked);
+    assert.equal((await cluster.state<{ label: string }>("desk/1")).label, "new");
+    await expectPrice(cluster, 222);
+});
+
+test("a deploy that would strand a waiting handler is refused, and changes nothing", async () => {
+    const cases: [Edit, RegExp][] = [
+        [
+            ["const answers", "await ctx.sleep(1); const answers"],
+            /now calls "sleep" where it had called "ask meter\/a GetTotal for Total", at text\d+\.ts:\d+/,
+        ],
+        [["await ctx.sleep(quote", "void ctx.sleep(quote"], /now calls "state" where it had made no call/],
+        [["static async onQuote", "static async onOffer"], /onQuote would be stranded: its class lacks it/],
+        [["note?: string", "note?: string; customer: string"], /Quote\.customer must be a string/],
+        [["note?: string", "remark?: string"], /a value with the field note, which its type no longer has/],
+        [["slow, fast", "fast, slow"], /its journal needs Speed\./],
+    ];
+    const cluster = await startWaiting();
+    for (const [edit, why] of cases) await assert.rejects(cluster.deploy(await buildEdited("awaits.ts", edit)), why);
+    await expectPrice(cluster, 222);
+});

@@ -1,0 +1,65 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { buildEdited, buildFile, buildText, read, TestCluster, write } from "./support.js";
+
+test("hooks carry a state, its Store and a waiting timer over, and a loss is refused", async () => {
+    const cluster = await TestCluster.start(await buildFile("versions.ts"));
+    await cluster.submit("meter/1", "Reading", { wattHours: 1500 });
+    await cluster.submit("meter/1", "Delay", { wattHours: 250 });
+
+    const renamed = await buildEdited("versions.ts", ["total: Int", "sum: Int"], ["this.total", "this.sum"]);
+    await assert.rejects(cluster.deploy(renamed), /total/);
+    const narrowed = await buildEdited("versions.ts", ['"new" | "used"', '"new" | "old"'], ['= "used"', '= "old"']);
+    await assert.rejects(cluster.deploy(narrowed), /Meter\.status must be "new" or "old", but is "used"/);
+
+    const hooks = `
+        interface ReadingV1 { wattHours: Int }
+        interface MeterV1 { total: Int; status: string; days: Store<string, Int> }
+        upgradeMessage((old: ReadingV1): Reading => ({ kwh: old.wattHours / 1000 }));
+        export class Meter {
+            upgrade(old: MeterV1) { this.kwh = old.total / 1000; this.days = old.days; }`;
+    const hooked = await buildEdited(
+        "versions.ts",
+        ["interface Reading { wattHours: Int }", "interface Reading { kwh: number }"],
+        ["total: Int = 0", "kwh = 0"],
+        ["60_000, { wattHours }", "60_000, { kwh: wattHours / 1000 }"],
+        ["this.total += reading.wattHours", "this.kwh += reading.kwh"],
+        ['"monday"', '"tuesday"'],
+        ["export class Meter {", hooks],
+    );
+    await cluster.deploy(hooked);
+    await cluster.skip(70_000);
+    assert.deepEqual(await cluster.state("meter/1"), { kwh: 1.75, status: "used", days: { monday: 1, tuesday: 1 } });
+    await cluster.close();
+});
+
+test("both languages share a module, and a deploy moves a type from C++ to TypeScript", async () => {
+    write("feeder.cpp", read("native.cpp").replace(/.*"meter".*/, ""));
+    const [before, after] = await Promise.all([
+        buildFile("mixed.ts", "--with", "native.cpp"),
+        buildText(read("mixed.ts").replace("class Meter", "export class Meter"), "--with", "feeder.cpp"),
+    ]);
+    const cluster = await TestCluster.start(before);
+    assert.deepEqual(await cluster.call("desk/1", "Reading", { watts: 7 }), { watts: 7 });
+    await cluster.submit("meter/cancels", "Reading", { watts: 5 });
+    await cluster.submit("meter/fires", "Reading", { watts: 5 });
+    await cluster.skip(30_000);
+
+    await cluster.deploy(after);
+    await cluster.submit("meter/cancels", "Reading", { watts: 6 });
+    await cluster.skip(40_000);
+    assert.equal((await cluster.state<{ total: number }>("meter/cancels")).total, 11);
+    assert.deepEqual(
+        [await cluster.output("meter/cancels", "Silence"), await cluster.output("meter/fires", "Silence")],
+        [[], [{}]],
+    );
+    assert.deepEqual(await cluster.call("desk/1", "Reading", { watts: 1 }), { watts: 8 });
+    await cluster.close();
+
+    const unlike = buildText(
+        read("mixed.ts").replace("Sum { watts: Int }", "Sum { watts: number }"),
+        "--with",
+        "feeder.cpp",
+    );
+    await assert.rejects(unlike, /Sum differs between C\+\+ and TypeScript/);
+});

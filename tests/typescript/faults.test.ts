@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { buildFile, placeOf, TestCluster, write } from "./support.js";
+
+// A package in CommonJS, which keeps a cache of its own.
+write("node_modules/shouting/index.d.ts", "export function shout(text: string): string;");
+write(
+    "node_modules/shouting/index.js",
+    "const seen = {}; exports.shout = (text) => (seen[text] ??= text.toUpperCase());",
+);
+const cluster = await TestCluster.start(await buildFile("faults.ts"));
+
+const at = (text: string): string => `at ${placeOf("faults.ts", text)}`;
+const handler = `in onTry ${at("onTry(ctx: Context")}`;
+
+function parks(type: string, what: string, ...parts: string[]): void {
+    test(`${type}: ${what} parks its process and says where`, async () => {
+        await cluster.submit(`${type}/${what}`, "Try", { what });
+        await cluster.runFor(3000);
+        const why = (await cluster.whyParked(`${type}/${what}`)) ?? "it is not parked";
+        for (const part of parts) assert.ok(why.includes(part), `"${part}" is not in: ${why}`);
+    });
+}
+
+parks("probe", "throw", `RangeError: nothing to divide by, at helper.ts:2, from ${placeOf("faults.ts", "throw:")}`);
+parks("probe", "object", "is read-only", at("object:"), "the module's variables and tables are frozen");
+parks("probe", "map", "seen is read-only", at("map:"));
+parks("probe", "typed", `variable samples holds was changed ${handler}`);
+parks("probe", "closure", `variable nextNumber holds was changed ${handler}`);
+parks("probe", "static", "'made' is read-only", at("static:"));
+parks("probe", "global", "not extensible", at("global:"));
+parks("probe", "undeclared", "not extensible", at("undeclared:"));
+parks("probe", "floating", `nobody awaits me, ${at("floating:")}`);
+parks("probe", "fraction", "Probe.total must be a whole number", `but is 1.5, ${handler}`);
+parks("probe", "large", "but is 9007199254740992");
+parks("probe", "surrogate", "Probe.names[1] must be a string of well-formed Unicode");
+parks("probe", "cycle", "a value holds itself");
+parks("probe", "message", "Done.text must be a string", at("message:"));
+parks("probe", "untyped", "the compiler did not see this call's type", at("untyped:"));
+parks("probe", "name", "nobody", at("name:"));
+parks("probe", "loop", "more work than", at("loop:"));
+parks("probe", "regex", "more work than", at("regex:"));
+parks("probe", "stack", "nested too deeply", "at faults.ts");
+parks("probe", "json", "nested too deeply");
+parks("probe", "memory", "more than 32 MiB", at("memory:"));
+parks("sleeper", "never", "onTry awaits a promise that no ask or sleep can settle");
+parks("sleeper", "floating", "AskError: ask sleeper/mute Try for Done: no reply came in time", at('=== "floating"'));
+parks("sleeper", "timeout", "no reply came in time", at('=== "timeout"'));
+parks("sleeper", "many", "at most 1000 calls", at('=== "many"'));
+parks("sleeper", "state", "nothing to divide by, at helper.ts:2");
+parks("sleeper", "late", "can refuse only before it first waits", at('=== "late"'));
+
+async function attempt(what: string): Promise<string> {
+    return (await cluster.call<{ text: string }>("probe/sound", "Try", { what })).text;
+}
+
+test("after all those faults the engine is as new", async () => {
+    assert.deepEqual([await attempt("cache"), await attempt("cache")], ["1", "1"]);
+    assert.deepEqual([await attempt("package"), await attempt("deep")], ["QUIET", "500"]);
+    assert.notEqual(await attempt("random"), await attempt("random"));
+});
+
+test("the translated engine computes as Node does", async () => {
+    const numbers = [Math.sin(1e22), Math.pow(1.1, 100.5), Math.exp(1), 0.1 + 0.2, 2n ** 100n / 7n, -7 % 3];
+    assert.equal(await attempt("math"), numbers.join());
+    assert.equal(await attempt("text"), "İSS,1,ab,1,2,3");
+    assert.equal(await attempt("date"), "0 2027-01-01T00:00:00.000Z");
+});
