@@ -6,7 +6,8 @@ namespace tandem::script {
 namespace {
 
 Value evaluate(const Engine& engine, const std::string& code) {
-    return Engine::checked(engine(tandem_engine_evaluate, engine.copy_in({code.c_str(), code.size() + 1}), code.size()));
+    return Engine::checked(
+        engine(tandem_engine_evaluate, engine.copy_in({code.c_str(), code.size() + 1}), code.size()));
 }
 
 // A write that marked no card would pass from one event to the next, and only on the copies that ran both.
