@@ -370,15 +370,24 @@ Value Event::make_host() {
 
 // A call that is turned down becomes an exception of JavaScript, which has the caller's line and can be caught.
 Value Event::answer(std::uint32_t call, std::string_view arguments) {
+    // The host's work burns fuel too, or a loop of calls would meet the node's limit first.
+    constexpr std::int64_t fuel_for_a_call = 50;
+    constexpr std::int64_t fuel_for_a_refusal = 3000;
+    std::int64_t& fuel = engine_.machine().raw()->fuel;
+    const auto refuse = [&](const std::exception& why) {
+        fuel -= fuel_for_a_refusal;
+        return engine_(tandem_engine_throw_error, engine_.string(why.what()));
+    };
+    fuel -= fuel_for_a_call;
     try {
         if (call >= Calls::entries().size()) tandem_machine_trap(engine_.machine().raw(), machine_broken);
         return (Calls(*this, arguments).*Calls::entries()[call].run)();
     } catch (const Thrown&) {
         return tagged(engine_tag_exception);
     } catch (const Misfit& misfit) {
-        return engine_(tandem_engine_throw_error, engine_.string(misfit.what()));
+        return refuse(misfit);
     } catch (const std::invalid_argument& refusal) {
-        return engine_(tandem_engine_throw_error, engine_.string(refusal.what()));
+        return refuse(refusal);
     }
 }
 

@@ -10,8 +10,8 @@
 namespace tandem::script {
 namespace {
 
-// About a tenth of a second, which leaves a slow box far from the node's own limit of one second.
-constexpr std::int64_t fuel_for_an_event = 50'000'000;
+// On a busy box this takes 0.2 to 0.4 s, well within the node's own limit of one second.
+constexpr std::int64_t fuel_for_an_event = 30'000'000;
 constexpr std::int64_t fuel_for_loading = 10 * fuel_for_an_event;
 
 // The borrowed memory was too small, though the event is within its limit.
