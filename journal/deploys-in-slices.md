@@ -49,4 +49,4 @@ That machine was too busy to show the clients' waits, which were a second withou
 - With a hook, the second pass and the bound on trials are as costly as the old check was, if every state has changed in the meantime.
 - A copy whose handlers have differed may have other slices. That is harmless, since no handler can see whether a state has been converted, and each switch first finishes the walk of the one before.
 
-**Tests.** `LargeDeploy.*`, `LongJobs.*`.
+**Tests.** `LargeDeploy.*`, `LongJobs.*`, `Deploy.InSlices*`.

@@ -100,6 +100,74 @@ TEST(Deploy, SwitchesBothHalvesOfAShardThatSplitsAtAnyMoment) {
     }
 }
 
+// Each shard needs several slices for its check, and again for its switch.
+struct DeployInSlices {
+    static constexpr Load load{.cells = 60, .gap = 20ms, .ballast = 70'000};
+
+    explicit DeployInSlices(std::uint64_t seed) : story(with_two_shards(seed), load) {
+        for (std::size_t cell = 0; cell < load.cells; ++cell) {
+            story.workload.send(story.workload.client(0), cell_name(cell));
+            story.cluster.run_for(5ms);
+        }
+        story.workload.start();
+        for (const BoxId box : box_ids(5)) boxes.emplace_back(story.cluster, box);
+    }
+
+    static Options with_two_shards(std::uint64_t seed) {
+        Options options = with_boxes(5, seed);
+        options.shards = 2;
+        return options;
+    }
+
+    // A read converts nothing, so it shows whether a walk has missed the cell.
+    void expect_every_state_to_be_of(ModuleHash module) {
+        Client& client = story.cluster.add_client("reader", 1);
+        for (std::size_t cell = 0; cell < load.cells; ++cell) {
+            const std::string name = cell_name(cell);
+            client.call(story.cluster.shard_of(name), request::Read{name, false}, [=](const answer::Any& answer) {
+                EXPECT_EQ(std::get<answer::State>(answer).module, module) << name;
+            });
+        }
+        EXPECT_TRUE(story.cluster.run_until([&] { return client.unanswered() == 0; }));
+    }
+
+    Story story;
+    std::deque<Deploying> boxes;
+};
+
+TEST(Deploy, InSlicesConvertsEveryStateThoughItsShardSplitsAtAnyMoment) {
+    const ExpectRarePath rare_path("a deploy's walk begins again after a split");
+    for (std::uint64_t seed = 0; seed < 12; ++seed) {
+        SCOPED_TRACE(seed);
+        DeployInSlices sliced(seed);
+        Cluster& cluster = sliced.story.cluster;
+        cluster.host(1)->request(change::SplitShards{4}, [](const auto& /*refusal*/) {});
+        cluster.run_for(static_cast<int>(seed) * 15ms);
+        sliced.boxes[0].deploy();
+        ASSERT_TRUE(cluster.run_until([&] { return sliced.boxes[0].result.has_value(); }));
+        EXPECT_EQ(sliced.boxes[0].result.value_or(DeployResult{}).detail, "");
+        ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+        sliced.expect_every_state_to_be_of(Workload::next_module);
+        sliced.story.finish();
+    }
+}
+
+TEST(Deploy, InSlicesIsFinishedByAnotherGatewayAndAnotherPrimary) {
+    for (std::uint64_t seed = 0; seed < 4; ++seed) {
+        SCOPED_TRACE(seed);
+        DeployInSlices sliced(seed);
+        Cluster& cluster = sliced.story.cluster;
+        const BoxId primary = sliced.story.member(0) == 1 ? 0 : sliced.story.member(0);
+        sliced.boxes[primary].deploy();
+        ASSERT_TRUE(cluster.run_until([&] { return !cluster.map().modules.deploying.empty(); }));
+        cluster.run_for(static_cast<int>(seed) * 5ms);
+        cluster.power_off(primary);
+        ASSERT_TRUE(cluster.run_until([&] { return cluster.map().modules.deploying.empty(); }));
+        sliced.expect_every_state_to_be_of(Workload::next_module);
+        sliced.story.finish();
+    }
+}
+
 TEST(ConfirmedChange, IsNotUndoneByOneThatWasGivenUpAtABoxThatWasCutOff) {
     Story story(with_boxes(5));
     Cluster& cluster = story.cluster;

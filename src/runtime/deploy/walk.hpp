@@ -20,15 +20,14 @@ inline std::int64_t of_converting(std::size_t bytes) {
 inline Walk begin_walk(const Turn& turn) {
     return {turn.shard.id, turn.layout().edition_of(turn.shard.id), turn.shard.processes.size()};
 }
+// Allows for the processes that have left the shard since the walk's last slice.
+void resume_walk(const Turn& turn, Walk& walk);
 
 // Calls `visit(place)`, which returns the work that it did, until `budget` is spent. True once the walk is over.
 // It goes from the last place to the first, so it misses no process that was there at its beginning: a removal moves
 // the last one down, and only a split renumbers them in any other way.
 bool walk_on(const Turn& turn, Walk& walk, std::int64_t budget, const auto& visit) {
-    if (walk.left == 0) return true;
-    const Walk anew = begin_walk(turn);
-    walk.left = std::min(walk.left, anew.left);
-    if (walk.shard != anew.shard || walk.edition != anew.edition) walk = anew;
+    if (walk.left != 0) resume_walk(turn, walk);
     while (walk.left != 0 && budget > 0) budget -= work::look + visit(--walk.left);
     if (walk.left == 0) walk = {};
     return walk.left == 0;
