@@ -88,6 +88,19 @@ TEST(Births, ALargeHalfOnANarrowLinkCostsAFewRoundTrips) {
     EXPECT_LT(story.finish(), 100ms);
 }
 
+// The parent has three members, so the child's spares have none of its files.
+TEST(Births, SparesThatTheParentLacksFetchASnapshotAtOnce) {
+    Options options = one_parent_on(6);
+    options.spares = 0;
+    Story story(options, busy);
+    story.workload.start();
+    Cluster& cluster = story.cluster;
+    cluster.host(0)->request(change::SetSpares{2}, [](const std::optional<std::string>& /*refusal*/) {});
+    begin_birth(cluster);
+    ASSERT_LT(cluster.map().shards[parent].members().size(), cluster.map().shards[child].members().size());
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.map().shards[child].birth == Birth::whole; }, 2s));
+}
+
 // The parent is asked for a snapshot after every few entries.
 TEST(Births, OutlastABlackoutThatEmptiesTwoDisksAtAnyMoment) {
     for (Duration delay = 0ms; delay < 400ms; delay += 1ms + delay / 4) {

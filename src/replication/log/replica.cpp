@@ -214,7 +214,11 @@ bool Replica::run_draft(const Entry& entry) {
 
 void Replica::load(Position position, const BinPtr& snapshot, std::span<const ByteView> stored) {
     transcripts_ = Transcripts(position.index);
-    const auto read = [&](const Entry& entry, ByteView /*bytes*/) { transcripts_.read(entry); };
+    const auto read = [&](const Entry& entry, ByteView /*bytes*/) {
+        transcripts_.read(entry);
+        // If its snapshot is damaged, the disk may offer a log from before a split.
+        if (entry.position.index > position.index) lineage_.read(entry);
+    };
     for (const ByteView entry : stored) for_each_entry(entry, read);
     for_each_entry(log_.between(log_.base().index, log_.last()), read);
     transcripts_.commit_through(log_.committed());

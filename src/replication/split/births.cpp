@@ -8,11 +8,25 @@ namespace {
 
 // The parent's entry may yet arrive, or its box may have yet to see the map.
 constexpr std::chrono::milliseconds wait_for_parent{500};
+// For a parent that has the entry, and has yet to run it. Only the primary has no other way, and waits for ever.
+constexpr std::chrono::seconds wait_for_replay{5};
 
 bool wants_half(const Map& map, const Membership& child) {
     if (child.replica.awaits_half()) return true;
     const ShardId shard = child.replica.shard();
     return child.primary && map.is_being_born(shard) && shard < map.shard_count() && child.primary->is_to_inherit();
+}
+
+// Checkpoints are only for spares that are complete, and this one lacks its parent's files.
+bool is_broken_spare(const Replica& child) {
+    const auto& birth = child.lineage().birth();
+    return child.state() == Replica::State::logging && birth && child.log().committed() >= birth->at &&
+           child.last_saved().index < birth->at && !child.is_unbroken();
+}
+
+void fetch_instead(Replica& child) {
+    TANDEM_RARE("a child's copy that no half can reach is fetched");
+    child.give_up_state();
 }
 
 // Another member of the child that is likely to have one. The parent's primary is sure to.
@@ -29,6 +43,14 @@ std::optional<BoxId> box_with_half(const LaneContext& lane, ShardId child) {
 }
 
 }  // namespace
+
+// The wait begins anew once it is over.
+bool Births::has_waited(ShardId child, Duration patience) {
+    const auto since = waiting_since_.try_emplace(child, lane_.now).first;
+    if (lane_.now - since->second < patience) return false;
+    waiting_since_.erase(since);
+    return true;
+}
 
 void Births::tend(std::span<Membership* const> memberships) {
     lane_.has_births = false;
@@ -56,8 +78,12 @@ bool Births::tend_child(Membership& child) {
     if (!map.is_born_in_place(shard)) return false;
     if (wants_half(map, child)) {
         find_half(child);
+    } else if (is_broken_spare(replica)) {
+        const Replica* const parent = lane_.find_replica(map.parent_of(shard));
+        if (parent == nullptr || parent->state() == Replica::State::empty || has_waited(shard, wait_for_parent))
+            fetch_instead(replica);
     } else {
-        hopeless_since_.erase(shard);
+        waiting_since_.erase(shard);
     }
     const auto& birth = replica.lineage().birth();
     if (birth && replica.last_saved().index < birth->at && replica.log().committed() >= birth->at &&
@@ -83,11 +109,13 @@ void Births::find_half(Membership& child) {
         if (child.primary && child.primary->is_to_inherit()) child.primary->inherit(*split);
         return;
     }
-    // Once the child is whole, a snapshot of its own is the quicker way.
+    // Once the child is whole, a snapshot of its own is the quicker way. A former member is not told what has
+    // committed.
     const bool may_wait = map.is_being_born(shard) || child.primary;
-    if (parent == nullptr || !may_wait || !parent->replica.replayable_split(shard) || !parent->replica.executes())
+    if (parent == nullptr || !may_wait || !parent->replica.replayable_split(shard) || !parent->replica.executes() ||
+        parent->plan().find(lane_.self.box) == nullptr)
         return do_without_half(child, parent);
-    hopeless_since_.erase(shard);
+    if (has_waited(shard, wait_for_replay) && !child.primary) return fetch_instead(replica);
     if (parent->replica.has_spent_half_of(shard)) {
         TANDEM_RARE("a parent is replayed, since its child needs the half again");
         parent->replica.reload();
@@ -99,14 +127,9 @@ void Births::find_half(Membership& child) {
 
 void Births::do_without_half(Membership& child, Membership* parent) {
     const ShardId shard = child.replica.shard();
-    Instant& since = hopeless_since_.try_emplace(shard, lane_.now).first->second;
-    if (parent != nullptr && parent->replica.state() == Replica::State::opening) since = lane_.now;
-    if (lane_.now - since < wait_for_parent) return;
-    since = lane_.now;
-    if (child.replica.awaits_half()) {
-        TANDEM_RARE("a child's copy that no half can reach is fetched");
-        return child.replica.give_up_state();
-    }
+    if (parent != nullptr && parent->replica.state() == Replica::State::opening) waiting_since_.erase(shard);
+    if (!has_waited(shard, wait_for_parent)) return;
+    if (child.replica.awaits_half()) return fetch_instead(child.replica);
     if (parent != nullptr && parent->primary) {
         // The disks that had saved it are lost, and an operator has accepted that.
         if (child.plan().forked != Epoch{} && parent->primary->has_released(shard)) child.primary->go_on_as_orphan();

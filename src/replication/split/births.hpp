@@ -36,13 +36,14 @@ private:
     bool tend_child(Membership& child);
     void report(const Membership& child);
     bool is_due_to_leave_its_parent(const Membership& child);
+    bool has_waited(ShardId child, Duration patience);
     void find_half(Membership& child);
     void do_without_half(Membership& child, Membership* parent);
 
     LaneContext& lane_;
     std::function<Membership*(ShardId)> touch_;
-    std::map<ShardId, Instant> hopeless_since_;  // Children that want a half which is not on its way.
-    std::map<ShardId, Instant> unsettled_at_;    // Children on their parents' nodes, and when each last changed.
+    std::map<ShardId, Instant> waiting_since_;  // Children that wait for their parents.
+    std::map<ShardId, Instant> unsettled_at_;   // Children on their parents' nodes, and when each last changed.
 };
 
 }  // namespace tandem
