@@ -16,8 +16,9 @@ public:
         return bin;
     }
 
-    void read(Shelved shelved, const std::function<void(ByteView)>& use) override {
-        use(held(shelved.bin)->view().substr(0, shelved.size));
+    std::shared_ptr<const char> map(Shelved shelved) override {
+        const BinPtr bin = held(shelved.bin);
+        return {bin, bin->view().data()};
     }
 
     void append(Shelved& written, ByteView bytes) override {

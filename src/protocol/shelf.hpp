@@ -49,7 +49,8 @@ class NodeShelf {
 public:
     virtual ~NodeShelf() = default;
 
-    virtual void read(Shelved shelved, const std::function<void(ByteView)>& use) = 0;
+    // The bytes stay where they are for as long as the result is held.
+    virtual std::shared_ptr<const char> map(Shelved shelved) = 0;
     // Adds the bytes to what has been written so far, and counts them there.
     virtual void append(Shelved& written, ByteView bytes) = 0;
 };

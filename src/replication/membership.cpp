@@ -160,8 +160,18 @@ void Membership::on(BoxId from, const peer::Resign& resign) {
 // At once, since a promise in the same turn could win the claim, whose term would then commit on another line-up.
 void Membership::on_map() {
     if (claim_ && epoch_of(claim_->term()) != plan().epoch) end_claim();
-    if (is_to_execute(lane_.self.box) && !TANDEM_PLANTED("spare-ignores-the-map")) replica.wake();
+    wake_if_named();
     if (primary) primary->on_map();
+}
+
+// A replay is put off for a moment, so that it takes no cores from the take-overs, and a box that only paused costs
+// none.
+void Membership::wake_if_named() {
+    if (!is_to_execute(lane_.self.box) || TANDEM_PLANTED("spare-ignores-the-map")) {
+        wake_at_ = is_member() ? lane_.now + lane_.tuning.wake_after : Instant{};
+    } else if (!replica.has_state() || lane_.now >= wake_at_) {
+        replica.wake();
+    }
 }
 
 bool Membership::tend_role() {
@@ -345,6 +355,7 @@ void Membership::sweep() {
     if (primary) primary->sweep();
     if (duties_) duties_->sweep();
     checkpoints().sweep();
+    wake_if_named();
     if (download_ && (download_->is_abandoned() || !is_member() || plan().find(download_->source()) == nullptr)) {
         TANDEM_RARE("a copy is fetched from another box");
         ++sources_tried_;

@@ -72,6 +72,7 @@ private:
 
     Backup* follow(BoxId from, Term term);
     Checkpoints& checkpoints();
+    void wake_if_named();
     void ask_to_try_loading();
     void tend_primary();
     void start_claim();
@@ -93,6 +94,7 @@ private:
     bool takes_over_ = false;   // The claim, or the term that it won, replaces a primary that did not resign.
     bool was_refused_ = false;  // As primary.
     std::optional<NewEpoch> new_epoch_;
+    Instant wake_at_;  // If the map names it then.
     std::size_t sources_tried_ = 0;
     from_node::SnapshotWaits waiting_snapshot_;
     Instant ask_to_try_loading_at_;

@@ -30,6 +30,7 @@ struct Tuning {
     Duration lag_that_stops{3'000'000};     // With its node this far behind, messages stay with their senders.
     Duration upload_lifetime{10'000'000};   // How long a snapshot is kept for a joiner that has gone quiet.
     Duration checkpoint_patience{500'000};  // A spare asks again for a snapshot after this long, which then doubles.
+    Duration wake_after{500'000};           // A spare begins to execute this long after the map has moved it up.
     Duration spare_batch{100'000};          // How long the last spare's entries may wait, while no member is late.
 
     std::size_t entry_bytes = 256U << 10U;     // An entry is closed once it is this large.

@@ -55,15 +55,19 @@ void Reports::flush(Buffer& out) {
     whole_ = 0;
 }
 
-Copy::Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, Reports& reports, Buffer& out)
+Copy::Copy(const to_node::Load& load, Workspace& workspace, Reports& reports)
     : workspace_(workspace), reports_(reports), generation_(load.generation), parks_(load.parks) {
-    reports_.flush(out);
     state_.id = load.shard;
     state_.position = load.position;
+}
+
+bool Copy::load_piece(SnapshotLoader& loader, std::size_t bytes, Buffer& out) {
+    reports_.flush(out);
     try {
-        load_snapshot(state_, snapshot, workspace_);
+        return loader.load_piece(bytes);
     } catch (const std::runtime_error& error) {
         stop_damaged(error.what(), out);
+        return true;
     }
 }
 

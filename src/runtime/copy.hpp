@@ -7,6 +7,8 @@
 
 namespace tandem::runtime {
 
+class SnapshotLoader;
+
 // Gathers reports on consecutive entries of one shard into one from_node::Executed.
 class Reports {
 public:
@@ -30,7 +32,9 @@ private:
 
 class alignas(page_bytes) Copy {
 public:
-    Copy(const to_node::Load& load, ByteView snapshot, Workspace& workspace, Reports& reports, Buffer& out);
+    Copy(const to_node::Load& load, Workspace& workspace, Reports& reports);
+    // Nothing else may be called until this is true. The copy is then running, or has stopped as damaged.
+    bool load_piece(SnapshotLoader& loader, std::size_t bytes, Buffer& out);
 
     // Returns how many steps the entry took.
     std::uint32_t execute(const Entry& entry, std::optional<ByteView> transcript, Buffer& out);

@@ -1,10 +1,12 @@
 #include "runtime/node_core.hpp"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <set>
 
 #include "base/rare.hpp"
 #include "runtime/copy.hpp"
+#include "runtime/snapshot/snapshot.hpp"
 #include "runtime/snapshot/snapshotter.hpp"
 #include "runtime/split/split_advisor.hpp"
 
@@ -47,6 +49,7 @@ public:
 
     void work(Buffer& out) {
         ++round_;
+        if (!loading_.empty()) load_next_piece(out);
         std::erase_if(waiting_, [&](ShardId shard) {
             Slot& slot = slots_[shard];
             const auto obey_order = [&](const auto& order) { this->obey(slot, order, out); };
@@ -61,7 +64,7 @@ public:
         reports_.flush(out);
     }
 
-    [[nodiscard]] bool has_backlog() const { return !waiting_.empty() || !snapshotting_.empty(); }
+    [[nodiscard]] bool has_backlog() const { return !waiting_.empty() || !loading_.empty() || !snapshotting_.empty(); }
     [[nodiscard]] bool leads_any() const {
         return std::ranges::any_of(slots_,
                                    [](const auto& each) { return each.second.copy && each.second.copy->is_leading(); });
@@ -70,7 +73,23 @@ public:
     [[nodiscard]] const Activity& activity() const { return workspace_.activity; }
 
 private:
+    struct Loading {
+        Loading(const to_node::Load& load, NodeShelf* shelf, runtime::Workspace& workspace, runtime::Reports& reports)
+            : shelved(load.snapshot),
+              bytes(shelved.size == 0 ? nullptr : shelf->map(shelved)),
+              copy(std::make_unique<runtime::Copy>(load, workspace, reports)),
+              loader(copy->state(), snapshot(), workspace) {}
+
+        [[nodiscard]] ByteView snapshot() const { return {bytes.get(), shelved.size}; }
+
+        Shelved shelved;
+        std::shared_ptr<const char> bytes;
+        std::unique_ptr<runtime::Copy> copy;
+        runtime::SnapshotLoader loader;
+    };
+
     struct Slot {
+        std::unique_ptr<Loading> loading;     // The shard's further orders wait for it.
         std::unique_ptr<runtime::Copy> copy;  // Null before a Load and after a Drop.
         std::uint64_t round = 0;              // In which `share_left` was last topped up.
         std::int64_t share_left = 0;
@@ -109,6 +128,7 @@ private:
     }
 
     bool has_share(Slot& slot) const {
+        if (slot.loading) return false;
         if (std::exchange(slot.round, round_) != round_) {
             const bool is_lone_backup = slots_.size() == 1 && slot.copy && !slot.copy->is_leading();
             slot.share_left = is_lone_backup ? lone_share : fair_share;
@@ -118,15 +138,9 @@ private:
 
     void obey(Slot& slot, const to_node::Load& load, Buffer& out) {
         drop(slot, out);  // First, so that the node never holds the shard twice.
-        const auto load_from = [&](ByteView snapshot) {
-            slot.copy = std::make_unique<runtime::Copy>(load, snapshot, workspace_, reports_, out);
-            if (slot.copy->is_stopped()) return;
-            slot.snapshotter = std::make_unique<runtime::Snapshotter>(
-                slot.copy->state(), runtime::sizes_of_layers(snapshot), snapshot_options_);
-        };
-        if (load.snapshot.size == 0) return load_from({});
-        shelf_->read(load.snapshot, load_from);
-        reports_.put(out, from_node::BinReturned{load.snapshot.bin});
+        slot.loading = std::make_unique<Loading>(load, shelf_, workspace_, reports_);
+        if (load.snapshot.size > snapshot_options_.piece_bytes || !load_piece(slot, out))
+            loading_.push_back(load.shard);
     }
     void obey(Slot& slot, const to_node::Execute& execute, Buffer& out) {
         if (!slot.copy) return;
@@ -171,6 +185,27 @@ private:
         workspace_.has_freed_much |= slot.copy != nullptr;
         workspace_.bequeathed.erase(order.shard);
         drop(slot, out);
+    }
+
+    // One piece for all the shards, since a node that leads may be given several loads at once after a death.
+    void load_next_piece(Buffer& out) {
+        TANDEM_RARE("a snapshot is loaded in pieces");
+        const ShardId shard = loading_.front();
+        loading_.pop_front();
+        if (!load_piece(slots_[shard], out)) loading_.push_back(shard);
+    }
+
+    bool load_piece(Slot& slot, Buffer& out) {
+        Loading& loading = *slot.loading;
+        if (!loading.copy->load_piece(loading.loader, snapshot_options_.piece_bytes, out)) return false;
+        slot.copy = std::move(loading.copy);
+        if (!slot.copy->is_stopped()) {
+            slot.snapshotter = std::make_unique<runtime::Snapshotter>(
+                slot.copy->state(), runtime::sizes_of_layers(loading.snapshot()), snapshot_options_);
+        }
+        if (loading.shelved.size != 0) reports_.put(out, from_node::BinReturned{loading.shelved.bin});
+        slot.loading.reset();
+        return true;
     }
 
     [[nodiscard]] Instant now() const {
@@ -254,6 +289,7 @@ private:
     std::uint64_t round_ = 0;
     boost::unordered_flat_map<ShardId, Slot> slots_;
     std::vector<ShardId> waiting_;  // Those with a backlog, in the order that they got it.
+    std::deque<ShardId> loading_;
     std::set<ShardId> snapshotting_;
 };
 

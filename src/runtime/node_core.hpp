@@ -21,7 +21,7 @@ using ModuleSource = std::function<std::shared_ptr<const Module>(ModuleHash)>;
 using Sealer = std::shared_ptr<const void> (*)(const std::function<std::shared_ptr<const void>()>& make);
 
 struct SnapshotOptions {
-    std::size_t piece_bytes = std::size_t{256} << 10U;  // How much of a snapshot is written between other work.
+    std::size_t piece_bytes = std::size_t{256} << 10U;  // How much of a snapshot is written or loaded at a time.
     // Of their base. At 50, loading reads half as much again as the state, and saving writes three times what changed.
     std::uint64_t most_increments_percent = 50;
     Duration longest_replay = std::chrono::seconds(1);
@@ -61,7 +61,7 @@ public:
     std::size_t receive(ByteView frames, Buffer& out);
 
     [[nodiscard]] bool has_backlog() const;
-    // Gives each shard with queued orders one more share, and writes a piece of each snapshot.
+    // Gives each shard with queued orders one more share, writes a piece of each snapshot, and loads a piece of one.
     void work(Buffer& out);
 
     [[nodiscard]] bool leads_any() const;

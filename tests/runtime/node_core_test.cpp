@@ -82,6 +82,39 @@ TEST_F(Node, AShardWithABacklogDoesNotHoldUpAnother) {
     EXPECT_EQ(reports<from_node::Snapshot>().at(0).position.index, LogIndex{1000});
 }
 
+TEST_F(Node, ALargeLoadDoesNotHoldUpAnotherShard) {
+    constexpr std::uint64_t processes = 20'000;
+    queue(to_node::Load{.shard = 0});
+    queue(to_node::Load{.shard = 1});
+    Buffer events;
+    for (std::uint64_t nth = 0; nth < processes; ++nth) {
+        Buffer request;
+        wire::put_frame<request::Any>(
+            request, request::Input{name_on(0, static_cast<int>(nth)), {}, 1, encode_message(Script{})});
+        wire::put_frame<event::Any>(events, event::Request{{}, nth, request.view()});
+    }
+    queue(to_node::Execute{wire::encode(Entry{0, {Term{1}, LogIndex{1}}, {}, {}, events.view()})});
+    const BinPtr bin = shelf.take_bin();
+    queue(to_node::TakeSnapshot{0, bin->number()});
+    flush();
+    while (core.has_backlog()) core.work(out);
+    const from_node::Snapshot snapshot = reports<from_node::Snapshot>().at(0);
+    ASSERT_GT(snapshot.state.size, 2 * SnapshotOptions{}.piece_bytes);
+
+    queue(to_node::Load{.shard = 0, .position = snapshot.position, .snapshot = snapshot.state});
+    queue(to_node::TakeSnapshot{0, bin->number()});
+    flush();
+    core.work(out);
+    queue_input(1, 1, {});
+    flush();
+    EXPECT_THAT(reports<from_node::Executed>(), SizeIs(1));
+    EXPECT_THAT(reports<from_node::BinReturned>(), IsEmpty());
+    core.work(out);
+    EXPECT_THAT(reports<from_node::BinReturned>(), IsEmpty());
+    while (core.has_backlog()) core.work(out);
+    EXPECT_EQ(reports<from_node::Snapshot>().at(0).digest, snapshot.digest);
+}
+
 TEST_F(Node, ALongEntryOnALargeShardRunsEveryEvent) {
     constexpr std::uint64_t processes = 500;
     queue(to_node::Load{});

@@ -28,6 +28,7 @@ void Rig::order(NodeCore& node, const Order& order) {
     wire::put_frame<to_node::Any>(frames, order);
     TANDEM_CHECK(node.receive(frames.view(), reports) == frames.size());
     hear(reports.view(), &node == primary_.get());
+    while (std::is_same_v<Order, to_node::Load> && node.has_backlog()) work(node);
 }
 
 void Rig::work(NodeCore& node) {
@@ -122,7 +123,7 @@ void Rig::hear(ByteView reports, bool from_primary) {
         [&](const from_node::Snapshot& snapshot) {
             const BinPtr& saving = saved_[snapshot.shard].bin;
             if (saving && saving->number() == snapshot.state.bin) return check_saved(snapshot);
-            shelf_.read(snapshot.state, [&](ByteView state) { last_snapshot_ = state; });
+            last_snapshot_ = ByteView(shelf_.map(snapshot.state).get(), snapshot.state.size);
         },
         [](const from_node::SnapshotDue&) {},
         [](const from_node::SnapshotWaits&) {},

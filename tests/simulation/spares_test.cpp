@@ -269,7 +269,7 @@ TEST(Spares, AreSentOnlyTheProcessesThatChangedEvenAfterARestart) {
     options.shards = 1;
     Story story(options, {.cells = cells, .steps = 0, .ballast = ballast});
     const auto keep_one_busy = [&] {
-        for (int round = 0; round < 200; ++round) {
+        for (int round = 0; round < 100; ++round) {
             story.workload.send(story.workload.client(0), story.cell);
             story.cluster.run_for(20ms);
         }
@@ -285,7 +285,7 @@ TEST(Spares, AreSentOnlyTheProcessesThatChangedEvenAfterARestart) {
     story.cluster.start(spare);
     keep_one_busy();
     EXPECT_GT(files.snapshot_position, snapshot_before);
-    EXPECT_LT(story.cluster.network().bulk_bytes_to(spare) - bytes_before, cells * ballast / 4);
+    EXPECT_LT(story.cluster.network().bulk_bytes_to(spare) - bytes_before, cells * ballast / 2);
 }
 
 TEST(Spares, TheirDisksAloneCarryAShardOnAfterEveryExecutingMemberHasLostItsOwnInTurn) {

@@ -30,8 +30,8 @@ inline MappedBin map_bin(int fd, BinNumber bin, std::size_t size) {
 
 class InheritedShelf final : public NodeShelf {
 public:
-    void read(Shelved shelved, const std::function<void(ByteView)>& use) override {
-        use({map_bin(shelf_memory_fd, shelved.bin, shelved.size).get(), shelved.size});
+    std::shared_ptr<const char> map(Shelved shelved) override {
+        return map_bin(shelf_memory_fd, shelved.bin, shelved.size);
     }
 
     void append(Shelved& written, ByteView bytes) override {

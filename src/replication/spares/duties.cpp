@@ -45,8 +45,11 @@ void Duties::sweep() {
     if (lane_.now < tell_at_ || lane_.map->protocol < protocol_of_0_6) return;
     tell_at_ = lane_.now + lane_.tuning.probe_after;
     const bool is_newly_overdue = raise_overdue();
-    bool calls_one_up = lacks_a_backup();
-    const bool lets_rest = !calls_one_up && may_let_spares_rest();
+    if (!lacks_a_backup()) had_a_backup_at_ = lane_.now;
+    // Backups that are only late are usually back before a spare could be of use.
+    const Duration patience = replica_.fault() ? Duration{} : lane_.tuning.idle_probe_after;
+    bool calls_one_up = lane_.now - had_a_backup_at_ > patience;
+    const bool lets_rest = had_a_backup_at_ == lane_.now && may_let_spares_rest();
     for (const Follower& follower : replicator_.followers()) {
         if (!is_in_touch(follower) || follower.readiness == peer::Readiness::opening) continue;
         if (follower.only_logs() && follower.unbroken && std::exchange(calls_one_up, false)) {

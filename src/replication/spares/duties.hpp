@@ -35,6 +35,7 @@ private:
     const Replica& replica_;
     const Replicator& replicator_;
     Instant tell_at_;
+    Instant had_a_backup_at_ = lane_.now;
     LogIndex told_overdue_{};
     bool awaits_repair_ = false;  // A backup has differed, and the copies have yet to agree again.
     Instant last_checkpoint_at_;

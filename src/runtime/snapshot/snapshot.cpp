@@ -287,15 +287,31 @@ wire::Fixed64 checksum_of_records(const ShardState& shard) {
     return wire::Fixed64{shard.processes.checksum() ^ shard.keys.checksum()};
 }
 
-void load_processes(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& tables, Workspace& workspace) {
-    const std::uint64_t count = tables.varint();
-    const auto checksum = tables.get<wire::Fixed64>();
-    for (const auto& [record, layer] : newest_records(layers, RecordKind::process, 0, count)) {
-        wire::Reader in(record);
-        load_process(shard, in, snapshot_format, layer->head.modules, workspace);
-        if (!in.ok() || !in.done()) return tables.fail();
+// Those that come before the processes.
+void load_tables(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in, std::uint32_t format,
+                 Workspace& workspace) {
+    shard.in_format_2 = in.get<bool>() || format == 2;
+    load_head(shard, in, workspace.programs);
+    shard.digests.load(in);
+    shard.outbox.load(in, workspace.spill);
+    load_inputs(shard, layers, in, format);
+    if (format != 2) {
+        shard.endings.load(in);
+        shard.last_records.load(in);
+        in.read(shard.caution);
+        shard.losses = in.get<AllowedLosses>();
+        Cuts::load(shard, in);
+        load_splitting(shard, in, workspace);
+        load_consumers(shard, layers, in, workspace.spill);
+        load_broadcasts(shard, in);
+        load_roll_call(shard, in);
+        load_shared_tables(shard, in, workspace);
+        shard.protocol = std::max(shard.protocol, in.get<Protocol>());  // A child may know a later one than its seed.
+        in.read(shard.era);
+        shard.recent_inputs.load(in);
+        in.read(shard.was_restored);
+        if (in.get<bool>()) in.read(ensure(shard.hold));
     }
-    if (shard.processes.size() != count || checksum_of_records(shard) != checksum) tables.fail();
 }
 
 std::uint32_t format_of(ByteView snapshot) {
@@ -399,45 +415,52 @@ WallTime time_of_snapshot(ByteView snapshot) {
 }
 
 void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
-    if (snapshot.empty()) {
+    SnapshotLoader(shard, snapshot, workspace).load_piece(std::numeric_limits<std::size_t>::max());
+}
+
+bool SnapshotLoader::load_piece(std::size_t bytes) {
+    if (snapshot_.empty()) {
         // A later shard gets its modules from its parent.
-        if (shard.id < workspace.first_layout.size()) run_first_module(shard, workspace);
+        if (shard_.id < workspace_.first_layout.size()) run_first_module(shard_, workspace_);
+        return true;
+    }
+    if (format_ == 0) load_up_to_processes();
+    for (std::size_t loaded = 0; next_record_ < records_.size() && tables_.ok(); ++next_record_) {
+        if (loaded >= bytes) return false;
+        const auto& [record, layer] = records_[next_record_];
+        wire::Reader in(record);
+        load_process(shard_, in, snapshot_format, layer->head.modules, workspace_);
+        if (!in.ok() || !in.done()) tables_.fail();
+        loaded += record.size();
+    }
+    load_after_processes();
+    return true;
+}
+
+void SnapshotLoader::load_up_to_processes() {
+    OpenedSnapshot opened = open_snapshot(snapshot_);
+    format_ = opened.format;
+    layers_ = std::move(opened.layers);
+    tables_ = opened.tables;
+    load_tables(shard_, layers_, tables_, format_, workspace_);
+    const std::uint64_t count = tables_.varint();
+    if (format_ == 2) {
+        for (auto left = count; left != 0 && tables_.ok(); --left)
+            load_process(shard_, tables_, format_, shard_.ran, workspace_);
         return;
     }
-    auto [format, layers, in] = open_snapshot(snapshot);
-    shard.in_format_2 = in.get<bool>() || format == 2;
-    load_head(shard, in, workspace.programs);
-    shard.digests.load(in);
-    shard.outbox.load(in, workspace.spill);
-    load_inputs(shard, layers, in, format);
-    if (format != 2) {
-        shard.endings.load(in);
-        shard.last_records.load(in);
-        in.read(shard.caution);
-        shard.losses = in.get<AllowedLosses>();
-        Cuts::load(shard, in);
-        load_splitting(shard, in, workspace);
-        load_consumers(shard, layers, in, workspace.spill);
-        load_broadcasts(shard, in);
-        load_roll_call(shard, in);
-        load_shared_tables(shard, in, workspace);
-        shard.protocol = std::max(shard.protocol, in.get<Protocol>());  // A child may know a later one than its seed.
-        in.read(shard.era);
-        shard.recent_inputs.load(in);
-        in.read(shard.was_restored);
-        if (in.get<bool>()) in.read(ensure(shard.hold));
-    }
-    if (format == 2) {
-        for (auto left = in.varint(); left != 0 && in.ok(); --left)
-            load_process(shard, in, format, shard.ran, workspace);
-    } else {
-        load_processes(shard, layers, in, workspace);
-    }
-    shard.subscriptions.load(in, shard.processes);
-    load_draining(shard, in);
-    shard.later = in.get<wire::Tail<LaterState>>();
-    if (!load_lives_of_consumers(shard, std::exchange(shard.later.consumers, {}))) in.fail();
-    if (!in.ok() || !in.done()) throw std::runtime_error("the snapshot is malformed");
+    tables_.read(checksum_);
+    records_ = newest_records(layers_, RecordKind::process, 0, count);
+}
+
+void SnapshotLoader::load_after_processes() {
+    if (format_ != 2 && (shard_.processes.size() != records_.size() || checksum_of_records(shard_) != checksum_))
+        tables_.fail();
+    shard_.subscriptions.load(tables_, shard_.processes);
+    load_draining(shard_, tables_);
+    shard_.later = tables_.get<wire::Tail<LaterState>>();
+    if (!load_lives_of_consumers(shard_, std::exchange(shard_.later.consumers, {}))) tables_.fail();
+    if (!tables_.ok() || !tables_.done()) throw std::runtime_error("the snapshot is malformed");
 }
 
 }  // namespace tandem::runtime

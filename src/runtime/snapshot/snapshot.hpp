@@ -3,6 +3,7 @@
 #pragma once
 
 #include "runtime/execute/turn.hpp"
+#include "runtime/snapshot/layers.hpp"
 
 namespace tandem::runtime {
 
@@ -22,6 +23,30 @@ void run_first_module(ShardState& shard, Workspace& workspace);
 // Fills a new ShardState; an empty snapshot is a shard's beginning. Throws std::runtime_error, saying why, if the
 // snapshot is damaged, is of another format or needs a module that cannot be loaded.
 void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace);
+// Does the same a piece at a time, so that the node's other shards run meanwhile. Its arguments must outlive it.
+class SnapshotLoader {
+public:
+    SnapshotLoader(ShardState& shard, ByteView snapshot, Workspace& workspace)
+        : shard_(shard), snapshot_(snapshot), workspace_(workspace) {}
+
+    // Loads about so many bytes of processes. True once the shard is whole.
+    bool load_piece(std::size_t bytes);
+
+private:
+    void load_up_to_processes();
+    void load_after_processes();
+
+    ShardState& shard_;
+    ByteView snapshot_;
+    Workspace& workspace_;
+    std::uint32_t format_ = 0;  // Zero before the first piece.
+    std::vector<Layer> layers_;
+    wire::Reader tables_{{}};
+    std::vector<std::pair<ByteView, const Layer*>> records_;
+    std::size_t next_record_ = 0;
+    wire::Fixed64 checksum_{};
+};
+
 // The time of the last entry that it covers. It loads no module, and throws as `load_snapshot` does.
 WallTime time_of_snapshot(ByteView snapshot);
 
