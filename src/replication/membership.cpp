@@ -2,7 +2,6 @@
 
 #include "base/planted.hpp"
 #include "base/rare.hpp"
-#include "cluster/liveness/ring.hpp"
 #include "cluster/map/shard_edits.hpp"
 #include "protocol/requests.hpp"
 #include "replication/election/succession.hpp"
@@ -190,13 +189,12 @@ bool Membership::tend_role() {
     return !primary || claim_ || new_epoch_;
 }
 
-// The home box comes first, and the others in an order that spreads a dead box's shards. Those that would be slow to
-// serve, or must splice a log from disks, come last.
+// Those that would be slow to serve, or must splice a log from disks, come last.
 Duration Membership::wait_before_claiming() const {
     const BoxId self = lane_.self.box;
     const std::optional<BoxId> successor = voter_.successor();
     if (successor == self) return {};
-    const auto rank = [&](BoxId box) { return std::pair(box != plan().home, mix(replica.shard(), box)); };
+    const auto rank = [&](BoxId box) { return rank_as_successor(*lane_.map, replica.shard(), box); };
     auto turns = std::ranges::count_if(plan().members(), [&](const Member& member) {
         return rank(member.box) < rank(self) && member.box != voter_.leader() && is_to_execute(member.box) &&
                (member.complete || plan().complete_count() == 0) && !lane_.peers.misses(member.box, lane_.now);

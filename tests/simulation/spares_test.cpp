@@ -244,6 +244,21 @@ TEST(Spares, AnyTwoDeathsAreHiddenAndCopyNothing) {
     }
 }
 
+TEST(Spares, FourBoxesShareADeadBoxsPrimariesEvenly) {
+    for (const BoxId boxes : std::to_array<BoxId>({5, 9})) {
+        Options options = with_spares(2, with_boxes(boxes));
+        options.shards = 8 * boxes;
+        Story story(options);
+        story.cluster.power_off(0);
+        story.cluster.run_for(1s);
+        std::map<BoxId, int> taken;
+        for (const ShardPlan& plan : story.cluster.map().shards) {
+            if (plan.home == 0) ++taken[plan.primary().value_or(0)];
+        }
+        EXPECT_THAT(taken, testing::AllOf(testing::SizeIs(4), testing::Each(testing::Pair(testing::Ne(0), 2))));
+    }
+}
+
 TEST(Spares, AcknowledgementsDoNotWaitForAWholeCopyAfterTwoDeaths) {
     Options options = with_spares(2, with_boxes(5));
     options.shards = 1;

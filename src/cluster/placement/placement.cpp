@@ -75,7 +75,7 @@ void Placement::assign_next_home(Unfinished& next, const Map& map) {
     ++group_load[home];
     const std::vector<Slot>& ring = homes.rings[group / map.lanes];
     const auto place = static_cast<std::size_t>(std::ranges::find(ring, homes.slots[home]) - ring.begin());
-    homes.starts.push_back({group / map.lanes, place, (group_load[home] + group) % 2 == 0});
+    homes.starts.push_back({group / map.lanes, place, (group_load[home] + group) % 4});
 }
 
 }  // namespace tandem

@@ -1,6 +1,8 @@
 // Where each shard would like to be: on its home box and the next few, on one of a few rings of boxes. For one that
 // is not up, half the shards take the next box ahead and half the next behind. So a box has about `scatter_width`
 // partners, few sets of three boxes share a shard, and a dead box's copies all come home when it returns.
+// With two spares, the four boxes after a home take turns as its shards' first and second backups. So each takes over a
+// quarter of them if it dies.
 // A box with several times the nodes of the smallest has as many *slots* in each ring, and so that many times its
 // share.
 #pragma once
@@ -27,9 +29,11 @@ public:
         if (shard >= homes_.starts.size()) return;
         const Start start = homes_.starts[shard];
         const std::vector<Slot>& ring = homes_.rings[start.ring];
+        const bool is_shuffled = members_ == most_members && ring.size() >= most_members;
         for (std::size_t step = 0; step < ring.size(); ++step) {
-            const bool behind = start.turns_back && step >= members_;
-            const std::size_t ahead = behind ? ring.size() - (step - members_ + 1) : step;
+            std::size_t ahead = step;
+            if (step >= members_ && start.pattern % 2 == 0) ahead = ring.size() - (step - members_ + 1);
+            if (step < members_ && step > 0 && is_shuffled) ahead = 1 + ((step - 1) ^ start.pattern);
             if (!take(box_in(ring[(start.place + ahead) % ring.size()]))) return;
         }
     }
@@ -45,7 +49,7 @@ private:
     struct Start {
         std::size_t ring = 0;
         std::size_t place = 0;
-        bool turns_back = false;
+        std::size_t pattern = 0;  // From 0 to 3, in turn among the shards of one home.
     };
 
     struct Homes {

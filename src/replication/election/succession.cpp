@@ -20,7 +20,7 @@ std::optional<BoxId> best_of(const LaneContext& lane, const Replica& replica, co
                              Suits&& suits) {
     const auto rank = [&](const Follower& follower) {
         return std::tuple(follower.differs, follower.held < replica.log().committed(),
-                          follower.box != lane.plan_of(replica.shard()).home, mix(replica.shard(), follower.box));
+                          rank_as_successor(*lane.map, replica.shard(), follower.box));
     };
     const Follower* best = nullptr;
     for (const Follower& follower : replicator.followers()) {
@@ -31,6 +31,13 @@ std::optional<BoxId> best_of(const LaneContext& lane, const Replica& replica, co
 }
 
 }  // namespace
+
+std::pair<bool, std::uint64_t> rank_as_successor(const Map& map, ShardId shard, BoxId box) {
+    const Members& members = map.shards[shard].members();
+    const auto place = static_cast<std::uint64_t>(std::ranges::find(members, box, &Member::box) - members.begin());
+    // Only with two spares does the placement vary the order of the members (cluster/placement/placement.hpp).
+    return {box != map.shards[shard].home, map.spares == most_spares ? place : mix(shard, box)};
+}
 
 std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator) {
     return best_of(lane, replica, replicator, [](const Follower& /*any*/) { return true; });

@@ -5,6 +5,10 @@
 
 namespace tandem {
 
+// Of equally fit members, the lowest leads next. The home box comes first, and the others in an order that spreads a
+// dead box's shards.
+std::pair<bool, std::uint64_t> rank_as_successor(const Map& map, ShardId shard, BoxId box);
+
 // The backup that is fittest to lead, if any is.
 std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator);
 
