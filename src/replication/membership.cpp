@@ -52,8 +52,8 @@ void Membership::on(BoxId from, const peer::Duty& duty) {
         lane_.store.note_snapshot_due(replica.shard());
 }
 
-void Membership::on(BoxId /*from*/, const peer::AskForCheckpoint& ask) {
-    if (duties_) duties_->on(ask);
+void Membership::on(BoxId from, const peer::AskForCheckpoint& ask) {
+    if (duties_) duties_->on(from, ask);
 }
 
 Checkpoints& Membership::checkpoints() {

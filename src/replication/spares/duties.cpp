@@ -73,7 +73,7 @@ std::vector<BoxId> Duties::choose_takers(std::size_t pair) const {
     return takers;
 }
 
-void Duties::on(const peer::AskForCheckpoint& ask) {
+void Duties::on(BoxId from, const peer::AskForCheckpoint& ask) {
     // The two spares of a shard tend to ask together, and one checkpoint serves both.
     const bool is_served = lane_.now - last_checkpoint_at_ < lane_.tuning.checkpoint_patience / 4 &&
                            (last_extended_ == Position{} || last_extended_ == ask.extends);
@@ -85,7 +85,8 @@ void Duties::on(const peer::AskForCheckpoint& ask) {
     const LogIndex at = std::max(replica_.log().last(), replica_.fed());
     peer::Checkpoint order{replica_.shard(), ask.term, wire::Fixed64{lane_.ports.random_seed()}, at, ask.extends};
     for (const Follower& follower : replicator_.followers()) {
-        if (follower.only_logs() && follower.unbroken && is_in_touch(follower))
+        // A child's spare is broken if its box lacks the parent's files, and then needs this most of all.
+        if (follower.only_logs() && (follower.unbroken || follower.box == from) && is_in_touch(follower))
             order.spares.push_back({follower.box, takers[order.spares.size() % takers.size()]});
     }
     for (const BoxId taker : takers) lane_.send(taker, order);

@@ -14,7 +14,7 @@ public:
         : lane_(lane), replica_(replica), replicator_(replicator) {}
 
     void sweep();
-    void on(const peer::AskForCheckpoint& ask);
+    void on(BoxId from, const peer::AskForCheckpoint& ask);
 
 private:
     using Follower = Replicator::Follower;
