@@ -1,6 +1,22 @@
 install(FILES tandem@.service DESTINATION lib/systemd/system)
 install(FILES alerts.yml DESTINATION share/tandem)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tandem)
+# Installed, the examples lie within the manual's folder and not beside it, so the links to them change.
+file(GLOB pages CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/docs/*.md)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tandem PATTERN *.md EXCLUDE)
+install(CODE "set(pages \"${pages}\")\nset(staging \"${CMAKE_CURRENT_BINARY_DIR}/manual\")")
+install(CODE [[
+    foreach(page IN LISTS pages)
+        file(READ "${page}" text)
+        string(REPLACE "](../examples/" "](examples/" text "${text}")
+        get_filename_component(name "${page}" NAME)
+        string(RANDOM own)  # Two installations may run at once.
+        file(WRITE "${staging}-${own}/${name}" "${text}")
+        file(INSTALL "${staging}-${own}/${name}" DESTINATION "${CMAKE_INSTALL_PREFIX}/share/doc/tandem")
+        file(REMOVE_RECURSE "${staging}-${own}")
+    endforeach()
+]])
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/tandem USE_SOURCE_PERMISSIONS
+        PATTERN __pycache__ EXCLUDE)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/tandem RENAME changelog)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/python DESTINATION share/tandem
         REGEX "/(__pycache__|python/build|tandem\\.egg-info|\\.gitignore)$" EXCLUDE)

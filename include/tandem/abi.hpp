@@ -75,6 +75,8 @@ struct Calls {
     // At least `size` bytes on a page boundary, or null. They start as zeros, and then hold whatever a handler of any
     // module last left there. So they are for caches that are checked before use, and never for state.
     void* (*scratch)(std::size_t size);
+    // The name of the token that sent this input. A module that uses it makes the remark `reads_caller`.
+    Bytes (*caller)(Context* context);
 };
 
 struct Context {

@@ -25,6 +25,13 @@ public:
     [[nodiscard]] std::string_view key() const { return self().substr(self().find('/') + 1); }
     // Empty for a client's input.
     [[nodiscard]] std::string_view sender() const { return {node_.sender.data, node_.sender.size}; }
+    // For a client's input, the name of the token that sent it. Empty for any other event.
+    template <class Unused = void>
+    [[nodiscard]] std::string_view caller() const {
+        static_cast<void>(&detail::use_of_caller<Unused>);
+        const abi::Bytes name = node_.calls->caller(&node_);
+        return {name.data, name.size};
+    }
     // Never goes back, and stands still while a handler runs.
     [[nodiscard]] Time now() const { return Time(std::chrono::microseconds(node_.now_us)); }
     // By its IANA name, such as "Europe/Berlin". The rules are part of the module, and so the same on every box.

@@ -130,4 +130,12 @@ void describe_message(Describer& describer) {
 template <class T, OutgoingType::Use Use>
 inline const OutgoingType outgoing_type{fingerprint_of<T>, Use, &describe_message<T>};
 
+inline void describe_use_of_caller(Describer& describer) {
+    describer.remark(description::remark::reads_caller, 0);
+}
+
+// It joins the same list, but only in a module that calls Context::caller.
+template <class Unused>
+inline const OutgoingType use_of_caller{0, OutgoingType::Use::emitted, &describe_use_of_caller};
+
 }  // namespace tandem::detail

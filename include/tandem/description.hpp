@@ -120,6 +120,7 @@ inline constexpr std::string_view service_request = "service request";
 inline constexpr std::string_view service_reply = "service reply";
 // The process `initial` has a handler for tandem::Undelivered together with this purpose.
 inline constexpr std::string_view refusal_ends_ask = "refusal ends ask";
+inline constexpr std::string_view reads_caller = "reads caller";  // Some handler does. The type means nothing.
 }  // namespace remark
 
 struct Module {

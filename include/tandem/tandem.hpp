@@ -253,6 +253,8 @@ private:
             type->describe(describer);
             if (type->use == OutgoingType::Use::sendable) describer.module().sendable.push_back(fingerprint);
         }
+        // So that a node of 0.5.1 can run a module which asks nothing new of it.
+        if (!outgoing.contains(0)) module_.sizes.calls = offsetof(abi::Calls, table) + sizeof abi::Calls::table;
         for (DefinedProcess& process : types_.processes_) {
             describer.module().processes.push_back(process.description);
             describer.module().rules.push_back(process.rules);

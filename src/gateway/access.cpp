@@ -9,6 +9,8 @@
 #include <charconv>
 #include <random>
 
+#include "base/hash.hpp"
+
 namespace tandem::gateway {
 namespace {
 
@@ -102,6 +104,36 @@ void require_reach(const Token& token, std::string_view process) {
                   Status::forbidden);
 }
 
+void require_message(const Grant& grant, std::string_view name) {
+    const std::vector<std::string>& allowed = grant.limits.messages;
+    if (!grant.limits.is_narrow() || (name.empty() ? !allowed.empty() : std::ranges::count(allowed, name) != 0)) return;
+    throw Refusal(allowed.empty() ? "the token is for a consumer, and may send nothing"
+                                  : fmt::format("the token may send only {}", fmt::join(allowed, ", ")),
+                  Status::forbidden);
+}
+
+void require_consumer(const Grant& grant, std::string_view name, bool changes_it) {
+    if (grant.limits.consumer == name) return;
+    require_reading(grant);
+    if (changes_it && grant.limits.is_narrow())
+        throw Refusal("the token is for some messages, and may change no consumer", Status::forbidden);
+}
+
+void require_reading(const Grant& grant) {
+    if (grant.limits.consumer.empty()) return;
+    throw Refusal(fmt::format("the token may read only the consumer {}", grant.limits.consumer), Status::forbidden);
+}
+
+std::uint64_t reach_of(const Token& token) {
+    return token.prefix.empty() ? 0 : hash64(token.prefix);
+}
+
+const TokenLimits* limits_of(const Map& map, const Token& token) {
+    const std::vector<TokenLimits>& all = map.later.since_9.token_limits;
+    const auto found = std::ranges::find(all, token.hash, &TokenLimits::token_hash);
+    return found == all.end() ? nullptr : &*found;
+}
+
 Access::Access(std::string_view admin_secret, std::function<bool()> is_current, std::function<MapPtr()> last_known_map)
     : admin_secret_(admin_secret),
       admin_{"admin", hash_of_token(admin_secret), TokenRole::admin, {}},
@@ -134,8 +166,26 @@ Grant Access::admit(const std::optional<Grant>& found, std::uint64_t version, Ju
         require_current_map(version);
         throw Refusal(unknown_token, Status::unauthorized);
     }
-    require_still_valid(*found, judging);
-    return *found;
+    Grant grant = *found;
+    grant.is_first_token = grant.hash == admin_.hash;
+    // The limits come from a map that is no older than the one that had the token. If that has been revoked since, and
+    // its limits have gone with it, the next step refuses it.
+    const MapPtr map = grant.is_first_token ? nullptr : map_for(judging);
+    if (const TokenLimits* const limits = map ? limits_of(*map, grant) : nullptr) grant.limits = *limits;
+    require_still_valid(grant, judging);
+    return grant;
+}
+
+bool Access::has_expired(const Grant& grant) const {
+    return grant.limits.expires && *grant.limits.expires <= clock_();
+}
+
+bool Access::take_expiries() {
+    if (!map_ || map_->later.since_9.token_limits.empty()) return false;
+    const WallTime before = std::exchange(expiries_taken_, clock_());
+    return std::ranges::any_of(map_->later.since_9.token_limits, [&](const TokenLimits& limits) {
+        return limits.expires > before && limits.expires <= expiries_taken_;
+    });
 }
 
 void Access::require_still_valid(const Grant& grant, Judging judging) const {
@@ -143,6 +193,7 @@ void Access::require_still_valid(const Grant& grant, Judging judging) const {
     if (grant.hash == admin_.hash) judging = Judging::by_last_known_map;
     if (judging == Judging::by_current_map) require_current_map();
     if (is_valid_in(map_for(judging).get(), grant)) return;
+    if (has_expired(grant)) throw Refusal("the token has expired", Status::unauthorized);
     throw Refusal(grant.session ? "the session has ended, or its token has been revoked" : unknown_token,
                   Status::unauthorized);
 }
@@ -176,6 +227,7 @@ MapPtr Access::map_for(Judging judging) const {
 }
 
 bool Access::is_valid_in(const Map* map, const Grant& grant) const {
+    if (has_expired(grant)) return false;
     if (find(map, [&](const Token& token) { return token.hash == grant.hash; }) == nullptr) return false;
     if (map == nullptr) return true;
     const Revocations& revocations = map->later.since_9.revocations;

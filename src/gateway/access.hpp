@@ -36,7 +36,20 @@ struct SessionPass {
 // What a request has shown: a token, or one of its sessions, which can only read.
 struct Grant : Token {
     std::optional<SessionId> session;
+    TokenLimits limits;
+    bool is_first_token = false;
 };
+
+// These three throw a Refusal for what a token's limits rule out. With no name, it asks whether any may be sent.
+void require_message(const Grant& grant, std::string_view name);
+void require_consumer(const Grant& grant, std::string_view name, bool changes_it);
+// Of anything but a consumer.
+void require_reading(const Grant& grant);
+
+// As in ProducerPosition.
+std::uint64_t reach_of(const Token& token);
+// Null if it has none.
+const TokenLimits* limits_of(const Map& map, const Token& token);
 
 // Which map may vouch for a token.
 enum class Judging : std::uint8_t {
@@ -53,6 +66,10 @@ public:
         std::function<MapPtr()> last_known_map = [] { return MapPtr(); });
 
     void set_map(MapPtr map) { map_ = std::move(map); }
+    // The cluster's, by which tokens expire.
+    void set_clock(std::function<WallTime()> clock) { clock_ = std::move(clock); }
+    // Whether some token has expired since the last call, so that its streams must end.
+    [[nodiscard]] bool take_expiries();
     // These throw a Refusal unless the token is known to be valid.
     [[nodiscard]] Grant authenticate(std::string_view secret, Judging judging = Judging::by_current_map) const;
     [[nodiscard]] Grant authenticate(const SessionPass& pass, Judging judging = Judging::by_current_map) const;
@@ -69,6 +86,7 @@ public:
 
 private:
     [[nodiscard]] MapPtr map_for(Judging judging) const;
+    [[nodiscard]] bool has_expired(const Grant& grant) const;
     [[nodiscard]] bool is_valid_in(const Map* map, const Grant& grant) const;
     [[nodiscard]] const Token* find(const Map* map, const std::function<bool(const Token&)>& matches) const;
     [[nodiscard]] std::optional<Grant> session_in(const Map* map, std::string_view key) const;
@@ -82,6 +100,8 @@ private:
     Token admin_;
     std::function<bool()> is_current_;
     std::function<MapPtr()> last_known_map_;
+    std::function<WallTime()> clock_ = [] { return WallTime(); };
+    WallTime expiries_taken_;
     MapPtr map_;
 };
 

@@ -149,7 +149,7 @@ ByteView Catalog::input_from_json(std::string_view process, std::string_view mes
     check_size(json.size());
     return convert_input(process, {}, [&](const Schema& schema, const Process& receiver, Buffer& out) -> Problem {
         const schema::Message* message = schema::find_accepted(receiver, message_name);
-        if (message == nullptr) return schema::explain_unaccepted(receiver, message_name);
+        if (message == nullptr) return schema::explain_unaccepted(schema, receiver, message_name);
         if (Problem problem = schema::check_not_internal(schema, receiver, *message)) return problem;
         return schema::message_from_json(schema, *message, json, out);
     });

@@ -92,6 +92,23 @@ std::string checked_consumer_name(std::string_view name) {
     return std::string(name);
 }
 
+ConsumerPart checked_part(const Services& services, std::string consumer, const std::optional<std::string>& part) {
+    constexpr std::uint64_t most_parts = 1024;
+    if (!part) return {consumer, std::nullopt, consumer};
+    const std::string expected =
+        fmt::format("part: expected such as 0/4, of up to {} parts counted from 0", most_parts);
+    std::string_view text = *part;
+    if (text.find('/') == std::string_view::npos) throw Refusal(expected);
+    const std::uint64_t place = parse_count(take_until(text, '/'), "part");
+    const std::uint64_t count = parse_count(text, "part");
+    if (place >= count || count > most_parts) throw Refusal(expected);
+    if (services.is_serving() && services.map().protocol < protocol_of_0_6)
+        throw Refusal("a consumer can be read in parts only after `tandem upgrade`", Status::conflict);
+    std::string scope = fmt::format("{} {}/{}", consumer, place, count);
+    return {std::move(consumer), Range{all_points.to * place / count, all_points.to * (place + 1) / count},
+            std::move(scope)};
+}
+
 void append_id(std::string_view consumer, Bookmark bookmark, Buffer& out) {
     char* const start = out.reserve(long_id_digits);
     char* at = write_hex(start, bookmark.position.stamp, stamp_digits);
@@ -167,10 +184,11 @@ void put_consumer(Services& services, ConsumerSpec spec, const Consent& consent,
 }
 
 void acknowledge(Services& services, const Token& token, std::string_view consumer, const Bookmark& through,
-                 OnChanged done) {
+                 OnChanged done, std::optional<Range> part) {
     Calls& calls = services.calls();
-    const auto ask_all = [&calls, name = std::string(consumer), reach = token.prefix, through, done] {
-        ask_everywhere(calls, request::Acknowledge{name, reach, through.position}, done);
+    const auto ask_all = [&calls, name = std::string(consumer), reach = token.prefix, through, done, part] {
+        const request::Acknowledge whole{name, reach, through.position};
+        ask_everywhere(calls, part ? request::Any(request::AcknowledgePart{whole, *part}) : whole, done);
     };
     if (!through.issuer) return ask_all();
     const auto judge = [&services, issuer = *through.issuer, through, done, ask_all](const answer::Any& answer) {
@@ -208,8 +226,10 @@ void require_room_for_reader(const Services& services) {
 }
 
 std::shared_ptr<BacklogReader> start_reader(Services& services, const Token& token, std::string consumer,
-                                            std::optional<Bookmark> after, BacklogSink& sink) {
-    auto reader = std::make_shared<BacklogReader>(services.calls(), sink, std::move(consumer), token.prefix, after);
+                                            std::optional<Bookmark> after, BacklogSink& sink,
+                                            std::optional<Range> part) {
+    auto reader =
+        std::make_shared<BacklogReader>(services.calls(), sink, std::move(consumer), token.prefix, after, part);
     services.dispatcher.add(reader);
     return reader;
 }

@@ -10,6 +10,15 @@ namespace tandem::gateway {
 
 std::string checked_consumer_name(std::string_view name);
 
+// What one reader reads: a consumer, or a part of it.
+struct ConsumerPart {
+    std::string consumer;
+    std::optional<Range> range;
+    std::string scope;  // In place of the consumer's name in its ids, since they say nothing of the other parts.
+};
+// `part` is such as "0/4".
+ConsumerPart checked_part(const Services& services, std::string consumer, const std::optional<std::string>& part);
+
 // An id ends in a checksum with the consumer's name, since acknowledging a wrong one would drop unseen records.
 void append_id(std::string_view consumer, Bookmark bookmark, Buffer& out);
 // Empty if the id is.
@@ -23,14 +32,15 @@ using OnChanged = std::function<void(const std::optional<Refusal>&)>;
 void check_filter(const Services& services, const Token& token, const ConsumerSpec& spec);
 void put_consumer(Services& services, ConsumerSpec spec, const Consent& consent, OnChanged done);
 void acknowledge(Services& services, const Token& token, std::string_view consumer, const Bookmark& through,
-                 OnChanged done);
+                 OnChanged done, std::optional<Range> part = std::nullopt);
 void delete_consumer(Services& services, const Token& token, std::string_view consumer, const Consent& consent,
                      OnChanged done);
 
 void require_room_for_reader(const Services& services);
 // Its owner must stop it before the sink goes.
 std::shared_ptr<BacklogReader> start_reader(Services& services, const Token& token, std::string consumer,
-                                            std::optional<Bookmark> after, BacklogSink& sink);
+                                            std::optional<Bookmark> after, BacklogSink& sink,
+                                            std::optional<Range> part = std::nullopt);
 
 // Sent without its body, a record of a module that has not reached this box would be lost once acknowledged.
 inline bool can_describe(const Services& services, const KeptRecord& record) {

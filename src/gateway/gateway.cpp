@@ -59,6 +59,7 @@ public:
             return catalog.can_describe(message);
         });
         services_.dispatcher.set_on_switched(std::bind_front(&gateway::Catalog::note_switch, &services_.catalog));
+        services_.access.set_clock([&control] { return control.now(); });
         services_.dispatcher.service_callers().start({config.self, lane}, outside_);
         watch_waits();
         thread_ = std::thread([this] { run(); });
@@ -201,6 +202,7 @@ private:
             wait_watch_->tick(services_.is_serving());
             if (services_.is_serving())
                 wait_watch_->probe_idle(services_.control.now(), services_.control.is_watched());
+            if (services_.access.take_expiries()) port_.on_cluster_change();
             notice_cut();
             publish_waits();
             watch_waits();

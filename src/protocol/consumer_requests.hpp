@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/layout.hpp"
 #include "base/wire.hpp"
 #include "protocol/eras.hpp"
 
@@ -75,6 +76,18 @@ struct ConsumerSpec {
     bool is_transient = false;
 };
 
+// How far the readers of a consumer's parts have acknowledged. A part is a range of points.
+struct AcknowledgedParts {
+    struct Piece {
+        std::uint64_t from = 0;  // A point. The piece ends where the next begins, and the first begins at zero.
+        StreamPosition through;
+        friend bool operator==(const Piece&, const Piece&) = default;
+    };
+    std::string consumer;
+    std::vector<Piece> pieces;
+    friend bool operator==(const AcknowledgedParts&, const AcknowledgedParts&) = default;
+};
+
 // A shard's part of a consumer's backlog.
 struct BacklogSummary {
     ConsumerSpec spec;
@@ -121,6 +134,18 @@ struct DeleteConsumer {
 struct FollowBacklog {
     ReadBacklog read;
     std::optional<std::uint64_t> stream;  // Differs among those of one gateway. Empty to ask for no records.
+};
+
+// These two are from protocol 9 on. They are as FollowBacklog and Acknowledge, for the records of a part's processes.
+// No record is kept for a part's stream once it is acknowledged.
+struct FollowPart {
+    ReadBacklog read;
+    Range part;
+};
+
+struct AcknowledgePart {
+    Acknowledge acknowledge;
+    Range part;
 };
 
 // Answered by Backlogs, without those of transient consumers.

@@ -99,8 +99,13 @@ struct EventHadRun {
     ByteView process;
 };
 
+// From `protocol_of_0_6` on, every shard's part of a backup has one, even if it is empty.
+struct Positions {
+    std::vector<ProducerPosition> positions;
+};
+
 using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
-                         ConsumerBirth, Acknowledged, EventHadRun>;
+                         ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts>;
 
 }  // namespace item
 

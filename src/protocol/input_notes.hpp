@@ -82,8 +82,21 @@ struct Acknowledged {
     std::uint64_t through = 0;
 };
 
-using Any =
-    std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative, InBatch, FormerDigest, Acknowledged>;
+// From `protocol_of_0_6` on. The producer's numbers run through all processes (position_requests.hpp). The input is the
+// process's next if that has had the number `after`, and the shard has reached that position.
+struct Skips {
+    std::uint64_t after = 0;
+    std::uint64_t position = 0;
+    std::uint64_t reach = 0;
+};
+
+// From `protocol_of_0_6` on. The name of the token that sent it.
+struct Caller {
+    ByteView name;
+};
+
+using Any = std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative, InBatch, FormerDigest,
+                         Acknowledged, Skips, Caller>;
 
 }  // namespace input_note
 
@@ -102,6 +115,8 @@ struct InputNotes {
     input_note::InBatch in_batch;
     InputDigest former_digest = 0;
     std::optional<std::uint64_t> acknowledged;
+    std::optional<input_note::Skips> skips;
+    ByteView caller;
 
     void put(Buffer& out) const {
         const auto put_if = [&](bool present, const auto& note) {
@@ -116,6 +131,8 @@ struct InputNotes {
         put_if(in_batch.line != 0, in_batch);
         put_if(former_digest != 0, input_note::FormerDigest{former_digest});
         put_if(acknowledged.has_value(), input_note::Acknowledged{acknowledged.value_or(0)});
+        put_if(skips.has_value(), skips.value_or(input_note::Skips{}));
+        put_if(!caller.empty(), input_note::Caller{caller});
         put_if(follows, input_note::Follows{});
     }
 
@@ -130,6 +147,8 @@ struct InputNotes {
                                     [&](const input_note::InBatch& note) { in_batch = note; },
                                     [&](const input_note::FormerDigest& note) { former_digest = note.digest; },
                                     [&](const input_note::Acknowledged& note) { acknowledged = note.through; },
+                                    [&](const input_note::Skips& note) { skips = note; },
+                                    [&](const input_note::Caller& note) { caller = note.name; },
                                     [&](const input_note::Follows& /*note*/) { follows = true; }};
         return wire::for_each_frame<input_note::Any>(notes, take).empty();
     }

@@ -16,6 +16,7 @@
 #include "protocol/cut_requests.hpp"
 #include "protocol/eras.hpp"
 #include "protocol/log_pauses.hpp"
+#include "protocol/position_requests.hpp"
 #include "protocol/revival_requests.hpp"
 #include "protocol/service_requests.hpp"
 #include "protocol/table_requests.hpp"
@@ -224,13 +225,13 @@ struct TryLoading {
     LogIndex since{};  // It does nothing if the states have been tried after this entry.
 };
 
-using Any =
-    std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2, Switch,
-                 WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
-                 AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
-                 ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
-                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded, RunAgain, DryCheck,
-                 KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls>;
+using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
+                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
+                         OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
+                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
+                         NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures,
+                         ListPauses, Guarded, RunAgain, DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall,
+                         ListCalls, RaisePosition, ReadPosition, FollowPart, AcknowledgePart>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {
@@ -242,7 +243,8 @@ bool is_any_of(ByteView request) {
 inline bool awaits_release(ByteView request) {
     wire::Reader reader(request);
     if (reader.varint() == wire::tag_of<Any, Fenced>) return is_any_of<Guarded>(reader.get<Fenced>().command);
-    return is_any_of<Input, Erase, Kill, Resume, RunAgain, SetTable, Guarded, TakeCalls, AnswerCall>(request);
+    return is_any_of<Input, Erase, Kill, Resume, RunAgain, SetTable, Guarded, TakeCalls, AnswerCall, RaisePosition>(
+        request);
 }
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
@@ -433,11 +435,11 @@ struct Switched {
 // From protocol 9 on. The shard has done a part of a long job, and does the next part when it gets the request again.
 struct Unfinished {};
 
-using Any =
-    std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder, Renewed,
-                 Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut, CutPage, Restoring,
-                 Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed, TableList, Pauses,
-                 MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken, CallsWait, CallTotals>;
+using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
+                         Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
+                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
+                         TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken,
+                         CallsWait, CallTotals, ProducersPosition>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -26,17 +26,24 @@ void read_field(std::string_view line, Event& event) {
     if (std::uint64_t id = 0; std::from_chars(value.begin(), value.end(), id).ec == std::errc{}) event.id = id;
 }
 
-}  // namespace
-
-std::optional<Event> take_event(std::string& text) {
+std::optional<Event> read_event(std::string_view& text) {
     const auto end = text.find("\n\n");
     if (end == std::string::npos) return std::nullopt;
     Event event;
     for (std::size_t start = 0, stop = 0; start < end; start = stop + 1) {
         stop = text.find('\n', start);
-        read_field(std::string_view(text).substr(start, stop - start), event);
+        read_field(text.substr(start, stop - start), event);
     }
-    text.erase(0, end + 2);
+    text.remove_prefix(end + 2);
+    return event;
+}
+
+}  // namespace
+
+std::optional<Event> take_event(std::string& text) {
+    std::string_view rest = text;
+    std::optional<Event> event = read_event(rest);
+    text.erase(0, text.size() - rest.size());
     return event;
 }
 
@@ -54,7 +61,9 @@ OutputReader::OutputReader(ClusterFile cluster, Stream stream)
 std::optional<Event> OutputReader::next(Duration timeout) {
     const Instant deadline = steady_now() + timeout;
     for (;;) {
-        while (auto event = take_event(unread_)) {
+        std::string_view rest = std::string_view(unread_).substr(taken_);
+        while (auto event = read_event(rest)) {
+            taken_ = unread_.size() - rest.size();
             trouble_.clear();
             if (event->id) position_ = event->id;
             if (!event->whole_id.empty()) last_id_ = event->whole_id;
@@ -67,6 +76,7 @@ std::optional<Event> OutputReader::next(Duration timeout) {
 }
 
 void OutputReader::receive() {
+    unread_.erase(0, std::exchange(taken_, 0));
     try {
         if (!connection_) connect();
         if (!connection_->read_some(unread_, longest_silence)) throw Unreachable("the box closed the stream");

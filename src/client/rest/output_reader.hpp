@@ -55,6 +55,7 @@ private:
     std::uint64_t openings_ = 0;
     std::unique_ptr<Connection> connection_;
     std::string unread_;
+    std::size_t taken_ = 0;  // Of those bytes. Removing each event from the front would move megabytes.
     std::string trouble_;
 };
 

@@ -144,11 +144,22 @@ Refusal make(Map& map, const change::AddToken& add) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const change::AddLimitedToken& limited) {
+    if (Refusal refusal = make(map, limited.add)) return refusal;
+    std::vector<TokenLimits>& all = map.later.since_9.token_limits;
+    // A repeat must not put off the expiry.
+    if (std::ranges::count(all, limited.limits.token_hash, &TokenLimits::token_hash) == 0)
+        all.push_back(limited.limits);
+    return std::nullopt;
+}
+
 Refusal make(Map& map, const change::RevokeToken& revoke) {
     const auto token = std::ranges::find(map.tokens, revoke.name, &Token::name);
     if (token == map.tokens.end()) return fmt::format("there is no token named {}", revoke.name);
     std::erase_if(map.later.since_9.revocations.sessions,
                   [&](const EndedSessions& ended) { return ended.token_hash == token->hash; });
+    std::erase_if(map.later.since_9.token_limits,
+                  [&](const TokenLimits& limits) { return limits.token_hash == token->hash; });
     map.tokens.erase(token);
     return std::nullopt;
 }
@@ -313,6 +324,7 @@ std::optional<std::size_t> version_slot_of(const change::Any& change) {
     const Slot of_boxes = 0;
     return std::visit(wire::Overloaded{
                           [&](const change::AddToken& add) { return of_name(add.token.name); },
+                          [&](const change::AddLimitedToken& limited) { return of_name(limited.add.token.name); },
                           [&](const change::RevokeToken& revoke) { return of_name(revoke.name); },
                           [&](const change::RevokeAdmin& revoke) { return of_name(revoke.name); },
                           [&](const change::SetService& set) { return of_name(set.place.name); },

@@ -111,6 +111,12 @@ struct SetSpares {
     bool has_one_backup = false;  // As in MapOfProtocol9.
 };
 
+// From `protocol_of_0_6` on.
+struct AddLimitedToken {
+    AddToken add;
+    TokenLimits limits;
+};
+
 // Adds the service, or replaces all that was said of it. From `protocol_of_0_6` on, as is the next.
 struct SetService {
     ServicePlace place;
@@ -122,7 +128,7 @@ struct RemoveService {
 
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
                          SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
-                         SetSpares, SetService, RemoveService>;
+                         SetSpares, SetService, RemoveService, AddLimitedToken>;
 
 }  // namespace change
 

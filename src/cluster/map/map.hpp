@@ -79,6 +79,17 @@ struct Token {
     friend bool operator==(const Token&, const Token&) = default;
 };
 
+// What protocol 9 added to a token. Only a token that has some of it has one of these.
+struct TokenLimits {
+    std::string token_hash;
+    std::optional<WallTime> expires;
+    std::vector<std::string> messages;  // If it names any, or a consumer, it can send only these.
+    std::string consumer;               // If it names one, it can read nothing else.
+
+    [[nodiscard]] bool is_narrow() const { return !messages.empty() || !consumer.empty(); }
+    friend bool operator==(const TokenLimits&, const TokenLimits&) = default;
+};
+
 // A shard that a recovery has set back, perhaps to nothing. It takes no request and no message, and fires no timer,
 // until a gateway has given it the cluster's module, consumers, tables and erasures.
 struct SetBack {
@@ -117,6 +128,7 @@ struct MapOfProtocol9 {
     bool has_one_backup = false;
     std::vector<ServicePlace> services;
     std::vector<ChildInPlace> children;  // For the last of the shards: all that have been added since the upgrade.
+    std::vector<TokenLimits> token_limits;
     friend bool operator==(const MapOfProtocol9&, const MapOfProtocol9&) = default;
 };
 

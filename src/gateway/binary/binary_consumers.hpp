@@ -26,9 +26,9 @@ public:
     BinaryConsumers(Services& services, Outlet& outlet) : services_(services), outlet_(outlet) {}
 
     // These throw a Refusal. `outlet` shares the ownership of the session, which must outlive the call.
-    void take(const Token& token, const from_client::PutConsumer& frame, std::shared_ptr<Outlet> outlet);
-    void take(const Token& token, const from_client::Acknowledge& frame, std::shared_ptr<Outlet> outlet);
-    void take(const Token& token, const from_client::Consume& frame);
+    void take(const Grant& token, const from_client::PutConsumer& frame, std::shared_ptr<Outlet> outlet);
+    void take(const Grant& token, const from_client::Acknowledge& frame, std::shared_ptr<Outlet> outlet);
+    void take(const Grant& token, const from_client::Consume& frame);
 
     void resume();
     void stop(CallId id) { streams_.erase(id); }

@@ -319,6 +319,8 @@ private:
     }
 
     void pass_on(const from_client::Input& input, ByteView message, InputNotes notes) {
+        if (token_->limits.is_narrow()) require_message(*token_, name_of(message));
+        notes.caller = services_.caller_to_log(*token_);
         if (message.data() != input.message.data()) notes.digest = digest_from(hash64(input.message));
         // A message that is logged as it came means the same to every module.
         if (!input.message.empty() && message.data() != input.message.data()) services_.catalog.note_modules(notes);
@@ -327,6 +329,12 @@ private:
         if (!services_.calls().send_input(request, shared_from_this(), input.id, notes)) {
             on_failure(input.id, Failure::busy);
         }
+    }
+
+    // Empty for a blank.
+    [[nodiscard]] std::string_view name_of(ByteView message) const {
+        const Schema* const schema = message.empty() ? nullptr : services_.catalog.schema_of(message);
+        return schema == nullptr ? ByteView() : schema->find_message(schema::fingerprint_in(message))->name;
     }
 
     ByteView message_to_log(const from_client::Input& input) {
@@ -341,6 +349,7 @@ private:
 
     void on_frame(const from_client::Received& received) {
         require_role(*token_, TokenRole::send);
+        require_message(*token_, {});
         require_reach(*token_, received.to);
         checked_type_of(received.to);
         if (!producer_) return;
@@ -351,6 +360,7 @@ private:
     void on_frame(const from_client::SubscribeInEra& frame) { on_frame(frame.subscribe, frame.era); }
 
     void on_frame(const from_client::Subscribe& subscribe, std::optional<Era> era = std::nullopt) {
+        require_reading(*token_);
         require_reach(*token_, subscribe.process);
         checked_type_of(subscribe.process);
         on_frame(from_client::Unsubscribe{subscribe.id});
@@ -372,6 +382,7 @@ private:
     void on_frame(const from_client::Consume& consume) { consumers_.take(*token_, consume); }
 
     void on_frame(const from_client::Read& read) {
+        require_reading(*token_);
         require_reach(*token_, read.process);
         checked_type_of(read.process);
         if (static_cast<std::size_t>(read_caller_.use_count()) > limits::pending_reads) {

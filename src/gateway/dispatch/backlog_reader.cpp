@@ -20,12 +20,13 @@ std::uint32_t page_bytes_for(std::size_t shards) {
 }  // namespace
 
 BacklogReader::BacklogReader(Calls& calls, BacklogSink& sink, std::string consumer, std::string reach,
-                             std::optional<Bookmark> after)
+                             std::optional<Bookmark> after, std::optional<Range> part)
     : calls_(calls),
       sink_(&sink),
       consumer_(std::move(consumer)),
       reach_(std::move(reach)),
       after_(after),
+      part_(part),
       stream_(calls.unique_number()),
       delivered_(after.value_or(Bookmark{}).position) {}
 
@@ -134,7 +135,9 @@ void BacklogReader::ask(bool all) {
         // Until it is open, its position may be one of another history.
         const request::ReadBacklog read{consumer_, reach_,    after, is_open_ ? delivered_ : StreamPosition{},
                                         latest_,   page_bytes};
-        calls_.call(shard, request::FollowBacklog{read, stream_}, shared_from_this(), round_ << 32U | shard);
+        calls_.call(shard,
+                    part_ ? request::Any(request::FollowPart{read, *part_}) : request::FollowBacklog{read, stream_},
+                    shared_from_this(), round_ << 32U | shard);
     }
 }
 

@@ -31,7 +31,7 @@ class BacklogReader final : public Caller, public std::enable_shared_from_this<B
 public:
     // It begins with the first record that follows `after` and is not acknowledged.
     BacklogReader(Calls& calls, BacklogSink& sink, std::string consumer, std::string reach,
-                  std::optional<Bookmark> after);
+                  std::optional<Bookmark> after, std::optional<Range> part = std::nullopt);
 
     // Passes on what it can, and asks the shards that have more.
     void advance();
@@ -69,6 +69,7 @@ private:
     std::string consumer_;
     std::string reach_;
     std::optional<Bookmark> after_;
+    std::optional<Range> part_;
     std::uint64_t stream_;
     MapPtr map_;  // As it was when `issuer_` was last checked.
     std::optional<Issuer> issuer_;

@@ -64,9 +64,9 @@ void create_consumer(Exchange& exchange) {
 void post_acknowledgement(Exchange& exchange) {
     std::string id;
     read_json_fields(exchange.body, {{"id", &id}});
-    const std::string name = name_in(exchange);
-    acknowledge(exchange.services, exchange.token, name, required_bookmark(name, id),
-                replying(exchange, "acknowledged"));
+    const ConsumerPart part = checked_part(exchange.services, name_in(exchange), exchange.target.text("part"));
+    acknowledge(exchange.services, exchange.token, part.consumer, required_bookmark(part.scope, id),
+                replying(exchange, "acknowledged"), part.range);
 }
 
 void remove_consumer(Exchange& exchange) {

@@ -12,16 +12,16 @@ namespace {
 
 class ConsumerStream : public EventStream, protected BacklogSink {
 public:
-    ConsumerStream(Takeover takeover, const Exchange& exchange, Duration keepalive, std::string consumer,
+    ConsumerStream(Takeover takeover, const Exchange& exchange, Duration keepalive, ConsumerPart part,
                    std::optional<Bookmark> after)
-        : EventStream(std::move(takeover), exchange, keepalive), consumer_(std::move(consumer)), unsaid_(after) {}
+        : EventStream(std::move(takeover), exchange, keepalive), part_(std::move(part)), unsaid_(after) {}
 
     void on_all_sent() override {
         if (reader_) reader_->advance();
     }
 
 protected:
-    void start() override { reader_ = start_reader(services(), token(), consumer_, unsaid_, *this); }
+    void start() override { reader_ = start_reader(services(), token(), part_.consumer, unsaid_, *this, part_.range); }
 
     void on_detach() override {
         if (reader_) reader_->stop();
@@ -30,7 +30,7 @@ protected:
     virtual void append_id_line(Bookmark bookmark) {
         Buffer& out = events();
         out.append("id: ");
-        append_id(consumer_, bookmark, out);
+        append_id(part_.scope, bookmark, out);
         out.append("\n");
     }
 
@@ -58,7 +58,7 @@ private:
         append_id_line(after);
         Buffer& out = events();
         out.append(fmt::format("event: {}\ndata: {{\"after\":\"", event));
-        append_id(consumer_, after, out);
+        append_id(part_.scope, after, out);
         out.append("\"}\n\n");
     }
 
@@ -80,7 +80,7 @@ private:
         return true;
     }
 
-    std::string consumer_;
+    ConsumerPart part_;
     std::optional<Bookmark> unsaid_;
     std::shared_ptr<BacklogReader> reader_;
     bool lacks_module_ = false;
@@ -90,7 +90,7 @@ private:
 class PrefixStream final : public ConsumerStream, public std::enable_shared_from_this<PrefixStream> {
 public:
     PrefixStream(Takeover takeover, const Exchange& exchange, Duration keepalive, const ConsumerSpec& spec)
-        : ConsumerStream(std::move(takeover), exchange, keepalive, spec.name, std::nullopt), spec_(spec) {}
+        : ConsumerStream(std::move(takeover), exchange, keepalive, {spec.name}, std::nullopt), spec_(spec) {}
 
 private:
     void start() override {
@@ -119,12 +119,13 @@ private:
 }  // namespace
 
 void get_consumer_output(Exchange& exchange) {
-    std::string name = checked_consumer_name(exchange.target.segments().at(2));
+    ConsumerPart part = checked_part(exchange.services, checked_consumer_name(exchange.target.segments().at(2)),
+                                     exchange.target.text("part"));
     std::string id(exchange.header("Last-Event-ID").value_or(""));
     if (id.empty()) id = exchange.target.text("after").value_or("");
-    const std::optional<Bookmark> after = bookmark_of(name, id);
+    const std::optional<Bookmark> after = bookmark_of(part.scope, id);
     require_room_for_reader(exchange.services);
-    EventStream::open<ConsumerStream>(exchange, std::move(name), after);
+    EventStream::open<ConsumerStream>(exchange, std::move(part), after);
 }
 
 void get_outputs(Exchange& exchange) {

@@ -213,6 +213,7 @@ private:
     void authorize() const {
         require_role(token_, route_->role.value_or(TokenRole::admin));
         if (route_->scope == Route::Scope::whole_cluster) require_reach(token_, "");
+        require_within_limits(token_, *route_, target_);
         if (!target_.text(session_parameter)) return target_.allow_only(route_->parameters);
         target_.allow_only(fmt::format("{} {}", route_->parameters, session_parameter));
     }

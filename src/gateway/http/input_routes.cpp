@@ -43,8 +43,19 @@ struct JsonInput {
         if (calls.speaks(protocol_of_0_6)) notes.acknowledged = through;
     }
 
+    void set_skips(const Calls& calls, const Token& token, std::string_view after, std::uint64_t position) {
+        if (!calls.speaks(protocol_of_0_6)) throw Refusal("after: it can be used only after `tandem upgrade`");
+        if (notes.acknowledged) throw Refusal("give either after or acknowledged, not both");
+        notes.skips = {parse_count(after, "after"), position, reach_of(token)};
+        if (std::max(notes.skips->after, position) >= input.seq)
+            throw Refusal("after and position must be below the input's own number");
+    }
+
     // A key is anybody's to guess, so only the token that used it may repeat it and get the reply.
-    void set_message(Catalog& catalog, const Token& token, std::string_view name, std::string_view json) {
+    void set_message(Services& services, const Grant& token, std::string_view name, std::string_view json) {
+        require_message(token, name);
+        Catalog& catalog = services.catalog;
+        notes.caller = services.caller_to_log(token);
         try {
             input.message = catalog.input_from_json(input.process, name, json);
         } catch (const OutdatedInput& refusal) {
@@ -286,11 +297,13 @@ struct BatchLine {
     std::string producer;
 
     // The input's views last until the next line is read.
-    void read(std::string_view text, const Token& token, Services& services, JsonInput& into) {
+    void read(std::string_view text, const Grant& token, Services& services, JsonInput& into) {
         if (text.starts_with('['))
             throw Refusal("a batch is JSON Lines: one object on each line, and no array around them");
         RawJson body;
         RawJson acknowledged;
+        RawJson after;
+        std::uint64_t position = 0;
         std::uint64_t seq = 0;
         bool is_blank = false;
         type.clear();
@@ -300,6 +313,8 @@ struct BatchLine {
                                 {"producer", &producer},
                                 {"seq", &seq},
                                 {"acknowledged", &acknowledged, false},
+                                {"after", &after, false},
+                                {"position", &position, false},
                                 {"blank", &is_blank, false}});
         if (!is_blank && type.empty()) throw Refusal("type: missing");
         if (is_blank && !(type.empty() && body.text.empty())) throw Refusal("a blank has no type and no body");
@@ -307,8 +322,10 @@ struct BatchLine {
         into.input.process = to;
         into.set_number(producer, "producer", seq, "seq");
         if (!acknowledged.text.empty()) into.set_acknowledged(services.calls(), acknowledged.text, "acknowledged");
+        if (!after.text.empty()) into.set_skips(services.calls(), token, after.text, position);
+        if (after.text.empty() && position != 0) throw Refusal("position goes with after");
         checked_type_of(to);
-        if (!is_blank) into.set_message(services.catalog, token, type, body.text);
+        if (!is_blank) into.set_message(services, token, type, body.text);
     }
 };
 
@@ -348,7 +365,7 @@ private:
     }
 
     Services& services_;
-    Token token_;
+    Grant token_;
     std::string body_;
     std::vector<std::string_view> lines_;
     std::shared_ptr<Batch> batch_;
@@ -363,7 +380,7 @@ void post_input(Exchange& exchange) {
     const std::string process = exchange.process();
     JsonInput read{{process}};
     identify(exchange, read);
-    read.set_message(catalog, exchange.token, exchange.target.segments().at(5), exchange.body);
+    read.set_message(exchange.services, exchange.token, exchange.target.segments().at(5), exchange.body);
     auto caller = std::make_shared<SingleInput>(catalog, exchange.reply);
     if (exchange.services.calls().send_input(read.input, std::move(caller), 0, read.notes)) return;
     throw Refusal("this box holds too many unanswered inputs, so this one was not taken: send it again later",

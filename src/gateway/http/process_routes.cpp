@@ -27,10 +27,12 @@ struct Inspection {
     const schema::Process* type = nullptr;
     std::string state;
     schema::Problem problem;
+    bool names_enumerators = false;
 
     void add_state() {
         body.append(R"(,"state":)");
-        problem = schema::value_to_json(*schema, type->state, state, body);
+        problem = names_enumerators ? schema::value_with_names(*schema, type->state, state, body)
+                                    : schema::value_to_json(*schema, type->state, state, body);
     }
 
     void send(const Reply& reply) {
@@ -41,8 +43,9 @@ struct Inspection {
 };
 
 void reply_with_state(Services& services, const Reply& reply, const answer::State& state, std::string_view reach,
-                      bool with_state) {
+                      bool with_state, bool names_enumerators) {
     const auto inspection = std::make_shared<Inspection>();
+    inspection->names_enumerators = names_enumerators;
     inspection->body.append("{");
     append_process_members(services, state.process, reach, inspection->body);
     if (!with_state) return inspection->send(reply);
@@ -111,13 +114,14 @@ void get_process(Exchange& exchange) {
     const std::string process = exchange.process();
     const bool with_state = exchange.target.flag("state").value_or(true);
     const auto on_answer = [&services = exchange.services, reply = exchange.reply, process,
-                            reach = exchange.token.prefix, with_state](const answer::Any& answer) {
+                            reach = exchange.token.prefix, with_state,
+                            names = exchange.target.flag("enum_names").value_or(false)](const answer::Any& answer) {
         if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
             return reply.problem(Status::payload_too_large, refused->detail);
         }
         const auto* state = std::get_if<answer::State>(&answer);
         if (state == nullptr) return reply_not_running(reply, process);
-        reply_with_state(services, reply, *state, reach, with_state);
+        reply_with_state(services, reply, *state, reach, with_state, names);
     };
     if (!with_state) return exchange.ask(process, request::Read{process, false}, on_answer);
     read_state(exchange.services.calls(), process, caller_for(exchange.reply, on_answer));

@@ -30,7 +30,7 @@ constexpr Route of_the_map(Route route) {
 constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/processes/*/*/inputs/*", post_input, send, some_processes, "", limits::message_bytes},
     {verb::post, "/v1/inputs", post_inputs, send, some_processes, "", limits::batch_bytes},
-    {verb::get, "/v1/processes/*/*", get_process, read, some_processes, "state"},
+    {verb::get, "/v1/processes/*/*", get_process, read, some_processes, "state enum_names"},
     {verb::get, "/v1/processes/*/*/log", get_log, read},
     even_out_of_touch(
         {verb::get, "/v1/processes/*/*/output", get_output, read, some_processes, "after eras keepalive"}),
@@ -41,12 +41,14 @@ constexpr auto routes = std::to_array<Route>({
     {verb::put, "/v1/consumers/*", create_consumer, send},
     {verb::delete_, "/v1/consumers/*", remove_consumer, admin},
     even_out_of_touch(
-        {verb::get, "/v1/consumers/*/output", get_consumer_output, read, some_processes, "after keepalive"}),
-    {verb::post, "/v1/consumers/*/ack", post_acknowledgement, send},
+        {verb::get, "/v1/consumers/*/output", get_consumer_output, read, some_processes, "after keepalive part"}),
+    {verb::post, "/v1/consumers/*/ack", post_acknowledgement, send, some_processes, "part"},
     {verb::get, "/v1/processes", list_processes, read, some_processes, "prefix parked sort after limit"},
     {verb::get, "/v1/states", get_states, read, some_processes, "prefix fields mail"},
     {verb::get, "/v1/producers", list_producers, read, whole_cluster},
     {verb::get, "/v1/producers/*", get_producer, read, some_processes, "process prefix"},
+    {verb::get, "/v1/producers/*/position", get_position, read},
+    {verb::put, "/v1/producers/*/position", raise_position, send},
     {verb::get, "/v1/tables/*", get_table, read, whole_cluster},
     {verb::get, "/v1/services", list_services, read, whole_cluster},
     {verb::get, "/v1/schema", get_schema, read, some_processes, "encoded"},
@@ -110,6 +112,17 @@ const Route* find_route(verb method, const Target& target) {
     const auto* found = std::ranges::find_if(
         routes, [&](const Route& route) { return takes(route, method) && target.matches(route.pattern); });
     return found == routes.end() ? nullptr : found;
+}
+
+void require_within_limits(const Grant& grant, const Route& route, const Target& target) {
+    if (!grant.limits.is_narrow()) return;
+    if (route.pattern.starts_with("/v1/consumers/*"))
+        return require_consumer(grant, target.segments().at(2), route.method != verb::get);
+    const bool is_for_inputs =
+        route.handle == post_input || route.handle == post_inputs || route.handle == raise_position;
+    if (is_for_inputs || (route.pattern.starts_with("/v1/producers/*") && !grant.limits.messages.empty()))
+        return require_message(grant, {});
+    if (route.handle != get_schema && route.pattern != "/v1/session") require_reading(grant);
 }
 
 std::string methods_for(const Target& target) {

@@ -26,6 +26,8 @@ struct Route {
 
 // Null if there is none.
 const Route* find_route(boost::beast::http::verb method, const Target& target);
+// Throws a Refusal if the token names its messages or its consumer, and so may not use the route.
+void require_within_limits(const Grant& grant, const Route& route, const Target& target);
 // For an Allow header. Empty if no route has that path.
 std::string methods_for(const Target& target);
 
@@ -60,6 +62,8 @@ void resume_process(Exchange& exchange);
 void resume_all(Exchange& exchange);
 void list_producers(Exchange& exchange);
 void get_producer(Exchange& exchange);
+void get_position(Exchange& exchange);
+void raise_position(Exchange& exchange);
 void forget_producer(Exchange& exchange);
 void get_status(Exchange& exchange);
 void get_history(Exchange& exchange);

@@ -19,10 +19,12 @@ public:
     explicit TypeSpeller(const schema::Schema& schema) : schema_(schema) {}
 
     json::object take_structs() { return std::move(structs_); }
+    json::object take_enums() { return std::move(enums_); }
 
     std::string spell(schema::TypeId id) {
         const schema::Type& type = schema_.type(id);
         const auto part = [&](std::size_t place) { return spell(type.parts.at(place).type); };
+        if (const schema::Enum* const named = schema_.enum_of(id)) return spell_enum(type, *named);
         switch (type.kind) {
             case Kind::boolean:
                 return "bool";
@@ -71,6 +73,13 @@ private:
         return fmt::format("{}{}{}", kind, 8 * type.size, type.name.empty() ? "" : " (" + type.name + ")");
     }
 
+    std::string spell_enum(const schema::Type& type, const schema::Enum& named) {
+        json::object& enumerators = enums_[named.name].emplace_object();
+        for (const auto& [name, number] : named.enumerators) enumerators[name] = number;
+        return fmt::format("{} ({})", spell_number(type.kind == Kind::signed_integer ? "int" : "uint", type),
+                           named.name);
+    }
+
     void note_struct(const schema::Type& type) {
         if (!structs_.emplace(type.name, nullptr).second) return;  // It may hold itself.
         json::object fields;
@@ -80,6 +89,7 @@ private:
 
     const schema::Schema& schema_;
     json::object structs_;
+    json::object enums_;
 };
 
 }  // namespace
@@ -112,7 +122,8 @@ void get_schema(Exchange& exchange) {
                                                      {"processes", std::move(processes)},
                                                      {"tables", std::move(tables)},
                                                      {"services", std::move(services)},
-                                                     {"structs", speller.take_structs()}}));
+                                                     {"structs", speller.take_structs()},
+                                                     {"enums", speller.take_enums()}}));
 }
 
 }  // namespace tandem::gateway

@@ -4,6 +4,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
+#include "gateway/consumers.hpp"
 #include "gateway/http/browsers.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/map_changes.hpp"
@@ -16,8 +17,35 @@ namespace {
 
 namespace json = boost::json;
 
-json::object token_json(const Token& token) {
-    return {{"name", token.name}, {"role", word_for(token.role)}, {"prefix", token.prefix}};
+json::object token_json(const Map& map, const Token& token) {
+    json::object shown{{"name", token.name}, {"role", word_for(token.role)}, {"prefix", token.prefix}};
+    const TokenLimits* const limits = limits_of(map, token);
+    if (limits == nullptr) return shown;
+    if (limits->expires) shown["expires_ms"] = limits->expires->time_since_epoch() / std::chrono::milliseconds(1);
+    if (!limits->messages.empty()) shown["messages"] = json::array(limits->messages.begin(), limits->messages.end());
+    if (!limits->consumer.empty()) shown["consumer"] = limits->consumer;
+    return shown;
+}
+
+WallTime expiry_in(std::string_view seconds_text, WallTime now) {
+    constexpr std::uint64_t century = 100ULL * 365 * 24 * 3600;
+    const std::uint64_t seconds = parse_count(seconds_text, "expires_in_s");
+    if (seconds == 0 || seconds > century) throw Refusal("expires_in_s: expected from one second to 100 years");
+    return now + std::chrono::seconds(seconds);
+}
+
+void check_token_limits(const Map& map, const Token& token, const TokenLimits& limits) {
+    constexpr std::size_t most_message_bytes = 1024;  // Every box holds the map.
+    if (map.protocol < protocol_of_0_6)
+        throw Refusal("a token can expire, or name messages or a consumer, only after `tandem upgrade`",
+                      Status::conflict);
+    if (!limits.consumer.empty()) checked_consumer_name(limits.consumer);
+    if (std::ranges::count(limits.messages, "") != 0 || wire::encode(limits.messages).size() > most_message_bytes)
+        throw Refusal(fmt::format("messages: expected names of up to {} bytes together", most_message_bytes));
+    if (!limits.messages.empty() && token.role != TokenRole::send)
+        throw Refusal("messages: they go with the role send");
+    if (!limits.consumer.empty() && token.role == TokenRole::admin)
+        throw Refusal("consumer: it goes with the role read or send");
 }
 
 // A client that draws the secret itself can repeat its request, and so loses nothing with a lost answer.
@@ -39,7 +67,15 @@ void require_revocations(const Map& map) {
 void add_token(Exchange& exchange) {
     Token token;
     std::string role;
-    read_json_fields(exchange.body, {{"name", &token.name}, {"role", &role}, {"prefix", &token.prefix, false}});
+    TokenLimits narrowing;
+    RawJson expires;
+    read_json_fields(exchange.body, {{"name", &token.name},
+                                     {"role", &role},
+                                     {"prefix", &token.prefix, false},
+                                     {"expires_in_s", &expires, false},
+                                     {"messages", &narrowing.messages, false},
+                                     {"consumer", &narrowing.consumer, false}});
+    if (!expires.text.empty()) narrowing.expires = expiry_in(expires.text, exchange.services.control.now());
     const auto known_role = role_named(role);
     if (!known_role) throw Refusal(fmt::format("role: expected read, send or admin, got {}", excerpt(role)));
     if (token.name.empty() || token.name.size() > limits::key_bytes) {
@@ -49,8 +85,14 @@ void add_token(Exchange& exchange) {
     token.role = *known_role;
     const std::string secret = secret_for(exchange);
     token.hash = hash_of_token(secret);
-    make_change(exchange, change::AddToken{token}, [token, secret](const Map& map) {
-        json::object made = token_json(token);
+    change::Any addition = change::AddToken{token};
+    if (narrowing != TokenLimits{}) {
+        check_token_limits(exchange.services.map(), token, narrowing);
+        narrowing.token_hash = token.hash;
+        addition = change::AddLimitedToken{{token}, narrowing};
+    }
+    make_change(exchange, addition, [token, secret](const Map& map) {
+        json::object made = token_json(map, token);
         made["token"] = issued_secret(secret, map.version);
         return made;
     });
@@ -59,7 +101,8 @@ void add_token(Exchange& exchange) {
 void list_tokens(Exchange& exchange) {
     const Access& access = exchange.services.access;
     json::array tokens;
-    for (const Token& token : exchange.services.map().tokens) tokens.emplace_back(token_json(token));
+    for (const Token& token : exchange.services.map().tokens)
+        tokens.emplace_back(token_json(exchange.services.map(), token));
     exchange.reply.json(json::serialize(json::object{
         {"tokens", std::move(tokens)}, {"first_token_revoked", access.is_revoked({access.first_token()})}}));
 }

@@ -22,6 +22,9 @@ namespace tandem::schema {
 // `value` has no fingerprint: it is a process's state or a message's body.
 [[nodiscard]] Problem value_to_json(const Schema& schema, TypeId type, ByteView value, Buffer& out,
                                     const Schema* current = nullptr);
+// For people: as value_to_json and message_to_json, with each enumerator's name in place of its number.
+[[nodiscard]] Problem value_with_names(const Schema& schema, TypeId type, ByteView value, Buffer& out);
+[[nodiscard]] Problem message_with_names(const Schema& schema, ByteView message, Buffer& out);
 // Of a struct, only the fields that have these names.
 [[nodiscard]] Problem fields_to_json(const Schema& schema, TypeId type, ByteView value,
                                      std::span<const std::string> names, Buffer& out, const Schema* current);

@@ -202,6 +202,7 @@ Schema::Schema(ByteView description, std::size_t longest_list) : encoded_(descri
     check_tables(*this);
     services_ = services_in(*this);
     check_services(*this);
+    reads_caller_ = std::ranges::count(remarks(), description::remark::reads_caller, &description::Part::name) != 0;
 }
 
 std::string_view Schema::clock_of(TypeId id) const {
@@ -291,6 +292,14 @@ std::string explain_unaccepted(const Process& process, std::string_view message_
                        names_in(process.accepts));
 }
 
+std::string explain_unaccepted(const Schema& schema, const Process& process, std::string_view message_name) {
+    Process for_clients = process;
+    std::erase_if(for_clients.accepts, [&](const Message& each) {
+        return each.name != message_name && check_not_internal(schema, process, each).has_value();
+    });
+    return explain_unaccepted(for_clients, message_name);
+}
+
 Problem check_not_internal(const Schema& schema, const Process& process, const Message& message) {
     if (std::ranges::count(schema.rules(process).internal, message.fingerprint) == 0) return std::nullopt;
     return fmt::format("{} is internal to \"{}\": only processes and timers can send it", message.name, process.name);
@@ -300,7 +309,7 @@ Problem validate_input(const Schema& schema, const Process& process, ByteView me
     const Message* accepted = find_accepted(process, fingerprint_in(message));
     if (accepted == nullptr) {
         if (const Message* known = schema.find_message(fingerprint_in(message))) {
-            return explain_unaccepted(process, known->name);
+            return explain_unaccepted(schema, process, known->name);
         }
         return fmt::format(
             "the message's name or fields differ from the deployed module's; \"{}\" accepts: {}. "

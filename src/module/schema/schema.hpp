@@ -83,6 +83,7 @@ public:
     // Whether the process handles the message only as a reply to an ask, or as its purpose.
     [[nodiscard]] bool is_only_for_asks(const Process& process, const Message& message) const;
 
+    [[nodiscard]] bool reads_caller() const { return reads_caller_; }
     // Whether a service's refusal ends an ask of the process that has the purpose of this name.
     [[nodiscard]] bool refusal_ends_ask(const Process& process, std::string_view purpose) const;
 
@@ -108,6 +109,7 @@ private:
     std::vector<std::size_t> enum_places_;  // By type, and counted from 1.
     std::vector<Service> services_;
     bool has_remarks_ = false;
+    bool reads_caller_ = false;
 };
 
 // Of a type of process, a table or a service.
@@ -121,6 +123,8 @@ const Message* find_accepted(const Process& process, std::uint32_t fingerprint);
 std::string explain_unknown_process(const Schema& schema, std::string_view type_name);
 std::string explain_unknown_table(const Schema& schema, std::string_view name);
 std::string explain_unaccepted(const Process& process, std::string_view message_name);
+// The same for a client, whose list leaves out the internal messages.
+std::string explain_unaccepted(const Schema& schema, const Process& process, std::string_view message_name);
 
 // Whether a client may send this message, which the process accepts.
 [[nodiscard]] Problem check_not_internal(const Schema& schema, const Process& process, const Message& message);

@@ -45,6 +45,11 @@ public:
     JsonEncoder(const Schema& schema, const Schema* current, ByteView bytes, Path& path, Buffer& out)
         : schema_(schema), current_(current == &schema ? nullptr : current), in_(bytes), path_(path), out_(out) {}
 
+    JsonEncoder& naming_enumerators(bool names = true) {
+        names_enumerators_ = names;
+        return *this;
+    }
+
     void whole(TypeId id) {
         root_ = id;
         value(id, Width::compact);
@@ -97,6 +102,9 @@ private:
         const Type* type = &schema_.type(id);
         std::uint64_t bits = read_integer(in_, *type, width);
         if (is_date(*type)) return append_json_string(spell_date(*type, bits), out_);
+        if (const Enum* const named = names_enumerators_ ? schema_.enum_of(id) : nullptr) {
+            if (const auto* const one = find_number(*named, bits)) return append_json_string(one->name, out_);
+        }
         if (const Enum* const later = current_enum(id)) {
             const std::optional<std::uint64_t> renumbered = renumber(*schema_.enum_of(id), *later, bits);
             if (!renumbered) return append_json_string(spell_enumerator(*schema_.enum_of(id), bits), out_);
@@ -184,11 +192,28 @@ private:
     const Schema& schema_;
     const Schema* current_;
     TypeId root_ = 0;
+    bool names_enumerators_ = false;
     std::map<TypeId, const Enum*> current_enums_;
     Input in_;
     Path& path_;
     Buffer& out_;
 };
+
+Problem write_message(const Schema& schema, ByteView message, Buffer& out, const Schema* current,
+                      bool names_enumerators) {
+    const Message* known = schema.find_message(fingerprint_in(message));
+    if (known == nullptr) return explain_unknown_message(message);
+    Path path(Origin::module);
+    return attempt(known->name, path, out, [&] {
+        out.append("{\"type\":");
+        append_json_string(known->name, out);
+        out.append(",\"body\":");
+        JsonEncoder(schema, current, message.substr(fingerprint_size), path, out)
+            .naming_enumerators(names_enumerators)
+            .whole(known->type);
+        write_raw(out, '}');
+    });
+}
 
 }  // namespace
 
@@ -222,16 +247,17 @@ Problem fields_to_json(const Schema& schema, TypeId type, ByteView value, std::s
 }
 
 Problem message_to_json(const Schema& schema, ByteView message, Buffer& out, const Schema* current) {
-    const Message* known = schema.find_message(fingerprint_in(message));
-    if (known == nullptr) return explain_unknown_message(message);
+    return write_message(schema, message, out, current, /*names_enumerators=*/false);
+}
+
+Problem value_with_names(const Schema& schema, TypeId type, ByteView value, Buffer& out) {
     Path path(Origin::module);
-    return attempt(known->name, path, out, [&] {
-        out.append("{\"type\":");
-        append_json_string(known->name, out);
-        out.append(",\"body\":");
-        JsonEncoder(schema, current, message.substr(fingerprint_size), path, out).whole(known->type);
-        write_raw(out, '}');
-    });
+    return attempt(schema.type(type).name, path, out,
+                   [&] { JsonEncoder(schema, nullptr, value, path, out).naming_enumerators().whole(type); });
+}
+
+Problem message_with_names(const Schema& schema, ByteView message, Buffer& out) {
+    return write_message(schema, message, out, nullptr, /*names_enumerators=*/true);
 }
 
 }  // namespace tandem::schema

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/rare.hpp"
+#include "runtime/consume/parts.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/limits.hpp"
 
@@ -39,6 +40,39 @@ void drop_acknowledged(Turn& turn, Consumer& consumer) {
     if (through == life.acknowledged || fullness(turn, consumer) == 0) return;
     for (ConsumerLife::Stream& stream : life.streams) stream.delivered = std::max(stream.delivered, life.acknowledged);
     consumer.backlog.drop_through(block_site(turn), life.acknowledged);
+}
+
+const AcknowledgedParts* find_parts(const ShardState& shard, const Consumer& consumer) {
+    const std::vector<AcknowledgedParts>& all = shard.later.since_9.acknowledged_parts;
+    const auto found = std::ranges::find(all, consumer.spec.name, &AcknowledgedParts::consumer);
+    return found == all.end() ? nullptr : &*found;
+}
+
+// It goes by the records, since a part that has none never acknowledges anything.
+void drop_what_parts_have_acknowledged(Turn& turn, Consumer& consumer) {
+    constexpr std::size_t page_bytes = 64 * limits::kib;
+    const AcknowledgedParts* const parts = find_parts(turn.shard, consumer);
+    if (parts == nullptr) return;
+    StreamPosition through;
+    for (bool goes_on = true; goes_on;) {
+        Buffer page;
+        goes_on = consumer.backlog.read(through, page_bytes, page).has_value();
+        for (wire::Reader in(page.view()); !in.done();) {
+            const StreamPosition next = in.get<KeptRecord>().position();
+            if (next > std::max(consumer.life.acknowledged, acknowledged_in(*parts, {next.point, next.point + 1ULL}))) {
+                goes_on = false;
+                break;
+            }
+            through = next;
+        }
+    }
+    // As for any acknowledgement, the streams of the whole keep their records while there is room.
+    const bool is_full = fullness(turn, consumer) != 0;
+    for (ConsumerLife::Stream& stream : consumer.life.streams) {
+        if (is_full) stream.delivered = std::max(stream.delivered, through);
+        through = std::min(through, stream.delivered);
+    }
+    consumer.backlog.drop_through(block_site(turn), through);
 }
 
 // Returns the position up to which the stream can be given no records.
@@ -262,6 +296,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::Acknowledge& a
     if (turn.shard.protocol >= protocol_of_true_answers) {
         consumer->life.acknowledged = std::max(consumer->life.acknowledged, acknowledge.through);
         drop_acknowledged(turn, *consumer);
+        drop_what_parts_have_acknowledged(turn, *consumer);
     } else {
         consumer->backlog.drop_through(block_site(turn), acknowledge.through);
     }
@@ -273,9 +308,56 @@ void serve_consumer(Turn& turn, Subscriber client, const request::DeleteConsumer
     Consumer* const consumer = find_reached(turn, client, deletion);
     if (consumer == nullptr) return;
     consumer->backlog = Backlog();
+    std::erase_if(turn.shard.later.since_9.acknowledged_parts,
+                  [&](const AcknowledgedParts& parts) { return parts.consumer == deletion.consumer; });
     let_go_if_there_is_room(turn, *consumer);
     drop_consumers_if(turn.shard, [&](const Consumer& each) { return &each == consumer; });
     turn.answer(client, answer::Done{});
+}
+
+AcknowledgedParts& acknowledged_parts_of(ShardState& shard, std::string_view consumer) {
+    std::vector<AcknowledgedParts>& all = shard.later.since_9.acknowledged_parts;
+    const auto found = std::ranges::find(all, consumer, &AcknowledgedParts::consumer);
+    return found != all.end() ? *found : all.emplace_back(std::string(consumer));
+}
+
+void serve_consumer(Turn& turn, Subscriber client, const request::FollowPart& follow) {
+    if (turn.shard.protocol < protocol_of_0_6) return turn.answer(client, answer::Busy{});
+    Consumer* const consumer = find_reached(turn, client, follow.read);
+    if (consumer == nullptr) return;
+    note_read(turn, *consumer, follow.read);
+    if (turn.outputs == nullptr) return;
+    if (turn.outputs->size() > limits::answer_bytes) return turn.answer(client, answer::Busy{});
+    answer::Followed followed{.page = {.latest = consumer->latest, .restored_from = consumer->restored_from},
+                              .from = consumer->life.acknowledged,
+                              .birth = consumer->life.birth,
+                              .restored_birth = consumer->life.restored_birth};
+    if (const AcknowledgedParts* const parts = find_parts(turn.shard, *consumer))
+        followed.from = std::max(followed.from, acknowledged_in(*parts, follow.part));
+    Buffer page;
+    if (follow.part.overlaps(turn.layout().range_of(turn.shard.id)))
+        followed.page.stop =
+            consumer->backlog.read(std::max(follow.read.after, followed.from), follow.read.page_bytes, page);
+    Buffer of_part;
+    for_each_kept(page.view(), [&](const KeptRecord& record, ByteView bytes) {
+        if (follow.part.contains(point_of(record.process))) of_part.append(bytes);
+    });
+    followed.page.records = of_part.view();
+    turn.answer(client, followed);
+}
+
+void serve_consumer(Turn& turn, Subscriber client, const request::AcknowledgePart& of_part) {
+    if (turn.shard.protocol < protocol_of_0_6) return turn.answer(client, answer::Busy{});
+    request::Acknowledge whole = of_part.acknowledge;
+    Consumer* const consumer = find_reached(turn, client, whole);
+    if (consumer == nullptr) return;
+    catch_up(*consumer, turn.shard.now);
+    if (whole.through.stamp <= consumer->latest) {  // Otherwise the next step refuses it.
+        AcknowledgedParts& parts = acknowledged_parts_of(turn.shard, whole.consumer);
+        acknowledge_part(parts, of_part.part, whole.through);
+        whole.through = acknowledged_in(parts, all_points);
+    }
+    serve_consumer(turn, client, whole);
 }
 
 std::vector<BacklogSummary> summarize_backlogs(const ShardState& shard, const Workspace& workspace) {

@@ -70,6 +70,10 @@ void serve_consumer(Turn& turn, Subscriber client, const request::ReadBacklog& r
 void serve_consumer(Turn& turn, Subscriber client, const request::FollowBacklog& follow);
 void serve_consumer(Turn& turn, Subscriber client, const request::Acknowledge& acknowledge);
 void serve_consumer(Turn& turn, Subscriber client, const request::DeleteConsumer& deletion);
+void serve_consumer(Turn& turn, Subscriber client, const request::FollowPart& follow);
+void serve_consumer(Turn& turn, Subscriber client, const request::AcknowledgePart& of_part);
+// Made if there are none.
+AcknowledgedParts& acknowledged_parts_of(ShardState& shard, std::string_view consumer);
 
 // Of all but the transient consumers.
 std::vector<BacklogSummary> summarize_backlogs(const ShardState& shard, const Workspace& workspace);

@@ -118,6 +118,8 @@ std::vector<BacklogPart> backlog_parts(const ShardState& shard) {
         }
         add_ready(item::Backlog{consumer.spec.name, kept_after(consumer.backlog.tail(), life.acknowledged)});
     });
+    if (shard.protocol >= protocol_of_0_6) add_ready(item::Positions{shard.later.since_9.positions});
+    for (const AcknowledgedParts& acknowledged : shard.later.since_9.acknowledged_parts) add_ready(acknowledged);
     return parts;
 }
 

@@ -7,10 +7,12 @@
 #include "protocol/notice.hpp"
 #include "protocol/parcel.hpp"
 #include "protocol/plain_ids.hpp"
+#include "runtime/consume/parts.hpp"
 #include "runtime/consume/saving.hpp"
 #include "runtime/execute/inputs.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/outside/positions.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/estate.hpp"
 
@@ -129,6 +131,16 @@ public:
     bool operator()(const item::ConsumerBirth& birth) { return restore_birth(shard_, birth); }
     bool operator()(const item::Acknowledged& saved) { return restore_acknowledgement(shard_, saved); }
     bool operator()(const item::Backlog& part) { return restore_backlog(turn_, part); }
+
+    bool operator()(const item::Positions& saved) {
+        restore_positions(shard_, saved);
+        return true;
+    }
+
+    bool operator()(const AcknowledgedParts& saved) {
+        if (shard_.protocol >= protocol_of_0_6) acknowledge_parts(acknowledged_parts_of(shard_, saved.consumer), saved);
+        return true;
+    }
 
     bool operator()(const auto& /*of_a_scan*/) { return false; }
 

@@ -151,6 +151,8 @@ public:
         return value;
     }
 
+    [[nodiscard]] ByteView caller() const { return event_.cause == Cause::input ? event_.sender : ByteView(); }
+
     void exit() {
         digest("exit");
         handled_.exits = true;

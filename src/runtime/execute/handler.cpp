@@ -78,6 +78,7 @@ constinit const abi::Calls node_calls{
     .table = [](abi::Context* context, std::uint32_t fingerprint,
                 const void** value) { return call_of(context).table(fingerprint, *value); },
     .scratch = &thread_scratch,
+    .caller = [](abi::Context* context) { return to_abi(call_of(context).caller()); },
 };
 
 std::optional<abi::Status> call_undoably(Turn& turn, Process& process, const RunningStep& step, abi::Context& context,

@@ -12,6 +12,7 @@
 #include "runtime/execute/producer_expiry.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/outside/positions.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -178,9 +179,26 @@ private:
         } else if (input_.seq == next) {
             return true;
         } else if (input_.seq > next) {
+            if (notes_.skips) return skips_numbers(*notes_.skips, next);
             answer(answer::Gap{next});
         } else {
             answer_for_used_number(next);
+        }
+        return false;
+    }
+
+    // Those between belong to other processes, unless this one lacks an earlier input.
+    [[gnu::noinline]] bool skips_numbers(const input_note::Skips& skips, std::uint64_t next) {
+        if (shard_.protocol < protocol_of_0_6) {
+            answer(answer::Busy{});
+        } else if (const schema::Problem problem = check_name(turn_, input_.process)) {
+            answer(answer::Refused{*problem});
+        } else if (skips.after >= next || position_of(shard_, input_.producer, skips.reach) < skips.position) {
+            answer(answer::Gap{std::max(skips.after, next)});
+        } else {
+            if (process_ == nullptr) process_ = &shard_.processes.find_or_add(input_.process);
+            process_->producers.skip_through(input_.producer, input_.seq - 1);
+            return true;
         }
         return false;
     }
@@ -262,7 +280,7 @@ private:
             return answer(answer::Refused{"when its turn came, the input was invalid or did not start its process"});
         }
         turn_.workspace.reply.clear();
-        if (!deliver(turn_, *process_, {Cause::input, {}, input_.message, key_.low, input_.seq})) {
+        if (!deliver(turn_, *process_, {Cause::input, notes_.caller, input_.message, key_.low, input_.seq})) {
             if (!process_->instance) shard_.processes.tidy(*process_);
             return answer(answer::Refused{check_input(turn_, input_).value_or(unloadable)});
         }

@@ -22,7 +22,7 @@ Parking describe_parking(const Turn& turn, const Ties& ties, const Parked& parke
     Parking parking{.reason = parked.reason, .since = parked.since, .kept = ties.mail.size()};
     if (parked.why == Parked::Why::event && !ties.mail.empty()) {
         const Event failed = ties.mail.front();
-        parking.sender = failed.sender;
+        parking.sender = failed.sending_process();
         parking.message_type =
             name_of_message(turn.shard, turn.workspace.programs, schema::fingerprint_in(opened(failed.message)));
         if (detail == Detail::full) parking.message = opened(failed.message);

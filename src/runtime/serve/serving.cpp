@@ -15,6 +15,7 @@
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/outside/call_queues.hpp"
+#include "runtime/outside/positions.hpp"
 #include "runtime/serve/erasing.hpp"
 #include "runtime/serve/guards.hpp"
 #include "runtime/serve/listing.hpp"
@@ -63,6 +64,7 @@ public:
 
     void operator()(const request::ForgetProducer& forget) {
         forget_producer(turn_, forget.producer);
+        forget_positions(shard_, forget.producer);
         answer(answer::Done{});
     }
 
@@ -177,6 +179,11 @@ public:
     void operator()(const request::ListConsumers& /*list*/) {
         if (turn_.outputs != nullptr) answer(answer::Backlogs{summarize_backlogs(shard_, turn_.workspace)});
     }
+
+    void operator()(const request::FollowPart& follow) { serve_consumer(turn_, client_, follow); }
+    void operator()(const request::AcknowledgePart& acknowledge) { serve_consumer(turn_, client_, acknowledge); }
+    void operator()(const request::RaisePosition& raise) { serve_position(turn_, client_, raise); }
+    void operator()(const request::ReadPosition& read) { serve_position(turn_, client_, read); }
 
     void operator()(const request::TakeCalls& take) { serve_calls(turn_, client_, take); }
     void operator()(const request::AnswerCall& outcome) { serve_calls(turn_, client_, outcome); }

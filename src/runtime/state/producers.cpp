@@ -117,6 +117,11 @@ void Producers::advance_other(ProducerId producer, InputDigest digest) {
     other.disputed = false;
 }
 
+void Producers::skip_through(ProducerId producer, std::uint64_t seq) {
+    advance(producer, /*digest=*/0);
+    (is_first(producer) ? first_numbering_ : find(producer)->numbering).seq = seq;
+}
+
 void Producers::keep_latest_digest(ProducerId producer, std::optional<std::uint64_t> acknowledged) {
     if (!acknowledged) {
         if (Other* const other = find(producer); other != nullptr && other->open) other->open->drop_digests();

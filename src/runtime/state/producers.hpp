@@ -48,6 +48,8 @@ public:
     void advance(ProducerId producer, InputDigest digest) {
         is_first(producer) ? first_numbering_.advance(digest) : advance_other(producer, digest);
     }
+    // Uses up all its numbers through that one, with no input.
+    void skip_through(ProducerId producer, std::uint64_t seq);
     // After `advance`, with what that input said of the answers that its producer has.
     void note_acknowledged(ProducerId producer, std::optional<std::uint64_t> through) {
         if (through || others_) keep_latest_digest(producer, through);

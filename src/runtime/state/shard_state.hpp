@@ -57,6 +57,9 @@ struct StateOfProtocol9 {
         surveys.clear();
         passed_survey.reset();
     }
+    std::vector<ProducerPosition> positions;
+    bool has_restored_positions = false;
+    std::vector<AcknowledgedParts> acknowledged_parts;
     friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
 };
 

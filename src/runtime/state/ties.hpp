@@ -23,12 +23,13 @@ enum class Cause : std::uint8_t { input, message, timer, exit, broadcast };
 template <class Text>
 struct BasicEvent {
     Cause cause = Cause::input;
-    Text sender;
+    Text sender;  // For an input, the name of the token that sent it, if that is logged.
     Text message;
     ProducerId producer{};  // This and `seq` are for an input.
     std::uint64_t seq = 0;  // In the mail, an exit that no watch has accepted yet has the id of its letter here.
 
     [[nodiscard]] BasicEvent<ByteView> view() const { return {cause, sender, message, producer, seq}; }
+    [[nodiscard]] ByteView sending_process() const { return cause == Cause::input ? ByteView() : ByteView(sender); }
     [[nodiscard]] bool is_from_process() const { return cause == Cause::message || cause == Cause::broadcast; }
 };
 using Event = BasicEvent<ByteView>;

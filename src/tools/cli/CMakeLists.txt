@@ -8,7 +8,7 @@ target_link_libraries(tandem_cli PRIVATE CLI11::CLI11)
 
 add_executable(tandem main.cpp)
 target_link_libraries(tandem PRIVATE tandem_cli tandem_node)
-add_dependencies(tandem tandem-bench)
+add_dependencies(tandem tandem-bench tandem-bridge)
 install(TARGETS tandem)
 
 # Or each process would spend two fifths of its start in relocating the sanitizers' tables.

@@ -1,5 +1,6 @@
 #include "tools/cli/admin_commands.hpp"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
@@ -35,6 +36,17 @@ void report_deploy(const Session& session, const rest::Response& response, const
     for (const json::value& change : changes) say("  {}", brief(change, std::string::npos));
 }
 
+std::string limits_text(const json::value& token) {
+    std::vector<std::string> limits;
+    if (const json::value& messages = field(token, "messages"); !messages.is_null())
+        limits.push_back(fmt::format("sends {}", fmt::join(json::value_to<std::vector<std::string>>(messages), ",")));
+    if (!field(token, "consumer").is_null()) limits.push_back("reads " + text_at(token, "consumer"));
+    if (const auto expires = static_cast<std::time_t>(count_at(token, "expires_ms") / 1000); expires != 0)
+        limits.push_back(fmt::format("{} {:%F %T} UTC", expires <= std::time(nullptr) ? "expired" : "expires",
+                                     fmt::gmtime(expires)));
+    return fmt::format("{}", fmt::join(limits, "; "));
+}
+
 }  // namespace
 
 void deploy(Session& session, const std::filesystem::path& module, const DeployOptions& options) {
@@ -56,7 +68,14 @@ void rollback(Session& session, const DeployOptions& options) {
 }
 
 void create_token(Session& session, const TokenOptions& options) {
-    const json::object body{{"name", options.name}, {"role", options.role}, {"prefix", options.prefix}};
+    require_in_module(session, options.prefix, options.messages);
+    const bool is_narrow = !options.messages.empty() || !options.consumer.empty();
+    const std::string_view usual_role = is_narrow ? "send" : "read";
+    json::object body{
+        {"name", options.name}, {"role", options.role.empty() ? usual_role : options.role}, {"prefix", options.prefix}};
+    if (options.expires_in_seconds) body["expires_in_s"] = *options.expires_in_seconds;
+    if (!options.messages.empty()) body["messages"] = json::value_from(options.messages);
+    if (!options.consumer.empty()) body["consumer"] = options.consumer;
     const rest::Response response =
         session.change({"POST", "/v1/tokens", json::serialize(body), {{"Tandem-Seed", make_token()}}});
     // The secret alone, so that a script can capture it.
@@ -68,9 +87,9 @@ void list_tokens(Session& session) {
     if (session.wants_json()) return say_json(response.body);
     const json::value answer = response.json();
     Table table;
-    table.add({"NAME", "ROLE", "PROCESSES"});
+    table.add({"NAME", "ROLE", "PROCESSES", "LIMITS"});
     for (const json::value& token : list_at(answer, "tokens")) {
-        table.add({text_at(token, "name"), text_at(token, "role"), text_at(token, "prefix") + "*"});
+        table.add({text_at(token, "name"), text_at(token, "role"), text_at(token, "prefix") + "*", limits_text(token)});
     }
     table.print();
 }

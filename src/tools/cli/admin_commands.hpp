@@ -39,8 +39,11 @@ void rotate(Session& session);
 
 struct TokenOptions {
     std::string name;
-    std::string role = "read";
+    std::string role;  // If it is empty: send for a token with messages or a consumer, and else read.
     std::string prefix;
+    std::optional<std::uint64_t> expires_in_seconds;
+    std::vector<std::string> messages;
+    std::string consumer;
 };
 void create_token(Session& session, const TokenOptions& options);
 void list_tokens(Session& session);

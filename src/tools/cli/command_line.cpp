@@ -83,6 +83,7 @@ public:
         add_token_commands();
         add_service_commands();
         add_consumer_commands();
+        add_bridge_command();
         add_backup_commands();
         add_tools();
         read_numbers_as_decimal(app_);
@@ -396,10 +397,24 @@ private:
         CLI::App& create = remote(token, "create", "Make a token and print its secret, which is shown only once",
                                   [this](Session& session) { create_token(session, token_); });
         create.add_option("NAME", token_.name, "Who it is for")->required();
-        create.add_option("--role", token_.role, "Each includes those before it")
-            ->check(CLI::IsMember({"read", "send", "admin"}))
-            ->capture_default_str();
+        create
+            .add_option("--role", token_.role,
+                        "Each includes those before it. By default read, or send with --messages or --consumer")
+            ->check(CLI::IsMember({"read", "send", "admin"}));
         create.add_option("--prefix", token_.prefix, "Only processes whose names start so");
+        const std::map<std::string, std::uint64_t> seconds{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
+        create.add_option("--expires", token_.expires_in_seconds, "How long it lasts, such as 90d, 12h, 30m or 45s")
+            ->transform(CLI::AsNumberWithUnit(seconds, CLI::AsNumberWithUnit::UNIT_REQUIRED).description(""))
+            ->type_name("TIME");
+        create.add_option("--messages", token_.messages, "It may send only these")
+            ->type_name("NAME,...")
+            ->allow_extra_args(false)
+            ->delimiter(',');
+        create
+            .add_option("--consumer", token_.consumer,
+                        "It may read and acknowledge this consumer, and read nothing else")
+            ->type_name("NAME")
+            ->check(check_fits_header);
         remote(token, "list", "List the tokens", list_tokens);
         remote(token, "revoke", "End a token and its streams",
                [this](Session& session) { revoke_token(session, name_); })
@@ -449,6 +464,13 @@ private:
                [this](Session& session) { delete_consumer(session, name_); })
             .add_option("NAME", name_, "The consumer's name")
             ->required();
+    }
+
+    void add_bridge_command() {
+        CLI::App& bridge =
+            command(app_, "bridge", "Carry records from or to Kafka: see `tandem bridge kafka --help`", nullptr);
+        bridge.fallthrough(false)->prefix_command();
+        actions_[&bridge] = [this, &bridge]() -> int { become_bridge(session_, bridge.remaining()); };
     }
 
     void add_backup_commands() {

@@ -1,6 +1,7 @@
 #include "tools/cli/outside_commands.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/json.hpp>
@@ -8,6 +9,7 @@
 
 #include "io/config/text_file.hpp"
 #include "tools/cli/terminal.hpp"
+#include "tools/launch/installation.hpp"
 
 namespace tandem::cli {
 namespace {
@@ -103,6 +105,19 @@ void list_consumers(Session& session) {
 
 void delete_consumer(Session& session, const std::string& name) {
     session.report(session.change({"DELETE", consumer_path(name)}), fmt::format("Deleted {} and its backlog.", name));
+}
+
+void become_bridge(const SessionOptions& session, std::vector<std::string> arguments) {
+    // Unlike arguments, these are not shown to the machine's other users. NOLINTBEGIN(concurrency-mt-unsafe)
+    if (!session.cluster_file.empty()) ::setenv("TANDEM_CLUSTER", session.cluster_file.c_str(), 1);
+    if (!session.token.empty()) ::setenv("TANDEM_TOKEN", session.token.c_str(), 1);
+    // NOLINTEND(concurrency-mt-unsafe)
+    std::string program = bridge_program();
+    std::vector<char*> words{program.data()};
+    for (std::string& argument : arguments) words.push_back(argument.data());
+    words.push_back(nullptr);
+    ::execv(program.c_str(), words.data());
+    throw std::system_error(errno, std::generic_category(), "cannot run " + program);
 }
 
 }  // namespace tandem::cli

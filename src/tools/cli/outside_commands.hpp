@@ -1,4 +1,4 @@
-// `tandem service` and `tandem consumer`. Each throws if it fails.
+// `tandem service`, `tandem consumer` and `tandem bridge`. Each throws if it fails.
 #pragma once
 
 #include "tools/cli/session.hpp"
@@ -26,5 +26,8 @@ struct ConsumerOptions {
 void set_consumer(Session& session, const ConsumerOptions& options);
 void list_consumers(Session& session);
 void delete_consumer(Session& session, const std::string& name);
+
+// Replaces this program with `tandem-bridge`.
+[[noreturn]] void become_bridge(const SessionOptions& session, std::vector<std::string> arguments);
 
 }  // namespace tandem::cli

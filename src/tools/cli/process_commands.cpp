@@ -163,7 +163,8 @@ void tail(Session& session, const TailOptions& options) {
 void inspect(Session& session, const std::string& process) {
     constexpr unsigned too_large = 413;
     const std::string path = rest::process_path(process);
-    const rest::Response whole = session.client().call({.target = path});
+    rest::Response whole = session.client().call({.target = path + (session.wants_json() ? "" : "?enum_names=true")});
+    if (whole.status == 400) whole = session.client().call({.target = path});  // A box of 0.5.1 has no such parameter.
     if (!whole.ok() && whole.status != too_large) throw std::runtime_error(whole.problem());
     const rest::Response response = whole.ok() ? whole : session.ask({.target = path + "?state=false"});
     if (session.wants_json()) return say_json(response.body);

@@ -120,4 +120,27 @@ const json::array& list_at(const json::value& object, std::string_view name) {
     return value.is_null() ? absent : value.as_array();
 }
 
+void require_in_module(Session& session, std::string_view prefix, const std::vector<std::string>& messages) {
+    if (prefix.empty() && messages.empty()) return;
+    const rest::Response response = session.client().call({.target = "/v1/schema"});
+    if (!response.ok()) return;
+    const boost::json::value schema = response.json();
+    std::vector<std::string> types;
+    std::vector<std::string> unknown = messages;
+    bool is_matched = false;
+    for (const auto& [type, process] : schema.at("processes").as_object()) {
+        const std::string start = types.emplace_back(type) + '/';
+        if (!start.starts_with(prefix) && !prefix.starts_with(start)) continue;
+        is_matched = true;
+        for (const boost::json::value& name : list_at(process, "accepts"))
+            std::erase(unknown, name.as_string().c_str());
+    }
+    if (!is_matched) {
+        throw std::runtime_error(fmt::format("no process's name can start with \"{}\"; the module has the types: {}",
+                                             prefix, fmt::join(types, ", ")));
+    }
+    if (!unknown.empty())
+        throw std::runtime_error(fmt::format("no process under \"{}\" takes {} from clients", prefix, unknown.front()));
+}
+
 }  // namespace tandem::cli

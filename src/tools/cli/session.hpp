@@ -45,6 +45,10 @@ private:
     rest::Client client_;
 };
 
+// Throws if the running module has no process under the prefix, or none that takes one of the messages from clients.
+// A cluster that has no module, or cannot say, passes.
+void require_in_module(Session& session, std::string_view prefix, const std::vector<std::string>& messages = {});
+
 // Asks every endpoint at once. An answer is missing if it did not come in time.
 std::vector<std::optional<rest::Response>> statuses_at(const ClusterFile& cluster,
                                                        std::span<const std::string> endpoints, Duration patience);

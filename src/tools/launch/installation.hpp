@@ -21,6 +21,10 @@ inline std::filesystem::path bench_program() {
     return installation_prefix() / "bin/tandem-bench";
 }
 
+inline std::filesystem::path bridge_program() {
+    return installation_prefix() / "bin/tandem-bridge";
+}
+
 inline std::filesystem::path grid_module() {
     return installation_prefix() / "lib/tandem/grid.so";
 }

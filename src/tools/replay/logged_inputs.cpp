@@ -59,7 +59,7 @@ public:
                 if (!notes.producer.empty()) producers_.try_emplace(input.producer, notes.producer);
                 // A refused input leaves its number or key free for another.
                 if (listed_.emplace(input.process, input.producer, input.seq, hash64(input.message)).second)
-                    say(line_of(input, time));
+                    say(line_of(input, notes.caller, time));
             };
             wire::for_each_frame<event::Any>(unpack_events(packed, scratch).value_or(""),
                                              wire::Overloaded{on_request, [](const auto& /*other*/) {}});
@@ -74,9 +74,10 @@ private:
     };
 
     // A producer's name is logged only with its first input to a process.
-    [[nodiscard]] std::string line_of(const request::Input& input, WallTime time) const {
+    [[nodiscard]] std::string line_of(const request::Input& input, ByteView caller, WallTime time) const {
         std::string line = fmt::format(R"({{"time":"{}","to":{},"message":{})", time_text(time),
                                        json_string(input.process), message_json(input.message));
+        if (!caller.empty()) line += R"(,"caller":)" + json_string(caller);
         if (input.seq == 0) return line + "}";
         const auto name = producers_.find(input.producer);
         return fmt::format(R"({},"producer":{},"seq":{}}})", line,

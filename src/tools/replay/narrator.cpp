@@ -24,13 +24,15 @@ std::string shortened(std::string_view text) {
     return fmt::format("{}... ({} bytes)", text.substr(0, longest_text), text.size());
 }
 
-std::string state_json(const runtime::Process* process) {
+std::string state_json(const runtime::Process* process, const ReplayOptions& options) {
     if (process == nullptr || !process->instance) return "null";
     Buffer state;
     Buffer json;
     process->save_state(state);
     const runtime::ProcessType& type = process->instance.type();
-    const auto problem = schema::value_to_json(type.program->schema(), type.description->state, state.view(), json);
+    const schema::Schema& schema = type.program->schema();
+    const auto problem = options.json ? value_to_json(schema, type.description->state, state.view(), json)
+                                      : value_with_names(schema, type.description->state, state.view(), json);
     return problem ? json_string(*problem) : std::string(json.view());
 }
 
@@ -53,6 +55,15 @@ void Narrator::begin() {
     say_state("begin", options_.at || options_.since ? "At " + time_text(time) : "In the latest snapshot");
 }
 
+void Narrator::notice_deploy() {
+    const runtime::Program* const before = std::exchange(program_, shard_.program);
+    if (before == nullptr || before == program_ || program_ == nullptr) return;
+    const std::string time = time_text(shard_.now);
+    const std::string module = fmt::format("{:016x}", static_cast<std::uint64_t>(program_->hash()));
+    say(fmt::format("{} a deploy switches to the module {}", time, module), "deploy",
+        fmt::format(R"("time":"{}","module":"{}")", time, module));
+}
+
 void Narrator::end(bool log_goes_on) {
     std::string lead_in = fmt::format("After {} event{}", events_, events_ == 1 ? "" : "s");
     if (options_.at) {
@@ -64,17 +75,23 @@ void Narrator::end(bool log_goes_on) {
 
 void Narrator::before_event(const runtime::Process& process, const runtime::Event& event) {
     if (process.name != options_.process) return;
+    notice_deploy();
     constexpr std::array causes{"input", "message", "timer", "exit"};
     const std::string_view cause = causes.at(static_cast<std::size_t>(event.cause));
     const std::string time = time_text(shard_.now);
     const std::string message = message_json(event.message);
     const auto entry = static_cast<std::uint64_t>(shard_.position.index);
-    const std::string from = event.cause == runtime::Cause::message ? fmt::format(" from {}", event.sender) : "";
+    const bool has_caller = event.cause == runtime::Cause::input && !event.sender.empty();
+    const bool has_sender = event.cause == runtime::Cause::message ||
+                            (event.cause == runtime::Cause::timer && event.sender != process.name);
+    const std::string from =
+        has_caller || has_sender ? fmt::format(" {} {}", has_caller ? "by" : "from", event.sender) : "";
     ++events_;
     say(fmt::format("#{} {} entry {}: {}{} {}", events_, time, entry, cause, from, shortened(message)), "event",
-        fmt::format(R"("number":{},"time":"{}","entry":{},"cause":"{}","sender":{},"message":{})", events_, time, entry,
-                    cause, json_string(event.sender), message));
-    state_before_ = state_json(&process);
+        fmt::format(R"("number":{},"time":"{}","entry":{},"cause":"{}","sender":{},"message":{}{})", events_, time,
+                    entry, cause, json_string(event.sending_process()), message,
+                    has_caller ? R"(,"caller":)" + json_string(event.sender) : ""));
+    state_before_ = state_json(&process, options_);
     tandem_replay_event(events_);
 }
 
@@ -104,7 +121,7 @@ void Narrator::on_effect(const runtime::Process& process, Effect effect, std::st
 
 void Narrator::after_event(const runtime::Process& process, bool exits) {
     if (process.name != options_.process) return;
-    std::vector<Change> changes = changes_between(state_before_, state_json(&process));
+    std::vector<Change> changes = changes_between(state_before_, state_json(&process, options_));
     const std::size_t count = changes.size();
     if (!options_.json) changes.resize(std::min(count, most_changes_as_text));
     for (const auto& [path, before, after] : changes) {
@@ -129,7 +146,7 @@ void Narrator::say(std::string_view text, std::string_view kind, std::string_vie
 }
 
 void Narrator::say_state(std::string_view kind, std::string_view lead_in) const {
-    const std::string state = state_json(shard_.processes.find(options_.process));
+    const std::string state = state_json(shard_.processes.find(options_.process), options_);
     say(fmt::format("{}, {} is {}", lead_in, options_.process, state == "null" ? "not running" : shortened(state)),
         kind, fmt::format(R"("entry":{},"state":{})", static_cast<std::uint64_t>(shard_.position.index), state));
 }
@@ -138,7 +155,8 @@ std::string Narrator::message_json(ByteView message) const {
     const runtime::Program* const program = program_knowing(shard_, programs_, schema::fingerprint_in(message));
     if (program == nullptr) return "null";
     Buffer json;
-    const schema::Problem problem = schema::message_to_json(program->schema(), message, json);
+    const schema::Problem problem = options_.json ? message_to_json(program->schema(), message, json)
+                                                  : message_with_names(program->schema(), message, json);
     return problem ? json_string(*problem) : std::string(json.view());
 }
 

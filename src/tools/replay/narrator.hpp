@@ -22,6 +22,8 @@ public:
     [[nodiscard]] std::uint64_t events() const { return events_; }
 
     void begin();
+    // Tells of a switch to another module since the last call.
+    void notice_deploy();
     // Unless the log goes on, nothing shows that the disk has all that happened until the time asked for.
     void end(bool log_goes_on);
 
@@ -39,6 +41,7 @@ private:
     runtime::ShardState& shard_;
     runtime::Programs& programs_;
     std::uint64_t events_;
+    const runtime::Program* program_ = nullptr;
     std::string state_before_;  // As JSON.
 };
 

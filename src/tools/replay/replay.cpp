@@ -138,6 +138,7 @@ std::optional<Progress> tell_part(ShardId id, const Chain& chain, runtime::Works
         // While the process moves, nothing happens to it, so its state on arrival is also that at the time asked for.
         if (options.at && entry.time > *options.at && (was_here || !goes_on)) break;
         if (was_here && entry.time >= options.since.value_or(WallTime{})) begin_to_tell();
+        if (workspace.observer != nullptr) narrator.notice_deploy();
         runtime::Turn turn{shard, workspace, nullptr, parks};
         runtime::execute(turn, entry);
         const std::optional<runtime::Mismatch> cause = turn.finding ? turn.finding->cause : std::nullopt;
@@ -156,6 +157,7 @@ std::optional<Progress> tell_part(ShardId id, const Chain& chain, runtime::Works
         throw std::runtime_error(fmt::format("{} was then in another shard, whose log is not here", options.process));
     }
     begin_to_tell();
+    narrator.notice_deploy();
     narrator.end(log_goes_on);
     return std::nullopt;
 }

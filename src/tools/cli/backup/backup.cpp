@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 #include <future>
 #include <numeric>
+#include <thread>
 
 #include "client/rest/layout_json.hpp"
 #include "protocol/cut_items.hpp"
@@ -229,7 +230,12 @@ void restore(Session& session, const std::filesystem::path& folder) {
         });
     }
     const std::time_t taken = std::chrono::system_clock::to_time_t(manifest.taken);
-    session.report(session.change({"POST", path + "/end"}),
+    const rest::Response ended = session.change({"POST", path + "/end"});
+    // Shards tell the status a moment after they have answered, and until then it would call the restore unfinished.
+    const Instant limit = steady_now() + std::chrono::seconds(5);
+    while (field(session.status(), "restore") != "held" && steady_now() < limit)
+        std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    session.report(ended,
                    fmt::format("Restored the backup of {:%F %T} UTC into {}. Its state can be read, but nothing runs "
                                "until `tandem release`.",
                                fmt::gmtime(taken), count_of(shards, "shard", "shards")));

@@ -95,6 +95,7 @@ void export_states(Session& session, const ExportOptions& options) {
     // This also finds a box that serves.
     const std::uint64_t total =
         count_at(session.ask({.target = "/v1/processes?limit=1&prefix=" + prefix}).json(), "total");
+    if (total == 0) require_in_module(session, options.prefix);
     std::optional<Progress> progress;
     if (::isatty(STDOUT_FILENO) != 1) progress.emplace("Exporting", total);
 

@@ -1,0 +1,45 @@
+// For producers whose numbers run through all processes, as a log's offsets do. From protocol 9 on.
+//
+// Such a producer's *position* is a number up to which all its inputs have their outcomes. Every shard keeps one, and
+// the lowest counts. A cut or a recovery takes each shard at a different moment, so a position that lay in only one
+// shard could be ahead of the inputs that another has.
+#pragma once
+
+#include <vector>
+
+#include "base/wire.hpp"
+
+namespace tandem {
+
+struct ProducerPosition {
+    wire::Fixed64 producer{};
+    std::uint64_t reach = 0;  // A hash of the token's prefix, or zero. A token can speak only for what it reaches.
+    std::uint64_t through = 0;
+    friend bool operator==(const ProducerPosition&, const ProducerPosition&) = default;
+};
+
+namespace request {
+
+// For every shard. It raises the position if that has reached `from`, and is answered by ProducersPosition.
+struct RaisePosition {
+    ProducerPosition to;
+    std::uint64_t from = 0;
+    ByteView name;  // The producer's, for listing.
+};
+
+// For every shard. Answered by ProducersPosition.
+struct ReadPosition {
+    wire::Fixed64 producer{};
+    std::uint64_t reach = 0;
+};
+
+}  // namespace request
+
+namespace answer {
+
+struct ProducersPosition {
+    std::uint64_t through = 0;
+};
+
+}  // namespace answer
+}  // namespace tandem

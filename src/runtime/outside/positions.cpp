@@ -1,0 +1,65 @@
+#include "runtime/outside/positions.hpp"
+
+#include <fmt/format.h>
+
+namespace tandem::runtime {
+namespace {
+
+constexpr std::size_t most_positions = 10'000;
+
+// They are kept in this order.
+auto owner_of_position(const ProducerPosition& position) {
+    return std::pair(position.producer, position.reach);
+}
+
+auto place_of_position(auto& positions, const ProducerPosition& wanted) {
+    return std::ranges::lower_bound(positions, owner_of_position(wanted), {}, owner_of_position);
+}
+
+std::uint64_t position_in(const std::vector<ProducerPosition>& positions, const ProducerPosition& wanted) {
+    const auto found = place_of_position(positions, wanted);
+    return found != positions.end() && owner_of_position(*found) == owner_of_position(wanted) ? found->through : 0;
+}
+
+}  // namespace
+
+void serve_position(Turn& turn, Subscriber client, const request::RaisePosition& raise) {
+    if (turn.shard.protocol < protocol_of_0_6) return turn.answer(client, answer::Busy{});
+    std::vector<ProducerPosition>& positions = turn.shard.later.since_9.positions;
+    const std::uint64_t before = position_in(positions, raise.to);
+    if (before < raise.from || before >= raise.to.through)
+        return turn.answer(client, answer::ProducersPosition{before});
+    if (before != 0) {
+        *place_of_position(positions, raise.to) = raise.to;
+    } else if (positions.size() < most_positions) {
+        positions.insert(place_of_position(positions, raise.to), raise.to);
+        turn.shard.producer_names.add(raise.to.producer, raise.name, turn.shard.protocol);
+    } else {
+        return turn.answer(client, answer::Refused{fmt::format("a cluster keeps {} positions: delete some producers",
+                                                               most_positions)});
+    }
+    turn.answer(client, answer::ProducersPosition{raise.to.through});
+}
+
+void serve_position(Turn& turn, Subscriber client, const request::ReadPosition& read) {
+    turn.answer(client, answer::ProducersPosition{position_of(turn.shard, read.producer, read.reach)});
+}
+
+void forget_positions(ShardState& shard, ProducerId producer) {
+    std::erase_if(shard.later.since_9.positions, [&](const auto& each) { return each.producer == producer; });
+}
+
+void restore_positions(ShardState& shard, const item::Positions& saved) {
+    if (shard.protocol < protocol_of_0_6) return;
+    StateOfProtocol9& state = shard.later.since_9;
+    if (!std::exchange(state.has_restored_positions, true)) state.positions = saved.positions;
+    for (ProducerPosition& each : state.positions)
+        each.through = std::min(each.through, position_in(saved.positions, each));
+    std::erase_if(state.positions, [](const ProducerPosition& each) { return each.through == 0; });
+}
+
+std::uint64_t position_of(const ShardState& shard, ProducerId producer, std::uint64_t reach) {
+    return position_in(shard.later.since_9.positions, {producer, reach});
+}
+
+}  // namespace tandem::runtime

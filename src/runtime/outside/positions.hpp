@@ -1,0 +1,17 @@
+// A shard's part of the producers' positions (protocol/position_requests.hpp).
+#pragma once
+
+#include "protocol/cut_items.hpp"
+#include "runtime/execute/turn.hpp"
+
+namespace tandem::runtime {
+
+void serve_position(Turn& turn, Subscriber client, const request::RaisePosition& raise);
+void serve_position(Turn& turn, Subscriber client, const request::ReadPosition& read);
+void forget_positions(ShardState& shard, ProducerId producer);
+// Keeps the lowest that any of the backup's shards had.
+void restore_positions(ShardState& shard, const item::Positions& saved);
+
+std::uint64_t position_of(const ShardState& shard, ProducerId producer, std::uint64_t reach);
+
+}  // namespace tandem::runtime

@@ -1,0 +1,227 @@
+// Reads a topic as a member of a consumer group, with a thread for each partition that it is given. The group only
+// shares out the work: nothing goes wrong if two bridges read one partition.
+#include <fmt/format.h>
+
+#include <atomic>
+#include <boost/json/object.hpp>
+#include <list>
+#include <thread>
+
+#include "tools/kafka/bridges.hpp"
+#include "tools/kafka/partition_feeder.hpp"
+
+namespace tandem::kafka {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t records_in_a_batch = 4000;
+constexpr Duration position_interval = 1s;  // Storing it costs a commit on every shard.
+constexpr int poll_ms = 100;
+
+// Otherwise a typing mistake would send the whole topic to that for bad records.
+void check_destination(const InOptions& options, PatientClient& client) {
+    const std::string type = options.to.substr(0, options.to.find('/'));
+    const boost::json::object processes = client.ask({.target = "/v1/schema"}).at("processes").as_object();
+    if (!processes.contains(type))
+        throw std::runtime_error(fmt::format("--to: the module has no process type {:?}", type));
+    const boost::json::array& accepted = processes.at(type).at("accepts").as_array();
+    if (std::ranges::count(accepted, boost::json::value(options.message)) == 0)
+        throw std::runtime_error(fmt::format("--message: {} takes no {:?} from clients", type, options.message));
+}
+
+class GroupMember {
+public:
+    GroupMember(const InOptions& options, RefusedTopic& refused) : options_(options), refused_(refused) {
+        // A full queue stops librdkafka's fetching for a whole second, so its limit is in bytes alone.
+        const Settings usual{{"group.id", options.name},        {"session.timeout.ms", "6000"},
+                             {"heartbeat.interval.ms", "1000"}, {"queued.min.messages", "10000000"},
+                             {"fetch.wait.max.ms", "100"},      {"check.crcs", "true"}};
+        const Settings required{
+            {"auto.offset.reset", "error"}, {"enable.auto.offset.store", "false"}, {"enable.partition.eof", "false"}};
+        Config config = make_config(usual, options.settings, required);
+        rd_kafka_conf_set_opaque(config.get(), this);
+        rd_kafka_conf_set_rebalance_cb(config.get(), on_rebalance);
+        handle_ = make_handle(RD_KAFKA_CONSUMER, std::move(config));
+        rd_kafka_poll_set_consumer(handle_.get());
+        const Partitions topics(rd_kafka_topic_partition_list_new(1));
+        rd_kafka_topic_partition_list_add(topics.get(), options.topic.c_str(), RD_KAFKA_PARTITION_UA);
+        if (const rd_kafka_resp_err_t error = rd_kafka_subscribe(handle_.get(), topics.get()))
+            throw std::runtime_error(fmt::format("cannot subscribe to {}: {}", options.topic, rd_kafka_err2str(error)));
+    }
+    GroupMember(const GroupMember&) = delete;
+    GroupMember& operator=(const GroupMember&) = delete;
+    ~GroupMember() {
+        has_ended_ = true;
+        readers_.clear();
+        rd_kafka_consumer_close(handle_.get());
+    }
+
+    // Throws the first failure of any partition.
+    void run() {
+        while (!is_interrupted() && !has_ended_) {
+            if (const Record news{rd_kafka_consumer_poll(handle_.get(), poll_ms)}) check_news(*news);
+        }
+        const std::lock_guard lock(mutex_);
+        if (failure_) std::rethrow_exception(failure_);
+    }
+
+private:
+    struct Reader {
+        std::int32_t partition = 0;
+        Queue queue;
+        std::jthread thread;
+    };
+
+    static void on_rebalance(rd_kafka_t* handle, rd_kafka_resp_err_t event, rd_kafka_topic_partition_list_t* list,
+                             void* member) {
+        GroupMember& self = *static_cast<GroupMember*>(member);
+        const std::span partitions(list->elems, static_cast<std::size_t>(list->cnt));
+        const bool is_given = event == RD_KAFKA_RESP_ERR__ASSIGN_PARTITIONS;
+        self.guarded([&] { is_given ? self.start_readers(partitions) : self.stop_readers(partitions); });
+        if (is_given && self.has_ended_) list->cnt = 0;  // Some may have no offset.
+        if (std::string_view(rd_kafka_rebalance_protocol(handle)) != "COOPERATIVE") {
+            rd_kafka_assign(handle, is_given ? list : nullptr);
+        } else if (auto* error =
+                       (is_given ? rd_kafka_incremental_assign : rd_kafka_incremental_unassign)(handle, list)) {
+            rd_kafka_error_destroy(error);
+        }
+        list->cnt = static_cast<int>(partitions.size());
+    }
+
+    void guarded(const auto& work) {
+        try {
+            work();
+        } catch (const Stopped&) {
+            has_ended_ = has_ended_ || is_interrupted();
+        } catch (...) {
+            const std::lock_guard lock(mutex_);
+            if (!failure_) failure_ = std::current_exception();
+            has_ended_ = true;
+        }
+    }
+
+    // librdkafka gets over most errors by itself.
+    void check_news(const rd_kafka_message_t& news) const {
+        const std::string text =
+            news.err == RD_KAFKA_RESP_ERR_NO_ERROR ? "a record came out of turn" : rd_kafka_message_errstr(&news);
+        switch (news.err) {
+            case RD_KAFKA_RESP_ERR__TRANSPORT:
+            case RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN:
+            case RD_KAFKA_RESP_ERR__RESOLVE:
+            case RD_KAFKA_RESP_ERR__TIMED_OUT:
+            case RD_KAFKA_RESP_ERR__MAX_POLL_EXCEEDED:
+            case RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART:
+                return log("Kafka: {}", text);
+            default:  // After some of these, such as a failed checksum, it would go on past records.
+                throw std::runtime_error(fmt::format("cannot read partition {} of {} at offset {}: {}", news.partition,
+                                                     options_.topic, news.offset, text));
+        }
+    }
+
+    std::int64_t first_offset(std::int32_t partition, std::uint64_t position, const PatientClient& client) const {
+        if (position == 0) return RD_KAFKA_OFFSET_BEGINNING;
+        std::int64_t oldest = 0;
+        std::int64_t end = 0;
+        while (rd_kafka_query_watermark_offsets(handle_.get(), options_.topic.c_str(), partition, &oldest, &end,
+                                                2000) != RD_KAFKA_RESP_ERR_NO_ERROR)
+            client.pause(200ms);
+        const auto offset = static_cast<std::int64_t>(position);
+        if (offset > end) {
+            throw std::runtime_error(fmt::format(
+                "the cluster has had partition {} of {} up to offset {}, but that ends at {}. If the topic has been "
+                "made anew, give another --name",
+                partition, options_.topic, offset, end));
+        }
+        if (offset >= oldest) return offset;
+        const std::string gap = fmt::format("Kafka no longer has the offsets {} to {} of partition {} of {}", offset,
+                                            oldest - 1, partition, options_.topic);
+        if (!options_.accepts_gap) throw std::runtime_error(gap + ". To go on without them, give --accept-gap");
+        log("{}. Going on without them.", gap);
+        return oldest;
+    }
+
+    void start_readers(std::span<rd_kafka_topic_partition_t> partitions) {
+        PatientClient client(options_.cluster, 0, [this] { return is_interrupted() || has_ended_; });
+        for (rd_kafka_topic_partition_t& given : partitions) {
+            client.pause({});
+            const std::string path = position_path(producer_of(options_, given.partition));
+            const auto position = client.ask({.target = path}).at("position").to_number<std::uint64_t>();
+            given.offset = first_offset(given.partition, position, client);
+            Reader& reader = readers_.emplace_back(
+                given.partition, Queue(rd_kafka_queue_get_partition(handle_.get(), given.topic, given.partition)));
+            rd_kafka_queue_forward(reader.queue.get(), nullptr);
+            reader.thread = std::jthread([this, &reader, position](const std::stop_token& stop) {
+                guarded([&] { read_partition(reader, position, stop); });
+            });
+            log("Reading partition {} of {} from offset {}.", given.partition, options_.topic, position);
+        }
+    }
+
+    void stop_readers(std::span<const rd_kafka_topic_partition_t> partitions) {
+        const auto is_taken = [&](const Reader& reader) {
+            return std::ranges::count(partitions, reader.partition, &rd_kafka_topic_partition_t::partition) != 0;
+        };
+        for (Reader& reader : readers_) {
+            if (is_taken(reader)) reader.thread.request_stop();
+        }
+        readers_.remove_if(is_taken);
+    }
+
+    // Waits only for the first.
+    [[nodiscard]] std::vector<Record> take_records(const Reader& reader) const {
+        std::vector<Record> records;
+        for (int wait_ms = poll_ms; records.size() < records_in_a_batch; wait_ms = 0) {
+            Record record(rd_kafka_consume_queue(reader.queue.get(), wait_ms));
+            if (!record) break;
+            record->err == RD_KAFKA_RESP_ERR_NO_ERROR ? records.push_back(std::move(record)) : check_news(*record);
+        }
+        return records;
+    }
+
+    void read_partition(const Reader& reader, std::uint64_t position, const std::stop_token& stop) {
+        const auto is_stopped = [&] { return stop.stop_requested() || is_interrupted() || has_ended_; };
+        PatientClient client(options_.cluster, static_cast<std::size_t>(reader.partition), is_stopped);
+        PartitionFeeder feeder(options_, reader.partition, position, client, refused_);
+        for (Instant stored_at; !is_stopped();) {
+            feeder.feed(take_records(reader));
+            if (steady_now() - stored_at < position_interval && !is_stopped()) continue;
+            stored_at = steady_now();
+            feeder.store_position();
+            if (std::exchange(position, feeder.position()) != feeder.position()) show_position(reader, position);
+        }
+    }
+
+    // For tools that watch a group's lag. The bridge never reads it.
+    void show_position(const Reader& reader, std::uint64_t position) const {
+        const Partitions offsets(rd_kafka_topic_partition_list_new(1));
+        rd_kafka_topic_partition_list_add(offsets.get(), options_.topic.c_str(), reader.partition)->offset =
+            static_cast<std::int64_t>(position);
+        rd_kafka_offsets_store(handle_.get(), offsets.get());
+    }
+
+    const InOptions& options_;
+    RefusedTopic& refused_;
+    std::atomic<bool> has_ended_ = false;
+    std::mutex mutex_;
+    std::exception_ptr failure_;
+    Handle handle_;
+    std::list<Reader> readers_;
+};
+
+}  // namespace
+
+void bridge_in(const InOptions& options) {
+    RefusedTopic refused(options);
+    PatientClient client(options.cluster, 0, is_interrupted);
+    check_destination(options, client);
+    while (!is_interrupted()) {
+        try {
+            GroupMember(options, refused).run();
+        } catch (const WentBack&) {
+            log("The cluster has gone back, so the bridge reads again from its positions.");
+        }
+    }
+}
+
+}  // namespace tandem::kafka

@@ -1,0 +1,118 @@
+// Writes a consumer's records to a topic, and acknowledges each only once Kafka has it and all before it.
+#include <fmt/format.h>
+
+#include <array>
+#include <future>
+
+#include "client/rest/output_reader.hpp"
+#include "module/schema/json_reader.hpp"
+#include "tools/kafka/bridges.hpp"
+#include "tools/kafka/running.hpp"
+
+namespace tandem::kafka {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration acknowledgement_interval = 100ms;  // Each costs a commit on every shard.
+constexpr std::uint64_t records_between_polls = 1024;
+
+class ConsumerWriter {
+public:
+    explicit ConsumerWriter(const OutOptions& options)
+        : options_(options),
+          path_("/v1/consumers/" + rest::percent_encode(options.consumer)),
+          query_(options.part.empty() ? "" : "part=" + rest::percent_encode(options.part) + "&") {}
+
+    void run() {
+        client_.ask({.target = path_});
+        rest::OutputReader reader(starting_at(options_.cluster, std::strtoul(options_.part.c_str(), nullptr, 10)),
+                                  {fmt::format("{}/output?{}", path_, query_)});
+        log("Writing the records of {} to {}.", options_.consumer, options_.topic);
+        for (std::string trouble; !is_interrupted();) {
+            const std::optional<rest::Event> event = reader.next(10ms);
+            if (event) take(*event);
+            if (event && writer_.written() % records_between_polls != 0 && steady_now() < next_mark_) continue;
+            tend(0);
+            if (std::exchange(trouble, reader.trouble()).empty() && !trouble.empty())
+                log("Waiting for the cluster: {}", trouble);
+        }
+        // So that a bridge which is stopped in good order writes nothing twice.
+        for (const Instant limit = steady_now() + 10s; steady_now() < limit && !is_settled();) {
+            next_mark_ = {};
+            tend(10);
+        }
+    }
+
+private:
+    struct Mark {
+        std::uint64_t written = 0;
+        std::string id;
+    };
+
+    void take(const rest::Event& event) {
+        if (event.name == "reset") return log("The cluster has been restored or recovered. Numbers may come again.");
+        if (!event.name.empty()) return log("Another reader of {} has acknowledged some records.", options_.consumer);
+        std::string_view body;
+        std::array<Header, 4> headers{
+            {{"tandem-number"}, {"tandem-plain-id"}, {"tandem-type"}, {"tandem-id", event.whole_id}}};
+        schema::JsonReader json(event.data, event.data.size());
+        json.object([&](std::string_view key) {
+            if (key == "process") return static_cast<void>(process_ = json.string());
+            if (key == "type") return static_cast<void>(headers[2].value = type_ = json.string());
+            if (key == "number") return static_cast<void>(headers[0].value = headers[1].value = json.number());
+            if (key == "plain_id") return static_cast<void>(headers[1].value = json.number());
+            const bool is_body = key == "body";
+            const std::string_view value = json.skip();
+            if (is_body) body = value;
+        });
+        while (!writer_.write(process_, body, headers)) {
+            tend(10);
+            client_.pause({});
+        }
+        latest_id_ = event.whole_id;
+    }
+
+    [[nodiscard]] bool is_settled() const {
+        return marked_ == writer_.written() && marks_.empty() && !acknowledging_.valid();
+    }
+
+    void tend(int wait_ms) {
+        writer_.poll(wait_ms);
+        if (steady_now() >= next_mark_ && marked_ != writer_.written()) {
+            marked_ = writer_.written();
+            marks_.push_back({marked_, latest_id_});
+            next_mark_ = steady_now() + acknowledgement_interval;
+        }
+        if (acknowledging_.valid() && acknowledging_.wait_for(0s) == std::future_status::ready) acknowledging_.get();
+        if (acknowledging_.valid()) return;
+        std::string id;
+        for (; !marks_.empty() && marks_.front().written <= writer_.confirmed(); marks_.pop_front())
+            id = std::move(marks_.front().id);
+        if (id.empty()) return;
+        acknowledging_ = std::async(std::launch::async, [this, id] {
+            client_.ask({"POST", fmt::format("{}/ack?{}", path_, query_), fmt::format(R"({{"id":"{}"}})", id)});
+        });
+    }
+
+    const OutOptions& options_;
+    std::string path_;
+    std::string query_;
+    Writer writer_{options_.settings, options_.topic};
+    PatientClient client_{options_.cluster, 0, is_interrupted};
+    std::string process_;
+    std::string type_;
+    std::string latest_id_;
+    std::uint64_t marked_ = 0;
+    Instant next_mark_;
+    std::deque<Mark> marks_;  // Ids to acknowledge, each once Kafka has so many records.
+    std::future<void> acknowledging_;
+};
+
+}  // namespace
+
+void bridge_out(const OutOptions& options) {
+    ConsumerWriter(options).run();
+}
+
+}  // namespace tandem::kafka

@@ -1,0 +1,72 @@
+// librdkafka's objects with owners, its settings, and a writer that says how far Kafka has its records.
+#pragma once
+
+#include <librdkafka/rdkafka.h>
+
+#include <deque>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+namespace tandem::kafka {
+
+template <auto Destroy>
+struct Destroyer {
+    void operator()(auto* object) const { Destroy(object); }
+};
+using Config = std::unique_ptr<rd_kafka_conf_t, Destroyer<rd_kafka_conf_destroy>>;
+using Handle = std::unique_ptr<rd_kafka_t, Destroyer<rd_kafka_destroy>>;
+using Queue = std::unique_ptr<rd_kafka_queue_t, Destroyer<rd_kafka_queue_destroy>>;
+using Record = std::unique_ptr<rd_kafka_message_t, Destroyer<rd_kafka_message_destroy>>;
+using Partitions = std::unique_ptr<rd_kafka_topic_partition_list_t, Destroyer<rd_kafka_topic_partition_list_destroy>>;
+
+using Settings = std::map<std::string, std::string>;
+
+// The file has lines of NAME=VALUE, and may be empty. Throws std::runtime_error, and never quotes a value.
+Settings read_settings(const std::string& brokers, const std::filesystem::path& file);
+// The user's `given` settings override the `usual` ones. They are refused if they differ from the `required`.
+Config make_config(const Settings& usual, const Settings& given, const Settings& required);
+Handle make_handle(rd_kafka_type_t type, Config config);
+
+std::string_view key_of(const rd_kafka_message_t& record);
+std::string_view value_of(const rd_kafka_message_t& record);
+
+struct Header {
+    const char* name;
+    std::string_view value;
+};
+
+// Writes to one topic, in order for each key, and tries for as long as it takes. For one thread at a time.
+class Writer {
+public:
+    Writer(const Settings& given, const std::string& topic);
+    Writer(const Writer&) = delete;
+    Writer& operator=(const Writer&) = delete;
+    ~Writer() = default;
+
+    // False, with nothing written, if too many wait: poll, and try again. It keeps the headers of `original`, if any.
+    [[nodiscard]] bool write(std::string_view key, std::string_view value, std::span<const Header> headers,
+                             const rd_kafka_message_t* original = nullptr);
+    // Throws std::runtime_error if Kafka has refused a record.
+    void poll(int wait_ms);
+
+    [[nodiscard]] std::uint64_t written() const { return confirmed_ + is_confirmed_.size(); }
+    // So many of the first records are on all of their partitions' in-sync replicas.
+    [[nodiscard]] std::uint64_t confirmed() const { return confirmed_; }
+
+private:
+    static void on_delivery(rd_kafka_t* handle, const rd_kafka_message_t* record, void* writer);
+    [[nodiscard]] std::string explain(std::string_view key, rd_kafka_resp_err_t error) const;
+
+    std::string topic_name_;
+    std::uint64_t confirmed_ = 0;
+    std::deque<bool> is_confirmed_;  // Of the later ones. Each record points to its place, which a deque never moves.
+    std::optional<std::string> failure_;
+    Handle handle_;
+    std::unique_ptr<rd_kafka_topic_t, Destroyer<rd_kafka_topic_destroy>> topic_;
+};
+
+}  // namespace tandem::kafka

@@ -1,0 +1,66 @@
+#include "tools/kafka/running.hpp"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+namespace tandem::kafka {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::atomic<bool> has_been_interrupted = false;
+
+}  // namespace
+
+ClusterFile starting_at(ClusterFile cluster, std::size_t first_box) {
+    std::vector<std::string>& endpoints = cluster.endpoints;
+    std::ranges::rotate(endpoints, endpoints.begin() + static_cast<std::ptrdiff_t>(first_box % endpoints.size()));
+    return cluster;
+}
+
+void log_line(std::string_view line) {
+    fmt::print(stderr, "{:%FT%TZ} {}\n", fmt::gmtime(std::time(nullptr)), line);
+}
+
+void catch_interruptions() {
+    // A second signal ends the program at once, which is as safe.
+    struct sigaction action {};
+    action.sa_handler = [](int /*signal*/) { has_been_interrupted = true; };
+    action.sa_flags = static_cast<int>(SA_RESETHAND);
+    for (const int signal : {SIGINT, SIGTERM}) ::sigaction(signal, &action, nullptr);
+    std::signal(SIGPIPE, SIG_IGN);
+}
+
+bool is_interrupted() {
+    return has_been_interrupted;
+}
+
+PatientClient::PatientClient(ClusterFile cluster, std::size_t first_box, std::function<bool()> is_stopped)
+    : client_(starting_at(std::move(cluster), first_box), 15s), is_stopped_(std::move(is_stopped)) {}
+
+rest::Response PatientClient::call(const rest::Request& request) {
+    for (std::string told;; pause(500ms)) {
+        try {
+            return client_.call(request, 3s);
+        } catch (const rest::Unreachable& error) {
+            if (std::exchange(told, error.what()) != error.what()) log("Waiting for the cluster: {}", told);
+        }
+    }
+}
+
+boost::json::value PatientClient::ask(const rest::Request& request) {
+    const rest::Response response = call(request);
+    if (!response.ok()) throw std::runtime_error(response.problem());
+    return response.json();
+}
+
+void PatientClient::pause(Duration length) const {
+    if (is_stopped_()) throw Stopped();
+    std::this_thread::sleep_for(length);
+}
+
+}  // namespace tandem::kafka

@@ -1,0 +1,46 @@
+// What both bridges share: their log, their end, and asking the cluster for as long as it takes.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <functional>
+
+#include "client/rest/client.hpp"
+
+namespace tandem::kafka {
+
+void log_line(std::string_view line);
+
+template <class... Args>
+void log(fmt::format_string<Args...> format, Args&&... args) {
+    log_line(fmt::format(format, std::forward<Args>(args)...));
+}
+
+// From now on, SIGINT and SIGTERM make `is_interrupted` true.
+void catch_interruptions();
+bool is_interrupted();
+
+// With its endpoints turned round, so that the box with that number comes first.
+ClusterFile starting_at(ClusterFile cluster, std::size_t first_box);
+
+// Leaves whatever a thread is waiting for.
+struct Stopped {};
+
+class PatientClient {
+public:
+    // Requests go first to the box with that number, counted round.
+    PatientClient(ClusterFile cluster, std::size_t first_box, std::function<bool()> is_stopped);
+
+    // Outlasts any outage, and logs it. Throws Stopped.
+    rest::Response call(const rest::Request& request);
+    // Throws std::runtime_error unless it succeeds.
+    boost::json::value ask(const rest::Request& request);
+    // Throws Stopped.
+    void pause(Duration length) const;
+
+private:
+    rest::Client client_;
+    std::function<bool()> is_stopped_;
+};
+
+}  // namespace tandem::kafka

@@ -1,0 +1,15 @@
+add_library(tandem_mock_kafka STATIC mock_kafka.cpp)
+target_include_directories(tandem_mock_kafka PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(tandem_mock_kafka PUBLIC tandem_kafka)
+
+# The same code under another hash, for a deploy.
+tandem_add_module(later_plant later_plant.cpp)
+
+tandem_test(kafka tandem_test_cluster tandem_mock_kafka tandem_http_service CORES 4)
+tandem_give_strings(kafka_test PLANT="$<TARGET_FILE:plant>" LATER_PLANT="$<TARGET_FILE:later_plant>")
+add_dependencies(kafka_test plant later_plant)
+
+add_executable(kafka_benchmark EXCLUDE_FROM_ALL benchmark.cpp)
+target_link_libraries(kafka_benchmark PRIVATE tandem_test_cluster tandem_mock_kafka)
+tandem_give_strings(kafka_benchmark PLANT="$<TARGET_FILE:plant>")
+add_dependencies(kafka_benchmark plant)

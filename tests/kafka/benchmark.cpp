@@ -1,0 +1,52 @@
+// Usage: kafka_benchmark [RECORDS [PARTS]]
+// How quickly five local boxes take a topic's records, and then how quickly the records that those caused are written
+// to another. A tenth of the 100,000 homes get over half of the records.
+#include <random>
+
+#include "kafka/plant_rig.hpp"
+
+namespace tandem::support {
+namespace {
+
+constexpr int partitions = 32;
+
+// From the first progress, since joining a group takes seconds.
+void report_rate(const char* what, std::int64_t goal, const std::function<std::int64_t()>& progress) {
+    std::int64_t first = 0;
+    std::ignore = eventually([&] { return (first = progress()) != 0; });
+    const Instant began = steady_now();
+    std::ignore = eventually([&] { return progress() >= goal; }, std::chrono::minutes(3));
+    const std::chrono::duration<double> took = steady_now() - began;
+    fmt::print("{}: {} of {} records, {:.0f} a second.\n", what, progress(), goal,
+               static_cast<double>(goal - first) / took.count());
+}
+
+void measure(std::int64_t count, int parts) {
+    const MockKafka kafka({{"in", partitions}, {"out", partitions}});
+    TestCluster cluster({.module = PLANT, .nodes = 2, .shards = 40});
+    std::ignore = cluster.tandem({"consumer", "set", "orders", "--prefix", "home/"});
+    std::vector<KafkaRecord> records;
+    std::mt19937_64 random(std::random_device{}());
+    for (std::int64_t made = 0; made < count; ++made)
+        records.push_back({std::to_string(random() % (made % 2 == 0 ? 10'000 : 100'000)), R"({"mode":1})"});
+    kafka.write("in", records);
+
+    const auto in = start_bridge(cluster, kafka, {"in", "--topic", "in", "--to", "home/$key", "--message", "Dispatch"});
+    report_rate("In", count, [&] { return cluster.client().get("/v1/consumers/orders").at("records").as_int64(); });
+    std::vector<std::unique_ptr<Program>> out;
+    for (int part = 0; part < parts; ++part) {
+        out.push_back(start_bridge(
+            cluster, kafka,
+            {"out", "--consumer", "orders", "--topic", "out", "--part", fmt::format("{}/{}", part, parts)}));
+    }
+    report_rate("Out", count,
+                [&] { return count - cluster.client().get("/v1/consumers/orders").at("records").as_int64(); });
+    fmt::print("The topic has {}.\n", kafka.count("out"));
+}
+
+}  // namespace
+}  // namespace tandem::support
+
+int main(int argc, char** argv) {
+    tandem::support::measure(argc > 1 ? std::stol(argv[1]) : 3'000'000, argc > 2 ? std::stoi(argv[2]) : 4);
+}

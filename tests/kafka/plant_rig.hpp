@@ -1,0 +1,37 @@
+// The example power plant, and its bridges.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "kafka/mock_kafka.hpp"
+#include "support/test_cluster.hpp"
+
+namespace tandem::support {
+
+// Of one field of all homes.
+inline std::int64_t sum_over_homes(TestCluster& cluster, const std::string& field) {
+    std::int64_t sum = 0;
+    std::istringstream lines(cluster.tandem({"export", "home/", "--fields", field}).out);
+    for (std::string line; std::getline(lines, line);) sum += rest::parse_json(line).at("state").at(field).as_int64();
+    return sum;
+}
+
+inline std::unique_ptr<Program> start_bridge(const TestCluster& cluster, const MockKafka& kafka,
+                                             std::vector<std::string> words) {
+    words.insert(words.begin(),
+                 {tandem_program(), "--cluster", cluster.folder().path() / "cluster.json", "bridge", "kafka"});
+    words.insert(words.end(), {"--brokers", kafka.brokers()});
+    return std::make_unique<Program>(words);
+}
+
+inline std::unique_ptr<Program> bridge_readings(const TestCluster& cluster, const MockKafka& kafka,
+                                                std::vector<std::string> more = {}) {
+    more.insert(more.begin(), {"in", "--topic", "readings", "--to", "home/$key", "--message", "Reading"});
+    return start_bridge(cluster, kafka, more);
+}
+
+inline KafkaRecord reading(const std::string& home, std::int64_t watt_hours) {
+    return {home, fmt::format(R"({{"watt_hours":{}}})", watt_hours)};
+}
+
+}  // namespace tandem::support
