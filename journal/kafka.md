@@ -1,0 +1,46 @@
+# Kafka: offsets as numbers, and a position in every shard
+
+**Problem.** A trial's own bridge kept its position in Kafka. After a restore it went on from there, and 400,000 readings were skipped. The position must go back with the cluster, and two bridges at once must apply nothing twice.
+
+## Telling a repeat
+
+The options were reasoned, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| One process for each partition, which keeps the offset and sends each record on | Exact, and a cut has the messages in flight. But every record is logged twice, the user's module needs the type, and no refusal comes back with its offset |
+| Ordinary numbers, 1, 2, 3 for each process | A bridge that starts must know each process's count at some offset, which is a scan of all processes, taken at just that offset |
+| An idempotency key for each record | 128 bytes for each, for a day |
+| **The offset is the number, and numbers may skip** | Chosen |
+
+With skips, a record that overtakes a lost one would make that look like a repeat. So each names the number before it for its process, and the position that its bridge has stored. A shard that lacks either answers `gap`.
+That also covers a recovery under a running bridge. The check lies in the branch that answered `gap` before, so an ordinary input does not pass it.
+
+## The position
+
+The first idea was one process that stores the position after the inputs are acknowledged. **That loses records.** A cut is consistent only with messages between processes, and not with what a client has seen.
+Shard A cuts, an input to A is acknowledged, the position is stored in B, and B cuts: the backup has the position and lacks the input. So every shard stores the position, and the lowest counts. A shard's own log then orders the two.
+A restore into other shards takes the lowest of those that overlap. Every shard's part of a backup has the item even if it is empty, since "none yet" is the lowest of all.
+
+Storing costs a commit on every shard, so a partition does it once a second. A bridge that starts sends up to that second again.
+
+## Parts of a consumer
+
+A part is a range of hashes, so most of a part's shards give it their whole page. The backlog stays one queue, and a shard drops records from its front as far as each is acknowledged by its own part.
+Dropping up to the lowest acknowledgement of all parts would be simpler, but a part that has no records never acknowledges, and would fill the quota. A backlog for each part would let the quick ones run free of a slow one, but the number of parts could then not change.
+The part is in the checksum of each id, because acknowledging a part's id for the whole would drop the other parts' records unseen.
+
+## Traps
+
+- A refused record must be in the topic for bad records before its process gets a later one. After that, a restarted bridge is told that it is a repeat.
+- A value is put into a line of JSON as it is, so it is first checked to be exactly one value.
+- librdkafka 2.0 stops fetching for a second when its queue has 100,000 records, so the bridge limits that queue by bytes alone.
+- `OutputReader` removed each event from the front of its buffer, which is quadratic for a backlog.
+
+Only librdkafka's mock cluster could be run. What is assumed of a real broker was not checked against one: that offsets rise with gaps, that an offset out of range is reported, and that an idempotent producer with `acks=all` keeps order.
+
+## Measured
+
+`kafka_benchmark 2000000 4`: five local boxes, 32 partitions, and 100,000 processes of which a tenth get over half the records. Each input emits a record, which four bridges then write. The counts were exact in every run.
+
+MEASURED
