@@ -50,4 +50,11 @@ libcurl is loaded with `dlopen`, because a node is the same program as its host,
 
 `services_benchmark 180000 AT_ONCE`: five local boxes, 2,000 askers of which a tenth make half the calls, and a service in the same machine that answers at once. The totals were exact in every run, and no call was made twice.
 
-MEASURED
+The machine's 32 cores were shared with builds, at a load of 80 to 100, so these rates say little about an idle one. The aim was 20,000 a second.
+
+| At once | Calls a second, one run each |
+|---|---|
+| 32 | 6,344; 8,652 |
+| 128 | 8,906 |
+
+In the second run the thread that posts used 33 µs for each call, and waited for a core for 70% of the time. That cost bounds one service at about 30,000 calls a second. The gateway used 8 µs.
