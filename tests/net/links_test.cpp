@@ -206,7 +206,7 @@ TEST_F(LinksTest, ABoxThatIsShutOutIsHeardOnlyByControl) {
 TEST_F(LinksTest, NoPacketIsLostWhenTheKeyChanges) {
     Station& one = start(0);
     Station& other = start(1);
-    constexpr std::size_t count = 3 * Connection::records_per_key;
+    constexpr std::size_t count = 3 * RecordWriter::records_per_key;
     for (std::size_t sent = 0; sent < count;) {
         for (int burst = 0; burst < 1024; ++burst, ++sent) {
             one.send({1, 0}, "there");

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <system_error>
 
 #include "base/check.hpp"
@@ -19,7 +20,36 @@ std::string take_tls_error() {
     return std::string("TLS: ") + (reason == nullptr ? "closed" : reason);
 }
 
+// A line of OpenSSL's key log is a label, the client's random bytes and a secret, the last two in hexadecimal.
+void take_secret(std::string_view line, std::string_view label, std::optional<TrafficSecret>& secret) {
+    const std::string_view digits = line.substr(line.rfind(' ') + 1);
+    if (!line.starts_with(label) || digits.size() != 2 * sizeof(TrafficSecret)) return;
+    const char* at = digits.data();
+    for (unsigned char& byte : secret.emplace()) at = std::from_chars(at, at + 2, byte, 16).ptr;
+}
+
 }  // namespace
+
+struct Connection::Handshake {
+    ~Handshake() {  // NOLINT(*-special-member-functions): it cannot be copied.
+        for (auto* secret : {&of_dialler, &of_answerer}) {
+            if (*secret) OPENSSL_cleanse((*secret)->data(), sizeof(TrafficSecret));
+        }
+    }
+
+    std::unique_ptr<SSL, void (*)(SSL*)> tls;
+    ByteView unread;  // Only during `receive`.
+    std::optional<TrafficSecret> of_dialler;
+    std::optional<TrafficSecret> of_answerer;
+};
+
+void Connection::hand_over_secrets(SSL_CTX* context) {
+    SSL_CTX_set_keylog_callback(context, [](const SSL* tls, const char* line) {
+        Handshake& handshake = *static_cast<Connection*>(BIO_get_data(SSL_get_rbio(tls)))->handshake_;
+        take_secret(line, "CLIENT_TRAFFIC_SECRET_0 ", handshake.of_dialler);
+        take_secret(line, "SERVER_TRAFFIC_SECRET_0 ", handshake.of_answerer);
+    });
+}
 
 const BIO_METHOD* Connection::memory_transport() {
     static const BIO_METHOD* const method = [] {
@@ -31,7 +61,7 @@ const BIO_METHOD* Connection::memory_transport() {
             return 1;
         });
         BIO_meth_set_read_ex(fresh, [](BIO* bio, char* into, std::size_t room, std::size_t* count) {
-            ByteView& source = static_cast<Connection*>(BIO_get_data(bio))->undecrypted_;
+            ByteView& source = static_cast<Connection*>(BIO_get_data(bio))->handshake_->unread;
             *count = source.copy(into, room);
             source.remove_prefix(*count);
             BIO_set_retry_read(bio);
@@ -44,50 +74,33 @@ const BIO_METHOD* Connection::memory_transport() {
 }
 
 Connection::Connection(os::Fd socket, SSL_CTX* context, Side side)
-    : socket_(std::move(socket)), tls_(SSL_new(context), SSL_free) {
+    : socket_(std::move(socket)), handshake_(new Handshake{.tls = {SSL_new(context), SSL_free}}) {
+    SSL* const tls = handshake_->tls.get();
     BIO* const transport = BIO_new(memory_transport());
-    TANDEM_CHECK(tls_ != nullptr && transport != nullptr);
+    TANDEM_CHECK(tls != nullptr && transport != nullptr);
     BIO_set_data(transport, this);
     BIO_set_init(transport, 1);
-    SSL_set_bio(tls_.get(), transport, transport);
+    SSL_set_bio(tls, transport, transport);
+    SSL_set_read_ahead(tls, 0);  // What follows the handshake must be left for the reader.
     if (side == Side::dialling) {
-        SSL_connect(tls_.get());
+        SSL_connect(tls);
     } else {
-        SSL_set_accept_state(tls_.get());
+        SSL_set_accept_state(tls);
     }
 }
 
 Connection::~Connection() = default;
 
-bool Connection::secured() const {
-    return SSL_is_init_finished(tls_.get()) == 1;
-}
-
 bool Connection::peer_is(BoxId box) const {
-    std::array<char, 8> number{};
-    X509_NAME* const subject = X509_get_subject_name(SSL_get0_peer_certificate(tls_.get()));
-    X509_NAME_get_text_by_NID(subject, NID_serialNumber, number.data(), number.size());
-    return number.data() == std::to_string(box);
+    return peer_number_ == std::to_string(box);
 }
 
 void Connection::enqueue(ByteView packet) {
-    // A record costs more than copying what fits in one, so the header shares the first.
-    thread_local Buffer first_record;
-    const ByteView head = packet.substr(0, SSL3_RT_MAX_PLAIN_LENGTH - sizeof(PacketHeader));
-    first_record.clear();
-    put_packet_header(first_record, packet);
-    first_record.append(head);
-    unsent_.reserve(packet.size() + packet.size() / 256);  // Growing record by record would touch four times as much.
-    encrypt(first_record.view());
-    if (head.size() < packet.size()) encrypt(packet.substr(head.size()));
-}
-
-void Connection::encrypt(ByteView bytes) {
-    records_ += bytes.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
-    if (records_ >= records_per_key && SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) records_ = 0;
-    if (SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())) > 0) return;
-    ERR_clear_error();
-    ::shutdown(fd(), SHUT_RDWR);
+    TANDEM_CHECK(writer_.has_value());
+    thread_local Buffer header;
+    header.clear();
+    put_packet_header(header, packet);
+    writer_->write(header.view(), packet, unsent_);
 }
 
 void Connection::transmit() {
@@ -103,25 +116,45 @@ bool Connection::receive(std::span<char> scratch) {
         failure_ = count == 0 ? "closed by the peer" : std::generic_category().message(errno);
         return false;
     }
-    undecrypted_ = {scratch.data(), static_cast<std::size_t>(count)};
-    return decrypt();
+    ByteView stream(scratch.data(), static_cast<std::size_t>(count));
+    if (handshake_ && !shake_hands(stream)) return false;
+    if (!reader_ || !writer_) return true;
+    if (!reader_->read(stream, packets_.input())) {
+        failure_ = reader_->failure();
+        return false;
+    }
+    if (reader_->take_request_for_update()) writer_->update_key(unsent_);
+    return true;
 }
 
-bool Connection::decrypt() {
-    Buffer& plain = packets_.input();
-    std::size_t room = undecrypted_.size();
-    plain.reserve(room);
-    do {
-        room = std::min<std::size_t>(std::max<std::size_t>(room, SSL_pending(tls_.get())), SSL3_RT_MAX_PLAIN_LENGTH);
-        const int count = SSL_read(tls_.get(), plain.reserve(room), static_cast<int>(room));
-        if (count <= 0) {
-            // Not SSL_get_error, which would blame this link for an error that other code left on the thread.
-            if (SSL_want_read(tls_.get())) return true;
-            failure_ = take_tls_error();
-            return false;
-        }
-        plain.grow(static_cast<std::size_t>(count));
-    } while (!undecrypted_.empty() || SSL_has_pending(tls_.get()) == 1);
+bool Connection::shake_hands(ByteView& stream) {
+    SSL* const tls = handshake_->tls.get();
+    handshake_->unread = stream;
+    const bool has_ended = SSL_do_handshake(tls) == 1;
+    stream = std::exchange(handshake_->unread, {});
+    if (has_ended) return take_over_records();
+    // Not SSL_get_error, which would blame this link for an error that other code left on the thread.
+    if (SSL_want_read(tls)) return true;
+    failure_ = take_tls_error();
+    return false;
+}
+
+// OpenSSL has used neither secret yet, since it sends no ticket. It ends here, and so can never use one.
+bool Connection::take_over_records() {
+    const auto& [tls, unread, of_dialler, of_answerer] = *handshake_;
+    X509* const certificate = SSL_get0_peer_certificate(tls.get());
+    if (!of_dialler || !of_answerer || certificate == nullptr || SSL_get_num_tickets(tls.get()) != 0 ||
+        SSL_CIPHER_get_id(SSL_get_current_cipher(tls.get())) != TLS1_3_CK_AES_128_GCM_SHA256) {
+        failure_ = "TLS: the handshake was not that of a link";
+        return false;
+    }
+    std::array<char, 8> number{};
+    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_serialNumber, number.data(), number.size());
+    peer_number_ = number.data();
+    const bool has_answered = SSL_is_server(tls.get()) == 1;
+    writer_.emplace(has_answered ? *of_answerer : *of_dialler);
+    reader_.emplace(has_answered ? *of_dialler : *of_answerer);
+    handshake_.reset();
     return true;
 }
 

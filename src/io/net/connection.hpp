@@ -1,5 +1,5 @@
 // Packets over TLS over one non-blocking socket. OpenSSL never touches the socket, so each `transmit` and `receive`
-// is exactly one system call, however many records it moves.
+// is exactly one system call, however many records it moves. After the handshake, `records.hpp` takes over from it.
 #pragma once
 
 #include <openssl/bio.h>
@@ -11,14 +11,16 @@
 #include "base/ids.hpp"
 #include "base/os/fd.hpp"
 #include "io/net/packet.hpp"
+#include "io/net/records.hpp"
 
 namespace tandem::net {
 
 class Connection {
 public:
     enum class Side { dialling, answering };
-    // TLS 1.3 allows an AES-GCM key 24 million records, and OpenSSL does not count them.
-    static constexpr std::size_t records_per_key = std::size_t{1} << 16U;
+
+    // A context needs this before any connection uses it, and is then fit for nothing else.
+    static void hand_over_secrets(SSL_CTX* context);
 
     Connection(os::Fd socket, SSL_CTX* context, Side side);
     Connection(const Connection&) = delete;
@@ -26,7 +28,7 @@ public:
     ~Connection();
 
     [[nodiscard]] int fd() const { return socket_.get(); }
-    [[nodiscard]] bool secured() const;
+    [[nodiscard]] bool secured() const { return writer_.has_value(); }
     // Once secured: whether the peer's certificate was made for that box.
     [[nodiscard]] bool peer_is(BoxId box) const;
 
@@ -47,16 +49,20 @@ public:
     }
 
 private:
+    struct Handshake;
+
     static const BIO_METHOD* memory_transport();
-    void encrypt(ByteView bytes);
-    bool decrypt();
+    // Takes what it needs from the front of `stream`. Both are false on a failure.
+    bool shake_hands(ByteView& stream);
+    bool take_over_records();
 
     os::Fd socket_;
-    std::unique_ptr<SSL, void (*)(SSL*)> tls_;
-    std::size_t records_ = 0;  // Sent with the present key.
     Buffer unsent_;
     Shrinker shrinker_;
-    ByteView undecrypted_;  // Only during `receive`.
+    std::unique_ptr<Handshake> handshake_;  // Null once it has ended, and the next three are set.
+    std::string peer_number_;
+    std::optional<RecordWriter> writer_;
+    std::optional<RecordReader> reader_;
     PacketReader packets_;
     std::string failure_;
 };

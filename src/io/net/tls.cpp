@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "base/check.hpp"
+#include "io/net/connection.hpp"
 
 namespace tandem::net {
 
@@ -25,8 +26,8 @@ asio::ssl::context link_tls_context(const Keys& keys) {
     TANDEM_CHECK(SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256") == 1);
     TANDEM_CHECK(SSL_CTX_set1_groups_list(handle, "X25519") == 1);  // A tenth of the work of the usual first choice.
     SSL_CTX_set_num_tickets(handle, 0);
-    SSL_CTX_set_read_ahead(handle, 1);
-    // Idle links keep no record buffers. The peer has the CA already, and parsing it again slows each handshake.
+    Connection::hand_over_secrets(handle);
+    // Waiting calls keep no record buffers. The peer has the CA already, and parsing it again slows each handshake.
     SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
     // A box with a stepped clock must still reach the others.
     X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(handle), X509_V_FLAG_NO_CHECK_TIME);
