@@ -69,3 +69,5 @@ Every member compresses the same entries. We took 27 MB of entries from a journa
 (reasoned), and the disk failed us above at less. Compressing only when the disk is busy would save nothing in the one case where the processor is short, since there both are.
 
 The last row shows the real saving. An entry of 4 KiB compresses nearly as well as a whole write, so its primary now compresses it once, for the links and all four journals.
+
+**Since.** The lane no longer [submits its own writes](one-sync.md), since that can block it.

@@ -18,7 +18,7 @@ Measured with that pattern, 25 boxes in one process on a 32-core EPYC virtual ma
 
 That is about 4.5 cores. The profile is flat: 58% kernel, 22% libcrypto, 8% libc, 7% libssl, 3% the checksum, 3% the
 links' own code. **Wrong guess:** 2 µs for TLS at each end; it takes over 3, part of it OpenSSL 3.0 looking up parameters
-by name for each record. A record layer of our own might save some of that, but it is not worth owning one. Fewer and
+by name for each record. A record layer of our own might save some of that, but it is not worth owning one ([it later was](cost-of-a-packet.md)). Fewer and
 larger packets save far more. BBR, CUBIC and Reno differed by less than two runs of one of them, so the system's choice
 stays.
 

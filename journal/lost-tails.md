@@ -43,7 +43,7 @@ could take them along. So the host tries one direct write before it joins, and r
 
 ## What the fixes of 0.5.1 cost
 
-In 0.5.1 a commit waits for a second sync, of the high-water mark, which [end pages](one-sync.md) have since replaced. These are three runs of each commit in turn, of `tandem bench --full --fault kill --seconds 30`, and all passed its checks.
+A commit now waits for a second sync, of the high-water mark. These are three runs of each commit in turn, of `tandem bench --full --fault kill --seconds 30`, and all passed its checks.
 Each p99 of over 800 ms came with a sync of 140 to 190 ms, and 9% of the first run's processor time was stolen. So the ranges overlap, and show no cost for certain.
 
 | | 0.5.0 (8bf2345) | 0.5.1 (c311e59) |

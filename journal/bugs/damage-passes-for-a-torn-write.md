@@ -11,5 +11,3 @@
 **Test.** `HighWaterTest.DamageToAWriteThatWasJustReportedDoesNotPassForATornOne`.
 
 **Cost.** A commit waits for two syncs in a row, and a disk does up to twice the operations. A disk is still judged by its longest single sync.
-
-**Since.** [End pages](../one-sync.md) have taken the second sync away again.

@@ -278,7 +278,7 @@ void LaneThread::on_link_fault(Endpoint peer, net::LinkFault fault) {
 }
 
 void LaneThread::tend_memory() {
-    if (lane_.is_copying()) release_memory_at_ = now_ + 3s;
+    if (lane_.is_copying() || lane_.is_loading()) release_memory_at_ = now_ + 3s;
     if (now_ >= release_memory_at_) {
         release_memory_at_ = Instant::max();
         bulk_links_.shrink_buffers();

@@ -18,13 +18,6 @@ namespace tandem {
 // Counts journal writes from 1.
 using WriteNumber = std::uint64_t;
 
-// What a disk knows of entries that it may have reported as synced, and that lay beyond all that it now has.
-enum class TailLoss : std::uint8_t {
-    none,
-    certain,  // It is damaged, cut short or old.
-    torn,     // It ends in a broken write. A power cut leaves that, but so does a wiped sector. From protocol 9 on.
-};
-
 // All that one disk has of one shard. Whatever fails its checksum is left out.
 struct Holdings {
     Position snapshot_position;  // {0, 0} if there is no snapshot.
@@ -36,12 +29,7 @@ struct Holdings {
     bool may_lack_entries = false;
     // Where `snapshot` lies. A Store gives a bin that holds nothing else, so a node loads from it with no copy.
     BinPtr bin;
-    bool may_be_torn = false;  // As in TailLoss. It lasts until the disk holds something of a later term.
-
-    [[nodiscard]] TailLoss tail_loss() const {
-        if (may_lack_entries) return TailLoss::certain;
-        return may_be_torn ? TailLoss::torn : TailLoss::none;
-    }
+    Position committed;  // One that an earlier run gave to `note_committed`, or {0, 0}.
 };
 
 // Counts how often a lane's disk has recorded its progress. It falls only if the disk goes back in time.
@@ -67,12 +55,14 @@ public:
     }
     // Replaying the shard's log would take long. The store asks for a snapshot when the disk has time for one.
     virtual void note_snapshot_due(ShardId /*shard*/) {}
+    // The shard's log is committed and synced up to there. From protocol 9 on the disk remembers that, a little later.
+    virtual void note_committed(ShardId /*shard*/, Position /*position*/) {}
     // Finds a snapshot and at least every entry after it that was synced before this call.
     virtual void read(ShardId shard, std::uint64_t ticket) = 0;
     // Gives up what has been stored for the shard so far. Some of it may reappear after a restart, which is harmless.
     virtual void drop(ShardId shard) = 0;
 
-    // With the protocol of each map, which decides what the disk may store and say.
+    // With the protocol of each map, which decides what the disk may store.
     virtual void follow_protocol(Protocol /*protocol*/) {}
 
     [[nodiscard]] virtual DiskAge age() const { return {}; }

@@ -131,6 +131,8 @@ struct LaneContext {
     bool has_births = false;    // Some copy may have a part in a split.
     bool has_election = false;  // Some shard has just lost its primary, or been refused.
     Instant hand_home_at;       // No shard is handed to its home box before then, so that they go one by one.
+    // Of entries that copies have read from the disk, or are reading.
+    std::size_t unreplayed_bytes = 0;
     LaneFigures figures;
 };
 

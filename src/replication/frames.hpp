@@ -104,10 +104,10 @@ struct Claim {
 struct Promise {
     ShardId shard = 0;
     Term term{};
-    Epoch first_epoch{};  // It cannot vouch for earlier ones: it has restarted since, or was not there.
-    Position reach;       // The furthest entry that it holds, synced or not, with or without a way to it.
-    TailLoss loss = TailLoss::none;
-    ByteView entries;  // Those of its log that follow the claimant's last.
+    Epoch first_epoch{};            // It cannot vouch for earlier ones: it has restarted since, or was not there.
+    Position reach;                 // The furthest entry that it holds, synced or not, with or without a way to it.
+    bool has_lost_entries = false;  // Its disk was found damaged or cut short.
+    ByteView entries;               // Those of its log that follow the claimant's last.
 };
 
 // Answers a Claim, an Append or a Probe. Either it has promised a higher term, or its log is a better one to lead with.

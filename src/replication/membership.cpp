@@ -115,7 +115,7 @@ void Membership::on(BoxId from, const peer::Claim& claim) {
     }
     end_claim();
     if (!TANDEM_PLANTED("promise-does-not-bind")) voter_.on_claim(claim.term);
-    lane_.send(from, peer::Promise{claim.shard, claim.term, voter_.first_epoch(), *reach, replica.tail_loss(),
+    lane_.send(from, peer::Promise{claim.shard, claim.term, voter_.first_epoch(), *reach, replica.has_lost_entries(),
                                    can_send_the_rest && !TANDEM_PLANTED("promise-omits-unsynced")
                                        ? log.between(claim.last.index, log.last())
                                        : ByteView{}});

@@ -85,15 +85,6 @@ catches(ERASE_ON_A_STALE_MAP ${too_few_copies} ${three_epochs} CLAIMS=2 CHANGES=
 catches(ERASE_ONCE_DROPPED ${too_few_copies} ${two_epochs} CHANGES=1)
 catches(CLAIM_IGNORES_THE_SETTLED_TERM ${contradicted} CLAIMS=2 OPEN_CLAIMS=2 EPOCHS=2 RESTARTS=1 BAD_DISKS=1)
 
-set(model journal_end)
-
-holds(torn_and_damaged_last_writes)
-catches(MARK_TRAILS_ALONE nothing_is_lost_in_silence)
-catches(DOUBT_RAISES_NO_ALERT nothing_is_lost_in_silence)
-catches(TORN_COUNTS_AS_SOUND a_loss_stops_the_shard)
-catches(FLIP_PASSES_FOR_TORN a_loss_stops_the_shard)
-catches(TORN_COUNTS_AS_BAD a_blackout_resumes)
-
 set(model split)
 holds(a_split_in_place)
 catches(PARENT_SAVES_PAST_ITS_SPLIT inputs_are_on_three_disks)

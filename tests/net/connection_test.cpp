@@ -158,7 +158,7 @@ TEST_P(ConnectionTest, NoRecordCanBeRepeatedLeftOutOrMadeUp) {
         const std::string first = link.their_records("first");
         const std::string second = link.their_records("second");
         const std::array wrong{first, link.their_records("third"), too_short, too_long};
-        EXPECT_FALSE(link.give_to_us(first + wrong.at(kind) + second));
+        EXPECT_FALSE(link.give_to_us(first + wrong.at(kind)));
         EXPECT_FALSE(link.give_to_us(second));
         EXPECT_THAT(link.received, testing::ElementsAre("first"));
     }

@@ -427,44 +427,6 @@ TEST(Blackout, AnEmptiedDiskStillCountsAsLostAfterItHasClaimed) {
     EXPECT_THAT(answers_to(shard, "c"), IsEmpty());
 }
 
-bool has_alert(Shard& shard, std::string_view words) {
-    return std::ranges::any_of(shard.boxes, [&](Box& box) {
-        return std::ranges::any_of(box.lane->take_figures().alerts,
-                                   [&](const std::string& alert) { return alert.find(words) != std::string::npos; });
-    });
-}
-
-TEST(Blackout, TornWritesStopNothingAndThreeRaiseAnAlert) {
-    for (BoxId torn = 1; torn <= 4; ++torn) {
-        for (const bool is_one_emptied : {false, true}) {
-            Shard shard;
-            answers_to(shard, "a");
-            shard.grant_petitions();
-            for (BoxId box = 0; box < torn; ++box) shard.boxes[box].disk.may_be_torn = true;
-            if (is_one_emptied) shard.boxes[3].disk = {};
-            black_out(shard, {0, 1, 2, 3});
-            EXPECT_THAT(answers_to(shard, "b"), ElementsAre("record ab", "saved ab"));
-            EXPECT_EQ(has_alert(shard, "A power cut does that"), torn + (is_one_emptied ? 1 : 0) >= 3) << torn;
-        }
-    }
-}
-
-TEST(Blackout, ATornDiskBesideTwoEmptiedOnesStopsTheShard) {
-    Shard shard;
-    answers_to(shard, "a");
-    shard.grant_petitions();
-    const Holdings before = shard.boxes[2].disk;
-    shard.cut_off = {3};
-    EXPECT_THAT(answers_to(shard, "b"), ElementsAre("record ab", "saved ab"));
-    shard.cut_off = {};
-    shard.boxes[0].disk = shard.boxes[1].disk = {};
-    shard.boxes[2].disk = before;
-    shard.boxes[2].disk.may_be_torn = true;
-    black_out(shard, {0, 1, 2, 3});
-    EXPECT_TRUE(is_lost(shard));
-    EXPECT_THAT(answers_to(shard, "c"), IsEmpty());
-}
-
 TEST(KnownBugBlackout, AHoleAmongEntriesThatNeverCommittedStopsNothing) {
     Shard shard;
     answers_to(shard, "a");

@@ -107,13 +107,7 @@ void Nemesis::check_bystanders() {
     for (const BoxId box : cluster_.map_store().replaced()) {
         if (!went_beyond_promise_ && !ever_affected_.contains(box)) world_.fail("b{} was replaced though sound", box);
     }
-    std::vector<std::string> alerts = cluster_.alerts();
-    std::size_t torn_disks = 0;
-    for (std::size_t box = 0; box < cluster_.map().boxes.size(); ++box)
-        torn_disks += cluster_.machine(static_cast<BoxId>(box)).disk.was_ever_torn ? 1 : 0;
-    if (torn_disks >= copies_per_shard)
-        std::erase_if(
-            alerts, [](const std::string& alert) { return alert.find("A power cut does that") != std::string::npos; });
+    const std::vector<std::string> alerts = cluster_.alerts();
     if (spoilt_.empty() && !alerts.empty()) world_.fail("with every disk sound, {}", alerts.front());
     if (unreproduced_faults() > unreproduced_before_) world_.fail("a copy was given up over a fault that all share");
 }

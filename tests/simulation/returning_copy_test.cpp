@@ -79,5 +79,25 @@ TEST(ReturningCopy, LoadsInPiecesAndLosesNothing) {
     story.finish();
 }
 
+// Their logs are long, and the lane has room for one of them at a time.
+TEST(ReturningCopy, WaitsForItsTurnToReadItsLogEvenAfterABlackout) {
+    for (const bool is_blackout : {false, true}) {
+        Options options = with_boxes(5, 1);
+        options.shards = 10;
+        options.entries_per_snapshot = 100'000;
+        options.lane_tuning.load_bytes = 256;
+        options.lane_tuning.unreplayed_bytes = 1;
+        Story story(options, {.cells = 30, .gap = 5ms});
+        const ExpectRarePath waits("a restarted copy waits to read its log");
+        if (is_blackout) story.promise_no_pause();
+        story.workload.start();
+        story.cluster.run_for(2s);
+        for (BoxId box = 0; box < (is_blackout ? 5 : 1); ++box) story.cluster.power_off(box);
+        story.cluster.run_for(200ms);
+        story.cluster.end_faults();
+        story.settle();
+    }
+}
+
 }  // namespace
 }  // namespace tandem::sim

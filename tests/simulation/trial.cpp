@@ -19,7 +19,6 @@ void vary_shape(Options& options, Random& random) {
     options.wake_delay = random.one_of<Duration>({50us, 500us, 3ms});
     options.network_delay = random.one_of<Duration>({200us, 1ms, 8ms});
     options.sync_delay = random.one_of<Duration>({1ms, 8ms, 30ms});
-    options.tears_show = true;
     options.swap_delay = random.one_of<Duration>({4ms, 15ms, 50ms});
     options.entries_per_snapshot = random.one_of({3, 20, 200});
     if (random.chance(0.2)) options.congested_beyond = options.network_delay / 2;
@@ -42,6 +41,7 @@ void vary_tuning(Options& options, Random& random) {
     sometimes(lane.kept_bytes, random.one_of<std::size_t>({0, 2000}));
 
     if (lane.chunk_bytes == 2048) lane.load_bytes = 2048;
+    if (lane.chunk_bytes == 2048) lane.unreplayed_bytes = 1;
 
     sometimes(lane.probe_after, 10ms);
     sometimes(lane.channel_probe_after, 20ms);

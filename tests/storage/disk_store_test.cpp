@@ -220,6 +220,8 @@ TEST_F(DiskStoreTest, AWriteInFlightHasAnAge) {
     EXPECT_GT(store->unsynced_age(later), std::chrono::minutes(50));
     settle();
     EXPECT_EQ(store->unsynced_age(later), Duration::zero());
+    EXPECT_GT(store->recent_syncs().median, Duration::zero());
+    EXPECT_GE(store->recent_syncs().slow, store->recent_syncs().median);
 }
 
 }  // namespace

@@ -149,6 +149,37 @@ TEST_F(HighWaterTest, NeitherFileOfTheMarkTakesARemovedSegmentForALoss) {
     }
 }
 
+TEST_F(HighWaterTest, WhatWasCommittedIsRememberedUntilTheShardIsDropped) {
+    for (const ShardId shard : {1, 2}) {
+        store->note_committed(shard, at(5));
+        append(shard);
+    }
+    settle();
+    reopen();
+    store->drop(2);
+    reopen();
+    EXPECT_EQ(read(1).committed, at(5));
+    EXPECT_EQ(read(2).committed, Position{});
+}
+
+TEST_F(HighWaterTest, BeforeProtocol9NoCommitIsRemembered) {
+    protocol = protocol_of_0_6 - 1;
+    reopen();
+    store->note_committed(1, at(1));
+    append(1);
+    settle();
+    reopen();
+    EXPECT_EQ(read(1).committed, Position{});
+}
+
+TEST_F(HighWaterTest, AWriteThatIsInFlightWhenItsShardIsDroppedLeavesNoMark) {
+    append(1);
+    store->flush();
+    store->drop(1);
+    settle();
+    EXPECT_FALSE(read(1).may_lack_entries);
+}
+
 TEST_F(HighWaterTest, ATornWriteIsNoLoss) {
     flip(write_three_unmarked_blocks(), 5 * page_bytes);
     EXPECT_FALSE(may_lack_after_restart(1));

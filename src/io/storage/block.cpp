@@ -14,7 +14,6 @@ static_assert(std::endian::native == std::endian::little && std::has_unique_obje
 
 constexpr std::uint32_t block_magic = 0x4D444E54;       // "TNDM"
 constexpr std::uint32_t compressed_magic = 0x5A444E54;  // "TNDZ", which only 0.4.0 wrote.
-constexpr std::uint32_t end_page_magic = 0x45444E54;    // "TNDE"
 constexpr std::size_t largest_compressed = std::size_t{64} << 20U;
 using PlainLength = std::uint32_t;
 
@@ -28,11 +27,6 @@ BlockHeader header_of(ByteView bytes) {
     return header;
 }
 
-bool is_of_kind(const BlockHeader& header, BlockKind kind) {
-    if (kind == BlockKind::end_page) return header.magic == end_page_magic;
-    return header.magic == block_magic || header.magic == compressed_magic;
-}
-
 }  // namespace
 
 void begin_block(Pages& block) {
@@ -40,9 +34,8 @@ void begin_block(Pages& block) {
     block.resize(sizeof(BlockHeader));
 }
 
-void seal_block(Pages& block, BlockPlace place, WriteNumber write, BlockKind kind) {
-    const std::uint32_t magic = kind == BlockKind::data ? block_magic : end_page_magic;
-    BlockHeader header{0, magic, disk_format, place, write, block.size() - sizeof header};
+void seal_block(Pages& block, BlockPlace place, WriteNumber write) {
+    BlockHeader header{0, block_magic, disk_format, place, write, block.size() - sizeof header};
     std::memcpy(block.data(), &header, sizeof header);
     header.checksum = checksum_of(block.view());
     std::memcpy(block.data(), &header, sizeof header);
@@ -67,22 +60,19 @@ std::size_t claimed_size(ByteView bytes, BlockPlace place) {
     return header.place == place ? sizeof header + header.length : 0;
 }
 
-std::optional<Block> parse_any_block(ByteView bytes, BlockKind kind) {
+std::optional<Block> parse_any_block(ByteView bytes) {
     const BlockHeader header = header_of(bytes);
-    if (!is_of_kind(header, kind) || header.length > bytes.size() - sizeof header) return std::nullopt;
+    if ((header.magic != block_magic && header.magic != compressed_magic) ||
+        header.length > bytes.size() - sizeof header)
+        return std::nullopt;
     if (header.checksum != checksum_of(bytes.substr(0, sizeof header + header.length))) return std::nullopt;
     return Block{header, bytes.substr(sizeof header, header.length)};
 }
 
-std::optional<Block> parse_block(ByteView bytes, BlockPlace place, BlockKind kind) {
+std::optional<Block> parse_block(ByteView bytes, BlockPlace place) {
     const BlockHeader header = header_of(bytes);
     if (header.place != place || !is_readable(header.format)) return std::nullopt;
-    return parse_any_block(bytes, kind);
-}
-
-bool begins_as_block(ByteView bytes, BlockPlace place) {
-    const BlockHeader header = header_of(bytes);
-    return header.place == place && is_of_kind(header, BlockKind::data);
+    return parse_any_block(bytes);
 }
 
 }  // namespace tandem::storage

@@ -39,22 +39,17 @@ struct Block {
     ByteView payload;
 };
 
-// To a reader of data, an end page is like any page that was never written.
-enum class BlockKind : std::uint8_t { data, end_page };
-
 // Empties `block` but for room for its header. Append the payload, then seal it.
 void begin_block(Pages& block);
-void seal_block(Pages& block, BlockPlace place, WriteNumber write = 0, BlockKind kind = BlockKind::data);
+void seal_block(Pages& block, BlockPlace place, WriteNumber write = 0);
 
 // The payload as it was appended, which may lie in `scratch`. Empty if it cannot be decompressed.
 ByteView plain_payload(const Block& block, Buffer& scratch);
 
 // The intact block that `bytes` starts with, of whatever place and format.
-std::optional<Block> parse_any_block(ByteView bytes, BlockKind kind = BlockKind::data);
+std::optional<Block> parse_any_block(ByteView bytes);
 // The same, but only if it was written for that place, in a format that is readable.
-std::optional<Block> parse_block(ByteView bytes, BlockPlace place, BlockKind kind = BlockKind::data);
-// Whether `bytes` starts with the header of a block of data for that place, intact or not.
-bool begins_as_block(ByteView bytes, BlockPlace place);
+std::optional<Block> parse_block(ByteView bytes, BlockPlace place);
 
 // How long the block that `bytes` starts with says that it is, if it was written for that place. Otherwise 0.
 std::size_t claimed_size(ByteView bytes, BlockPlace place);

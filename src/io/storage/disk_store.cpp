@@ -19,12 +19,14 @@ namespace {
 constexpr std::uint64_t smallest_segment = std::uint64_t{64} << 10U;
 constexpr std::uint64_t largest_segment = std::uint64_t{16} << 20U;
 constexpr std::uint64_t segments_in_journal = 16;
-// Of snapshots that are read together. After a blackout every shard is asked for, and they must not all be in memory.
+// Of snapshots and entries that are read together. After a blackout every shard is asked for, and they must not all be
+// in memory.
 constexpr std::uint64_t most_bytes_in_batch = std::uint64_t{16} << 20U;
 // Later reads must scan the whole journal, so more of them share one scan.
 constexpr std::uint64_t most_bytes_in_scan = std::uint64_t{256} << 20U;
-// It serves the reads that follow a start. After 30 s the kernel would write it back, in front of the journal.
-constexpr std::chrono::seconds life_of_sorted_copy{20};
+// It serves the reads that follow a start, and goes this long after the last of them. After 30 s the kernel would write
+// it back, in front of the journal.
+constexpr std::chrono::seconds life_of_sorted_copy{10};
 constexpr std::uint32_t first_format_with_high_water = 3;
 
 os::File open_folder(const Folder& folder) {
@@ -148,10 +150,8 @@ public:
     }
 
     [[nodiscard]] int fd() const { return completions_.doorbell().fd(); }
-    [[nodiscard]] Duration unsynced_age(Instant now) const {
-        return std::max(journal_.unsynced_age(now), synced_ < written_ ? high_water_.unsynced_age(now) : Duration{});
-    }
-    [[nodiscard]] bool is_writing() const { return journal_.is_writing() || synced_ < written_; }
+    [[nodiscard]] Duration unsynced_age(Instant now) const { return journal_.unsynced_age(now); }
+    [[nodiscard]] bool is_writing() const { return journal_.is_writing(); }
     [[nodiscard]] SyncTimes recent_syncs() const { return journal_.recent_syncs(); }
 
     [[nodiscard]] StoreCounters counters() const {
@@ -204,12 +204,9 @@ private:
     void deliver(StoreListener& listener) {
         const auto completions = completions_.take();
         if (const Journal::Written* const written = journal_.reap()) {
-            high_water_.note_synced(written->write, written->segment, written->end, written->positions);
             segments_.at(written->segment)->bytes = written->end;
-            written_ = written->write;
+            listener.on_synced(synced_ = written->write);
         }
-        const WriteNumber safe = high_water_.trails() ? written_ : high_water_.marked();
-        if (safe > synced_) listener.on_synced(synced_ = safe);
         for (const auto& completion : completions) completion(listener);
         while (const auto shard = retention_.next_to_ask()) listener.on_snapshot_wanted(*shard);
         if (const auto shard = due_.empty() ? std::nullopt : due_.take_turn(steady_now()))
@@ -234,7 +231,6 @@ private:
         keeper_.post([this, extents] {
             reader_.post([this, extents, snapshots = snapshots_.survey()] {
                 const Survey survey = finder_.inherit(extents, snapshots);
-                high_water_.examine_endings(survey);
                 completions_.post([this, snapshots, survey](StoreListener&) { inherit(survey, snapshots); });
             });
         });
@@ -268,9 +264,11 @@ private:
         const auto batch = std::make_shared<ReadBatch>();
         std::map<Serial, Extent> extents;
         const std::uint64_t most_bytes = has_sorted_copy_ ? most_bytes_in_batch : most_bytes_in_scan;
+        const std::uint64_t usual_entry_bytes =
+            counters().journal_bytes / std::max<std::size_t>(1, retention_.shard_count());
         for (std::uint64_t bytes = 0; !reads_.empty() && bytes < most_bytes; reads_.pop_front()) {
             const Read& read = batch->reads.emplace_back(std::move(reads_.front()));
-            bytes += tips_.of(read.shard).outline.bytes;
+            bytes += tips_.of(read.shard).outline.bytes + usual_entry_bytes;
             batch->selection.shards[read.shard].first_write = read.first_write;
             for (const Lease& lease : read.leases) extents[lease->serial] = *lease;
         }
@@ -287,11 +285,12 @@ private:
 
     void finish_reads(ReadBatch& batch, StoreListener& listener) {
         --batches_in_flight_;
+        sorted_until_ = steady_now() + life_of_sorted_copy;
         for (const Read& read : std::exchange(batch.reads, {})) {
             Holdings& holdings = batch.holdings[read.shard];
             holdings.may_lack_entries =
                 batch.furthest[read.shard] < std::max(read.high_water, high_water_.inherited(read.shard));
-            holdings.may_be_torn = batch.furthest[read.shard] < high_water_.torn_until(read.shard);
+            holdings.committed = high_water_.committed(read.shard);
             listener.on_read(read.shard, read.ticket, std::move(holdings));
         }
     }
@@ -422,9 +421,8 @@ private:
     EntryFinder finder_{folder_};
 
     // The lane's.
-    Journal journal_{folder_.cluster, segment_files_.prepare(smallest_segment), completions_};
-    WriteNumber written_ = 0;
-    WriteNumber synced_ = 0;  // Written, and covered by the high-water mark unless that trails.
+    Journal journal_{folder_.cluster, segment_files_.prepare(smallest_segment), high_water_, completions_};
+    WriteNumber synced_ = 0;
     Retention retention_;
     std::map<Serial, Lease> segments_;
     bool surveyed_ = false;
@@ -478,6 +476,10 @@ void DiskStore::note_snapshot_due(ShardId shard) {
     parts_->note_snapshot_due(shard);
 }
 
+void DiskStore::note_committed(ShardId shard, Position position) {
+    parts_->high_water().note_committed(shard, position);
+}
+
 void DiskStore::read(ShardId shard, std::uint64_t ticket) {
     parts_->read(shard, ticket);
 }
@@ -487,7 +489,7 @@ void DiskStore::drop(ShardId shard) {
 }
 
 void DiskStore::follow_protocol(Protocol protocol) {
-    if (protocol >= protocol_of_0_6) parts_->high_water().begin_to_trail();
+    if (protocol >= protocol_of_0_6) parts_->high_water().begin_to_keep_commits();
 }
 
 DiskAge DiskStore::age() const {

@@ -51,6 +51,7 @@ public:
     [[nodiscard]] Position snapshot_to_extend(ShardId shard) const override;
     void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
     void note_snapshot_due(ShardId shard) override;
+    void note_committed(ShardId shard, Position position) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
     void follow_protocol(Protocol protocol) override;

@@ -6,14 +6,14 @@
 #include <algorithm>
 #include <limits>
 
-#include "io/storage/end_page.hpp"
+#include "io/storage/block.hpp"
 
 namespace tandem::storage {
 namespace {
 
 // They take turns, so that a torn write leaves the mark before it.
 constexpr std::uint64_t file_count = 2;
-constexpr Duration trailing_gap{50'000};  // Between two marks, unless something waits for the second.
+constexpr Duration witness_delay{50'000};  // News of other disks waits this long for a mark that is due anyway.
 
 // Only a later term surpasses it.
 constexpr Position end_of(Term term) {
@@ -29,9 +29,7 @@ struct HighWater::Stored {
     };
     struct OfProtocol9 {
         AgesTold told;
-        std::vector<TrailingRun> runs;
-        std::vector<ShardPosition> torn;
-        Position others_torn;
+        std::vector<ShardPosition> committed;
         friend bool operator==(const OfProtocol9&, const OfProtocol9&) = default;
     };
     std::vector<ShardPosition> shards;
@@ -51,8 +49,7 @@ void HighWater::Positions::raise(ShardId shard, Position position) {
     kept = std::max(kept, position);
 }
 
-HighWater::HighWater(Folder folder, bool is_expected, Completions& completions)
-    : folder_(std::move(folder)), completions_(completions) {
+HighWater::HighWater(Folder folder, bool is_expected, Completions& completions) : folder_(std::move(folder)) {
     if (!load() && is_expected) inherited_tails_ = {{.serial = 0, .allocated = page_bytes}};  // No segment is number 0.
     writer_ = std::jthread([this, on_failure = completions.passing_on_failure()](const std::stop_token& stop) {
         ::pthread_setname_np(::pthread_self(), "high-water");
@@ -84,9 +81,7 @@ bool HighWater::load() {
     inherited_.others = newest->others;
     inherited_tails_ = std::move(newest->tails);
     age_ = age_at_start_ = writes_;
-    inherited_runs_ = std::move(newest->later.runs);
-    for (const auto& [shard, position] : newest->later.torn) torn_.by_shard[shard] = position;
-    torn_.others = newest->later.others_torn;
+    for (const auto& [shard, position] : newest->later.committed) committed_.raise(shard, position);
     told_ = newest->later.told;
     told_.begin_run(age_at_start_);
     told_before_ = told_;
@@ -103,28 +98,6 @@ Position HighWater::inherited(ShardId shard) const {
     return inherited_.of(shard);
 }
 
-Position HighWater::torn_until(ShardId shard) const {
-    const std::lock_guard lock(mutex_);
-    return dropped_.contains(shard) ? Position{} : torn_.of(shard);
-}
-
-// Only `settle` changes what this reads.
-void HighWater::examine_endings(const Survey& survey) {
-    for (const auto& [first, last] : inherited_runs_) {
-        TailLoss loss = TailLoss::none;
-        for (const Tail& tail : inherited_tails_) {
-            const auto found = survey.find(tail.serial);
-            if (tail.serial < first || tail.serial > last || found == survey.end()) continue;
-            const std::uint64_t end = std::max(tail.marked, found->second.condition.end);
-            const TailLoss here = examine_ending(folder_, tail.serial, end);
-            // A run has one write in flight, so only its very last can be torn.
-            const bool was_begun = end != 0 || here != TailLoss::none;
-            if (was_begun) loss = loss == TailLoss::none ? here : TailLoss::certain;
-        }
-        if (loss != TailLoss::none && inherited_ending_ != TailLoss::certain) inherited_ending_ = loss;
-    }
-}
-
 bool HighWater::has_lost_a_tail(const Survey& survey) const {
     return std::ranges::any_of(inherited_tails_, [&](const Tail& tail) {
         const auto found = survey.find(tail.serial);
@@ -139,35 +112,35 @@ void HighWater::settle(const Survey& survey) {
     for (const auto& [serial, segment] : survey) {
         for (const auto& [shard, position] : segment.highest) inherited_.raise(shard, position);
     }
-    if (inherited_ending_ == TailLoss::certain || has_lost_a_tail(survey)) {
+    if (has_lost_a_tail(survey)) {
         spdlog::warn("the newest journal files in {} are missing, cut short or damaged", folder_.path.native());
         inherited_.others = end_of(Term{});
         for (auto& [shard, position] : inherited_.by_shard) position = end_of(position.term);
-    } else if (inherited_ending_ == TailLoss::torn) {
-        spdlog::warn("the last write of the journal in {} is broken, as a power cut leaves it", folder_.path.native());
-        torn_.others = end_of(Term{});
-        for (const auto& [shard, position] : inherited_.by_shard) torn_.raise(shard, end_of(position.term));
     }
     for (const ShardId shard : dropped_) inherited_.by_shard[shard] = {};
     inherited_tails_.clear();
-    inherited_runs_.clear();
     note_change();
 }
 
-void HighWater::note_synced(WriteNumber write, Serial segment, std::uint64_t end,
-                            std::span<const ShardPosition> entries) {
+void HighWater::note_started(std::vector<ShardPosition>& entries) {
     const std::lock_guard lock(mutex_);
-    synced_ = write;
-    for (const auto& [shard, position] : entries) own_.raise(shard, position);
-    std::erase_if(own_tails_, [&](const Tail& tail) { return tail.serial < segment; });
-    own_tails_.front().marked = end;
-    is_older_ = true;
-    trails_ ? note_change_that_can_wait() : note_change();
+    in_flight_.swap(entries);
 }
 
-void HighWater::begin_to_trail() {
+void HighWater::mark_synced(Serial segment, std::uint64_t end) {
+    const std::lock_guard writing(writing_);
+    {
+        const std::lock_guard lock(mutex_);
+        for (const auto& [shard, position] : in_flight_) own_.raise(shard, position);
+        std::erase_if(own_tails_, [&](const Tail& tail) { return tail.serial < segment; });
+        own_tails_.front().marked = end;
+    }
+    write(true);
+}
+
+void HighWater::begin_to_keep_commits() {
     const std::lock_guard lock(mutex_);
-    if (!std::exchange(may_trail_, true)) note_change();
+    keeps_commits_ = true;
 }
 
 void HighWater::note_saved(ShardId shard, Position position) {
@@ -181,7 +154,20 @@ void HighWater::drop(ShardId shard) {
     dropped_.insert(shard);
     if (inherited_.of(shard) != Position{}) inherited_.by_shard[shard] = {};
     own_.by_shard.erase(shard);
+    std::erase_if(in_flight_, [&](const ShardPosition& each) { return each.shard == shard; });
+    committed_.by_shard.erase(shard);
     note_change();
+}
+
+// It goes with the next mark that is written anyway.
+void HighWater::note_committed(ShardId shard, Position position) {
+    const std::lock_guard lock(mutex_);
+    if (keeps_commits_) committed_.by_shard[shard] = position;
+}
+
+Position HighWater::committed(ShardId shard) const {
+    const std::lock_guard lock(mutex_);
+    return committed_.of(shard);
 }
 
 std::uint64_t HighWater::confide_in(const std::vector<BoxId>& witnesses) {
@@ -250,7 +236,8 @@ void HighWater::note_change() {
 }
 
 void HighWater::note_change_that_can_wait() {
-    if (!std::exchange(has_news_, true)) on_change_.notify_one();
+    has_news_ = true;
+    if (std::exchange(is_writer_idle_, false)) on_change_.notify_one();
 }
 
 HighWater::Stored HighWater::contents() const {
@@ -263,25 +250,17 @@ HighWater::Stored HighWater::contents() const {
     stored.tails.insert(stored.tails.end(), own_tails_.begin(), own_tails_.end());
     for (const auto& [box, age] : witnessed_) stored.witnessed.push_back({box, age});
     stored.later.told = told_;
-    stored.later.runs = inherited_runs_;
-    if (may_trail_ && !own_tails_.empty())
-        stored.later.runs.push_back({own_tails_.front().serial, own_tails_.back().serial});
-    for (const auto& [shard, until] : torn_.by_shard) {
-        if (all.of(shard) < until && !dropped_.contains(shard)) stored.later.torn.push_back({shard, until});
-    }
-    stored.later.others_torn = torn_.others;
+    for (const auto& [shard, position] : committed_.by_shard) stored.later.committed.push_back({shard, position});
     return stored;
 }
 
-void HighWater::write(bool has_new_tails) {
-    write_began_ = steady_now();
+void HighWater::write(bool is_older) {
     std::unique_lock lock(mutex_);
     const Stored stored = contents();
-    const WriteNumber covered = synced_;
-    const bool records_trailing = may_trail_;
+    ++marks_begun_;
     has_news_ = is_urgent_ = false;
     // News of other disks does not age this one, or idle disks would keep each other writing.
-    if (std::exchange(is_older_, false) || has_new_tails) writes_ = std::max(writes_ + 1, least_age_);
+    if (std::exchange(is_older_, false) || is_older) writes_ = std::max(writes_ + 1, least_age_);
     lock.unlock();
 
     const std::uint64_t turn = newest_file_ = (newest_file_ + 1) % file_count;
@@ -289,24 +268,23 @@ void HighWater::write(bool has_new_tails) {
     begin_block(block);
     block.append(wire::encode(stored));
     seal_block(block, {folder_.cluster, turn, 0}, writes_);
-    const os::File file = direct({folder_.high_water(turn), O_WRONLY | O_CREAT | O_DSYNC});
-    const bool is_new = file.size() == 0;
-    file.write_at(0, block.view());
-    if (is_new) os::sync_folder(folder_.path);
+    std::optional<os::File>& file = files_.at(turn);
+    const bool is_first = !file;
+    if (!file) file = direct({folder_.high_water(turn), O_WRONLY | O_CREAT | O_DSYNC});
+    file->write_at(0, block.view());
+    if (is_first) os::sync_folder(folder_.path);
     tails_on_disk_.at(turn) = stored.tails;
     age_ = writes_;
-    write_began_ = Instant::max();
-    marked_ = covered;
-    if (!trails_.exchange(records_trailing)) completions_.doorbell().ring();
 }
 
 // A stop writes what is left.
 void HighWater::keep_writing(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    for (Instant due; on_change_.wait(lock, stop, [&] { return has_news_; });) {
-        on_change_.wait_for(lock, stop, due - steady_now(), [&] { return is_urgent_; });
+    while (on_change_.wait(lock, stop, [&] { return !(is_writer_idle_ = !has_news_); })) {
+        const std::uint64_t begun = marks_begun_;
+        const bool is_urgent = on_change_.wait_for(lock, stop, witness_delay, [&] { return is_urgent_; });
+        if (!is_urgent && marks_begun_ != begun) continue;
         lock.unlock();
-        due = steady_now() + trailing_gap;
         {
             const std::lock_guard writing(writing_);
             write(false);

@@ -2,18 +2,15 @@
 
 #include <algorithm>
 
-#include "io/storage/end_page.hpp"
-
 namespace tandem::storage {
 
-Journal::Journal(std::uint64_t cluster, OpenSegment first, Completions& completions)
-    : cluster_(cluster), segment_(std::move(first)), writer_(completions) {
+Journal::Journal(std::uint64_t cluster, OpenSegment first, HighWater& high_water, Completions& completions)
+    : cluster_(cluster), high_water_(high_water), completions_(completions), segment_(std::move(first)) {
     begin_block(gathering_);
 }
 
 void Journal::withdraw(ShardId shard) {
     const auto is_of_shard = [&](const ShardPosition& each) { return each.shard == shard; };
-    std::erase_if(started_.positions, is_of_shard);
     if (std::erase_if(gathered_positions_, is_of_shard) == 0) return;
     write_promised_ = true;
     std::size_t kept = sizeof(BlockHeader);
@@ -32,29 +29,36 @@ std::size_t Journal::flush() {
     seal_block(in_flight_, {cluster_, segment_.serial, offset}, next_write());
     begin_block(gathering_);
     write_promised_ = false;
-    const std::size_t block_bytes = in_flight_.size();
-    offset_ += block_bytes;
-    append_end_page(in_flight_, {cluster_, segment_.serial, offset});
-    started_ = {next_write(), segment_.serial, offset_, std::move(started_.positions)};
-    started_.positions.swap(gathered_positions_);
+    offset_ += in_flight_.size();
+    started_ = {next_write(), segment_.serial, offset_};
+    high_water_.note_started(gathered_positions_);
     gathered_positions_.clear();
-    started_at_ = steady_now();
-    writer_.start(segment_, offset, in_flight_.view());
+    syncing_since_ = started_at_ = steady_now();
+    writer_.post([this, segment = segment_, offset] { write(segment, offset); });
 
     // Early, since the next write's size is not known yet. If it does not fit after all, or no segment is ready, the
     // file grows, which is only slower.
-    if (next_ && offset_ + 2 * block_bytes + page_bytes > segment_.capacity) {
+    if (next_ && offset_ + 2 * in_flight_.size() > segment_.capacity) {
         segment_ = std::move(*next_);
         next_.reset();
         offset_ = 0;
     }
-    return block_bytes;
+    return in_flight_.size();
+}
+
+void Journal::write(const OpenSegment& segment, std::uint64_t offset) {
+    segment.file->write_at(offset, in_flight_.view());
+    syncing_since_ = steady_now();
+    high_water_.mark_synced(segment.serial, offset + in_flight_.size());
+    has_ended_ = true;
+    completions_.doorbell().ring();
 }
 
 const Journal::Written* Journal::reap() {
-    if (!writer_.reap()) return nullptr;
+    if (!has_ended_.exchange(false)) return nullptr;
     in_flight_.clear();
-    sync_times_.at(started_.write % sync_times_.size()) = steady_now() - started_at_.exchange(Instant::max());
+    sync_times_.at(started_.write % sync_times_.size()) = steady_now() - started_at_;
+    syncing_since_ = Instant::max();
     return &started_;
 }
 
@@ -66,7 +70,7 @@ SyncTimes Journal::recent_syncs() const {
 }
 
 Duration Journal::unsynced_age(Instant now) const {
-    return now - std::min(now, started_at_.load());
+    return now - std::min(now, syncing_since_.load());
 }
 
 }  // namespace tandem::storage

@@ -1,4 +1,6 @@
 // The writing end of the journal. Entries gather into one block while the block before is on its way to the disk.
+// A thread of its own writes each block and then the high-water mark, so a slow or stuck disk never blocks the lane,
+// which is woken once for both (journal/one-sync.md).
 #pragma once
 
 #include <array>
@@ -6,8 +8,8 @@
 #include <optional>
 
 #include "io/storage/block.hpp"
+#include "io/storage/segment_files.hpp"
 #include "io/storage/sync_times.hpp"
-#include "io/storage/synced_writer.hpp"
 
 namespace tandem::storage {
 
@@ -17,10 +19,10 @@ public:
         WriteNumber write = 0;
         Serial segment = 0;
         std::uint64_t end = 0;  // The segment is synced up to here.
-        std::vector<ShardPosition> positions;
     };
 
-    Journal(std::uint64_t cluster, OpenSegment first, Completions& completions);
+    // It rings the doorbell of `completions` when a write has ended, and passes a failure on to them.
+    Journal(std::uint64_t cluster, OpenSegment first, HighWater& high_water, Completions& completions);
 
     // The segment and the write that an entry appended now will go to.
     [[nodiscard]] Serial segment() const { return segment_.serial; }
@@ -33,7 +35,7 @@ public:
         gathering_.append(entries);
         gathered_positions_.push_back(highest);
     }
-    // Takes the shard's entries out of the next write, which still happens. No write reports its positions so far.
+    // Takes the shard's entries out of the next write, which still happens.
     void withdraw(ShardId shard);
     void supply(OpenSegment next) { next_ = std::move(next); }
     // Makes the next write the last of its segment.
@@ -45,20 +47,24 @@ public:
         write_promised_ = true;
     }
 
-    // Starts the next write if it can, and returns the size of its block or 0. `segment` changes only here.
+    // Starts the next write if it can, and returns its size or 0. `segment` changes only here.
     std::size_t flush();
-    // The write that has just reached the disk, or null. Valid until the next `flush`. Throws if it failed.
+    // The write that has just reached the disk, or null. Valid until the next `flush`.
     const Written* reap();
 
     [[nodiscard]] bool is_writing() const { return in_flight_.size() != 0; }
     [[nodiscard]] SyncTimes recent_syncs() const;
-    // From any thread.
+    // Of the sync that is under way, the block's or the mark's. From any thread.
     [[nodiscard]] Duration unsynced_age(Instant now) const;
 
 private:
     [[nodiscard]] std::size_t gathered() const { return gathering_.size() - sizeof(BlockHeader); }
+    // On the journal's thread.
+    void write(const OpenSegment& segment, std::uint64_t offset);
 
     const std::uint64_t cluster_;
+    HighWater& high_water_;
+    Completions& completions_;
     OpenSegment segment_;
     std::optional<OpenSegment> next_;
     std::uint64_t offset_ = 0;
@@ -67,9 +73,11 @@ private:
     bool write_promised_ = false;  // To entries that have since been withdrawn.
     Pages in_flight_;
     Written started_;
-    std::atomic<Instant> started_at_ = Instant::max();
+    Instant started_at_;
     std::array<Duration, 64> sync_times_{};
-    SyncedWriter writer_;
+    std::atomic<Instant> syncing_since_ = Instant::max();
+    std::atomic<bool> has_ended_ = false;
+    os::Worker writer_{"journal", completions_.passing_on_failure()};
 };
 
 }  // namespace tandem::storage

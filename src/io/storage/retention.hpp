@@ -45,6 +45,7 @@ public:
     bool end_save(ShardId shard, Stamp stamp, Position position);
     void drop(ShardId shard);
 
+    [[nodiscard]] std::size_t shard_count() const { return shards_.size(); }
     [[nodiscard]] bool needs(ShardId shard, Serial segment) const;
     [[nodiscard]] std::vector<ShardId> shards_that_need(Serial segment) const;
     // True, once, if the segment is closed and no shard needs it.

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/os/error.hpp"
-#include "io/storage/end_page.hpp"
+#include "io/storage/pages.hpp"
 
 namespace tandem::storage {
 namespace {
@@ -31,9 +31,6 @@ OpenSegment SegmentFiles::prepare(std::uint64_t bytes) {
     allocate(path, whole_pages(bytes));
     os::sync_folder(folder_.path);
     auto file = std::make_shared<os::File>(direct({path, O_WRONLY | O_DSYNC}));
-    Pages end;
-    append_end_page(end, {folder_.cluster, highest_, 0});
-    file->write_at(0, end.view());
     high_water_.add_segment(highest_, file->size());
     return {highest_, file->size(), std::move(file)};
 }

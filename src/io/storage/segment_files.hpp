@@ -25,7 +25,7 @@ public:
           high_water_(high_water),
           past_(past) {}
 
-    // A segment of about that size, whose name is durable, and which begins with an end page.
+    // A segment of about that size, whose name is durable.
     OpenSegment prepare(std::uint64_t bytes);
     // The segment holds nothing that is needed any more. A damaged one is not used again.
     void retire(Serial serial, bool is_damaged);

@@ -4,7 +4,8 @@
 
 namespace tandem::storage {
 
-// How long the journal's last 64 writes took, until the lane saw that they had ended. Zero before the first.
+// How long the journal's last 64 writes took with their marks, until the lane saw that they had ended. Zero before the
+// first.
 struct SyncTimes {
     Duration median{};
     Duration slow{};  // One in ten took longer.

@@ -11,7 +11,7 @@ namespace tandem {
 
 Claim::Claim(LaneContext& lane, Replica& replica, Term term, Epoch first_epoch)
     : lane_(lane), replica_(replica), term_(term) {
-    votes_.push_back({lane.self.box, first_epoch, replica.reach().value(), replica.tail_loss()});
+    votes_.push_back({lane.self.box, first_epoch, replica.reach().value(), replica.has_lost_entries()});
 }
 
 template <class Frame>
@@ -31,14 +31,12 @@ void Claim::withdraw() {
 
 void Claim::on(BoxId from, const peer::Promise& promise) {
     if (promise.term != term_ || std::ranges::count(votes_, from, &Vote::box) > 0) return;
-    votes_.push_back({from, promise.first_epoch, promise.reach, promise.loss});
+    votes_.push_back({from, promise.first_epoch, promise.reach, promise.has_lost_entries});
     // With a late member's entries, an emptied disk would pass for a sound one in the next claim. It splices instead.
     if (has_bad_disk(lane_.plan_of(replica_.shard()), votes_.front())) return;
     // These are what the old primary sent to that box and not to this one. They are taken as if they had come late.
     for_each_entry(promise.entries, [&](const Entry& entry, ByteView bytes) {
         if (Position{entry.previous_term, entry.position.index - 1} != replica_.log().last_position()) return;
-        // Those of a later term would likewise make a torn disk forget that it is.
-        if (votes_.front().loss == TailLoss::torn && entry.position.term != entry.previous_term) return;
         TANDEM_RARE("a claimant takes entries that it lacks");
         replica_.append(entry, bytes);
     });
@@ -70,20 +68,10 @@ void Claim::advance() {
     // Alone it could be a quorum of three members, and would then fence itself whenever it was cut off.
     if (state_ != State::open || votes_.size() == 1) return;
     if (wins_with_own_log()) {
-        alert_if_torn(epoch_of(replica_.log().last_position().term));
         state_ = State::won;
     } else {
         splice_from_disks();
     }
-}
-
-void Claim::alert_if_torn(Epoch from) {
-    if (!rests_on_torn_disks(*lane_.map, lane_.plan_of(replica_.shard()), from, votes_)) return;
-    TANDEM_RARE("a shard goes on from three torn disks");
-    lane_.alert(fmt::format(
-        "shard {} has gone on although the last writes on three of its disks are broken or lost. A power cut does "
-        "that, and loses nothing. If there was none, the last inputs before the boxes stopped may be lost",
-        replica_.shard()));
 }
 
 void Claim::splice_from_disks() {
@@ -115,7 +103,6 @@ void Claim::splice_from_disks() {
     const bool may_fork = is_all && epoch_of(std::max(result->furthest.term, plan.led)) < plan.forked;
     if (is_whole || may_fork) {
         TANDEM_RARE("shard recovered from disks");
-        if (is_whole) alert_if_torn(from);
         is_all ? replica_.adopt_without_lost_half(result->chain) : replica_.adopt(result->chain);
         state_ = State::won;
     } else if (is_all) {

@@ -35,7 +35,6 @@ private:
     void send_to_all(const Frame& frame);
     [[nodiscard]] bool wins_with_own_log() const;
     void splice_from_disks();
-    void alert_if_torn(Epoch from);
 
     LaneContext& lane_;
     Replica& replica_;

@@ -9,15 +9,10 @@ struct Count {
     std::size_t vouching = 0;
     std::size_t silent = 0;
     std::size_t bad_disks = 0;
-    std::size_t torn_disks = 0;
-
-    [[nodiscard]] bool is_vouched_for(const LineUp& line_up) const {
-        return vouching > 0 && vouching + copies_per_shard > line_up.members.size();
-    }
 };
 
 bool lacks_what_it_held(const Member& member, const Vote& vote) {
-    return vote.loss == TailLoss::certain || (member.has_held && vote.reach == Position{});
+    return vote.has_lost_entries || (member.has_held && vote.reach == Position{});
 }
 
 Count count(const Map& map, const LineUp& line_up, Epoch from, std::span<const Vote> votes) {
@@ -30,8 +25,6 @@ Count count(const Map& map, const LineUp& line_up, Epoch from, std::span<const V
             ++count.vouching;
         } else if (lacks_what_it_held(member, *vote)) {
             ++count.bad_disks;
-        } else if (vote->loss == TailLoss::torn) {
-            ++count.torn_disks;
         }
     }
     return count;
@@ -50,12 +43,11 @@ Quorum quorum_of(const Map& map, const ShardPlan& plan, Epoch from, std::span<co
     if (TANDEM_PLANTED("any-two-answers-do") && votes.size() >= 2) return Quorum::reached;
     Quorum quorum = Quorum::reached;
     for (const LineUp& line_up : line_ups_from(plan, from)) {
-        const Count counted = count(map, line_up, from, votes);
-        if (counted.is_vouched_for(line_up)) continue;
-        if (TANDEM_PLANTED("two-vouchers-of-five") && counted.vouching >= 2) continue;
-        if (counted.silent > 0) return Quorum::lacking;
-        if (counted.bad_disks + std::min<std::size_t>(counted.torn_disks, 1) >= copies_per_shard)
-            quorum = Quorum::unsound;
+        const auto [vouching, silent, bad_disks] = count(map, line_up, from, votes);
+        if (vouching > 0 && vouching + copies_per_shard > line_up.members.size()) continue;
+        if (TANDEM_PLANTED("two-vouchers-of-five") && vouching >= 2) continue;
+        if (silent > 0) return Quorum::lacking;
+        if (bad_disks >= copies_per_shard) quorum = Quorum::unsound;
     }
     return quorum;
 }
@@ -65,13 +57,6 @@ bool has_bad_disk(const ShardPlan& plan, const Vote& vote) {
         const Member* member = line_up.find(vote.box);
         return member != nullptr && vote.first_epoch > std::max(epoch_of(vote.reach.term), line_up.since) &&
                lacks_what_it_held(*member, vote);
-    });
-}
-
-bool rests_on_torn_disks(const Map& map, const ShardPlan& plan, Epoch from, std::span<const Vote> votes) {
-    return std::ranges::any_of(line_ups_from(plan, from), [&](const LineUp& line_up) {
-        const Count counted = count(map, line_up, from, votes);
-        return !counted.is_vouched_for(line_up) && counted.bad_disks + counted.torn_disks >= copies_per_shard;
     });
 }
 

@@ -5,7 +5,6 @@
 #include <span>
 
 #include "cluster/map/map.hpp"
-#include "protocol/store.hpp"
 
 namespace tandem {
 
@@ -14,15 +13,13 @@ struct Vote {
     BoxId box = 0;
     Epoch first_epoch{};
     Position reach;
-    TailLoss loss = TailLoss::none;
+    bool has_lost_entries = false;
 };
 
 enum class Quorum : std::uint8_t {
     reached,
     lacking,
-    // Every box of some line-up has answered or been removed, and three of their disks have lost entries. A torn disk
-    // counts only as the third: a blackout can tear any number, and must not stop the shard.
-    unsound,
+    unsound,  // Every box of some line-up has answered or been removed, and three of their disks have lost entries.
 };
 
 // A commit is on three disks of its line-up. So each line-up needs answers from all but two, from hosts that have run
@@ -32,9 +29,6 @@ Quorum quorum_of(const Map& map, const ShardPlan& plan, Epoch from, std::span<co
 
 // Whether that box is known to have lost entries which some line-up may have committed.
 bool has_bad_disk(const ShardPlan& plan, const Vote& vote);
-
-// Whether three disks of some line-up are bad or torn, so that only the odds say that no committed entry is lost.
-bool rests_on_torn_disks(const Map& map, const ShardPlan& plan, Epoch from, std::span<const Vote> votes);
 
 // Whether no further answer can come.
 bool has_heard_all(const Map& map, const ShardPlan& plan, Epoch from, std::span<const Vote> votes);

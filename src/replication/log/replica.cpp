@@ -23,18 +23,35 @@ Replica::Replica(LaneContext& lane, ShardId shard, NodeId node, bool may_have_fi
     }
 }
 
-// Only the snapshot is known to be committed. The entries after it wait for a primary to say which of them stand.
+// The log in memory begins about where it did in the earlier run, or else at the snapshot. Only that much is known to
+// be committed. The entries after it wait for a primary to say which of them stand.
 void Replica::open(Holdings holdings) {
     opening_ticket_ = 0;
     reach_on_disk_ = std::max(reach_on_disk_, furthest_position({&holdings, 1}));
-    if (tail_loss_ != TailLoss::certain) tail_loss_ = holdings.tail_loss();
+    has_lost_entries_ = has_lost_entries_ || holdings.may_lack_entries;
     if (state_ != State::opening) return;
     stored_ = std::make_unique<Stored>(Stored{.holdings = std::move(holdings)});
-    stored_->chain = longest_chain({&stored_->holdings, 1});
-    log_.start_after(stored_->chain.start);
-    log_.reserve(stored_->holdings.entries.size());
+    auto& [held, chain, next] = *stored_;
+    chain = longest_chain({&held, 1});
+    next = chain.length_through(held.committed);
+    // The two shards of a split need each other's logs, so these stay in memory, and neither waits for a turn.
+    const auto is_of_a_split = [](ByteView bytes) {
+        const auto entry = wire::Reader(bytes).get<Entry>();
+        return inherit_in(entry) || split_in(entry);
+    };
+    if (std::ranges::any_of(chain.entries, is_of_a_split)) next = 0;
+    log_.start_after(next == 0 ? chain.start : held.committed);
+    for (const ByteView bytes : std::span(chain.entries).first(next)) {
+        const auto entry = wire::Reader(bytes).get<Entry>();
+        advance_clock_to(entry.time);
+        parks_.read(entry);
+    }
+    parks_.commit_through(log_.committed(), [](const Parks::Pending& /*for_the_load*/) {});
+    std::size_t log_bytes = 0;
+    for (const ByteView bytes : std::span(chain.entries).subspan(next)) log_bytes += bytes.size();
+    log_.reserve(log_bytes);
     lane_.has_loading = true;
-    if (stored_->holdings.entries.size() <= lane_.tuning.load_bytes) open_piece();
+    if (log_bytes <= lane_.tuning.load_bytes) open_piece();
 }
 
 bool Replica::open_piece() {
@@ -44,13 +61,36 @@ bool Replica::open_piece() {
         remember(wire::Reader(chain.entries[next]).get<Entry>(), chain.entries[next], 0);
         bytes += chain.entries[next].size();
     }
-    if (next < chain.entries.size()) return true;
-    log_.note_synced(0);
-    saved_.inherit(holdings.snapshot_position, holdings.snapshot.size());
-    executes_ ? load(chain.start, chain.snapshot.empty() ? nullptr : holdings.bin) : only_log();
-    stored_.reset();
-    lane_.has_election = true;
+    if (next == chain.entries.size()) finish_opening();
     return true;
+}
+
+void Replica::finish_opening() {
+    std::unique_ptr<Stored> stored = std::move(stored_);
+    log_.note_synced(0);
+    saved_.inherit(stored->holdings.snapshot_position, stored->holdings.snapshot.size());
+    lane_.has_election = true;
+    if (!executes_) return only_log();
+    stored->chain.entries.resize(log_.base().index - stored->chain.start.index);
+    stored->chain.end = log_.base();
+    stored->next = 0;
+    bytes_to_read_ = stored->holdings.entries.size();
+    // After a blackout clients wait for the shard's first primary, which is usually its home.
+    const ShardPlan& plan = lane_.plan_of(shard_);
+    const bool is_awaited = plan.complete_count() == 0 && plan.home == lane_.self.box;
+    if (stored->chain.entries.empty() || is_awaited || lane_.unreplayed_bytes < lane_.tuning.unreplayed_bytes) {
+        load(std::move(stored));
+        lane_.unreplayed_bytes += unreplayed_bytes();
+        feed();
+    } else {
+        TANDEM_RARE("a restarted copy waits to read its log");
+        state_ = State::reading;
+    }
+}
+
+std::size_t Replica::unreplayed_bytes() const {
+    if (state_ == State::reading) return awaits_turn_to_read() ? 0 : bytes_to_read_;
+    return stored_ && state_ != State::opening ? stored_->holdings.entries.size() : 0;
 }
 
 std::optional<Position> Replica::reach() const {
@@ -185,18 +225,24 @@ void Replica::catch_up() {
 
 // Beyond the bounds, a late member gets a snapshot, and a late node is loaded from the disk.
 void Replica::trim(LogIndex unwanted_through) {
-    if (state_ == State::reading) return;
+    if (state_ == State::reading && !awaits_turn_to_read()) return;
     const Tuning& tuning = lane_.tuning;
     const LogIndex for_members = std::max({kept_after_, log_.first_within(tuning.kept_bytes), unwanted_through});
     const LogIndex bound = log_.first_within(tuning.kept_bytes + tuning.tail_that_stops);
     LogIndex for_node = state_ == State::live && bound <= due_ ? supplied() : bound;
-    if (state_ == State::logging) for_node = log_.last();
+    if (state_ == State::logging || awaits_turn_to_read()) for_node = log_.last();
     const LogIndex through = std::min({for_members, for_node, log_.committed(), log_.durable()});
-    if (through > log_.base().index) log_.forget_through(through);
+    if (through <= log_.base().index) return;
+    trimmed_bytes_ += log_.between(log_.base().index, through).size();
+    log_.forget_through(through);
+    if (trimmed_bytes_ < tuning.load_bytes / 2) return;
+    trimmed_bytes_ = 0;
+    lane_.store.note_committed(shard_, log_.base());
 }
 
 void Replica::execute_ahead(bool ahead) {
     ahead_ = ahead;
+    if (ahead && awaits_turn_to_read()) reload();
     // A new primary is about to commit these. If they are cut after all, so is what it ran, and it is loaded again.
     if (ahead) std::ranges::for_each(parks_.uncommitted(), [&](Parks::Pending& pending) { give_to_node(pending); });
     feed();
@@ -332,13 +378,18 @@ void Replica::on_read(std::uint64_t ticket, Holdings holdings) {
     const bool snapshot_reaches_log = held.snapshot_position.index >= log_.base().index;
     auto chain = chain_to({&held, 1}, snapshot_reaches_log ? held.snapshot_position : log_.base());
     if (!chain || chain->end.index > log_.committed()) return mark_damaged("its snapshot or journal is damaged");
-    const BinPtr snapshot = std::move(held.bin);
-    load(chain->start, chain->snapshot.empty() ? nullptr : snapshot, chain->entries);
-    due_ = chain->end.index;
     stored->chain = std::move(*chain);
-    if (fed_ < due_) stored_ = std::move(stored);
+    load(std::move(stored));
     feed();
     trim();
+}
+
+void Replica::load(std::unique_ptr<Stored> stored) {
+    const Chain& chain = stored->chain;
+    const BinPtr snapshot = std::move(stored->holdings.bin);
+    load(chain.start, chain.snapshot.empty() ? nullptr : snapshot, chain.entries);
+    due_ = chain.end.index;
+    if (fed_ < due_) stored_ = std::move(stored);
 }
 
 void Replica::give_up_state() {
@@ -432,7 +483,9 @@ bool Replica::leave_behind(Position through) {
 }
 
 void Replica::request_snapshot(bool to_save, Position extends) {
-    if (state_ == State::logging && to_save) saved_.want({log_.committed()});
+    // One that was taken early in a replay would free little of the journal, and use up the disk's turn all the same.
+    const bool is_loading = state_ == State::opening || state_ == State::reading || fed_ < supplied();
+    if (to_save && (state_ == State::logging || is_loading)) return saved_.want({log_.committed()});
     if (state_ != State::live) return;
     to_save ? orders_.want_saved() : orders_.want_copy(extends);
     order_snapshot();
@@ -447,7 +500,8 @@ bool Replica::request_checkpoint(LogIndex at, Position extends) {
 
 void Replica::take_wanted_snapshot() {
     const std::optional<SavedSnapshot::Wanted>& wanted = saved_.wanted();
-    if (!wanted || state_ != State::live || executed_ < wanted->from || orders_.is_under_way()) return;
+    if (!wanted || state_ != State::live || fed_ < supplied() || executed_ < wanted->from || orders_.is_under_way())
+        return;
     wanted->is_whole ? orders_.want_base() : orders_.want_saved();
     order_snapshot();
 }

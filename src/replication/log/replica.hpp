@@ -45,8 +45,8 @@ public:
     [[nodiscard]] peer::Readiness readiness() const;
     // The furthest entry that this box holds anywhere. Empty until the disk has been read.
     [[nodiscard]] std::optional<Position> reach() const;
-    [[nodiscard]] TailLoss tail_loss() const { return tail_loss_; }
-    void note_lost_entries() { tail_loss_ = TailLoss::certain; }
+    [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
+    void note_lost_entries() { has_lost_entries_ = true; }
     // Of the latest snapshot that this run has given to the disk.
     [[nodiscard]] Position last_saved() const { return saved_.last_saved(); }
     [[nodiscard]] const SavedSnapshot& saved() const { return saved_; }
@@ -123,6 +123,9 @@ public:
     // Loading goes in pieces, which `pace_loading` shares out. This copies one from the disk's entries into the log,
     // and is false if there is none to copy.
     bool open_piece();
+    // After a restart, a copy may have to wait before it reads its entries again for the node. `reload` ends that.
+    [[nodiscard]] bool awaits_turn_to_read() const { return state_ == State::reading && read_ticket_ == 0; }
+    [[nodiscard]] std::size_t unreplayed_bytes() const;
     // Whether the node has run what it was given of a replay, and more is due.
     [[nodiscard]] bool awaits_piece() const;
     void replay_piece();
@@ -200,6 +203,10 @@ private:
     // False if it is too late, and the node must be loaded again.
     bool give_to_node(Parks::Pending& pending);
     void open(Holdings holdings);
+    void finish_opening();
+    // Loads the node with the chain's snapshot, and has it replay the chain, which must lead to the log's base or
+    // beyond.
+    void load(std::unique_ptr<Stored> stored);
     void remember(const Entry& entry, ByteView bytes, WriteNumber write);
     void drop_state();
     void only_log();
@@ -235,14 +242,16 @@ private:
     SavedSnapshot saved_{lane_, shard_};
     WriteNumber last_write_ = 0;
     LogIndex kept_after_{};
+    std::size_t trimmed_bytes_ = 0;  // Since the disk was last told where the log begins.
     LogIndex snapshot_needed_from_{};
     Position reach_on_disk_;  // Of entries that the log in memory does not lead to.
-    TailLoss tail_loss_ = TailLoss::none;
+    bool has_lost_entries_ = false;
 
     // Loading.
     std::uint64_t read_ticket_ = 0;
     std::uint64_t opening_ticket_ = 0;
     std::unique_ptr<Stored> stored_;  // What has yet to go into the log when opening, or else to the node.
+    std::size_t bytes_to_read_ = 0;   // As many as opening found.
     bool is_replaying_ = false;       // From a load until the node is near the log's end.
     std::size_t logged_since_piece_ = 0;
     Instant last_piece_at_;

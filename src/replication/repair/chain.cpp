@@ -65,6 +65,12 @@ private:
 
 }  // namespace
 
+std::size_t Chain::length_through(Position position) const {
+    if (position.index <= start.index || position.index > end.index) return 0;
+    const std::size_t length = position.index - start.index;
+    return wire::Reader(entries[length - 1]).get<Entry>().position == position ? length : 0;
+}
+
 std::optional<Chain> chain_to(std::span<const Holdings> disks, Position end) {
     return Reachable(disks).chain_to(end);
 }

@@ -16,6 +16,9 @@ struct Chain {
     ByteView snapshot;  // Empty at {0, 0}.
     std::vector<ByteView> entries;
     Position end;
+
+    // How many of the entries lead up to that position, its own included. Zero if it is not among them.
+    [[nodiscard]] std::size_t length_through(Position position) const;
 };
 
 // Empty if there is a hole on the way to `end`.

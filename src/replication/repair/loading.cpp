@@ -5,11 +5,30 @@ namespace {
 
 // A node whose handlers are slow or stuck keeps the others from their turns for no longer than this.
 constexpr std::chrono::milliseconds longest_piece{100};
+// Nor does one that has spent this long on a piece keep them from reading their logs.
+constexpr std::chrono::seconds longest_hold{1};
+
+// A copy keeps its entries in memory until its node has replayed them, so only a few copies read theirs at a time.
+void pace_reading(LaneContext& lane, std::span<Membership* const> memberships) {
+    lane.unreplayed_bytes = 0;
+    for (const Membership* each : memberships) {
+        const Replica& replica = each->replica;
+        if (!replica.is_node_busy() || replica.last_piece_at() + longest_hold > lane.now)
+            lane.unreplayed_bytes += replica.unreplayed_bytes();
+    }
+    for (Membership* each : memberships) {
+        if (lane.unreplayed_bytes >= lane.tuning.unreplayed_bytes) return;
+        if (!each->replica.awaits_turn_to_read()) continue;
+        each->replica.reload();
+        lane.unreplayed_bytes += each->replica.unreplayed_bytes();
+    }
+}
 
 }  // namespace
 
 void pace_loading(LaneContext& lane, std::span<Membership* const> memberships) {
     lane.has_loading = std::ranges::any_of(memberships, [](Membership* each) { return each->replica.open_piece(); });
+    pace_reading(lane, memberships);
     std::size_t running = 0;
     std::vector<Replica*> waiting;
     for (Membership* each : memberships) {

@@ -51,6 +51,10 @@ void SimStore::note_snapshot_due(ShardId shard) {
     operations_.emplace_back([this, shard] { listener_.on_snapshot_wanted(shard); });
 }
 
+void SimStore::note_committed(ShardId shard, Position position) {
+    if (protocol_ >= protocol_of_0_6) disk_.shards[shard].committed = position;
+}
+
 void SimStore::read(ShardId shard, std::uint64_t ticket) {
     ++reads_waiting_;
     operations_.emplace_back([this, shard, ticket] {
@@ -64,7 +68,7 @@ void SimStore::read(ShardId shard, std::uint64_t ticket) {
             furthest = std::max(furthest, entry.position);
         }
         holdings.may_lack_entries = furthest < files.high_water;
-        holdings.may_be_torn = furthest < files.torn_until;
+        holdings.committed = files.committed;
         listener_.on_read(shard, ticket, std::move(holdings));
     });
 }
@@ -166,13 +170,7 @@ void SimStore::set_stuck(bool stuck) {
 }
 
 void SimStore::tear() {
-    const std::size_t landed = world_.random().below(writing_.size() + 1);
-    if (options_.tears_show && landed != 0 && landed != writing_.size() && protocol_ >= protocol_of_0_6) {
-        disk_.was_ever_torn = true;
-        for (const auto& [shard, entry] : writing_)
-            disk_.shards[shard].torn_until = {entry.position.term, LogIndex{std::numeric_limits<std::uint64_t>::max()}};
-    }
-    writing_.resize(landed);
+    writing_.resize(world_.random().below(writing_.size() + 1));
     for (auto& [shard, entry] : writing_) disk_.shards[shard].entries.push_back(std::move(entry));
     writing_.clear();
 }

@@ -22,7 +22,7 @@ struct Disk {
         Blob snapshot;
         std::vector<StoredEntry> entries;
         Position high_water;  // The furthest that was reported as synced or saved. Damage spares it.
-        Position torn_until;
+        Position committed;
     };
     struct Ages {
         std::uint64_t own = 0;
@@ -33,7 +33,6 @@ struct Disk {
     std::map<LaneId, Ages> ages;
     std::map<ShardId, Files> shards;
     std::map<LaneId, ErasureNumber> purged;
-    bool was_ever_torn = false;
 
     // Loses files and entries here and there, as flipped bits do once checksums have found them.
     void damage(Random& random);
@@ -59,6 +58,7 @@ public:
     void note_snapshot_due(ShardId shard) override;
     [[nodiscard]] Position snapshot_to_extend(ShardId shard) const override;
     void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
+    void note_committed(ShardId shard, Position position) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     void drop(ShardId shard) override;
     void follow_protocol(Protocol protocol) override { protocol_ = protocol; }

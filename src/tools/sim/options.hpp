@@ -42,9 +42,6 @@ struct Options {
     Duration wake_delay{100};
     Duration network_delay{500};
     Duration sync_delay{4'000};
-    // A disk that has kept part of its last write says so, as in TailLoss::torn. Seeds turn this on. A story that does
-    // must allow for the alert about three such disks, and for a stop beside two bad ones (journal/one-sync.md).
-    bool tears_show = false;
     Duration swap_delay{15'000};
 
     std::size_t link_bytes_per_second = std::size_t{100} << 20U;
