@@ -109,7 +109,7 @@ private:
             wire::Overloaded{[&](const to_node::Load& load) {
                                  state.clear();
                                  if (load.snapshot.size != 0)
-                                     bins.read(load.snapshot, [&](ByteView bytes) { state = bytes; });
+                                     state.assign(bins.map(load.snapshot).get(), load.snapshot.size);
                                  position_ = load.position;
                                  generation_ = load.generation;
                              },
