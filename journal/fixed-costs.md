@@ -57,7 +57,7 @@ These have `--boxes 100 --nodes 1 --processes 25000 --state-bytes 1024 --rate 50
 | Design | Cores allowed | Cores used | p50, ms | Slowest sync, ms |
 |---|---|---|---|---|
 | Before | 32 | 21 while the machine had them, then 10 to 16 | 61 | 18 |
-| Stretched to 36 ms, through a kill whose longest wait was 694 ms | 8 | 4.6 | 295 | |
+| Stretched, through a kill whose longest wait was 694 ms | 8 | 4.6 | 295 | |
 | Stretched to 36 ms | 8 | 4.8 | 270 | 63 |
 | The same, **not held**: 9,500 messages a second, two needless failovers and a wait of 26 s | 8 | 4.4 | 803 | 2,581 |
 | With a step at the end of the beat in which relays pass frames on | 8 | 5.1 | 180 | 41 |
@@ -81,9 +81,20 @@ transcripts of the inherited entries, and on this disk each took 5 to 10 ms.
 The runs at 25 ms had no needless take-over, on a machine at a load of 90, and one run at 35 ms had two. We chose 28 ms. A box then has 21 ms to answer its ping, which still covers a round trip between sites that are 10 ms apart.
 Less would gain nothing: clients and consoles leave a dead gateway after 50 ms, and their inputs then still have the whole usual way to go.
 
+## Five quiet boxes
+
+These ran `--processes 100 --rate 1000` in turn, three times, at a load average of 80 to 100. A busy machine batches by itself, so a calm one takes more for each version.
+
+| Version | Cores | p50, ms | Lanes' wake-ups a second |
+|---|---|---|---|
+| The start of this work | 1.61, 1.59, 1.28 | 8.7, 7.9, 28.7 | 19,600, 21,700, 14,400 |
+| With these changes, and the single sync, which has most of the gain | 1.05, 0.77, 0.98 | 2.8, 15.4, 5.9 | 16,100, 11,900, 18,300 |
+| A `Confirmed` event also waits a round for an entry to ride with (dropped, as no gain showed) | 1.17, 1.03, 0.91 | 2.8, 4.0, 7.7 | 16,100, 16,300, 19,000 |
+
+Lanes have 0.6 core of it, half of that in the kernel. Each entry takes three packets to members, three acknowledgements, four syncs, a parcel and its confirmation, and nearly each of those wakes a lane.
+Two ways to fewer were only reasoned about. Confirmations could wait for the next packet, which saves an eighth of the packets. Both spares could get their entries in batches, which saves a quarter, but every commit would then wait for the slowest of three disks.
+
 ## What is left
 
-- Five boxes at 1,000 messages a second took 1.1 cores beside 1.4 for the start of this work, most of the gain being the single sync. Lanes have 0.64 of it: they wake 13 times for each entry, and half of their time is in the kernel.
-  Letting confirmations wait for the next packet would save about a tenth of their packets (reasoned).
 - The control thread is now the larger part of an idle box. Only fewer heartbeats would shrink it, and those would slow the verdict on a box.
 - An idle host has 55 MiB, of which about 40 are the first huge page of each thread's heap. Fewer heaps would let a minor thread hold a lane's lock, and glibc has no setting for one thread.
