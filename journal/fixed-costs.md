@@ -62,6 +62,8 @@ These have `--boxes 100 --nodes 1 --processes 25000 --state-bytes 1024 --rate 50
 | The same, **not held**: 9,500 messages a second, two needless failovers and a wait of 26 s | 8 | 4.4 | 803 | 2,581 |
 | With a step at the end of the beat in which relays pass frames on | 8 | 5.1 | 180 | 41 |
 | The same | 8 | 5.0 | 451 | 171 |
+| With two spares and the single sync too, through a kill whose longest wait was 526 ms | 8 | 4.4 | 172 | 13 |
+| The same with no kill and half a second of warm-up, at a load average of 250: **a wait of 5.9 s** | 8 | | | |
 
 The step for relays was kept on the strength of the two calmest runs, and because it should save one beat in each of a reading's hops. It had gained nothing at 9 ms ([relays.md](relays.md)).
 
