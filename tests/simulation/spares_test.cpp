@@ -178,6 +178,19 @@ TEST(Spares, OneGivesItsVerdictOnAFaultWhenBothBackupsAreDeadAndTheMapCannotChan
     EXPECT_THAT(office.why_parked("teller/1"), HasSubstr("closed"));
 }
 
+// A spare loads nothing, so it would not notice that an increment had gone onto a base that cannot be read.
+TEST(Spares, OneThatReturnsWithADamagedSnapshotIsCompleteOnlyWithAWholeOne) {
+    Office office;
+    office.visit("teller/1", 120);
+    const BoxId spare = office.member(4);
+    office.cluster.crash(spare);
+    office.cluster.machine(spare).disk.shards[0].snapshot = nullptr;
+    office.cluster.run_for(500ms);
+    office.cluster.start(spare);
+    ASSERT_TRUE(office.cluster.run_until([&] { return office.cluster.map().shards[0].complete_count() == 5; }));
+    EXPECT_NE(office.cluster.machine(spare).disk.shards[0].snapshot, nullptr);
+}
+
 TEST(Spares, TheirNumberChangesWhileTheClusterRuns) {
     Office office(one_shard(0));
     for (const std::uint8_t spares : std::to_array<std::uint8_t>({2, 0, 1, 2})) {

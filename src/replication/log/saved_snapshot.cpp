@@ -34,7 +34,8 @@ Position SavedSnapshot::for_others_to_extend() const {
     const Position own = lane_.store.snapshot_to_extend(shard_);
     // One of 0.4.0 has epoch zero, and takes no increment. One from before a fork is of another history.
     const bool is_usable = epoch_of(own.term) >= std::max(lane_.plan_of(shard_).forked, Epoch{1});
-    return is_trusted_ && is_usable ? own : Position{};
+    // The store goes by the file's summaries, so it may know of a later one than could be read.
+    return is_trusted_ && is_usable && own == position_ ? own : Position{};
 }
 
 }  // namespace tandem

@@ -60,9 +60,9 @@ void SimStore::read(ShardId shard, std::uint64_t ticket) {
     operations_.emplace_back([this, shard, ticket] {
         --reads_waiting_;
         const Disk::Files& files = disk_.shards[shard];
+        Position furthest = files.snapshot ? files.snapshot_position : Position{};
         const BinPtr bin = shelf_.shelve(files.snapshot ? ByteView(*files.snapshot) : ByteView{});
-        Holdings holdings{.snapshot_position = files.snapshot_position, .snapshot = bin->view(), .bin = bin};
-        Position furthest = files.snapshot_position;
+        Holdings holdings{.snapshot_position = furthest, .snapshot = bin->view(), .bin = bin};
         for (const Disk::StoredEntry& entry : files.entries) {
             holdings.entries += entry.bytes;
             furthest = std::max(furthest, entry.position);

@@ -19,7 +19,7 @@ struct Disk {
     };
     struct Files {
         Position snapshot_position;
-        Blob snapshot;
+        Blob snapshot;  // If it is null and has a position, its summary can still be read.
         std::vector<StoredEntry> entries;
         Position high_water;  // The furthest that was reported as synced or saved. Damage spares it.
         Position committed;
