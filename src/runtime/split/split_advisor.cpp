@@ -13,7 +13,9 @@ constexpr Duration interval_for_each_process = 250us;  // So that reviews take u
 
 std::uint64_t bytes_of(const Process* process) {
     constexpr std::uint64_t beside_the_state = 128;
-    return beside_the_state + (process == nullptr ? 0 : process->audited_size);
+    constexpr std::uint64_t for_timers = 384;  // They also take the most time to divide.
+    if (process == nullptr) return beside_the_state;
+    return beside_the_state + process->audited_size + (process->timers ? for_timers : 0);
 }
 
 // A process that rests is small and idle, so `weigh` gets null for it.
