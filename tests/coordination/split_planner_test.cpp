@@ -47,6 +47,25 @@ TEST(SplitPlanner, AShardThatHasAskedGoesFirst) {
     for (const ShardPlan& plan : map.shards) EXPECT_FALSE(plan.wish);
 }
 
+TEST(SplitPlanner, AChildHasItsParentsBoxesAndLane) {
+    Map map = placed_map(12, 6, 4);
+    const Split wished = wish_for_a_split(map, 3);
+    map = with_sound_standbys(map);
+    EXPECT_EQ(map.shards[6].members(), map.shards[3].members());
+    EXPECT_EQ(map.lane_of(6), map.lane_of(3));
+    EXPECT_THAT(after_planning(map).splits, ElementsAre(wished));
+}
+
+// That box may have the only copy of the parent, whose other copies cannot be repaired until the child has saved.
+TEST(SplitPlanner, AChildThatIsNotWholeIsGivenItsParentsMembersWithoutWaitingForAMove) {
+    Map map = placed_map(12, 6);
+    wish_for_a_split(map, 3);
+    map = after_planning(with_sound_standbys(map));
+    const BoxId missing = map.shards[6].members().back().box;
+    map.shards[6].line_ups.back().members.pop_back();
+    EXPECT_NE(after_petitions(map, {}).shards[6].find(missing), nullptr);
+}
+
 TEST(SplitPlanner, AStandbyFromAnEarlierVersionIsGivenARangeToo) {
     Map map = placed_map(5, 5);
     const Split wished = wish_for_a_split(map, 3);

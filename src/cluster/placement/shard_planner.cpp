@@ -109,7 +109,7 @@ void ShardPlanner::mend_all(bool place_new) {
         const bool is_quiet = plan.line_ups.size() == 1 && plan.former.empty() && round_of(plan.led) < most_rounds &&
                               holders_among(plan.members()) >= copies_per_shard &&
                               std::ranges::all_of(plan.members(), is_sound);
-        if (!is_quiet && (plan.is_placed() || place_new)) mend(shard);
+        if ((!is_quiet || draft_.map().is_being_born(shard)) && (plan.is_placed() || place_new)) mend(shard);
     }
 }
 
@@ -149,6 +149,8 @@ Members ShardPlanner::mended(ShardId shard, const ShardPlan& plan) const {
     // The link to one joiner may be narrow, and acknowledgements wait for the quicker of two.
     const bool is_slow = has_bottleneck_ && members == plan.members() && is_slow_to_repair(plan);
     add_joiners(shard, members, is_slow ? copies_per_shard + 1 : copies_per_shard);
+    // The one box that can make its half may not be among them yet.
+    if (draft_.map().is_being_born(shard)) add_joiners(shard, members, draft_.map().members_per_shard());
     for (const Member& old : plan.members()) {
         if (members.size() < copies_per_shard && !has(members, old.box)) members.push_back(old);
     }
@@ -233,7 +235,8 @@ void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
     if (members.size() > target.size()) {
         members.erase(leaving);
     } else if (missing != target.end() && fit_[missing->box] &&
-               std::max(copying[source], copying[missing->box]) < tuning_.moves_per_box &&
+               (std::max(copying[source], copying[missing->box]) < tuning_.moves_per_box ||
+                draft_.map().is_being_born(shard)) &&  // Its parent's copies wait for it.
                (!awaits_a_return(plan) || box(leaving->box).state == BoxState::draining)) {
         ++copying[source];
         ++copying[missing->box];
