@@ -24,6 +24,7 @@ const refused: [string, RegExp][] = [
     [withField("x!: Int"), /P\.x must be a whole number .* but is undefined/],
     [`class Money { cents = 0 } ${withField("x = new Money()")}`, /:2: .* Money is a class/],
     [`interface Loop { next: Loop } ${withField("x?: Loop")}`, /:2: .* it always holds itself/],
+    [withBody("ctx.emit<Partial<Go>>({});"), /:2: a message needs one named interface/],
     [withBody("ctx.emit({ n: 1 });"), /:2: a message needs one named interface/],
     [`let count = 0; ${withBody("count += go.n;")}`, /:2: count is a variable of the module/],
     [`const began = Date.now(); ${withField("")}`, /the clock exists only inside a handler, at text\d+\.ts:2/],

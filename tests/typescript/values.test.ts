@@ -54,7 +54,7 @@ test("an input that JavaScript would change, or that its type does not allow, is
     await cluster.close();
 });
 
-test("a Store may outgrow the engine's memory, saves changes in place, and iterates in order", async () => {
+test("a large Store saves changes in place, and iterates in order", async () => {
     const cluster = await TestCluster.start(module);
     for (let from = 0; from < 60_000; from += 10_000) await cluster.submit("ledger/a", "Fill", { from, count: 10_000 });
     await cluster.submit("ledger/a", "Spend", { account: 10, cents: 4 });

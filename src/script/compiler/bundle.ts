@@ -1,5 +1,5 @@
 // Joins the program, its packages and Tandem's runtime into one script, and notes where each of its lines came from.
-import { readFileSync } from "node:fs";
+import { readFileSync, realpathSync } from "node:fs";
 import { builtinModules } from "node:module";
 import path from "node:path";
 import type * as Esbuild from "esbuild";
@@ -44,7 +44,7 @@ function originsIn(mappings: string, isUsers: boolean[]): Origin[] {
 }
 
 function pluginFor(source: Source): Esbuild.Plugin {
-    const files = new Map(source.files.map((file) => [path.resolve(file.fileName), file]));
+    const files = new Map(source.files.map((file) => [realpathSync(file.fileName), file]));
     return {
         name: "tandem",
         setup(build) {

@@ -68,6 +68,8 @@ export class Shapes {
 
     /** A message needs a name of its own, since that is how clients and deploys know it. */
     message(type: TS.Type, node: TS.Node): TypeId {
+        const [wrapped] = type.aliasSymbol?.name === "Readonly" ? (type.aliasTypeArguments ?? []) : [];
+        if (wrapped) return this.message(wrapped, node);
         const name = this.nameOf(type);
         if (name === undefined || type.isUnion() || !(type.flags & (ts.TypeFlags.Object | ts.TypeFlags.Intersection))) {
             const shown = this.checker.typeToString(type);
@@ -125,6 +127,7 @@ export class Shapes {
     }
 
     nameOf(type: TS.Type): string | undefined {
+        if (isOfLanguage(type.aliasSymbol)) return undefined; // Partial<Reading> is no "Partial".
         const name = type.aliasSymbol?.name ?? type.getSymbol()?.name;
         if (name === "default") return (type.symbol.valueDeclaration as TS.ClassDeclaration | undefined)?.name?.text;
         return name?.startsWith("__") ? undefined : name;
@@ -207,11 +210,8 @@ export class Shapes {
         const target = (type as Partial<TS.TypeReference>).target;
         if (target && target.objectFlags & ts.ObjectFlags.Tuple) return "tuple";
         const symbol = type.getSymbol();
-        const isBuiltIn = symbol?.declarations?.some((each) =>
-            /\/lib\.es[^/]*\.d\.ts$/.test(each.getSourceFile().fileName),
-        );
         if (symbol?.name === "Store" && this.source.isTandems(symbol.valueDeclaration)) return "Store";
-        if (isBuiltIn && !symbol?.name.startsWith("__")) return symbol?.name.replace(/^Readonly/, "");
+        if (isOfLanguage(symbol) && !symbol?.name.startsWith("__")) return symbol?.name.replace(/^Readonly/, "");
         return type.getStringIndexType() ? "Record" : undefined;
     }
 
@@ -288,6 +288,10 @@ export class Shapes {
             return { name: field.name, type: shapeOf(this.source.typeOf(field), at) };
         });
     }
+}
+
+function isOfLanguage(symbol: TS.Symbol | undefined): boolean {
+    return symbol?.declarations?.some((each) => /\/lib\.es[^/]*\.d\.ts$/.test(each.getSourceFile().fileName)) ?? false;
 }
 
 function enumOf(literal: TS.Type): TS.EnumDeclaration | undefined {

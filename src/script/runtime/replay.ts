@@ -105,11 +105,12 @@ export class Replay {
     }
 
     recall(type: TypeMark, packed: Packed | undefined): unknown {
-        const value = packed === undefined ? undefined : unpack(packed);
+        if (packed === undefined) this.#stray("it now uses a result that was not recorded, since nothing used it then");
+        const value = unpack(packed);
         if (!this.isRehearsal) return value;
         let lost: string | undefined;
         try {
-            lost = findLostField(packed ?? null, pack(host.copy(type, value)));
+            lost = findLostField(packed, pack(host.copy(type, value)));
         } catch (error) {
             this.#stray(`it holds a value that no longer fits: ${(error as Error).message.trim()}`);
         }

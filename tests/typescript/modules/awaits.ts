@@ -36,7 +36,8 @@ export class Desk {
     static async onQuote(ctx: Flow<Desk>, quote: Quote): Promise<Price | void> {
         if (quote.meters.length === 0) return ctx.refuse("name a meter");
         const [began, lucky] = [Date.now(), Math.random()];
-        const number = ctx.state((desk) => ((desk.lucky = lucky), ++desk.quotes));
+        const number = ctx.state((desk) => ++desk.quotes);
+        ctx.state((desk) => (desk.lucky = lucky));
         ctx.log("quote", number);
         const answers = await Promise.allSettled(quote.meters.map((meter) => totalOf(ctx, meter)));
         await ctx.sleep(quote.waitMs);

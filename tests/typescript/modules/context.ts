@@ -40,7 +40,7 @@ export class Desk {
         this.ticks.push(kind);
         if (kind === "every" && ++this.count === 3) ctx.cancel(this.ticker);
     }
-    onNote(ctx: Context, note: Note) {
+    onNote(ctx: Context, note: Readonly<Note>) {
         ctx.broadcast("meter/", note);
         ctx.send("meter/absent", note);
     }
