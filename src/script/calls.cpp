@@ -21,6 +21,7 @@ public:
             {"self", &Calls::self},
             {"key", &Calls::key},
             {"sender", &Calls::sender},
+            {"caller", &Calls::caller},
             {"now", &Calls::now},
             {"random", &Calls::random},
             {"send", &Calls::address<&abi::Calls::send>},
@@ -138,6 +139,11 @@ private:
     Value random() { return engine_.number(static_cast<double>(node()->calls->random(node()) >> 11U) * 0x1p-53); }
     Value refuse() { return require(node()->calls->refuse(node(), bytes_of(next_text()))); }
     Value watch() { return require(node()->calls->watch(node(), bytes_of(next_text()))); }
+
+    Value caller() {
+        const abi::Bytes name = node()->calls->caller(node());
+        return engine_.string({name.data, name.size});
+    }
 
     Value key() {
         const std::string_view name(node()->self.data, node()->self.size);

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "module/slow_vetting.hpp"
+
 namespace tandem::script {
 namespace {
 
@@ -74,6 +76,7 @@ public:
     std::vector<Conversion> run() {
         add_types();
         message(plan_.own.exited);
+        if (plan_.reads_caller) note(remark::reads_caller, plan_.own.exited);
         for (const TypeId type : plan_.emitted) message(type);
         for (const TypeId type : plan_.sendable) module_.sendable.push_back(message(type).fingerprint);
         for (const Class& each : program_.classes) add_process(each);
@@ -197,7 +200,8 @@ private:
         for (const TypeId type : plan.internal) rules.internal.push_back(message(type).fingerprint);
         for (const TypeId type : plan.starts_on) rules.starts_on.push_back(message(type).fingerprint);
         for (const Method& hook : plan.hooks) process.upgrades_from.push_back(first_ + hook.takes);
-        note(offer_vetting(plan.state) ? remark::always_vetted : remark::always_loads, plan.state);
+        note(offer_vetting(plan.state) ? remark::always_vetted : remark::always_loads, plan.state,
+             program_.has_flows(its_class.initial) ? slow_vetting : "");
         note_initial_values(its_class.initial);
         module_.processes.push_back(std::move(process));
         module_.rules.push_back(std::move(rules));

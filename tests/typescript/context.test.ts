@@ -46,3 +46,9 @@ test("a later event replies, and knows the time zones", async () => {
     assert.deepEqual(await cluster.call("desk/a", "Later"), { text: "2027-07-01T10:00:00.000Z 7200000" });
     await cluster.close();
 });
+
+test("after an await, a handler still knows who sent its message", async () => {
+    const cluster = await TestCluster.start(module);
+    assert.deepEqual(await cluster.call("echo/a", "Later"), { text: "echo/a,a,, echo/a,a,," });
+    await cluster.close();
+});

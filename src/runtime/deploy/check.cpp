@@ -60,7 +60,7 @@ public:
         if (!problem && process.instance && !is_sure_to_convert(process)) {
             Instance converted;
             problem = convert_state(turn_, process, program_, loss_, converted);
-            work_ += work::of_converting(process.audited_size);
+            work_ += work::of_converting(program_.weigh_state(process.name, process.audited_size));
         }
         if (!problem && process.output) problem = check_output(process);
         if (process.timers) {

@@ -101,7 +101,9 @@ BeforeDeploy admit_before_deploy(Turn& turn, const Process& process) {
     BeforeDeploy verdict = BeforeDeploy::runs;
     for (ComingDeploy& deploy : turn.shard.later.since_9.coming_deploys) {
         if (!may_not_fit(turn, process, deploy)) continue;
-        if (!can_afford_trial(deploy, process.audited_size, turn.shard.now)) return BeforeDeploy::waits;
+        const Program& next = turn.workspace.programs.get(deploy.module);
+        if (!can_afford_trial(deploy, next.weigh_state(process.name, process.audited_size), turn.shard.now))
+            return BeforeDeploy::waits;
         verdict = BeforeDeploy::runs_on_trial;
     }
     return verdict;

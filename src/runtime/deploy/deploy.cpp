@@ -70,7 +70,8 @@ bool convert_more_states(Turn& turn) {
     return walk_on(turn, shard.later.since_9.conversion, work::slice, [&](std::size_t place) {
         std::int64_t done = 0;
         shard.processes.peek(place, [&](const Process& process) {
-            if (process.instance && is_left_behind(shard, process)) done = work::of_converting(process.audited_size);
+            if (process.instance && is_left_behind(shard, process))
+                done = work::of_converting(shard.program->weigh_state(process.name, process.audited_size));
         });
         if (done != 0) shard.processes.change(place, [&](Process& process) { upgrade_or_park(turn, process); });
         return done;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "module/schema/comparison.hpp"
+#include "module/slow_vetting.hpp"
 #include "runtime/limits.hpp"
 
 namespace tandem::runtime {
@@ -49,6 +50,10 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
         type.module = hash;
         type.chores = &chores;
         type.may_fail_to_load = schema().may_fail_to_load(process);
+        type.is_vetted_slowly = std::ranges::any_of(schema().remarks(), [&](const description::Part& remark) {
+            return remark.type == process.state && remark.name == description::remark::always_vetted &&
+                   remark.initial == slow_vetting;
+        });
     }
     for (const schema::Table& table : schema().tables()) {
         tables_.push_back(
@@ -59,6 +64,11 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
              .module = hash,
              .chores = &chores});
     }
+}
+
+std::uint64_t Program::weigh_state(std::string_view process, std::uint64_t bytes) const {
+    const ProcessType* const type = type_of(process);
+    return type != nullptr && type->is_vetted_slowly ? weight_of_slow_vetting * bytes : bytes;
 }
 
 const ProcessType* Program::table_named(std::string_view name) const {

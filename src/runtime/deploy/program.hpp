@@ -36,6 +36,7 @@ struct ProcessType {
     ModuleHash module{};
     Chores* chores = nullptr;
     bool may_fail_to_load = false;
+    bool is_vetted_slowly = false;
 
     [[nodiscard]] Chore destroying() const { return {Chore::Kind::destroying, module, name}; }
     [[nodiscard]] Chore loading() const { return {Chore::Kind::loading, module, name}; }
@@ -70,6 +71,8 @@ public:
     [[nodiscard]] ModuleHash hash() const { return hash_; }
     [[nodiscard]] const Module& module() const { return *module_; }
     [[nodiscard]] const schema::Schema& schema() const { return module_->schema(); }
+    // What converting so many bytes of that process's state to this program costs, in the bytes of a usual state.
+    [[nodiscard]] std::uint64_t weigh_state(std::string_view process, std::uint64_t bytes) const;
     [[nodiscard]] bool has_enums() const { return has_enums_; }
 
     // Of the process named "type/key", or null.

@@ -109,6 +109,8 @@ export interface Basics {
     key(): string;
     /** The process that sent the handler's message. It is empty for a client's input. */
     sender(): string;
+    /** For a client's input, the name of the token that sent it. It is empty for any other message. */
+    caller(): string;
     /** Milliseconds since 1970, as Date.now() gives them too. */
     now(): number;
     /** As Math.random(), and the same on every copy. Not for secrets. */

@@ -34,11 +34,11 @@ function table({ type }: TableHandle): object {
     return value;
 }
 
-const { self, key, sender, now, random, send, broadcast, emit, reply, replyTo, defer, refuse } = host;
+const { self, key, sender, caller, now, random, send, broadcast, emit, reply, replyTo, defer, refuse } = host;
 const { after, at, every, afterDelivered, cancel, watch, exit } = host;
 
 export const context = Object.freeze({
-    ...{ self, key, sender, now, random, zone, table, send, broadcast, emit, reply, replyTo, defer, refuse },
+    ...{ self, key, sender, caller, now, random, zone, table, send, broadcast, emit, reply, replyTo, defer, refuse },
     ...{ after, at, every, afterDelivered, cancel, watch, exit },
     log: (...parts: unknown[]): void => host.log(lineOf(parts)),
 });

@@ -16,6 +16,7 @@ class Flow {
     self = (): string => this.replay.journal.self;
     key = (): string => this.self().slice(this.self().indexOf("/") + 1);
     sender = (): string => this.replay.journal.sender;
+    caller = (): string => this.replay.journal.caller;
     now = host.now;
     zone = zone;
 
@@ -79,10 +80,11 @@ class Flow {
 
     /** After an await, the event's sender and asker are no longer those of the handler's message. */
     #contextInState(): object {
-        const { sender, reply, refuse } = this;
+        const { sender, caller, reply, refuse } = this;
         const defer = (): never => host.fail("an async handler cannot defer. Return its reply");
         return Object.create(context, {
             sender: { value: sender },
+            caller: { value: caller },
             reply: { value: reply },
             refuse: { value: refuse },
             defer: { value: defer },
@@ -99,7 +101,7 @@ export class Flows {
     start = (process: number, name: string, message: unknown): void => {
         const time = host.now();
         const journal: Journal = {
-            ...{ self: host.self(), sender: host.sender(), time, message: null },
+            ...{ self: host.self(), sender: host.sender(), caller: host.caller(), time, message: null },
             ...{ calls: [], results: [], hasReturned: false, enumerators: [] },
         };
         // An id is never used again, so a timer that outlives its handler cannot wake another.

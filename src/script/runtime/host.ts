@@ -13,6 +13,7 @@ export interface Host {
     self: () => string;
     key: () => string;
     sender: () => string;
+    caller: () => string;
     now: () => number;
     random: () => number;
     send: (type: TypeMark, to: string, message: unknown) => void;

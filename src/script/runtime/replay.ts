@@ -43,6 +43,7 @@ interface Result {
 export interface Journal {
     self: string;
     sender: string;
+    caller: string;
     time: number;
     message: Packed;
     calls: Call[];

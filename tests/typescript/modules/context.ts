@@ -1,4 +1,4 @@
-import type { Asker, Context, Exited, Int, ProcessOptions, Timer, Undelivered } from "tandem";
+import type { Asker, Context, Exited, Flow, Int, ProcessOptions, Timer, Undelivered } from "tandem";
 
 interface Install {}
 interface Start {}
@@ -21,6 +21,15 @@ export class SmartMeter {
     }
     onRetire(ctx: Context, _retire: Retire) {
         ctx.exit();
+    }
+}
+
+export class Echo {
+    static async onLater(ctx: Flow<Echo>, _later: Later): Promise<Note> {
+        const before = [ctx.self(), ctx.key(), ctx.sender(), ctx.caller()].join();
+        await ctx.sleep(1);
+        const after = ctx.state((_, inner) => [inner.self(), inner.key(), inner.sender(), inner.caller()].join());
+        return { text: `${before} ${after}` };
     }
 }
 
