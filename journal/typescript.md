@@ -54,6 +54,14 @@ Comparing all memory was no option, since reference counts change everywhere, an
 - The first guard of captured variables blamed nearly every event. It was set while the bundle's function was still running, and until that returns its variables lie on the stack.
 - A profile showed `__stdio_exit` at 5% of an event. With no entry point, the linker wraps every export in the C library's constructors and destructors. The gain from removing that was lost in the noise.
 - Fuel counted only the engine's work. A loop of calls that the host refused ran for 2.1 s, beyond the node's own limit, and 50 million units took 0.75 s in a loop of `Store.set`. Calls now burn fuel, and an event has 30 million.
+- A deploy under load took 10.7 s, and the whole cluster took almost no input meanwhile. One busy process had 330 waiting handlers, and between a check and its switch a state is tried after each event,
+  up to 16 MiB a second. Rehearsing is about a hundred times slower for each byte than converting. Such a state now counts 128 times in that budget and in a deploy's slices. The same deploy, with 400 and 460 handlers in that process,
+  then took 1.4 and 1.1 s, and inputs fell to a third for one second. Remembering which journals had passed would have been exact, but a module's vetting has no memory that lasts. No test guards this, since the simulator does not charge for a handler's time.
+
+## On a real cluster
+
+Five boxes ran 5,814 workflows, most of them in a few processes. Each asked, slept, and asked again. Meanwhile two boxes were killed, one was paused, the shards split from 10 to 40, a stranding deploy was refused,
+another deploy passed, a backup was taken and every box was killed. Every workflow ended once, and the totals were exact. The backup held 633 waiting handlers, and all of them ended on a new cluster of three boxes.
 
 ## The relay load
 
