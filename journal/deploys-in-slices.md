@@ -40,8 +40,15 @@ The one long entry in the last row was not traced. The others of that walk took 
 | The check tries only one small state of each type in a slice, if the types show that all convert | Its sum fell from 1,632 to 116 ms |
 | The two types of a state are compared once, and not for each process | The switch's sum fell from 1,963 to about 450 ms |
 
-**The price** is the deploy's length: 601 commits for the first shard, where it was three. Under load on a real cluster, four shards of 100,000 took 8 to 10 s and had taken 4.7.
-That machine was too busy to show the clients' waits, which were a second without any deploy.
+**The price** is the deploy's length in commits: 601 for the first shard, where it was three.
+
+On four real boxes, with four shards of 100,000 small processes at 100,000 messages a second, the two versions ran in turn. The new one had other changes too, such as three executing members.
+The machine's load was 66 to 112 on 32 cores, and only the first run of the new version was left in peace.
+
+| | Longest wait during the deploy, ms | Outside it | The deploy took, s |
+|---|---|---|---|
+| Before | 4,422, 5,048 and 10,422 | 721, 2,507 and 11,053 | 5.0, 5.3 and 8.5 |
+| Now | **73**, 968 and 3,931 | **82**, 780 and 1,457 | 2.7, 2.7 and 10.7 |
 
 ## What is left
 
