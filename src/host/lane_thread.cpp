@@ -116,6 +116,7 @@ void LaneThread::cycle_freely() {
 // All busy lanes of the cluster take these steps together, so that a commit needs one cycle, and each node, journal
 // and link is touched once in it, and a link to a partner in replication three times. Lateness costs only a cycle.
 void LaneThread::cycle_on_the_beat() {
+    pace_.set_agreed_beat(lane_.agreed_beat(pace_.shortest_affordable_beat()));
     Pace::Beat beat = pace_.next_beat(steady_now(), control_.now());
     close_entries(beat);
     for (write_entries(beat); !beat.ends_cycle && !lane_.is_in_a_hurry(); write_entries(beat))
@@ -125,6 +126,7 @@ void LaneThread::cycle_on_the_beat() {
 
     std::this_thread::sleep_until(beat.release_step);
     turn((ready_sources(Duration{}) | gateway_source) & ~bulk_source, Lane::Entries::leave_open);
+    lane_.end_beat();
     flush_links();
     if (!beat.relay_step) return;
 

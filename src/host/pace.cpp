@@ -41,10 +41,15 @@ Starvation starvation_for(int level) {
 
 void Pace::set_cluster_size(std::size_t lanes) {
     const Duration affordable = beat_per_lane * static_cast<std::int64_t>(lanes);
-    usual_beat_ = std::clamp(affordable, shortest_beat, longest_beat);
+    usual_beat_ = affordable_beat_ = std::clamp(affordable, shortest_beat, longest_beat);
     int doublings = 0;
     while (doublings < most_doublings && usual_beat_ * (2 << doublings) <= affordable) ++doublings;
     most_stretch_ = doublings == 0 ? 0 : 1 + doublings;
+    stretch(stretch_);
+}
+
+void Pace::set_agreed_beat(Duration beat) {
+    usual_beat_ = beat;
     stretch(stretch_);
 }
 

@@ -2,7 +2,7 @@
 // rests after each cycle in proportion to how many of those it caused: not at all when idle, longer when busy. Beyond
 // that it keeps a beat with the other lanes (journal/choosing-the-beat.md).
 //
-// The beat follows from the map, so that all lanes have the same. A lane that has too much work for it takes several
+// All lanes have the same beat, which they agree on. A lane that has too much work for it takes several
 // beats for one *cycle* of its own shards, but still writes its partners' entries in each, and so slows no other shard.
 //
 // Among many lanes, most of the cost is in packets and wake-ups, and is paid in each beat. So a lane of such a cluster
@@ -37,6 +37,9 @@ public:
 
     // Each beat costs a packet to every other lane, so a small cluster can afford a shorter one.
     void set_cluster_size(std::size_t lanes);
+    [[nodiscard]] Duration shortest_affordable_beat() const { return affordable_beat_; }
+    // It is longer where a commit would not fit (replication/beat_vote.hpp).
+    void set_agreed_beat(Duration beat);
     void note(const Cycle& cycle);
     // Call it every `look_interval`, with the share of that time in which the lane was ready to run and had no core.
     void note_starvation(double share);
@@ -60,6 +63,7 @@ private:
     void fit_cycle_to_work(Duration cpu_time);
     void stretch(int level);
 
+    Duration affordable_beat_ = longest_beat;
     Duration usual_beat_ = longest_beat;
     Duration beat_ = longest_beat;
     int stretch_ = 0;  // At 1 the lane keeps the usual beat whatever its load, and each further level doubles the beat.

@@ -3,12 +3,24 @@
 #include "base/box_ids.hpp"
 
 namespace tandem {
+namespace {
+
+void send_to_all(LaneContext& from, const auto& frame) {
+    const Map& map = *from.map;
+    for (const BoxId box : box_ids(map.boxes.size())) {
+        if (box != from.self.box && !map.boxes[box].serves() && map.boxes[box].state != BoxState::drained) continue;
+        for (LaneId lane = 0; lane < map.lanes; ++lane) from.send(Endpoint{box, lane}, frame);
+    }
+}
+
+}  // namespace
 
 void LaneContext::announce(const peer::Leads& leads) {
-    for (const BoxId box : box_ids(map->boxes.size())) {
-        if (box != self.box && !map->boxes[box].serves() && map->boxes[box].state != BoxState::drained) continue;
-        for (LaneId lane = 0; lane < map->lanes; ++lane) send(Endpoint{box, lane}, leads);
-    }
+    send_to_all(*this, leads);
+}
+
+void LaneContext::announce(const peer::BeatReport& report) {
+    send_to_all(*this, report);
 }
 
 void LaneContext::alert(std::string text) {

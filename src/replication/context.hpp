@@ -60,8 +60,9 @@ struct LaneContext {
     void send_to_primary(ShardId shard, const Frame& frame) {
         if (routes[shard] != Routes::nowhere) send(routes[shard], frame);
     }
-    // Tells every lane of the cluster who leads the shard.
+    // Tells every lane of the cluster, this one included.
     void announce(const peer::Leads& leads);
+    void announce(const peer::BeatReport& report);
     // It begins with a heartbeat, if one is due.
     Buffer& outbox(Endpoint to, Traffic traffic) {
         Buffer& outbox = ports.peer_outbox(to, traffic);

@@ -276,9 +276,18 @@ constexpr bool may_be_relayed = boost::mp11::mp_contains<
     std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads, Committed, Credit>,
     Frame>::value;
 
-using Any =
-    std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy,
-                 Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding, AskAgeSeen, AgeSeen,
-                 Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken, SelfContained, Weaned, Credit>;
+// From `protocol_of_0_6` on, to every lane (beat_vote.hpp). It counts the commits that were watched in the round
+// before.
+struct BeatReport {
+    std::uint64_t round = 0;
+    Duration beat{};
+    std::uint32_t commits = 0;
+    std::uint32_t late_commits = 0;
+};
+
+using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
+                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
+                         AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
+                         SelfContained, Weaned, Credit, BeatReport>;
 
 }  // namespace tandem::peer

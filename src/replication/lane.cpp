@@ -102,6 +102,7 @@ void Lane::end_turn(Entries entries) {
         if (membership != nullptr && membership->primary) membership->primary->on_alarm();
     }
     finish_touched();
+    look_at_watched_commit();
     entries == Entries::close ? close_entries() : ship_drafts();
     if (std::exchange(events_seen_, lane_.figures.events_logged) != lane_.figures.events_logged)
         lane_.peers.on_work(lane_.now);
@@ -165,6 +166,22 @@ void Lane::close_entries() {
         }
     }
     open_.clear();
+    if (drafting_.empty()) return;
+    const ShardId sample = drafting_[++closings_ % drafting_.size()];
+    beat_vote_.watch(sample, find(sample)->replica.log().last() + 1, lane_.now);
+}
+
+void Lane::look_at_watched_commit() {
+    const auto& watched = beat_vote_.watched();
+    if (!watched) return;
+    const Replica* const replica = replica_of(watched->shard);
+    beat_vote_.look(replica != nullptr && replica->transcripts().committed_through() >= watched->index, lane_.now);
+}
+
+// A cluster that relays is too large for each lane to tell every other.
+void Lane::end_beat() {
+    if (!lane_.map || lane_.map->protocol < protocol_of_0_6 || lane_.relays.are_in_use()) return;
+    if (const auto report = beat_vote_.end_beat(lane_.wall)) lane_.announce(*report);
 }
 
 Replica* Lane::replica_of(ShardId shard) {
@@ -356,6 +373,8 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             lane_.send(from, AgeSeen{lane_.store.witnessed(from.box)});
         } else if constexpr (std::is_same_v<Frame, AgeSeen>) {
             on_age_seen(from.box, frame);
+        } else if constexpr (std::is_same_v<Frame, BeatReport>) {
+            beat_vote_.on(frame);
         } else if constexpr (std::is_same_v<Frame, Leads>) {
             if (frame.shard < lane_.routes.size() && box_of(frame.by) == from.box)
                 lane_.routes.learn(frame.shard, frame.by, frame.is_new);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/load.hpp"
+#include "replication/beat_vote.hpp"
 #include "replication/context.hpp"
 #include "replication/repair/eraser.hpp"
 #include "replication/repair/old_disks.hpp"
@@ -29,6 +30,9 @@ public:
     void end_turn(Entries entries = Entries::close);
     // The shell now takes its turns, and sends to all partners, in beats of this length. Zero if it keeps no beat.
     void keep_beat(Duration beat) { lane_.peers.keep_beat(beat); }
+    // After the turn that lets out a beat's outputs. The lanes then agree on the length of the next ones.
+    void end_beat();
+    Duration agreed_beat(Duration shortest) { return beat_vote_.beat(shortest, lane_.wall); }
     // The latest time for the next turn, if no input comes before.
     [[nodiscard]] Instant next_turn() const;
     // Whether some closed entry waits for its node.
@@ -91,11 +95,14 @@ private:
     void finish_touched();
     void close_entries();
     void ship_drafts();
+    void look_at_watched_commit();
     void start_fetches();
 
     LaneContext lane_;
     Uploads uploads_;
     OldDisks old_disks_;
+    BeatVote beat_vote_;
+    std::size_t closings_ = 0;
     Eraser eraser_{lane_, uploads_, [this](ShardId shard) { return replica_of(shard); }};
     Births births_{lane_, [this](ShardId shard) { return touch(shard); }};
     std::vector<std::unique_ptr<Membership>> by_shard_;
