@@ -31,6 +31,14 @@ bool always_converts(const ProcessType& earlier, const ProcessType& later) {
                                is_harmless);
 }
 
+SearchStarts starts_in(const auto& items, const auto& key_of) {
+    SearchStarts starts{};
+    for (std::size_t place = items.size(); place-- > 0;)
+        starts[key_of(items[place]) % starts.size()] =
+            static_cast<std::uint8_t>(std::min<std::size_t>(place, UINT8_MAX));
+    return starts;
+}
+
 }  // namespace
 
 Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& chores)
@@ -43,6 +51,7 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
             type.accepts.push_back({message.fingerprint, schema().is_only_for_asks(process, message),
                                     module_->may_arrive_changed(message.type), message.name});
         }
+        type.accepts_before = starts_in(type.accepts, [](const auto& accepted) { return accepted.fingerprint; });
         type.retention = retention_of(process);
         type.program = this;
         type.description = &process;
@@ -55,6 +64,7 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
                    remark.initial == slow_vetting;
         });
     }
+    types_before_ = starts_in(types_, [](const ProcessType& type) { return static_cast<std::uint8_t>(type.name[0]); });
     for (const schema::Table& table : schema().tables()) {
         tables_.push_back(
             {.name = table.name,

@@ -2,9 +2,11 @@
 // share it, so it is usually in the cache.
 #pragma once
 
+#include <array>
 #include <boost/container/small_vector.hpp>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,6 +20,10 @@ namespace tandem::runtime {
 
 class Program;
 
+// For each value of a few bits of a key, how many items of a list cannot match it. A search usually ends where it
+// starts.
+using SearchStarts = std::array<std::uint8_t, 64>;
+
 struct ProcessType {
     struct Accepted {
         std::uint32_t fingerprint = 0;
@@ -29,6 +35,7 @@ struct ProcessType {
     std::string name;
     abi::ProcessType code{};
     boost::container::small_vector<Accepted, 8> accepts;
+    SearchStarts accepts_before{};  // By fingerprint.
     Retention retention;
     const Program* program = nullptr;
     const schema::Process* description = nullptr;
@@ -45,7 +52,8 @@ struct ProcessType {
     // Null unless the type has a handler for exactly this version of the message.
     [[nodiscard]] const Accepted* find_accepted(ByteView message) const {
         const std::uint32_t fingerprint = schema::fingerprint_in(message);
-        for (const Accepted& accepted : accepts) {
+        for (const Accepted& accepted :
+             std::span(accepts.data(), accepts.size()).subspan(accepts_before[fingerprint % accepts_before.size()])) {
             if (accepted.fingerprint == fingerprint) return &accepted;
         }
         return nullptr;
@@ -77,7 +85,9 @@ public:
 
     // Of the process named "type/key", or null.
     [[nodiscard, gnu::always_inline]] const ProcessType* type_of(std::string_view process) const {
-        for (const ProcessType& type : types_) {
+        if (process.empty()) return nullptr;
+        for (const ProcessType& type : std::span(types_).subspan(
+                 types_before_[static_cast<std::uint8_t>(process.front()) % types_before_.size()])) {
             const std::size_t size = type.name.size();
             if (process.size() <= size || process[size] != '/') continue;
             if (same_bytes({process.data(), size}, type.name)) return &type;
@@ -101,6 +111,7 @@ private:
     [[nodiscard]] Fit fit_of(const ProcessType& earlier) const;
 
     std::vector<ProcessType> types_;
+    SearchStarts types_before_{};  // By the first letter.
     std::vector<ProcessType> tables_;
     ModuleHash hash_;
     std::shared_ptr<const Module> module_;

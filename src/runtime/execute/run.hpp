@@ -23,7 +23,18 @@ namespace tandem::runtime {
     turn.workspace.transcriber.address_run(turn, addressee);
 }
 
+// Quicker than a search, for a name of the usual length. Every byte from '{' up gets its top bit set.
+[[gnu::always_inline]] inline bool may_have_braces(std::string_view name) {
+    if (name.size() < sizeof(std::uint64_t) || name.size() > 2 * sizeof(std::uint64_t)) return true;
+    const auto high_bytes = [](const char* at) {
+        const auto word = word_at<std::uint64_t>(at);
+        return (word | (word + 0x0505050505050505U)) & 0x8080808080808080U;
+    };
+    return (high_bytes(name.data()) | high_bytes(name.end() - sizeof(std::uint64_t))) != 0;
+}
+
 [[gnu::always_inline]] inline bool stays_in_group(std::string_view to, std::string_view from) {
+    if (!may_have_braces(to)) return same_bytes(to, from);
     const std::string_view group = group_of(to);
     const bool has_braces = group.size() != to.size();
     return same_bytes(group, has_braces ? group_of(from) : from);
@@ -35,7 +46,7 @@ template <class Letter>
     if constexpr (std::is_same_v<Letter, letter::Present>) {
         if (shard.protocol >= protocol_of_true_answers) return false;
     }
-    return stays_in_group(letter.to, letter.from) && !shard.in_format_2;
+    return stays_in_group(by_halves(letter.to), by_halves(letter.from)) && !shard.in_format_2;
 }
 
 // False if the run has no room for the letter.

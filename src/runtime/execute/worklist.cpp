@@ -26,8 +26,8 @@ void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
         items_.resize(2 * (count_ + slot_lead));
     Item& item = items_[count_++];
     item.kind = kind;
-    item.to = to;
-    item.body = body;
+    item.to = by_halves(to);
+    item.body = by_halves(body);
     item.hash = hash64(to);
     return item;
 }
@@ -38,7 +38,7 @@ void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
     for (wire::Reader reader(letters); !reader.done();) {
         if (begins_with<letter::Any, letter::Message>(reader.rest())) [[likely]] {
             const letter::Message message = read_message(reader);
-            if (reader.ok()) add(Item::Kind::message, message.to, message.message).from = message.from;
+            if (reader.ok()) add(Item::Kind::message, message.to, message.message).from = by_halves(message.from);
             continue;
         }
         const ByteView rest = reader.rest();

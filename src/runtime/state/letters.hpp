@@ -185,6 +185,12 @@ inline ByteView addressee_of(ByteView frame) {
     return reader.get<ByteView>();
 }
 
+// A copy that GCC makes field by field. It would load the whole view at once from where it has just stored the two
+// halves, and that load waits until every earlier store has reached the cache.
+[[gnu::always_inline]] inline ByteView by_halves(const ByteView& view) {
+    return {view.data(), view.size()};
+}
+
 // These two spell out the frame of a message, which then stays in registers. The first must be at one.
 [[gnu::always_inline]] inline letter::Message read_message(wire::Reader& letters) {
     letters.bytes(1);
