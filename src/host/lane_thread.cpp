@@ -121,6 +121,7 @@ void LaneThread::cycle_on_the_beat() {
     close_entries(beat);
     for (write_entries(beat); !beat.ends_cycle && !lane_.is_in_a_hurry(); write_entries(beat))
         beat = pace_.next_beat(steady_now(), control_.now());
+    if (lane_.is_copying()) copy_state_until(beat.answer_step);
     answer_own_clients(beat);
     copy_state_until(beat.release_step - 1ms);
 
@@ -151,22 +152,31 @@ void LaneThread::close_entries(const Pace::Beat& beat) {
 }
 
 void LaneThread::write_entries(const Pace::Beat& beat) {
+    // A disk that holds up the beat must not stand idle until the partners' entries have come.
+    if (pace_.beat() > pace_.shortest_affordable_beat()) {
+        take_entries();
+        acknowledge_writes_until(beat.journal_step);
+    }
     std::this_thread::sleep_until(beat.journal_step);
     take_entries();
     log_links_.flush(lane_.partners());  // A draft may have come back late.
     flush_nodes();                       // The backups replay while the disk writes.
-    while (store_.is_writing() && steady_now() < beat.release_step) {
-        await_readable(store_.fd(), beat.release_step);
+    if (lane_.is_copying()) copy_a_piece();
+    acknowledge_writes_until(beat.release_step);
+}
+
+void LaneThread::acknowledge_writes_until(Instant deadline) {
+    while (store_.is_writing() && steady_now() < deadline && await_readable(store_.fd(), deadline)) {
         turn(1U << from_store, Lane::Entries::leave_open);
-        log_links_.flush(lane_.partners());  // They are on disk.
-        take_entries();                      // A partner that was late still makes this beat.
+        log_links_.flush(lane_.partners());
+        take_entries();  // A partner that was late still makes this beat.
     }
 }
 
 // Most entries are committed by now. What goes to other boxes waits, so that each gets one packet, with the requests.
 void LaneThread::answer_own_clients(const Pace::Beat& beat) {
     constexpr Duration worth_a_wakeup = 1ms;
-    if (beat.release_step - std::max(beat.answer_step, steady_now()) < worth_a_wakeup || lane_.is_copying()) return;
+    if (beat.release_step - std::max(beat.answer_step, steady_now()) < worth_a_wakeup) return;
     std::this_thread::sleep_until(beat.answer_step);
     turn(1U << from_log_links, Lane::Entries::leave_open);
     flush_gateway();
@@ -180,12 +190,14 @@ void LaneThread::take_entries() {
 // Copying fills what is left of the beat, so it neither delays a commit nor counts as work that should slow the pace.
 void LaneThread::copy_state_until(Instant deadline) {
     bulk_links_.flush();
-    if (!await_readable(bulk_links_.fd(), lane_.is_copying() ? deadline : Instant{})) return;
+    if (!lane_.is_copying() && await_readable(bulk_links_.fd(), Instant{})) copy_a_piece();
+    while (lane_.is_copying() && steady_now() < deadline && await_readable(bulk_links_.fd(), deadline)) copy_a_piece();
+}
+
+void LaneThread::copy_a_piece() {
     const auto cpu_before = os::cpu_time();
-    do {
-        turn(bulk_source, Lane::Entries::leave_open);
-        bulk_links_.flush();
-    } while (steady_now() < deadline && await_readable(bulk_links_.fd(), deadline));
+    turn(bulk_source, Lane::Entries::leave_open);
+    bulk_links_.flush();
     cpu_time_ += os::cpu_time() - cpu_before;
 }
 

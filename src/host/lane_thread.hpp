@@ -47,9 +47,11 @@ private:
     void cycle_on_the_beat();
     void close_entries(const Pace::Beat& beat);
     void write_entries(const Pace::Beat& beat);
+    void acknowledge_writes_until(Instant deadline);
     void answer_own_clients(const Pace::Beat& beat);
     void take_entries();
     void copy_state_until(Instant deadline);
+    void copy_a_piece();
     unsigned ready_sources(Duration longest_wait);
     unsigned await_input();
     void turn(unsigned ready, Lane::Entries entries);

@@ -46,9 +46,13 @@ bool Download::is_abandoned() const {
 
 void Download::fill_window() {
     const Tuning& tuning = lane_.tuning;
-    const std::uint64_t for_the_link = tuning.copy_bytes_per_ms * round_trip_ / std::chrono::milliseconds(1);
-    const std::uint64_t for_the_lane =
-        std::clamp(for_the_link, fewest_on_order * tuning.chunk_bytes, most_on_order * tuning.chunk_bytes);
+    // Nobody waits for a checkpoint, and a large window would make both lanes late for their beats.
+    constexpr std::uint64_t round_trips_for_a_checkpoint = 64;
+    const bool is_checkpoint = snapshot_from_ == peer::only_the_checkpoint;
+    const std::uint64_t wanted = is_checkpoint ? whole_->view().size() / round_trips_for_a_checkpoint
+                                               : tuning.copy_bytes_per_ms * round_trip_ / std::chrono::milliseconds(1);
+    const std::uint64_t for_the_lane = std::clamp(wanted, (is_checkpoint ? 2 : fewest_on_order) * tuning.chunk_bytes,
+                                                  most_on_order * tuning.chunk_bytes);
     window_ = std::min(window_ + tuning.chunk_bytes, for_the_lane / (lane_.downloads + lane_.checkpoint_downloads) + 1);
     while (asked_ < whole_->view().size() && asked_ - received_ < window_) fetch(tuning.chunk_bytes);
 }
