@@ -9,7 +9,14 @@ namespace {
 constexpr std::uint64_t tolerable_percent = 6;
 constexpr std::uint64_t calm_percent = 2;
 constexpr std::uint64_t far_too_many_percent = 40;
+constexpr std::uint64_t hopeless_percent = 80;
 constexpr std::uint64_t rounds_for_each_shortening = 2;
+constexpr std::uint64_t rounds_between_hopeless_tries = 240;
+
+// Beyond this, a commit is better served by two short beats.
+Duration longest_beat(Duration shortest) {
+    return std::clamp(Duration{13'500}, shortest, 2 * shortest);
+}
 
 }  // namespace
 
@@ -18,11 +25,9 @@ void BeatVote::watch(ShardId shard, LogIndex index, Instant now) {
 }
 
 void BeatVote::look(bool is_committed, Instant now) {
-    if (!watched_) return;
-    const bool is_beyond_any_beat = now - watched_->closed_at > longest_beat;
-    if (!is_committed && !is_beyond_any_beat) return;
+    if (!watched_ || (!is_committed && now - watched_->closed_at < round / 4)) return;
     ++own_.commits;
-    own_.late_commits += watched_->has_missed_its_beat && !is_beyond_any_beat ? 1 : 0;
+    own_.late_commits += watched_->has_missed_its_beat ? 1 : 0;
     watched_.reset();
 }
 
@@ -33,6 +38,7 @@ std::optional<peer::BeatReport> BeatVote::end_beat(WallTime wall) {
     // Otherwise the lane has only now joined the beat, and what it has counted says nothing about that.
     if (++report.round != own_.round) return std::nullopt;
     report.beat = beat_;
+    report.grows_from = grows_from_;
     return report;
 }
 
@@ -44,25 +50,31 @@ void BeatVote::on(const peer::BeatReport& report) {
 
 Duration BeatVote::beat(Duration shortest, WallTime wall) {
     if (!heard_.empty() && round_at(wall - round / 2) >= heard_.front().round) count_reports(shortest);
-    return beat_ = std::clamp(beat_, shortest, std::max(shortest, longest_beat));
+    return beat_ = std::clamp(beat_, shortest, longest_beat(shortest));
 }
 
 // It starts from the median of the lanes' beats and not from its own, which brings a stray lane back into step.
 void BeatVote::count_reports(Duration shortest) {
     const auto middle = heard_.begin() + std::ssize(heard_) / 2;
     std::ranges::nth_element(heard_, middle, {}, &peer::BeatReport::beat);
-    beat_ = std::clamp(middle->beat, shortest, std::max(shortest, longest_beat));
+    beat_ = std::clamp(middle->beat, shortest, longest_beat(shortest));
     std::uint64_t commits = 0;
     std::uint64_t late = 0;
     for (const peer::BeatReport& report : heard_) {
         commits += report.commits;
         late += report.late_commits;
+        grows_from_ = std::max(grows_from_, report.grows_from);
     }
-    if (100 * late > far_too_many_percent * commits) {
+    const std::uint64_t this_round = heard_.front().round;
+    grows_from_ = std::min(grows_from_, this_round + rounds_between_hopeless_tries);  // The clock may have gone back.
+    if (100 * late > hopeless_percent * commits && (this_round < grows_from_ || beat_ == longest_beat(shortest))) {
+        if (this_round >= grows_from_) grows_from_ = this_round + rounds_between_hopeless_tries;
+        beat_ = shortest;
+    } else if (100 * late > far_too_many_percent * commits) {
         beat_ += beat_ / 8;
     } else if (100 * late > tolerable_percent * commits) {
         beat_ += beat_ / 32;
-    } else if (100 * late <= calm_percent * commits && heard_.front().round % rounds_for_each_shortening == 0) {
+    } else if (100 * late <= calm_percent * commits && this_round % rounds_for_each_shortening == 0) {
         beat_ -= beat_ / (late == 0 ? 16 : 32);
     }
     heard_.clear();

@@ -14,8 +14,6 @@ namespace tandem {
 class BeatVote {
 public:
     static constexpr Duration round{250'000};
-    // A commit that takes longer is better served by several short beats.
-    static constexpr Duration longest_beat{13'500};
 
     struct Watched {
         ShardId shard = 0;
@@ -44,6 +42,7 @@ private:
     peer::BeatReport own_;
     std::vector<peer::BeatReport> heard_;  // All are of one round.
     Duration beat_{};
+    std::uint64_t grows_from_ = 0;  // A round.
 };
 
 }  // namespace tandem

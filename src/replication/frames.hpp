@@ -283,6 +283,7 @@ struct BeatReport {
     Duration beat{};
     std::uint32_t commits = 0;
     std::uint32_t late_commits = 0;
+    std::uint64_t grows_from = 0;  // The round from which a longer beat may be tried again.
 };
 
 using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,

@@ -47,10 +47,15 @@ TEST(BeatVote, TheBeatGrowsUntilACommitFitsAndShrinksAgain) {
     EXPECT_EQ(cluster.beat_of(0), shortest);
 }
 
-TEST(BeatVote, CommitsThatNoBeatCouldHoldLeaveItShort) {
+TEST(BeatVote, CommitsThatNoBeatCouldHoldLeaveItShortForAMinute) {
     Lanes cluster;
-    cluster.run(5s, 20ms);
-    EXPECT_EQ(cluster.beat_of(0), shortest);
+    cluster.run(3s, 8500us);
+    for (int second = 0; second < 50; ++second) {
+        ASSERT_EQ(cluster.beat_of(0), shortest);
+        cluster.run(1s, 8500us);
+    }
+    cluster.run(15s, 6ms);
+    EXPECT_GT(cluster.beat_of(0), 6700us);
 }
 
 TEST(BeatVote, ALaneThatHasMissedReportsIsBackInStepAfterOneRound) {
