@@ -34,6 +34,7 @@ void measure(std::int64_t count, int parts) {
     const auto in = start_bridge(cluster, kafka, {"in", "--topic", "in", "--to", "home/$key", "--message", "Dispatch"});
     report_rate("In", count, [&] { return cluster.client().get("/v1/consumers/orders").at("records").as_int64(); });
     std::vector<std::unique_ptr<Program>> out;
+    out.reserve(static_cast<std::size_t>(parts));
     for (int part = 0; part < parts; ++part) {
         out.push_back(start_bridge(
             cluster, kafka,

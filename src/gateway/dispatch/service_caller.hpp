@@ -27,7 +27,8 @@ public:
     void tick();
     [[nodiscard]] Duration tick_interval() const;
 
-    void on_answer(std::uint64_t shard, const answer::Any& answer) override;
+    // A tag is a shard.
+    void on_answer(std::uint64_t tag, const answer::Any& answer) override;
     void on_failure(std::uint64_t shard, Failure failure) override;
 
 private:

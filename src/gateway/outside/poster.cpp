@@ -8,6 +8,8 @@
 #include <array>
 #include <csignal>
 #include <deque>
+#include <optional>
+#include <span>
 
 #include "base/os/priority.hpp"
 #include "gateway/limits.hpp"

@@ -1,5 +1,7 @@
 #include "tools/cli/session.hpp"
 
+#include <fmt/format.h>
+
 #include <future>
 
 #include "tools/cli/terminal.hpp"
