@@ -25,6 +25,9 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Opening the data of any release, while speaking only two protocols](opening-old-data.md)
 - [Records and replies are logged before they leave](transcripts.md)
 - [Long transcripts](long-transcripts.md)
+- [Three members execute, and two spares only log](spares.md)
+- [Splitting in place](splitting-in-place.md)
+- [Thin channels](thin-channels.md)
 
 ## Finding faults
 
@@ -56,6 +59,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Trimming the journal, saving snapshots and reading both back](trimming-and-reading.md)
 - [Snapshots that cost what changed](increments.md)
 - [Knowing that a journal has lost its tail](lost-tails.md)
+- [One sync for a commit, and why it takes two](one-sync.md)
+- [A restarted host's memory and journal](restart-memory.md)
 - [Noticing disks from different moments](old-disks.md)
 - [Backlogs spill to a file that is only a cache](spilling.md)
 - [One consistent cut](cuts.md)
@@ -75,6 +80,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Broadcasts and deadlines are letters for a range](roll-calls.md)
 - [Shared tables](shared-tables.md)
 - [Field encoding](field-encoding.md)
+- [TypeScript: an engine that is rewound before each event](typescript.md)
+- [Calls to outside services](services.md)
 - [One byte an event finds a copy that differs](digests.md)
 - [What a process does, and in which entry, depends on no other handler](isolation.md)
 - [A handler's fault costs its own process](one-process-pays.md)
@@ -89,6 +96,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A deploy belongs to the map, not to the gateway that began it](deploy-protocol.md)
 - [A shard converts states at once and messages on delivery](switching-code.md)
 - [A deploy is checked before the map hears of it](deploys-that-lose-nothing.md)
+- [A deploy is checked and switched in slices](deploys-in-slices.md)
 - [Enumerators are matched by name, and the compiler supplies the names](enumerators-by-name.md)
 - [Variants, dates, libraries' types and time zones](fields-and-zones.md)
 
@@ -99,6 +107,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Replies, keys and records are kept for a time, within bounds](kept-replies.md)
 - [The gateway resends, and keeps each producer's inputs in order](gateway-retries.md)
 - [Turning inputs away at the gateway](overload-at-the-door.md)
+- [Credit in place of refusals](credits.md)
+- [Kafka: offsets as numbers, and a position in every shard](kafka.md)
 - [Streams buffer nothing in the gateway](output-streams.md)
 - [Many readers on one connection](many-readers.md)
 - [Durable consumers: one short position for all shards](durable-consumers.md)
@@ -130,6 +140,10 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [What a node needs for one event, and what it takes](lean-nodes.md)
 - [The cost of an event is cache misses, and then pages](event-path.md)
 - [Wake-ups, packets and the beat](wake-ups-and-the-beat.md)
+- [Choosing the beat](choosing-the-beat.md)
+- [The flat loop](the-flat-loop.md)
+- [What a packet costs a lane](cost-of-a-packet.md)
+- [What a box costs when it has little to do](fixed-costs.md)
 - [What each client interface costs](client-interfaces.md)
 - [Relays in a large cluster](relays.md)
 - [On separate machines](separate-machines.md)
@@ -315,12 +329,15 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The released records of a handler that was not deterministic could be replaced](bugs/fickle-records-replaced.md)
 - [The status said healthy just after a death, and while a stuck shard was idle](bugs/healthy-just-after-a-death.md)
 - [What changed just after a deploy's check escaped it](bugs/change-after-a-deploys-check.md)
+- [A message that was sent after a deploy's check was misread](bugs/message-misread-after-a-check.md)
+- [An output that lost its records forgot a restore](bugs/an-erased-output-forgets-a-restore.md)
+- [A device's readings overtook its inbox](bugs/readings-overtake-an-inbox.md)
+- [A split of hundreds of MB stops both halves, and may not end](bugs/large-split-stops-both-halves.md)
 
 ## Bugs that are open
 
 - [A box that loses packets can be readmitted, or get a sound box blamed](bugs/sick-boxes-and-long-waits.md)
 - [A hole among entries that never committed stops a shard](bugs/hole-among-uncommitted-entries.md)
-- [A split of hundreds of MB stops both halves, and may not end](bugs/large-split-stops-both-halves.md)
 - [After two deaths, acknowledgements wait for a whole copy](bugs/acknowledgements-wait-for-a-copy.md)
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Each endless loop stops its node's shards for a second](bugs/endless-loops-add-up.md)

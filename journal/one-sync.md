@@ -86,6 +86,19 @@ Most of what the second row gains is on the lane, which is woken once, makes no 
 
 The next block no longer starts while the mark is being written. On the beat there is no next block by then, but a disk that is slow all the time makes a commit wait for up to four syncs, where it was three.
 
+## On a whole cluster
+
+Both ways ran in turn, three times, on one EPYC machine whose disk all boxes shared. There the mark queues behind the other lanes' blocks, so it costs more than in the small program.
+
+| Load | Syncs | p50, ms | p99, ms | Cores |
+|---|---|---|---|---|
+| `--full` | Two | 53, 53, 56 | 113, 119, 113 | 12.8, 12.4, 11.9 |
+| | One | 45, 43, 50 | 86, 84, 90 | 12.5, 11.5, 11.9 |
+| Five boxes, 1 KiB states | Two | 38, 47, 39 | 66, 80, 63 | 7.0, 7.8, 6.5 |
+| | One | 32, 36, 34 | 52, 60, 52 | 7.2, 7.5, 6.8 |
+
+**So the two promises cost 5 to 11 ms of the median wait on a shared disk,** and hardly any cores. They were kept all the same, because robustness comes before speed.
+
 ## The hole that stays
 
 [A hole among entries that never committed](bugs/hole-among-uncommitted-entries.md) still stops a shard. The mark, or an end page, shows that the other disks lost nothing by damage. It cannot show that two of them

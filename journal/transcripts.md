@@ -26,7 +26,7 @@ A transcript also lists the events that failed. One that lists no failure so pro
 
 ## Where the transcript goes
 
-Both ways were built, and both are in use.
+Both ways were built. At first both were in use, as this section describes. Now the first only serves a node that is late.
 
 - **In the next entry.** Answers wait for a further commit. Messages do not, so a chain of four hops pays once.
 - **In the entry itself.** The primary gives the entry to its node first, and logs it when the node answers, or after a millisecond.
@@ -66,8 +66,9 @@ The state after such an event exists nowhere, so the process must park before it
 | Always run the event with its sends muted | It loses a message that was still on its way. A short timer or a letter within the group would also run unmuted later, and repeat what they sent |
 | **Mute it where that is exact, and otherwise have the operator choose** | Chosen. Whether the event sends, or sets a short timer, is known only by running it, so the muted run refuses those calls and the process parks again |
 
-On the beat, a primary can die after an entry's messages have left and before its transcript is committed. Its successor cannot tell that from an ordinary throw just before a failover,
-which is far more common and must resume as usual. So there the reason for the parking only says that messages may be sent again.
+At first only answers waited for a transcript. On the beat, a primary could then die after an entry's messages had left and before its transcript was committed. Its successor could not tell that from an ordinary throw just
+before a failover, so a resume sent them again. Running entries first narrows that gap, but a late node opens it again. Now *every* output waits for its entry's transcript, even an empty one, which also took one queue out of the gate.
+Every lane runs its entries first, so only a late node costs a further commit. [Choosing the beat](choosing-the-beat.md) has the price.
 
 Retries of such an event now end after 1.5 s. Every new primary knows from the log that the event has run, and 16 tries of an endless loop would have stopped its shard for 16 s.
 
