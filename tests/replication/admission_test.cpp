@@ -61,6 +61,19 @@ TEST_F(AdmissionTest, InputsWaitForALateNodeGatewayByGatewayAndALightOnePassesTh
     EXPECT_THAT(heard<peer::Credit>(), IsEmpty());
 }
 
+TEST_F(AdmissionTest, ALightInputGetsThroughThoughEveryBackupIsFarBehind) {
+    shard.boxes[1].node_stuck = shard.boxes[2].node_stuck = true;
+    send(1, "a");
+    shard.run(1000);
+    send(1, "b");
+    send(1, "c", RequestKind::light_input);
+    shard.run(100);
+    EXPECT_EQ(run_so_far(), "ac");
+    send(1000, "d", RequestKind::light_input);
+    shard.run(100);
+    EXPECT_LT(run_so_far().size(), 50);
+}
+
 TEST_F(AdmissionTest, CreditComesBackWhileAcknowledgementsWaitForACopy) {
     shard.boxes[3].saves_stuck = true;
     shard.cut_off = {2};

@@ -29,10 +29,10 @@ bool Admission::hold(Endpoint from, const peer::Request& input) {
     return true;
 }
 
-void Admission::admit(const std::function<bool()>& is_shut, const Take& take) {
+void Admission::admit(const std::function<Door()>& door, const Take& take) {
     for (const RequestKind kind : kinds_of_input) {
         Line& line = lines_[place_of(kind)];
-        while (!line.turns.empty() && has_room(kind) && !is_shut()) {
+        while (!line.turns.empty() && has_room(kind, door())) {
             line.next_turn %= line.turns.size();
             const Endpoint from = line.turns[line.next_turn];
             Account& account = line.accounts.at(from);
@@ -58,6 +58,7 @@ void Admission::on_logged(Endpoint from, const peer::Request& input, LogIndex en
     ++unrun_.back().inputs[place];
     Line& line = lines_[place];
     ++line.unrun;
+    light_since_sweep_ += input.kind == RequestKind::light_input ? 1 : 0;
     // Otherwise its answer gives the credit back soon enough.
     if (!holds_acknowledgements && !line.accounts.contains(from)) return;
     Account& account = line.accounts[from];
@@ -88,6 +89,7 @@ void Admission::slow_down() {
 }
 
 void Admission::sweep(bool holds_acknowledgements, bool do_messages_wait) {
+    light_since_sweep_ = 0;
     const bool ends_period = lane_.now >= period_ends_;
     if (ends_period) {
         period_ends_ = lane_.now + credit_period;

@@ -14,6 +14,12 @@ namespace tandem {
 
 class Admission {
 public:
+    // As the primary's own bounds leave it.
+    enum class Door : std::uint8_t {
+        open,
+        ajar,  // Its node or its backups are far behind, so only a trickle of light inputs passes.
+        shut,  // It holds too much in memory.
+    };
     using Take = std::function<void(Endpoint, const peer::Request&)>;
 
     Admission(LaneContext& lane, ShardId shard, NodeId node)
@@ -21,15 +27,15 @@ public:
 
     // Whether an input that has just come may be logged now. Until the upgrade the others are refused, which makes
     // gaps and retries, so the allowance does not apply then.
-    [[nodiscard]] bool lets_in(RequestKind kind) const {
-        if (line_of(kind).turns.empty() && has_room(kind)) return true;
-        return lane_.map->protocol < protocol_of_0_6 && !lane_.headroom.is_overworked();
+    [[nodiscard]] bool lets_in(RequestKind kind, Door door) const {
+        if (line_of(kind).turns.empty() && has_room(kind, door)) return true;
+        return lane_.map->protocol < protocol_of_0_6 && door == Door::open && !lane_.headroom.is_overworked();
     }
     // False if it must be refused instead.
     [[nodiscard]] bool hold(Endpoint from, const peer::Request& input);
     [[nodiscard]] bool is_holding() const { return held_bytes_ != 0; }
-    // Passes on held inputs for as long as there is room, and the primary is not at one of its own bounds.
-    void admit(const std::function<bool()>& is_shut, const Take& take);
+    // Passes on held inputs for as long as there is room.
+    void admit(const std::function<Door()>& door, const Take& take);
 
     void on_logged(Endpoint from, const peer::Request& input, LogIndex entry, bool holds_acknowledgements);
     void on_executed(LogIndex through);
@@ -60,11 +66,14 @@ private:
         std::array<std::uint32_t, 2> inputs{};  // By line.
     };
 
+    static constexpr std::uint32_t trickle = 4;  // For each sweep.
+
     static std::size_t place_of(RequestKind kind) { return kind == RequestKind::light_input ? 0 : 1; }
     [[nodiscard]] const Line& line_of(RequestKind kind) const { return lines_[place_of(kind)]; }
-    [[nodiscard]] bool has_room(RequestKind kind) const {
-        return line_of(kind).unrun < allowance_ &&
-               (kind == RequestKind::light_input || !lane_.headroom.is_overworked());
+    [[nodiscard]] bool has_room(RequestKind kind, Door door) const {
+        if (door == Door::shut || line_of(kind).unrun >= allowance_) return false;
+        if (kind == RequestKind::light_input) return door == Door::open || light_since_sweep_ < trickle;
+        return door == Door::open && !lane_.headroom.is_overworked();
     }
     void slow_down();
     void grant(RequestKind kind, bool holds_acknowledgements, bool ends_period);
@@ -73,6 +82,7 @@ private:
     ShardId shard_;
     NodeId node_;
     std::uint32_t allowance_;
+    std::uint32_t light_since_sweep_ = 0;
     std::size_t held_bytes_ = 0;
     Fifo<Logged> unrun_;
     std::array<Line, 2> lines_;

@@ -73,13 +73,15 @@ bool Primary::has_room_for_transcripts() const {
     return replica_.log().unsettled_bytes() <= lane_.tuning.tail_that_slows;
 }
 
-bool Primary::overloaded(const Service& service) const {
+Admission::Door Primary::door(const Service& service) const {
     const Tuning& tuning = lane_.tuning;
     // The open entry counts, or one turn's inputs could fill the room that is kept for messages.
     const std::size_t tail = tail_bytes() + draft_.size() + events_.size();
     // An event's outputs are often several times its size, one for each reader, and so have a wider bound.
-    return tail > tuning.tail_that_slows || service.gate.bytes() > 2 * tuning.tail_that_slows ||
-           replica_.lag() > tuning.lag_that_slows || replicator_->every_backup_is_behind();
+    if (tail > tuning.tail_that_slows || service.gate.bytes() > 2 * tuning.tail_that_slows)
+        return Admission::Door::shut;
+    const bool lags = replica_.lag() > tuning.lag_that_slows || replicator_->every_backup_is_behind();
+    return lags ? Admission::Door::ajar : Admission::Door::open;
 }
 
 bool Primary::holds_acknowledgements() const {
@@ -280,7 +282,7 @@ void Primary::on(Endpoint from, const peer::Request& request) {
     if (serving == nullptr) return defer(from, request);
     // Readers and operators are few. Held up with the inputs, they would never get through a flood of those.
     if (!request.is_input()) return full() ? refuse(from, request) : take(*serving, from, request);
-    if (serving->admission.lets_in(request.kind) && !overloaded(*serving)) return take(*serving, from, request);
+    if (serving->admission.lets_in(request.kind, door(*serving))) return take(*serving, from, request);
     if (!serving->admission.hold(from, request)) refuse(from, request);
 }
 
@@ -288,7 +290,7 @@ void Primary::on(Endpoint from, const peer::Request& request) {
 void Primary::admit_inputs() {
     Service* serving = service();
     if (serving == nullptr || !serving->admission.is_holding()) return;
-    serving->admission.admit([&] { return overloaded(*serving); },
+    serving->admission.admit([&] { return door(*serving); },
                              [&](Endpoint from, const peer::Request& input) { take(*serving, from, input); });
 }
 

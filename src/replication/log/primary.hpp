@@ -138,7 +138,8 @@ private:
     void set_alarm(WallTime at);
     [[nodiscard]] std::size_t tail_bytes() const;
     [[nodiscard]] bool has_room_for_transcripts() const;
-    [[nodiscard]] bool overloaded(const Service& service) const;
+    [[nodiscard]] Admission::Door door(const Service& service) const;
+    [[nodiscard]] bool overloaded(const Service& service) const { return door(service) != Admission::Door::open; }
     [[nodiscard]] bool holds_acknowledgements() const;
     [[nodiscard]] bool full() const;
 
