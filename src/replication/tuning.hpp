@@ -26,7 +26,7 @@ struct Tuning {
     Duration lag_that_unseats{1'000'000};   // A primary whose node is this far behind yields to a backup that is ahead.
     Duration lag_that_slows{500'000};       // With its node this far behind, or every backup's, inputs and timers wait.
     Duration lag_of_many{100'000};          // With a quarter of the lane's nodes this far behind, most inputs wait.
-    Duration input_lag{60'000};             // If inputs take longer to be run, fewer are logged at a time.
+    Duration input_lag{50'000};             // If inputs take longer to be run, fewer are logged at a time.
     Duration lag_that_stops{3'000'000};     // With its node this far behind, messages stay with their senders.
     Duration upload_lifetime{10'000'000};   // How long a snapshot is kept for a joiner that has gone quiet.
     Duration checkpoint_patience{500'000};  // A spare asks again for a snapshot after this long, which then doubles.
@@ -39,7 +39,7 @@ struct Tuning {
     std::size_t tail_that_stops = 32U << 20U;  // and at which messages stay with their senders.
     std::size_t window_letters = 4096;         // Logged and not yet run, at least. Further parcels wait at the primary.
     std::uint32_t first_inputs = 1024;         // Logged and not yet run, while the node keeps up. A burst earns more,
-    std::uint32_t least_inputs = 128;          // and a late node gets fewer, down to these.
+    std::uint32_t least_inputs = 32;           // and a late node gets fewer, down to these.
     std::size_t kept_bytes = 16U << 20U;       // Of a log, in memory, for a member that is late or away.
     std::size_t chunk_bytes = 128U << 10U;     // Of a copy, or of a long transcript.
     std::size_t copy_bytes_per_ms = 400'000;   // What a lane's copies aim at together, however long the round trip.

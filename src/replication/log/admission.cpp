@@ -74,7 +74,7 @@ void Admission::on_executed(LogIndex through) {
         for (std::size_t place = 0; place < lines_.size(); ++place) lines_[place].unrun -= inputs[place];
         if (lane_.now - at > tuning.input_lag) {
             if (at > slowed_at_) slow_down();
-        } else if (lane_.now - at <= tuning.input_lag / 2 && (is_holding() || allowance_ < tuning.first_inputs)) {
+        } else if (is_holding() || allowance_ < tuning.first_inputs) {
             // What these inputs cause reaches other nodes only some commits later, so a quick rise would overshoot.
             const std::uint32_t run = inputs[0] + inputs[1];
             const std::uint32_t more = lane_.now < slowed_at_ + wary_for ? (run + 7) / 8 : run;
