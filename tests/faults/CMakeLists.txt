@@ -35,6 +35,7 @@ if(NOT TANDEM_SANITIZE)
     add_scenario(interrupted_splits)
     set(processors 6)
     add_scenario(erasing)
+    add_scenario(overload)
     add_scenario(growing)
     # It counts as skipped if it fails by its known issue alone, which is a long wait and never a wrong answer.
     set_tests_properties(faults.growing PROPERTIES SKIP_RETURN_CODE 77)

@@ -15,6 +15,9 @@ PERIOD = 1.0
 WRITTEN_EVERY = 10
 KINDS = ["host", "node", "etcd"]
 ALLOWED_GROWTH = 1.25
+# A lane's files for replays are meant to grow: by this much at once, then by 1 MB a second, up to their limit.
+PAST_BURST_MB = 2**28 / 1e6
+PAST_LIMIT_MB = 2**30 / 1e6
 
 
 class Sample(NamedTuple):
@@ -23,13 +26,15 @@ class Sample(NamedTuple):
     nodes_mb: float
     etcd_mb: float
     disk_mb: float
+    largest_past_mb: float  # Of any one lane's files for replays, which `disk_mb` leaves out.
 
     def memory_mb(self) -> float:
         return self.hosts_mb + self.nodes_mb + self.etcd_mb
 
     def __str__(self) -> str:
         return (f"{self.memory_mb():.0f} MB of memory (hosts {self.hosts_mb:.0f}, nodes {self.nodes_mb:.0f}, "
-                f"etcd {self.etcd_mb:.0f}) and {self.disk_mb:.0f} MB of disk")
+                f"etcd {self.etcd_mb:.0f}) and {self.disk_mb:.0f} MB of disk, "
+                f"besides up to {self.largest_past_mb:.0f} MB in a lane for replays")
 
 
 class Resident(NamedTuple):
@@ -65,13 +70,24 @@ def spilled_mb(box: Box) -> float:
     return blocks * 512 / 1e6
 
 
-def disk_mb(box: Box) -> float:
-    blocks = 0
+def files_mb(box: Box, for_replays: bool) -> list[float]:
+    """For each folder."""
+    sizes = []
     for folder, _, files in os.walk(box.data):
+        blocks = 0
         for name in files:
             with suppress(OSError):
-                blocks += Path(folder, name).stat().st_blocks
-    return blocks * 512 / 1e6 + spilled_mb(box)
+                blocks += Path(folder, name).stat().st_blocks if name.startswith("past-") == for_replays else 0
+        sizes.append(blocks * 512 / 1e6)
+    return sizes
+
+
+def disk_mb(box: Box) -> float:
+    return sum(files_mb(box, for_replays=False)) + spilled_mb(box)
+
+
+def past_mb(box: Box) -> float:
+    return max(files_mb(box, for_replays=True), default=0)
 
 
 class Usage:
@@ -96,7 +112,8 @@ class Usage:
                 now = time.monotonic()
                 found = [resident for box in boxes for resident in residents(box)]
                 memory = [sum(each.total_mb() for each in found if each.kind == kind) for kind in KINDS]
-                self._samples.append(Sample._make([now, *memory, sum(map(disk_mb, boxes))]))
+                disk = [sum(map(disk_mb, boxes)), max(map(past_mb, boxes))]
+                self._samples.append(Sample._make([now, *memory, *disk]))
                 if turn % WRITTEN_EVERY == 0:
                     table.writerows([f"{now:.1f}", box, kind, *(f"{value:.1f}" for value in figures)]
                                     for box, kind, *figures in found)
@@ -110,4 +127,6 @@ def describe(thirds: list[Sample]) -> str:
 def is_flat(thirds: list[Sample]) -> bool:
     """The first third is left for outputs, journals and queues to fill."""
     _, middle, last = thirds
-    return last.memory_mb() <= ALLOWED_GROWTH * middle.memory_mb() and last.disk_mb <= ALLOWED_GROWTH * middle.disk_mb
+    past_bound = min(middle.largest_past_mb + PAST_BURST_MB + last.at - middle.at, PAST_LIMIT_MB)
+    return (last.memory_mb() <= ALLOWED_GROWTH * middle.memory_mb() and last.disk_mb <= ALLOWED_GROWTH * middle.disk_mb
+            and last.largest_past_mb <= past_bound)

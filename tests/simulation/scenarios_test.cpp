@@ -313,10 +313,11 @@ TEST_P(EitherWay, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
         flooder.send(name, encode_message(Start{}), [&](const answer::Any& /*answer*/) { ++saved; });
     }
     story.workload.start();
-    // The flood's inputs come just after each turn of the node. These come in between too.
+    // The flood's inputs come just after each turn of the node. These come in between too, and are more than
+    // the few that a light client may always send.
     Client& trickler = cluster.add_client("trickler", flooded.primary().value());
     for (int input = 0; input < 30; ++input) {
-        trickler.send(name, encode_message(Start{}));
+        for (int burst = 0; burst < 10; ++burst) trickler.send(name, encode_message(Start{}));
         cluster.run_for(100ms);
     }
     EXPECT_LT(saved, 20'000);
