@@ -56,6 +56,10 @@ Real clusters could be measured only while the machine had two to seven times as
 | `--nodes 4 --shards 5 --processes 36000 --rate 100000 --seconds 12`, where shards split by themselves. Longest wait of three runs in turn, ms. Other changes lie between the two programs too | 1,356; 2,174; 5,766, which failed | 279; 675; 1,067 |
 | `--nodes 2 --processes 60000 --rate 50000 --splits 3`. Longest wait during splits, and outside them, ms | | 91 and 93; 69 and 194 |
 | `--nodes 4 --shards 10 --processes 30000 --rate 100000`, with 3 and 5 splits, at load averages of 130 and 230 | | 3,755 and 787; 2,016 and 2,209. In the second a sync took 969 ms. The first was not explained |
+| The same with 4 splits, at load averages of 66 and 77 | | 81 and 82; 249 and 286 |
+
+`faults.interrupted_splits` passed with a longest wait of 2.2 s. `faults.growing` first failed by one wait of 5.2 s, with no split under way: a box with damaged snapshots asked for increments to them.
+After that was mended it passed, with 2.4 s.
 
 ## What went wrong
 
@@ -65,6 +69,7 @@ The first version passed 1,200 seeds. Stories and 7,600 further seeds then found
 |---|---|---|
 | A blackout within a millisecond of the split stopped the parent for good | The founding lost the map with the split, but the log had it. The parent gave no snapshot, so it never had three copies, and the round waited for that | After a founding, standbys get their ranges at once |
 | The same, with the split in the map | The child's primary had no half, and the parent's primary was no member of the child | It hands over to any member that has the parent, and the child may move towards its parent |
+| The same again, with other timing | The child's move towards its parent waited behind the parent's joiners, which waited for the child | A child that is not whole gets its parent's members as a repair, unpaced |
 | Acknowledgements waited 7 s just after a split | The child was whole once three members had saved. It then moved off one of them, and the parent's next snapshot broke the spare | The child is whole only when every member in touch has saved |
 | Waits of 6 s, and rounds of 16 s | A spare without the parent's files was not complete, and only complete spares were given checkpoints | It fetches a snapshot as a joiner does |
 | "Its parent's half is not at hand" | A replaying parent had come to its next split when the lane freed the earlier half. And a disk with a damaged snapshot offered a log from before the birth | The order names its child, and each load reads its entries for splits |
