@@ -43,9 +43,9 @@ Only librdkafka's mock cluster could be run. What is assumed of a real broker wa
 
 `kafka_benchmark 2000000 4`: five local boxes, 32 partitions, and 100,000 processes of which a tenth get over half the records. Each input emits a record, which four bridges then write. The counts were exact in every run.
 
-The machine's 32 cores were shared with builds, at a load of 80, so the rates say little about an idle one. The aim was 500,000 a second each way.
+The machine's 32 cores were shared with builds, at loads of about 80, 180 and 260 in the three runs, so the rates say little about an idle one. The aim was 500,000 a second each way.
 
-| One run | Records a second | The bridge's own threads, for each record |
+| | Records a second | The bridge's own threads, for each record of the first run |
 |---|---|---|
-| In | 163,034 | 1.2 µs |
-| Out | 198,778 | 4.9 µs, and 3.2 µs in librdkafka's |
+| In | 163,034; 129,340; 113,122 | 1.2 µs |
+| Out | 198,778; 147,403; 85,238 | 4.9 µs, and 3.2 µs in librdkafka's |

@@ -50,11 +50,14 @@ libcurl is loaded with `dlopen`, because a node is the same program as its host,
 
 `services_benchmark 180000 AT_ONCE`: five local boxes, 2,000 askers of which a tenth make half the calls, and a service in the same machine that answers at once. The totals were exact in every run, and no call was made twice.
 
-The machine's 32 cores were shared with builds, at a load of 80 to 100, so these rates say little about an idle one. The aim was 20,000 a second.
+The machine's 32 cores were shared with builds, at a load of 80 to 260, so these rates say little about an idle one. The aim was 20,000 a second.
 
 | At once | Calls a second, one run each |
 |---|---|
-| 32 | 6,344; 8,652 |
+| 32 | 6,344; 8,652; 9,565; 7,414 |
 | 128 | 8,906 |
 
 In the second run the thread that posts used 33 µs for each call, and waited for a core for 70% of the time. That cost bounds one service at about 30,000 calls a second. The gateway used 8 µs.
+
+**A storm.** 100,000 processes made 200,000 calls to a service that was down. It got 363 attempts in the first seconds, and another process's input waited 8 ms at most. The service then came back, and failed a tenth of its requests.
+Each box was frozen for a second in turn, and the cluster was split, backed up, left by a box and given a new module. All 200,000 calls were answered once, each under one key, in 222,762 attempts.

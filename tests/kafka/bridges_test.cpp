@@ -188,6 +188,23 @@ TEST(KafkaIn, StopsIfTheTopicDoesNotFitThePositionOrTheModule) {
         eventually([&] { return cluster.client().get("/v1/producers/behind:0/position").at("position") == 15; }));
 }
 
+// Forgetting the producer leaves the shards as a recovery does that has lost all of the partition's inputs.
+TEST(KafkaIn, ReadsAgainWhenTheClusterGoesBackUnderIt) {
+    const MockKafka kafka({{"readings", 1}});
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    const auto position = [&] { return cluster.client().get("/v1/producers/meters:0/position").at("position"); };
+    kafka.write("readings", {reading("a", 1), reading("b", 1), reading("a", 2)});
+    const auto bridge = bridge_readings(cluster, kafka, {"--name", "meters"});
+    ASSERT_TRUE(eventually([&] { return position() == 3; }));
+    run(cluster, {"kill", "home/a"});
+    run(cluster, {"kill", "home/b"});
+    cluster.client().ask({"DELETE", "/v1/producers/meters:0"});
+
+    kafka.write("readings", {reading("a", 3)});
+    EXPECT_TRUE(eventually([&] { return position() == 4; }));
+    EXPECT_EQ(sum_over_homes(cluster, "readings"), 4);
+}
+
 TEST(KafkaOut, AcknowledgesOnlyWhatKafkaHasAndWritesNothingTwiceAfterAStop) {
     const MockKafka kafka({{"orders", 2}}, 1);
     TestCluster cluster({.module = PLANT, .boxes = 3});
