@@ -92,7 +92,8 @@ TEST(ReturningCopy, WaitsForItsTurnToReadItsLogEvenAfterABlackout) {
         if (is_blackout) story.promise_no_pause();
         story.workload.start();
         story.cluster.run_for(2s);
-        for (BoxId box = 0; box < (is_blackout ? 5 : 1); ++box) story.cluster.power_off(box);
+        const BoxId cut_off = is_blackout ? 5 : 1;
+        for (BoxId box = 0; box < cut_off; ++box) story.cluster.power_off(box);
         story.cluster.run_for(200ms);
         story.cluster.end_faults();
         story.settle();
