@@ -1,0 +1,171 @@
+// What a lane does with each frame from its peers, its gateway and its nodes, and with each word from its disk.
+#include "base/rare.hpp"
+#include "protocol/gateway_frames.hpp"
+#include "replication/lane.hpp"
+#include "replication/membership.hpp"
+
+namespace tandem {
+namespace {
+
+template <class Frame, class... Kinds>
+constexpr bool is_one_of = (std::is_same_v<Frame, Kinds> || ...);
+
+}  // namespace
+
+void Lane::on_packet(Endpoint from, ByteView packet, Traffic traffic) {
+    // Other boxes may hear first that this one is up, and begin to relay through it.
+    if (!lane_.map && awaiting_map_[from].size() + packet.size() <= lane_.tuning.window_bytes)
+        awaiting_map_[from].append(packet);
+    if (!is_known(from)) return;
+    if (traffic == Traffic::log) lane_.peers.on_packet(from, lane_.now);
+    dispatch(from, packet);
+}
+
+// A member acts only on maps that its own disk has, or a blackout could forget a line-up that has committed.
+template <class Frame>
+bool Lane::holds_for_map(Endpoint from, const Frame& frame) {
+    if (frame.shard >= by_shard_.size()) return true;
+    if (epoch_of(frame.term) <= lane_.plan_of(frame.shard).epoch) return false;
+    Buffer& held = awaiting_map_[from];
+    if (held.size() < lane_.tuning.tail_that_stops) wire::put_frame<peer::Any>(held, frame);
+    return true;
+}
+
+template <class Frame>
+void Lane::to_primary(ShardId shard, Endpoint from, const Frame& frame) {
+    Membership* membership = touch(shard);
+    if (membership != nullptr && membership->primary) return membership->primary->on(from, frame);
+    ++lane_.figures.frames_dropped;
+}
+
+template <class Frame>
+void Lane::to_member(Endpoint from, const Frame& frame) {
+    Membership* membership = find(frame.shard);
+    if (membership == nullptr) return;
+    membership->on(from.box, frame);
+    if (membership->primary || membership->replica.has_snapshot_ready()) touch(frame.shard);
+}
+
+void Lane::dispatch(Endpoint from, ByteView frames) {
+    const auto handle = [&]<class Frame>(const Frame& frame) {
+        using namespace peer;
+        if constexpr (is_one_of<Frame, Append, Probe, peer::Claim, Promise, Refusal, Resign>) {
+            if (!holds_for_map(from, frame)) to_member(from, frame);
+        } else if constexpr (is_one_of<Frame, Ack, Status, Request, SelfContained, Weaned>) {
+            to_primary(frame.shard, from, frame);
+        } else if constexpr (is_one_of<Frame, Message, ChannelProbe>) {
+            // What a replaced primary still sends is committed, but its successor sends that too.
+            if (lane_.routes[frame.from] == from) to_primary(frame.to, from, frame);
+        } else if constexpr (is_one_of<Frame, Confirm, Resend>) {
+            to_primary(frame.from, from, frame);
+        } else if constexpr (is_one_of<Frame, Answer, Busy, Committed, Credit>) {
+            wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
+        } else if constexpr (std::is_same_v<Frame, Relayed>) {
+            if (lane_.relays.take(frame)) dispatch(frame.from, frame.frame);
+        } else if constexpr (std::is_same_v<Frame, Heartbeat>) {
+            if (const auto answer = lane_.peers.on(from, frame, lane_.now)) lane_.send(from, *answer);
+            if (frame.disk.now != 0) old_disks_.check(lane_, from.box, frame.disk);
+        } else if constexpr (std::is_same_v<Frame, AskAgeSeen>) {
+            lane_.send(from, AgeSeen{lane_.store.witnessed(from.box)});
+        } else if constexpr (std::is_same_v<Frame, AgeSeen>) {
+            on_age_seen(from.box, frame);
+        } else if constexpr (std::is_same_v<Frame, BeatReport>) {
+            beat_vote_.on(frame);
+        } else if constexpr (std::is_same_v<Frame, Leads>) {
+            if (frame.shard < lane_.routes.size() && box_of(frame.by) == from.box)
+                lane_.routes.learn(frame.shard, frame.by, frame.is_new);
+        } else if constexpr (std::is_same_v<Frame, Fetch>) {
+            if (Membership* membership = find(frame.shard)) uploads_.on(from.box, frame, membership->replica);
+        } else if constexpr (std::is_same_v<Frame, Chunk>) {
+            to_member(from, frame);
+            start_fetches();
+        } else if constexpr (is_one_of<Frame, Duty, AskForCheckpoint, CheckpointTaken>) {
+            to_member(from, frame);
+        } else if constexpr (std::is_same_v<Frame, Checkpoint>) {
+            if (Replica* replica = replica_of(frame.shard)) uploads_.on(frame, *replica);
+        } else if constexpr (std::is_same_v<Frame, Fetched>) {
+            uploads_.on(from.box, frame);
+        } else {
+            static_assert(std::is_same_v<Frame, Padding>, "this frame has no handler");
+        }
+    };
+    if (!wire::for_each_frame<peer::Any>(frames, handle).empty()) ++lane_.figures.frames_dropped;
+}
+
+void Lane::on_gateway_frames(ByteView frames) {
+    wire::for_each_frame<from_gateway::Any>(
+        frames, [&](const from_gateway::Request& request) { lane_.send_to_primary(request.shard, request); });
+}
+
+ByteView Lane::on_node_frames(ByteView frames) {
+    return wire::for_each_frame<from_node::Any>(
+        frames, wire::Overloaded{[&](const from_node::BinReturned& returned) { lane_.lent_bins.erase(returned.bin); },
+                                 [&](const auto& frame) { handle_node(frame); }});
+}
+
+template <class Frame>
+void Lane::handle_node(const Frame& frame) {
+    Membership* membership = find(frame.shard);
+    if (membership == nullptr) return;
+    Replica& replica = membership->replica;
+    if (replica.state() != Replica::State::live || frame.generation < replica.load_generation()) return;
+    if constexpr (std::is_same_v<Frame, from_node::Damaged>) {
+        ++lane_.figures.divergences;
+        replica.mark_damaged(frame.detail);
+    } else if constexpr (std::is_same_v<Frame, from_node::Census>) {
+        membership->census = frame;
+    } else if constexpr (std::is_same_v<Frame, from_node::EndedNames>) {
+        membership->ended_names_bytes = frame.bytes;
+    } else if constexpr (std::is_same_v<Frame, from_node::SnapshotWaits>) {
+        membership->on(frame);
+    }
+    if constexpr (requires { replica.on(frame); }) replica.on(frame);
+    if constexpr (requires { membership->primary->on(frame); }) {
+        if (membership->primary) membership->primary->on(frame);
+    }
+    if constexpr (std::is_same_v<Frame, from_node::Faulted>) membership->sweep();  // The shard waits for the verdict.
+    if (membership->primary || replica.has_snapshot_ready()) touch(frame.shard);
+}
+
+void Lane::on_node_restarted(NodeId node) {
+    ++lane_.figures.nodes[node].restarts;
+    std::erase_if(lane_.lent_bins, [&](const auto& lent) { return lent.second.node == node; });
+    for (Membership* membership : memberships_) {
+        // A faulted copy would only crash the node again. It is loaded once the verdict is committed.
+        Replica& replica = membership->replica;
+        if (replica.node() != node || replica.state() != Replica::State::live) continue;
+        replica.reload();
+        if (membership->primary) touch(replica.shard());
+    }
+    lane_.has_election = true;
+}
+
+void Lane::on_synced(WriteNumber through) {
+    for (; !lane_.unsynced.empty() && lane_.unsynced.front().write <= through; lane_.unsynced.pop_front()) {
+        const ShardId shard = lane_.unsynced.front().shard;
+        Membership* membership = find(shard);
+        if (membership == nullptr) continue;
+        membership->on_synced(through);
+        if (membership->primary) touch(shard);
+    }
+}
+
+void Lane::on_snapshot_saved(ShardId shard, Position position) {
+    ++lane_.figures.snapshots_saved;
+    if (Membership* membership = touch(shard)) {
+        membership->replica.on_snapshot_saved(position);
+        membership->on_synced(0);
+    }
+}
+
+void Lane::on_read(ShardId shard, std::uint64_t ticket, Holdings holdings) {
+    uploads_.on_read(ticket, holdings);
+    if (Membership* membership = touch(shard)) membership->replica.on_read(ticket, std::move(holdings));
+    lane_.has_election = true;
+}
+
+void Lane::on_snapshot_wanted(ShardId shard) {
+    if (Membership* membership = find(shard)) membership->replica.request_snapshot(true);
+}
+
+}  // namespace tandem

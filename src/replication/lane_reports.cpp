@@ -1,0 +1,68 @@
+// What a lane tells its shell and the control plane of itself.
+#include "replication/lane.hpp"
+#include "replication/membership.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr Duration report_interval{50'000};
+
+}  // namespace
+
+std::optional<LaneReport> Lane::take_report() {
+    if (!std::exchange(lane_.new_petition, false) && lane_.now < report_at_) return std::nullopt;
+    report_at_ = lane_.now + report_interval;
+    LaneReport report;
+    for (const Membership* membership : memberships_) membership->add_to(report);
+    lane_.peers.add_to(report, lane_.now);
+    return report;
+}
+
+LaneFigures Lane::take_figures() {
+    LaneFigures figures = lane_.figures;
+    lane_.figures.longest_commit = {};
+    if (!old_disks_.alert().empty()) figures.alerts.push_back(old_disks_.alert());
+    for (const Membership* membership : memberships_) {
+        if (!membership->replica.executes()) continue;
+        LaneFigures::Node& node = figures.nodes[membership->replica.node()];
+        ++(membership->primary ? node.primaries : node.backups);
+        if (membership->primary && membership->census) figures.censuses.push_back(*membership->census);
+    }
+    return figures;
+}
+
+std::vector<LedShard> Lane::look_at_led_shards() {
+    std::vector<LedShard> led;
+    for (const Membership* membership : memberships_) {
+        if (!membership->primary) continue;
+        const Replica& replica = membership->replica;
+        led.push_back({.shard = replica.shard(),
+                       .events = membership->primary->take_event_count(),
+                       .done = std::min(replica.log().committed(), replica.executed()),
+                       .pushes_back = membership->primary->pushes_back(),
+                       .ended_names_bytes = membership->ended_names_bytes});
+    }
+    return led;
+}
+
+WallTime Lane::latest_time() const {
+    WallTime latest;
+    for (const Membership* membership : memberships_) latest = std::max(latest, membership->replica.time());
+    return latest;
+}
+
+std::optional<Term> Lane::term_led(ShardId shard) const {
+    const Membership* membership = shard < by_shard_.size() ? by_shard_[shard].get() : nullptr;
+    return membership != nullptr && membership->primary ? std::optional(membership->primary->term()) : std::nullopt;
+}
+
+std::vector<Duration> Lane::node_lags() const {
+    std::vector<Duration> lags(lane_.figures.nodes.size());
+    for (const Membership* membership : memberships_) {
+        Duration& lag = lags[membership->replica.node()];
+        lag = std::max(lag, membership->node_lag());
+    }
+    return lags;
+}
+
+}  // namespace tandem
