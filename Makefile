@@ -3,6 +3,11 @@ PREFIX ?= /usr/local
 SEEDS ?= 500
 JOBS ?= $(shell scripts/count-jobs)
 
+# TUNED=1 installs or packages a program that took up to a tenth less processor time. It is off because the gate does not
+# test that binary, and the build takes about three times as long. Turn it on where cores are short, and try the result
+# with `tandem bench --fault kill` (journal/tuned-build.md).
+TUNED ?=
+
 RELEASE := build
 GATE = scripts/gate/gate.py --jobs $(JOBS) $(if $(LINT),--lint)
 GATE_PACKAGES = build test $(if $(LINT),lint)
@@ -23,7 +28,8 @@ export NEXT_STEPS
 
 all:
 	scripts/install-packages build
-	cmake -G Ninja -B $(RELEASE)
+	$(if $(TUNED),JOBS=$(JOBS) scripts/build-tuned)
+	cmake -G Ninja -B $(RELEASE) -DTANDEM_TUNED_PROGRAM=$(if $(TUNED),$(abspath build-tuned/bin/tandem))
 	cmake --build $(RELEASE) --parallel $(JOBS) --target product
 
 # What the engine of processes in TypeScript is built from. `all` builds it whenever it finds these.
@@ -79,4 +85,4 @@ package: typescript
 	cpack --config $(RELEASE)/CPackConfig.cmake -B dist
 
 clean:
-	rm -rf $(RELEASE) build-sanitize build-previous build-gate dist
+	rm -rf $(RELEASE) build-sanitize build-previous build-gate build-tuned dist

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/os/cpu_clock.hpp"
+#include "base/os/profile.hpp"
 #include "base/os/spill_file.hpp"
 #include "base/os/thread_times.hpp"
 #include "io/pipe/shelf_memory.hpp"
@@ -89,6 +90,7 @@ void LaneThread::run(const std::stop_token& stop) {
             lane_.keep_beat(pace_.keeps_the_beat() ? pace_.beat() : Duration{});
             report();
             tend_memory();
+            os::save_profile_now_and_then();
             if (nodes_.launching()) nodes_.launch_next();
         }
     } catch (const std::exception& error) {

@@ -9,6 +9,7 @@
 
 #include "base/os/coarse_clock.hpp"
 #include "base/os/cpu_clock.hpp"
+#include "base/os/profile.hpp"
 #include "base/os/spill_file.hpp"
 #include "base/os/turns.hpp"
 #include "host/node/guard.hpp"
@@ -34,6 +35,7 @@ constexpr Duration longest_burst{500};
             while (core.has_backlog() && steady_now() < until) core.work(pipe.outbox());
         }
         pipe.flush();
+        os::save_profile_now_and_then();
         // Or the node would stay as large as it has ever been. A shard is dropped after a move, never in a failover.
         if (!core.has_backlog() && core.take_dropped()) ::malloc_trim(0);
     }

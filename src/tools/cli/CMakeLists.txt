@@ -9,7 +9,11 @@ target_link_libraries(tandem_cli PRIVATE CLI11::CLI11)
 add_executable(tandem main.cpp)
 target_link_libraries(tandem PRIVATE tandem_cli tandem_node)
 add_dependencies(tandem tandem-bench tandem-bridge)
-install(TARGETS tandem)
+if(TANDEM_TUNED_PROGRAM)
+    install(PROGRAMS ${TANDEM_TUNED_PROGRAM} TYPE BIN)
+else()
+    install(TARGETS tandem)
+endif()
 
 # Or each process would spend two fifths of its start in relocating the sanitizers' tables.
 if(TANDEM_SANITIZE)
