@@ -243,6 +243,7 @@ private:
         if (slot.snapshotter->is_waiting()) report_waiting(slot, out);
         if (!taken) return;
         taken->generation = slot.copy->generation();
+        workspace_.has_freed_much |= slot.snapshotter->had_large_tables();
         if (taken->extends == Position{})
             workspace_.spill.wipe_free_pages();  // An erasure ends with a base, or a drop.
         reports_.put(out, *taken);

@@ -31,6 +31,8 @@ public:
     // After each entry, while it waits. True if it has begun again.
     bool try_to_begin_again();
     [[nodiscard]] BinNumber bin() const { return taking_.state.bin; }
+    // Whether the latest had large tables. Those hold the backlogs of sends, and pass through memory whole.
+    [[nodiscard]] bool had_large_tables() const { return had_large_tables_; }
     // Returns the report, which lacks its generation, with the last piece.
     std::optional<from_node::Snapshot> write_piece(NodeShelf& shelf);
 
@@ -61,6 +63,7 @@ private:
     from_node::Snapshot taking_;
     bool is_to_save_ = false;
     bool is_waiting_ = false;
+    bool had_large_tables_ = false;
 };
 
 }  // namespace tandem::runtime
