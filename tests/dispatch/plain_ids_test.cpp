@@ -73,6 +73,7 @@ TEST_F(PlainIdsTest, AReaderOfAnErasedOutputIsResetBeforeItIsToldOfTheGap) {
     first_kept = 5;
     EXPECT_THAT(read_after(4), ElementsAre("after 4", "reset to 2", "missed " + id(3) + "-" + id(4), "5 as " + id(5)));
     EXPECT_THAT(read_after(offset + 4), ElementsAre("after " + id(4), "5 as " + id(5)));
+    EXPECT_THAT(read_after(5), ElementsAre("after 5", "reset to 2", "missed " + id(3) + "-" + id(4), "5 as " + id(5)));
 }
 
 TEST_F(PlainIdsTest, AReaderWithErasGetsNumbersEvenIfItComesWithAPlainId) {

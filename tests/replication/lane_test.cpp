@@ -154,6 +154,25 @@ TEST(Commit, ALateMemberIsSentWhatItMissedAndNoCopy) {
     EXPECT_TRUE(shard.leads(0));
 }
 
+TEST(Commit, ADroppedMemberThatReturnsAsASpareIsSentWhatItMissedAndNoCopy) {
+    Shard shard;
+    answers_to(shard, "a");
+    shard.grant_petitions();
+    shard.cut_off = {2};
+    shard.line_up({0, 1, 3});
+    answers_to(shard, "b");
+    shard.grant_petitions();
+    shard.boxes[2].restart();
+    shard.cut_off = {};
+    shard.line_up({0, 1, 3, 2});
+    shard.run();
+    shard.grant_petitions();
+    shard.line_up({0, 1, 2});  // Only now does it execute, which shows what it holds.
+    shard.run(2000);
+    EXPECT_EQ(shard.boxes[2].state, "ab");
+    EXPECT_EQ(bytes_copied(shard, 2), 0);
+}
+
 TEST(Commit, ADroppedMemberThatRestartsIsSentWhatItMissedAndNoCopy) {
     Shard shard;
     answers_to(shard, "a");

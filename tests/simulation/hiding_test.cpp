@@ -94,30 +94,54 @@ TEST_P(EitherWay, ADeadNodeHandsItsShardsOverWhileItIsLoadedAgain) {
     }
 }
 
-TEST(Hiding, ABoxThatRestartsWithItsDiskIsSentUnderATenthOfItsState) {
-    for (const bool is_silent : {false, true}) {
-        Options options = with_boxes(5);
-        options.entries_per_snapshot = 200;
-        Story story(options, {.cells = 40, .gap = 10ms, .ballast = 100'000});
-        Cluster& cluster = story.cluster;
-        std::uint64_t state = 0;
-        for (std::size_t number = 0; number < 40; ++number) {
-            for (std::size_t client = 0; client < 3; ++client)
-                story.workload.send(story.workload.client(client), cell_name(number));
-            state += cluster.plan_of(cell_name(number)).find(4) != nullptr ? 100'000 : 0;
-        }
-        for (std::size_t client = 0; client < 3; ++client) story.workload.client(client).reconnect(0);
-        cluster.run_for(1s);
-        run_under_load(story);
-        is_silent ? cluster.power_off(4) : cluster.crash(4);
-        cluster.run_for(2s);
+// Returns the size of the state of which box 4 is a member.
+std::uint64_t load_with_large_cells(Story& story) {
+    std::uint64_t state = 0;
+    for (std::size_t number = 0; number < 40; ++number) {
+        for (std::size_t client = 0; client < 3; ++client)
+            story.workload.send(story.workload.client(client), cell_name(number));
+        state += story.cluster.plan_of(cell_name(number)).find(4) != nullptr ? 100'000 : 0;
+    }
+    for (std::size_t client = 0; client < 3; ++client) story.workload.client(client).reconnect(0);
+    story.cluster.run_for(1s);
+    run_under_load(story);
+    return state;
+}
 
-        const std::uint64_t before = cluster.network().log_bytes_to(4);
-        cluster.start(4);
-        ASSERT_TRUE(cluster.run_until([&] { return cluster.map().boxes[4].serves() && cluster.at_rest(); }));
-        EXPECT_LT(cluster.network().log_bytes_to(4) - before, state / 10);
-        EXPECT_EQ(cluster.bytes_copied(), 0);  // Which leaves only the checkpoints that a spare gets in any case.
-        EXPECT_LT(story.finish(), hidden);
+// A spare is sent checkpoints in any case, so the box may get as much of them as in a story without the restart.
+TEST(Hiding, ABoxThatRestartsWithItsDiskIsSentUnderATenthOfItsState) {
+    Options options = with_boxes(5);
+    options.entries_per_snapshot = 200;
+    const Load load{.cells = 40, .gap = 10ms, .ballast = 100'000};
+    const auto usual_bulk_bytes_in = [&](Duration time) {
+        Story story(options, load);
+        load_with_large_cells(story);
+        const std::uint64_t before = story.cluster.network().bulk_bytes_to(4);
+        story.cluster.run_for(time);
+        return story.cluster.network().bulk_bytes_to(4) - before;
+    };
+    for (const bool is_silent : {false, true}) {
+        Duration away{};
+        std::uint64_t bulk_bytes = 0;
+        {
+            Story story(options, load);
+            Cluster& cluster = story.cluster;
+            const std::uint64_t state = load_with_large_cells(story);
+            const Instant left = cluster.world().now();
+            is_silent ? cluster.power_off(4) : cluster.crash(4);
+            cluster.run_for(2s);
+
+            const std::uint64_t log_before = cluster.network().log_bytes_to(4);
+            const std::uint64_t bulk_before = cluster.network().bulk_bytes_to(4);
+            cluster.start(4);
+            ASSERT_TRUE(cluster.run_until([&] { return cluster.map().boxes[4].serves() && cluster.at_rest(); }));
+            away = cluster.world().now() - left;
+            bulk_bytes = cluster.network().bulk_bytes_to(4) - bulk_before;
+            EXPECT_LT(cluster.network().log_bytes_to(4) - log_before, state / 10);
+            EXPECT_EQ(cluster.bytes_copied(), 0);
+            EXPECT_LT(story.finish(), hidden);
+        }
+        EXPECT_LE(bulk_bytes, usual_bulk_bytes_in(away));
     }
 }
 

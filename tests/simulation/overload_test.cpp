@@ -6,6 +6,10 @@
 namespace tandem::sim {
 namespace {
 
+std::uint64_t inputs_held_or_refused() {
+    return rare_paths_taken()["an input waits at its primary"] + rare_paths_taken()["request refused as busy"];
+}
+
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
@@ -223,10 +227,10 @@ TEST(Overload, ALateNodeWithManyCopiesDoesNotStopTheOtherNodesOfItsBox) {
     Story story(options, {.cells = 200, .gap = 3ms});
     story.workload.start();
     story.cluster.run_for(1s);
-    const std::uint64_t before = rare_paths_taken()["an input waits at its primary"];
+    const std::uint64_t before = inputs_held_or_refused();
     story.cluster.host(0)->lane(0).node(1).pause_until(story.cluster.world().now() + 450ms);
     story.cluster.run_for(450ms);
-    EXPECT_EQ(rare_paths_taken()["an input waits at its primary"], before);
+    EXPECT_EQ(inputs_held_or_refused(), before);
     story.finish();
 }
 
@@ -251,14 +255,14 @@ TEST(Overload, ABoxWhoseNodesAreAllLateHoldsInputsBackAndOneLateNodeDoesNot) {
     };
     const auto waits_with_paused = [&](NodeId nodes) {
         story.cluster.run_for(1s);
-        const std::uint64_t before = rare_paths_taken()["an input waits at its primary"];
+        const std::uint64_t before = inputs_held_or_refused();
         for (NodeId node = 0; node < nodes; ++node)
             story.cluster.host(0)->lane(0).node(node).pause_until(story.cluster.world().now() + 450ms);
         probe_every_shard();
         story.cluster.run_for(400ms);
         probe_every_shard();
         story.cluster.run_for(50ms);
-        return rare_paths_taken()["an input waits at its primary"] - before;
+        return inputs_held_or_refused() - before;
     };
     EXPECT_EQ(waits_with_paused(1), 0);
     EXPECT_GT(waits_with_paused(8), 0);

@@ -67,6 +67,17 @@ TEST(Splits, CostNoProcessMoreThanAFewRoundTrips) {
     EXPECT_LT(story.finish(), 100ms);
 }
 
+// Children may move later, to even out the boxes. With as many boxes as members, they have nowhere to go.
+TEST_P(EitherWay, SplitsCopyNothingAndCostNoProcessMoreThanAFewRoundTrips) {
+    Story story(boxes(static_cast<BoxId>(copies_per_shard + GetParam())), busy);
+    story.workload.start();
+    ask_for(story, 64);
+    come_to_rest(story);
+    EXPECT_EQ(story.cluster.map().shard_count(), 64);
+    EXPECT_EQ(story.cluster.bytes_copied(), 0);
+    EXPECT_LT(story.finish(), 100ms);
+}
+
 TEST(Splits, FollowTheClustersGrowth) {
     Options options = with_boxes(5);
     options.shards = 10;
@@ -192,7 +203,6 @@ TEST(Splits, AChildThatLosesEveryDiskServesAgainOnceAnOperatorAcceptsThat) {
         cluster.machine(box).disk.shards.erase(1);
     }
     cluster.end_faults();
-    cluster.run_for(1s);  // Each box that returns begins the recovery anew.
     ASSERT_TRUE(cluster.run_until([&] { return !cluster.map().lost.empty(); }));
     ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
     come_to_rest(story);
