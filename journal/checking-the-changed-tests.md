@@ -52,3 +52,48 @@ The test now cuts that box off first, and then demands its disk for any answer.
 | Old segments are sorted before they are read; format 1 is gone | Intended |
 | The clients' patience | The bounds fell |
 | `retries.test.ts` ignores requests after the second, and the test of parked mail waits for a hand-over | Neither drops a check of records or of saved inputs |
+
+# Checking the tests that changed for 0.6.0
+
+An independent review read every change to an existing test from `cc7fa42` to `2d882ee`. Where a test had become looser, the old demand was put back and run,
+in the simulator and the unit tests. The scenarios of `tests/faults` and the tests of real clusters were read, and not run.
+
+**In short.** No check of a right answer was loosened, and neither was the 5 s. What is looser is the bytes that a spare is sent, the growth of the files for replays, and how soon an overloaded shard refuses an input.
+
+## Still looser than 0.5.1
+
+| Test | It demanded | What happens | The bound now |
+|---|---|---|---|
+| `Hiding.ABoxThatRestartsWithItsDiskIsSentUnderATenthOfItsState` | Under a tenth of the state, on both links together | A spare is sent checkpoints, which it used to make itself. The old demand fails: the box gets 1.0 MB for 3.1 MB of state. With two spares it gets 2.0 to 2.7 MB for 4.0 MB. With one spare, 0.72 MB of that is checkpoints, and the same story without the restart sends within 3 kB of as much | The bulk link had been left without a bound. It may now carry a hundredth of the state more than without the restart, and the log link a tenth. Two stricter bounds failed: no extra byte on the bulk link, by those 3 kB, and a tenth for the log and the extra together, by 116 bytes on one seed of three |
+| `is_flat` in `tests/faults/usage.py` | All of the disk grows by at most a quarter from the middle third to the last | The files for replays grow under overload, as they are meant to | The rest of the disk has the old bound. Each lane's files for replays may grow by 268 MB and 1 MB a second, up to 1 GiB, which a short run can hardly exceed |
+| `CallsTest.AShardThatStaysOverloadedIsOfferedNoNewInputsNorThoseBehindThem` | An overloaded shard's new inputs are refused after 0.5 s | The rule is gone, and an input waits up to 10 s for credit | Only the order behind a refused input is still tested there. `credit_test` covers the waiting |
+| `KnownBugRepair.AcknowledgementsDoNotWaitForAWholeCopyAfterTwoDeaths` | Under 5 s with one spare, which failed | Its successor in `Spares` demands 250 ms, but with two spares | Nothing pins the wait with one spare or none |
+| `lagging_member` in `tests/faults` | Each of a shard's members lags in turn | A shard now has five | The fifth never lags |
+| The scenarios of `tests/faults` | One spare, the default | They have two, the new default, so two deaths no longer make acknowledgements wait for a copy | No scenario has one spare, which a cluster keeps after its upgrade. `--spares 1` still runs them so |
+| The simulator's seeds | | Most seeds with a spare now have two, and the number changes during a run. So a seed that once found a bug no longer tells the same story | The checks are the same |
+
+## Made strict again
+
+| Test | What had been lost | Now |
+|---|---|---|
+| `Splits.CostNoProcessMoreThanAFewRoundTrips` | That a split copies no byte, since children may move afterwards | `Splits.CopyNothing` demands it on five boxes with two spares, where no child can move. Three boxes with no spare were tried too: nothing was copied, but one seed of seven waited 107 ms, against the bound of 100 ms |
+| `Splits.AChildThatLosesEveryDiskServesAgainOnceAnOperatorAcceptsThat` | It waited a second before the recovery | The wait is gone. It passes on seven seeds |
+| The two stories of late nodes in `Overload` | They counted inputs that wait, and no longer those that are refused | They count both |
+| `Commit.ADroppedMemberThatRestartsIsSentWhatItMissedAndNoCopy` | The member returned in the last place, which is now a spare's | A second test has that order |
+| `PlainIdsTest`, for an erased output | The reader that is ahead of the output | It is back, with the reset that the fix intends |
+
+## Justified
+
+| Change | Why it is as strict |
+|---|---|
+| Divergences, repairs, faults on one copy, states compared and nodes' loads count one copy fewer | Three members execute, and the counts are still exact |
+| A stuck disk and an old disk have six boxes when there are two spares | They need a box that is no member. With one spare or none they are unchanged |
+| The process of 200 MB sets one spare, and `box_without` may give a spare | The first keeps its old shape. The second is forced by five members on five boxes |
+| A majority that is named as gone, in an operator's etcd, is no longer shut out | That was the loss. The test now demands the majority's acknowledged inputs and both maps |
+| `spares` may be edited in a box's file, and `--spares 2` is accepted | The map now holds the number |
+| The flooded shard, and the prober of late nodes, send more, and expect waits in place of refusals | A light client is meant to pass. The bounds on everyone's waits are the same. The prober's old load no longer shows that a late box holds inputs back |
+| `Window` sets `light_inputs` to 0 | It tests a primary from before the upgrade, when no input is light |
+| `Splits.AChildServesWhileItsParentOwesAStoppedShard` sends more | The assertions and the rare path are the same |
+| Answers wait for empty transcripts too; the pace's release step; the deployer's first pass | They follow the new rules, and are as exact |
+| The load balancer checks `/v1/ready` | The faults are the same. `/v1/ping` keeps its own test |
+| The runtime's rig finishes a load before it goes on | A load now comes in pieces. No assertion changed |

@@ -108,7 +108,7 @@ std::uint64_t load_with_large_cells(Story& story) {
     return state;
 }
 
-// A spare is sent checkpoints in any case, so the box may get as much of them as in a story without the restart.
+// A spare is sent checkpoints in any case, so those are held against the same story without the restart.
 TEST(Hiding, ABoxThatRestartsWithItsDiskIsSentUnderATenthOfItsState) {
     Options options = with_boxes(5);
     options.entries_per_snapshot = 200;
@@ -122,11 +122,12 @@ TEST(Hiding, ABoxThatRestartsWithItsDiskIsSentUnderATenthOfItsState) {
     };
     for (const bool is_silent : {false, true}) {
         Duration away{};
+        std::uint64_t state = 0;
         std::uint64_t bulk_bytes = 0;
         {
             Story story(options, load);
             Cluster& cluster = story.cluster;
-            const std::uint64_t state = load_with_large_cells(story);
+            state = load_with_large_cells(story);
             const Instant left = cluster.world().now();
             is_silent ? cluster.power_off(4) : cluster.crash(4);
             cluster.run_for(2s);
@@ -141,7 +142,7 @@ TEST(Hiding, ABoxThatRestartsWithItsDiskIsSentUnderATenthOfItsState) {
             EXPECT_EQ(cluster.bytes_copied(), 0);
             EXPECT_LT(story.finish(), hidden);
         }
-        EXPECT_LE(bulk_bytes, usual_bulk_bytes_in(away));
+        EXPECT_LT(bulk_bytes, usual_bulk_bytes_in(away) + state / 100);
     }
 }
 

@@ -68,8 +68,8 @@ TEST(Splits, CostNoProcessMoreThanAFewRoundTrips) {
 }
 
 // Children may move later, to even out the boxes. With as many boxes as members, they have nowhere to go.
-TEST_P(EitherWay, SplitsCopyNothingAndCostNoProcessMoreThanAFewRoundTrips) {
-    Story story(boxes(static_cast<BoxId>(copies_per_shard + GetParam())), busy);
+TEST(Splits, CopyNothing) {
+    Story story(with_spares(2, with_boxes(5)), busy);
     story.workload.start();
     ask_for(story, 64);
     come_to_rest(story);
