@@ -49,6 +49,16 @@ parks("sleeper", "timeout", "no reply came in time", at('=== "timeout"'));
 parks("sleeper", "many", "at most 1000 calls", at('=== "many"'));
 parks("sleeper", "state", "nothing to divide by, at helper.ts:2");
 parks("sleeper", "late", "can refuse only before it first waits", at('=== "late"'));
+parks("sleeper", "leak by closure", "ctx.state changed count, which would be forgotten", at("by closure"));
+parks("sleeper", "leak by alias", "ctx.state changed rows", at("by alias"));
+parks("sleeper", "leak by argument", "ctx.state changed tally", at("by argument"));
+parks("sleeper", "leak by this", "ctx.state changed this", at("raiseIn(ctx:"));
+
+test("ctx.state may read a handler's large variables, and name those that are declared later", async () => {
+    await cluster.submit("sleeper/reader", "Try", { what: "reads" });
+    await cluster.runFor(3000);
+    assert.equal(await cluster.whyParked("sleeper/reader"), null);
+});
 
 async function attempt(what: string): Promise<string> {
     return (await cluster.call<{ text: string }>("probe/sound", "Try", { what })).text;

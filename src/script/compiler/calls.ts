@@ -4,7 +4,7 @@ import { typeMark, type Plan, type TypeId } from "./plan.js";
 import type { Shapes } from "./shapes.js";
 import { forEachNode, type Source } from "./source.js";
 import { ts } from "./tools.js";
-import { requireNothingLeavesState } from "./writes.js";
+import { requireNothingLeavesState, variablesInReachOfState } from "./writes.js";
 
 export class Calls {
     readonly sendable = new Set<TypeId>();
@@ -38,7 +38,7 @@ export class Calls {
         if (added.length > 0) this.source.insert(call.getSourceFile(), call.arguments.pos, `${added.join(", ")}, `);
     }
 
-    private argumentsFor(name: string, call: TS.CallExpression, signature: TS.Signature): (number | "null")[] {
+    private argumentsFor(name: string, call: TS.CallExpression, signature: TS.Signature): (number | string)[] {
         const { checker } = this.source;
         const typeOf = (parameter: string): TS.Type | undefined => {
             const symbol = signature.parameters.find((each) => each.name === parameter);
@@ -56,7 +56,7 @@ export class Calls {
         if (message) return [mark(message, this.sendable)];
         if (record) return [mark(record, this.emitted)];
         if (hook) return [this.addMessageHook(call, hook)];
-        if (name === "state") return [this.resultOfState(call, result)];
+        if (name === "state") return [this.resultOfState(call, result), this.readersForState(call)];
         if (name === "table" && typeOf("name")) return [typeMark + this.addTable(call, this.argumentOf(result))];
         if (name === "service") this.addService(call);
         return [];
@@ -81,6 +81,11 @@ export class Calls {
         const id = this.shapes.of(result, { node: call, path: "The result of ctx.state" });
         this.results.add(id);
         return typeMark + id;
+    }
+
+    private readersForState(call: TS.CallExpression): string {
+        const readers = variablesInReachOfState(this.source, call).map((name) => `["${name}", () => ${name}]`);
+        return `[${readers.join(", ")}]`;
     }
 
     /** A declaration counts whether or not it runs, so it must stand where it always does. */

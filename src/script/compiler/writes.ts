@@ -69,6 +69,30 @@ export function requireNothingLeavesState(source: Source, call: TS.CallExpressio
     });
 }
 
+/**
+ * The handler's variables that the function in `ctx.state` can reach, also through local functions. It could change them
+ * in ways that no compiler sees, so runtime/variables.ts compares them before and after.
+ */
+export function variablesInReachOfState(source: Source, call: TS.CallExpression): string[] {
+    const visible = source.checker.getSymbolsInScope(call, ts.SymbolFlags.Variable | ts.SymbolFlags.Function);
+    const names = new Map(visible.map((symbol) => [symbol.valueDeclaration, symbol.name]));
+    const ownerOfThis = (node: TS.Node): TS.Node | undefined =>
+        ts.findAncestor(node, (each) => ts.isFunctionLike(each) && !ts.isArrowFunction(each));
+    const reached = new Set<string>();
+    const visit = (node: TS.Node): void => {
+        if (node.kind === ts.SyntaxKind.ThisKeyword && ownerOfThis(node) === ownerOfThis(call)) reached.add("this");
+        const declaration = declarationOf(source, node);
+        const name = declaration && functionAround(declaration) && names.get(declaration);
+        if (!declaration || !name || reached.has(name)) return;
+        reached.add(name);
+        forEachNode(declaration, (inner) => {
+            if (ts.isFunctionLike(inner)) forEachNode(inner, visit);
+        });
+    };
+    forEachNode(call.arguments[0] as TS.Node, visit);
+    return [...reached];
+}
+
 function namesIn(name: TS.BindingName): string[] {
     if (ts.isIdentifier(name)) return [name.text];
     return [...name.elements].flatMap((element) => (ts.isBindingElement(element) ? namesIn(element.name) : []));

@@ -3,6 +3,7 @@ import type { WaitingHandler } from "../package/own.js";
 import { context, lineOf, zone } from "./context.js";
 import { host, type Outline, type TypeMark } from "./host.js";
 import { Replay, type Handler, type Journal } from "./replay.js";
+import { watchVariables, type Variable } from "./variables.js";
 
 type AsyncMethod = (flow: Flow, message: unknown) => Promise<unknown>;
 
@@ -56,7 +57,7 @@ class Flow {
         this.replay.wait("sleep", undefined, (awaited) => host.at(this.replay.outline.awaited, time, awaited));
 
     /** `type` is null if nothing uses the result. */
-    state = (type: TypeMark | null, use: (process: object, ctx: object) => unknown): unknown => {
+    state = (type: TypeMark | null, inReach: Variable[], use: (process: object, ctx: object) => unknown): unknown => {
         const { replay } = this;
         if (replay.isInState) host.fail("ctx.state cannot be called inside ctx.state");
         if (type !== null) replay.nameOf(type);
@@ -64,7 +65,9 @@ class Flow {
             replay.isInState = true;
             try {
                 const process = host.loadState();
+                const requireUnchanged = watchVariables(inReach);
                 const result = use(process, this.#contextInState());
+                requireUnchanged();
                 host.saveState(process);
                 return type === null ? undefined : replay.record(type, host.copy(type, result));
             } catch (error) {

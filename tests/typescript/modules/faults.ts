@@ -69,7 +69,34 @@ export class Sleeper {
         if (what === "timeout") await ctx.ask<Try, Done>("sleeper/mute", { what: "" }, 50);
         if (what === "many") for (;;) ctx.emit<Done>({ text: "" });
         if (what === "state") try { ctx.state(() => divide(1, 0)); } catch {}
+        if (what.startsWith("leak")) leak(ctx, what);
+        if (what === "reads") readMuch(ctx);
         await ctx.sleep(10);
         if (what === "late") ctx.refuse("too late");
     }
+}
+
+class Tally {
+    count = 0;
+    raise() { this.count++; }
+    raiseIn(ctx: Flow<Sleeper>) { ctx.state(() => this.raise()); }
+}
+
+function leak(ctx: Flow<Sleeper>, how: string): void {
+    let count = 0;
+    const rows = [{ tags: new Set<string>() }];
+    const tally = new Tally();
+    const raise = () => count++;
+    function raiseTwice() { raise(); raise(); }
+    if (how === "leak by closure") ctx.state(() => raiseTwice());
+    if (how === "leak by alias") ctx.state(() => { for (const row of rows) row.tags.add("a"); });
+    if (how === "leak by argument") ctx.state(() => { Object.assign(tally, { count: 1 }); });
+    if (how === "leak by this") tally.raiseIn(ctx);
+}
+
+function readMuch(ctx: Flow<Sleeper>): void {
+    const rows = Array.from({ length: 900 }, (_, at) => ({ at, none: NaN, get fresh() { return {}; } }));
+    const total = () => later;
+    for (let at = 0; at < 300; at++) ctx.state(() => { if (rows[at].at < 0) ctx.log(total()); });
+    const later = 1;
 }
