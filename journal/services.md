@@ -35,6 +35,15 @@ Each answer says when its call was handed out, and only the part of the list sin
 The count is kept as a producer's number, which already survives exits, rests, splits and restores. The salt keeps two unrelated clusters apart, such as a test cluster that is made anew each day.
 A gateway offers its cluster's origin as the salt with each request, and a shard keeps the first. The key is fixed when the handler asks. Computing it when the call is handed out would give two keys to a call that was backed up before any salt had come.
 
+**The count was not enough.** A trial restored 100 processes whose TypeScript handlers overlapped, and 87 of 6,369 calls reached the service under a second key. Inputs from after the cut were gone, and with them their calls,
+so the count of every later call had shifted. The first test had made the same calls in the same order.
+
+| Option | Verdict |
+|---|---|
+| A count for each distinct request | Exact, but it must be kept for ever, for every call. If it expired, an equal payment could get a key that the service remembers |
+| A waiting handler's id and the number of its call | Only for TypeScript, and only for handlers that began before the cut |
+| **A field `idempotency_key` in the request, which takes the place of the count, the request and the salt** | Chosen. Only the author knows whether two equal requests are one payment. Requests without it keep the count. With it, a shorter run of the trial had no second key in 1,860 calls |
+
 **Known weakness.** Erasing a process removes its count, so a process of the same name can repeat a key.
 
 ## Who calls

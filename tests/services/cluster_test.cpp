@@ -114,6 +114,8 @@ TEST(Services, GetTheSameKeysFromARestoredClusterOnceItIsReleased) {
 
 TEST(Services, TellTheAskerOfEachAnswerThatIsNoReply) {
     const std::map<std::string, ServiceResponse> answers{{"/v2/declined", {402, "no funds"}},
+                                                         {"/v2/latin", {402, "d\xE9j\xE0"}},
+                                                         {"/v2/long", {402, std::string(499, '.') + "é"}},
                                                          {"/v2/moved", {307, "", "Location: /v2/blank\r\n"}},
                                                          {"/v2/garbled", {200, R"({"cents":"many"})"}},
                                                          {"/v2/huge", {200, std::string(2 << 20, ' ')}},
@@ -135,6 +137,8 @@ TEST(Services, TellTheAskerOfEachAnswerThatIsNoReply) {
         return serialize(state.at(state.at("paid") == 1 ? "cents" : "refusals"));
     };
     EXPECT_EQ(outcome_of("declined"), R"(["Payment to market/declined: the service answered 402: no funds"])");
+    EXPECT_THAT(outcome_of("latin"), HasSubstr("402: d%E9j%E0"));  // TypeScript takes only well-formed text.
+    EXPECT_THAT(outcome_of("long"), HasSubstr(".%C3"));
     EXPECT_THAT(outcome_of("moved"), HasSubstr("answered 307"));
     EXPECT_THAT(outcome_of("garbled"), HasSubstr("succeeded, but its answer cannot be read"));
     EXPECT_THAT(outcome_of("huge"), HasSubstr("over the limit"));

@@ -40,6 +40,29 @@ TEST_F(ServiceAsks, AreAnsweredAtOnceAndMadeOnce) {
     EXPECT_EQ(keys.size(), 1U);
 }
 
+// So no call that a restore loses or reorders can change another's key.
+TEST_F(ServiceAsks, ThatNameThemselvesHaveOneKeyWhateverCameBefore) {
+    cluster.serve<Order>("shop", [this](const tandem::ServiceAttempt& attempt, const Order& /*order*/) {
+        keys.push_back(attempt.key);
+        return std::optional(Receipt{});
+    });
+    const auto key_of = [this](std::string_view buyer, const Order& order) {
+        cluster.submit(buyer, order);
+        cluster.run_for(2s);
+        return keys.back();
+    };
+    const std::string first = key_of("buyer/a", {{1, 2}, "one"});
+    EXPECT_NE(key_of("buyer/a", {{1, 2}, "two"}), first);
+    EXPECT_NE(key_of("buyer/b", {{1, 2}, "one"}), first);
+    EXPECT_EQ(key_of("buyer/a", {{3}, "one"}), first);
+    const std::string unnamed = key_of("buyer/a", {{1}, ""});
+    EXPECT_NE(key_of("buyer/a", {{1}, ""}), unnamed);
+
+    for (int repeat = 0; repeat < 3; ++repeat) cluster.submit("buyer/c", Order{{1}, "all at once"});
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.state<Buyer>("buyer/c").paid, 3);
+}
+
 TEST_F(ServiceAsks, AreTriedAgainUnderOneKeyWithGrowingPausesUntilTheTimeout) {
     is_up = false;
     cluster.submit("payer/a", Pay{.timeout_ms = 20'000});

@@ -105,11 +105,29 @@ struct Careful {
 };
 TANDEM_FIELDS(Careful, refused_cents, timeouts)
 
+struct Order {
+    std::vector<int> items;
+    std::string idempotency_key;
+};
+TANDEM_FIELDS(Order, items, idempotency_key)
+
+// It passes on each order as it is.
+struct Buyer {
+    int paid = 0;
+
+    static void on(Context& ctx, const Order& order) { ctx.ask("shop/buy", order, std::chrono::hours(1), Invoice{}); }
+    void on(Context& /*ctx*/, const Receipt& /*receipt*/, const Invoice& /*invoice*/) { ++paid; }
+    static void on(Context& /*ctx*/, tandem::Timeout /*timeout*/, const Invoice& /*invoice*/) {}
+};
+TANDEM_FIELDS(Buyer, paid)
+
 inline void define(tandem::Types& types) {
     types.process<Payer, Pay, PayLater, CallOff, Receipt, Invoice>("payer");
     types.process<Careful, Pay, Receipt, Invoice>("careful");
+    types.process<Buyer, Order, Receipt, Invoice>("buyer");
     types.service<Payment, Receipt>("market");
     types.service<Payment, Receipt>("bank");
+    types.service<Order, Receipt>("shop");
 }
 
 }  // namespace payers

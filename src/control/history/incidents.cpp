@@ -91,23 +91,11 @@ json::object to_json(const Incident& incident) {
             {"text", in_words(incident)}};
 }
 
-// A target is recorded as it came, and perhaps cut short, but one byte that is not UTF-8 would spoil all the JSON.
-std::string with_stray_bytes_escaped(std::string_view request) {
-    std::string text;
-    while (!request.empty()) {
-        const std::size_t size = schema::utf8_character_size(request);
-        text += size == 0 ? fmt::format("%{:02X}", static_cast<unsigned char>(request.front()))
-                          : std::string(request.substr(0, size));
-        request.remove_prefix(std::max<std::size_t>(size, 1));
-    }
-    return text;
-}
-
 json::object to_json(const OperatorAction& action) {
     return {{"at_ms", unix_ms(action.at)},
             {"token", action.token},
             {"box", action.box},
-            {"request", with_stray_bytes_escaped(action.request)},
+            {"request", schema::with_stray_bytes_escaped(action.request)},
             {"status", action.status}};
 }
 

@@ -6,6 +6,7 @@
 #include <boost/url/rfc/pchars.hpp>
 
 #include "module/schema/json.hpp"
+#include "module/schema/utf8.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -39,9 +40,10 @@ CallOutcome outcome_of(PostResult result) {
     // The body is left out, since every reader of the list sees this, and a service may quote a header.
     if (status == 408 || status == 429 || status >= 500)
         return {failed, fmt::format("the service answered {}", status), result.retry_after};
-    if (status / 100 != 2)
-        return {refused,
-                fmt::format("the service answered {}: {}", status, result.text.substr(0, quoted_answer_bytes))};
+    if (status / 100 != 2) {
+        const std::string quoted = schema::with_stray_bytes_escaped(result.text.substr(0, quoted_answer_bytes));
+        return {refused, fmt::format("the service answered {}: {}", status, quoted)};
+    }
     if (result.is_too_large) return {refused, "the service succeeded, but its answer is over the limit of 1 MiB"};
     return {replied, std::move(result.text)};
 }
@@ -101,8 +103,9 @@ std::optional<Outside::Reply> HttpOutside::read_reply(const ServiceCall& call, B
     schema::Problem problem = service == nullptr ? "the module no longer declares this service for this request"
                                                  : reply_from_json(*schema, service->reply, text, message);
     if (message.size() > limits::message_bytes) problem = "it is over the limit of 1 MiB";
-    if (problem) return Reply{.problem = "the service succeeded, but its answer cannot be read: " + *problem};
-    return Reply{std::string(message.view())};
+    if (!problem) return Reply{std::string(message.view())};
+    return Reply{.problem = "the service succeeded, but its answer cannot be read: " +
+                            schema::with_stray_bytes_escaped(*problem)};
 }
 
 }  // namespace tandem::gateway

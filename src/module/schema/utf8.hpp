@@ -1,6 +1,9 @@
 // The text inside JSON strings. Well-formed UTF-8 has no overlong forms, no surrogates, nothing above U+10FFFF.
 #pragma once
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <boost/nowide/utf/utf.hpp>
 #include <cstdint>
 #include <cstring>
@@ -50,6 +53,18 @@ inline bool is_utf8(std::string_view text) {
         text.remove_prefix(size);
     }
     return true;
+}
+
+// For quoting text that came from outside, or was cut short. One byte that is not UTF-8 would spoil what holds it.
+inline std::string with_stray_bytes_escaped(std::string_view bytes) {
+    std::string text;
+    while (!bytes.empty()) {
+        const std::size_t size = utf8_character_size(bytes);
+        text += size == 0 ? fmt::format("%{:02X}", static_cast<unsigned char>(bytes.front()))
+                          : std::string(bytes.substr(0, size));
+        bytes.remove_prefix(std::max<std::size_t>(size, 1));
+    }
+    return text;
 }
 
 inline void append_utf8(char32_t point, std::string& out) {

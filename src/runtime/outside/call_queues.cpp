@@ -6,6 +6,7 @@
 #include <tandem/encoding.hpp>
 
 #include "base/rare.hpp"
+#include "module/schema/field.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/state/envelope.hpp"
@@ -78,19 +79,34 @@ std::optional<ServiceCall> open_call_in(ShardState& shard, const KeptRecord& rec
     return is_open ? call : std::nullopt;
 }
 
-// A restored process that makes again what it had made after the backup's cut must come to the same key. So the key
-// follows from how many calls the name has made, which is kept as a producer's number is, and so outlasts an exit.
+CallKey key_from(const auto&... parts) {
+    Buffer identity;
+    wire::put(identity, parts...);
+    const XXH128_hash_t hash = XXH3_128bits(identity.data(), identity.size());
+    return {wire::Fixed64{hash.high64}, wire::Fixed64{hash.low64}};
+}
+
+// What the author has named the call by, if anything. An empty string, a zero and an empty optional are all zero bytes.
+std::optional<ByteView> name_given_to_call(const Process& asker, ByteView request) {
+    for (const std::string_view field : {"idempotency_key", "idempotencyKey"}) {
+        const ByteView name = schema::field_of_message(asker.instance.type().program->schema(), request, field);
+        if (name.find_first_not_of('\0') != ByteView::npos) return name;
+    }
+    return std::nullopt;
+}
+
+// A restored process that makes again what it had made after the backup's cut should come to the same key. Only a name
+// that the author gives makes that certain. Otherwise the key follows from how many calls the process has made, which
+// is kept as a producer's number is, and so outlasts an exit.
 CallKey next_key(Turn& turn, Process& asker, const Consumer& fresh, TimerKey timer, ByteView to, ByteView request) {
+    if (const std::optional<ByteView> name = name_given_to_call(asker, request)) return key_from(asker.name, to, *name);
     const ProducerId counter{hash64(service_of(to), counter_seed)};
     asker.producers.advance(counter, /*digest=*/1);
     const std::uint64_t count = asker.producers.numbering(counter).seq;
     if (count == 1) turn.shard.producer_names.add(counter, fmt::format("calls to {}", service_of(to)), protocol_of_0_6);
     // Until the shard has its salt, the timer's random id keeps the key apart from those of other clusters.
     const std::uint64_t stand_in = fresh.spec.prefix == call_queue_prefix ? timer.id : 0;
-    Buffer identity;
-    wire::put(identity, fresh.spec.prefix, stand_in, asker.name, count, to, request);
-    const XXH128_hash_t hash = XXH3_128bits(identity.data(), identity.size());
-    return {wire::Fixed64{hash.high64}, wire::Fixed64{hash.low64}};
+    return key_from(fresh.spec.prefix, stand_in, asker.name, count, to, request);
 }
 
 class CallTaker {
