@@ -81,6 +81,8 @@ TEST(ReturningCopy, LoadsInPiecesAndLosesNothing) {
 
 // Their logs are long, and the lane has room for one of them at a time.
 TEST(ReturningCopy, WaitsForItsTurnToReadItsLogEvenAfterABlackout) {
+    // A box that returns alone may have been dropped from the line-ups, and then has nothing to replay at first.
+    const ExpectRarePath waits("a restarted copy waits to read its log");
     for (const bool is_blackout : {false, true}) {
         Options options = with_boxes(5, 1);
         options.shards = 10;
@@ -88,7 +90,6 @@ TEST(ReturningCopy, WaitsForItsTurnToReadItsLogEvenAfterABlackout) {
         options.lane_tuning.load_bytes = 256;
         options.lane_tuning.unreplayed_bytes = 1;
         Story story(options, {.cells = 30, .gap = 5ms});
-        const ExpectRarePath waits("a restarted copy waits to read its log");
         if (is_blackout) story.promise_no_pause();
         story.workload.start();
         story.cluster.run_for(2s);
