@@ -81,6 +81,8 @@ The price is beyond the promises. A shard needs three of five members where it n
 | Call up a spare whenever a backup differs and fewer than two have state | That is so during every repair. The spare replayed the event that was not deterministic, differed too, and needed a third repair |
 | Only unbroken spares need checkpoints | A split's child is broken on a box that lacks its parent's files. Such a spare stayed incomplete for 15 s, and an acknowledgement waited 5.2 s in one story |
 | The store knows whether a snapshot can be extended | After a restart it has read only the summaries. An executing member finds the damage when it loads. A spare loads nothing, and counted as complete with an increment on a base that could not be read |
+| A waking spare may read its log at once | A restarted box opens its copies before the map takes it back, so all opened as spares and then woke together, past the bound on unreplayed entries. They now take turns |
+| A node gives back what a snapshot took | A backlog of sends passes through memory whole. Each source of a new spare kept 30 MiB, until the node was made to trim its heap. The hosts' buffers for the copies still add up to 55 MiB for a few seconds |
 | Seeds would find a spare that saves an older snapshot | 148 did not, so only the model has that planted bug |
 
 The story of two deaths on narrow links also failed in its last check, with one spare as with two. That check reads all 20 MB at once, and the answers jam the links that carry the log.

@@ -70,11 +70,11 @@ void Replica::finish_opening() {
     log_.note_synced(0);
     saved_.inherit(stored->holdings.snapshot_position, stored->holdings.snapshot.size());
     lane_.has_election = true;
+    bytes_to_read_ = stored->holdings.entries.size();
     if (!executes_) return only_log();
     stored->chain.entries.resize(log_.base().index - stored->chain.start.index);
     stored->chain.end = log_.base();
     stored->next = 0;
-    bytes_to_read_ = stored->holdings.entries.size();
     // After a blackout clients wait for the shard's first primary, which is usually its home.
     const ShardPlan& plan = lane_.plan_of(shard_);
     const bool is_awaited = plan.complete_count() == 0 && plan.home == lane_.self.box;
@@ -83,7 +83,6 @@ void Replica::finish_opening() {
         lane_.unreplayed_bytes += unreplayed_bytes();
         feed();
     } else {
-        TANDEM_RARE("a restarted copy waits to read its log");
         state_ = State::reading;
     }
 }
@@ -111,7 +110,10 @@ void Replica::wake() {
     if (std::exchange(executes_, true) || state_ != State::logging) return;
     TANDEM_RARE("a spare wakes");
     woken_at_ = log_.committed();
-    reload();
+    // Many wake at once, so each waits for its turn to read.
+    state_ = State::reading;
+    read_ticket_ = 0;
+    lane_.has_loading = true;
 }
 
 void Replica::rest() {
@@ -139,6 +141,7 @@ void Replica::append(const Entry& entry, ByteView bytes) {
     saved_.note_stored(entry.position);
     lane_.figures.journal_bytes += bytes.size();
     logged_since_piece_ += bytes.size();
+    if (state_ == State::logging) bytes_to_read_ += bytes.size();
     remember(entry, bytes, write);
     if (ahead_) feed();
 }
@@ -496,6 +499,11 @@ bool Replica::request_checkpoint(LogIndex at, Position extends) {
     orders_.want_checkpoint(at, extends);
     orders_.on_fed(fed_, node_);
     return true;
+}
+
+void Replica::save_agreed(const ShardSnapshot& snapshot) {
+    saved_.save(snapshot);
+    bytes_to_read_ = 0;
 }
 
 void Replica::take_wanted_snapshot() {

@@ -123,7 +123,8 @@ public:
     // Loading goes in pieces, which `pace_loading` shares out. This copies one from the disk's entries into the log,
     // and is false if there is none to copy.
     bool open_piece();
-    // After a restart, a copy may have to wait before it reads its entries again for the node. `reload` ends that.
+    // After a restart or on waking, a copy may have to wait before it reads its entries for the node. `reload` ends
+    // that.
     [[nodiscard]] bool awaits_turn_to_read() const { return state_ == State::reading && read_ticket_ == 0; }
     [[nodiscard]] std::size_t unreplayed_bytes() const;
     // Whether the node has run what it was given of a replay, and more is due.
@@ -140,7 +141,7 @@ public:
     bool request_checkpoint(LogIndex at, Position extends);
     // A spare's request only makes the snapshot wanted. It then saves one that two other members agree on, or else
     // wakes, and takes its own once its node has come that far.
-    void save_agreed(const ShardSnapshot& snapshot) { saved_.save(snapshot); }
+    void save_agreed(const ShardSnapshot& snapshot);
     void take_wanted_snapshot();
     // Hands over a requested snapshot, once its entries and their transcripts are committed.
     [[nodiscard]] bool has_snapshot_ready() const { return is_taken_committed() && !orders_.is_taken_own_increment(); }
@@ -251,7 +252,7 @@ private:
     std::uint64_t read_ticket_ = 0;
     std::uint64_t opening_ticket_ = 0;
     std::unique_ptr<Stored> stored_;  // What has yet to go into the log when opening, or else to the node.
-    std::size_t bytes_to_read_ = 0;   // As many as opening found.
+    std::size_t bytes_to_read_ = 0;   // As many as opening found, or a spare has logged since its snapshot.
     bool is_replaying_ = false;       // From a load until the node is near the log's end.
     std::size_t logged_since_piece_ = 0;
     Instant last_piece_at_;

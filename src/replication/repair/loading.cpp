@@ -17,8 +17,9 @@ void pace_reading(LaneContext& lane, std::span<Membership* const> memberships) {
             lane.unreplayed_bytes += replica.unreplayed_bytes();
     }
     for (Membership* each : memberships) {
-        if (lane.unreplayed_bytes >= lane.tuning.unreplayed_bytes) return;
         if (!each->replica.awaits_turn_to_read()) continue;
+        if (lane.unreplayed_bytes >= lane.tuning.unreplayed_bytes)
+            return TANDEM_RARE("a restarted copy waits to read its log");
         each->replica.reload();
         lane.unreplayed_bytes += each->replica.unreplayed_bytes();
     }
