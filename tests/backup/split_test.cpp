@@ -82,6 +82,22 @@ TEST(Split, CarriesMessagesProducersKeysTimersWatchesAndStreamsThroughAKillAndAB
     EXPECT_TRUE(eventually([&] { return payments_left() != held.accounts.at(bank::account_name(0)).payments_left; }));
 }
 
+TEST(Split, ARestoreWaitsForTheSplitsThatAreUnderWay) {
+    constexpr std::uint32_t accounts = 120;
+    const TempFolder folder;
+    {
+        TestCluster cluster({.module = BANK, .boxes = 3, .shards = 2});
+        tell_all(cluster, accounts, "founder", "Deposit", R"({"amount":1000})");
+        ASSERT_THAT(cluster.tandem({"backup", "--to", folder.path()}), prints("2 shards"));
+    }
+    TestCluster fresh({.module = BANK, .boxes = 3, .shards = 1});
+    fresh.client().ask({"POST", "/v1/split", R"({"to":12})"});
+    ASSERT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("into 12 shards"));
+    const bank::Books held = scan(fresh.client()).value_or(bank::Books{});
+    EXPECT_EQ(held.accounts.size(), accounts);
+    held.expect_balanced();
+}
+
 TEST(Split, ALargerBoxBringsMoreShardsAndLeadsMoreOfThem) {
     TestCluster cluster({.module = BANK, .boxes = 4, .shards = 8});
     tell_all(cluster, 50, "starter", "Pay", R"({"accounts":50,"payments":1000000})");

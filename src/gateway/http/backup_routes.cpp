@@ -120,6 +120,9 @@ void get_module_file(Exchange& exchange) {
 }
 
 void begin_restore(Exchange& exchange) {
+    // The command divides the backup by the ranges that it is told here, and a split would spoil the cluster for good.
+    if (const Map& map = exchange.services.map(); map.shards_wanted > map.shard_count() || map.standbys != 0)
+        throw Refusal("shards are being split: restore once that has ended", Status::service_unavailable);
     Calls& calls = exchange.services.calls();
     const wire::Fixed64 backup = id_in(exchange);
     const auto begin = [&calls, reply = exchange.reply, backup](answer::Restoring /*any*/) {

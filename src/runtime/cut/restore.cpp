@@ -21,7 +21,9 @@ namespace {
 
 using Phase = Hold::Phase;
 
-constexpr std::string_view unreadable = "the backup holds something that this version of Tandem cannot read";
+constexpr std::string_view unreadable =
+    "the backup holds something that this version of Tandem cannot read, or a shard was split during the restore. "
+    "This cluster can take no more of it, so start a new one";
 
 bool read_whole(ByteView bytes, const auto& read) {
     wire::Reader in(bytes);
