@@ -12,14 +12,16 @@ namespace {
 namespace json = boost::json;
 
 LocalCluster::Options options_for(const ClusterShape& shape, const ClusterGround& ground) {
-    return {.folder = ground.scratch.path(),
-            .spec = {.boxes = loopback_boxes(shape.boxes, ground.ports.first()),
-                     .nodes = shape.nodes,
-                     .shards = shape.shards,
-                     .lanes = shape.lanes,
-                     .module = shape.module,
-                     .journal_bytes = shape.journal_bytes},
-            .program = shape.program};
+    LocalCluster::Options options{.folder = ground.scratch.path(),
+                                  .spec = {.boxes = loopback_boxes(shape.boxes, ground.ports.first()),
+                                           .nodes = shape.nodes,
+                                           .shards = shape.shards,
+                                           .lanes = shape.lanes,
+                                           .module = shape.module,
+                                           .journal_bytes = shape.journal_bytes},
+                                  .program = shape.program};
+    if (shape.program != tandem_program()) options.spec.spares = 1;  // The most that 0.5.1 allows.
+    return options;
 }
 
 // A crash in a handler is some tests' very purpose, so SEGV and stack overflow are not among these.
