@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "base/hash.hpp"
 #include "io/config/keys.hpp"
 #include "services/market.hpp"
 #include "support/outcomes.hpp"
@@ -110,6 +111,49 @@ TEST(Services, GetTheSameKeysFromARestoredClusterOnceItIsReleased) {
     EXPECT_TRUE(eventually([&] { return total_of(second, "paid") == 10; }));
     EXPECT_EQ(market.keys(), 10U);
     EXPECT_TRUE(market.is_consistent());
+}
+
+TEST(Services, NeverGetAKeyAgainFromALaterLifeOfTheSameName) {
+    Market market;
+    const HttpService service([&](const ServiceRequest& request) { return market.pay(request); });
+    std::size_t lives = 0;
+    // Each life's first payment has the same body.
+    const auto pay_after = [&](TestCluster& cluster, std::string_view end) {
+        cluster.client().ask(
+            {"POST", "/v1/processes/payer/a/inputs/Pay", "{}", {{"Idempotency-Key", fmt::format("life-{}", lives)}}});
+        ASSERT_TRUE(eventually([&] { return cluster.state("payer/a").at("paid") == 1; })) << end;
+        EXPECT_EQ(market.keys(), ++lives) << end;
+    };
+    const TempFolder backup;
+    {
+        TestCluster first({.module = PAYERS, .boxes = 3});
+        set_market(first, service.url());
+        // A shard has its salt once it has handed out a call. Before that, keys are random.
+        pay_after(first, "nothing");
+        for (int again = 0; again < 2; ++again) {
+            first.send("payer/a", "CallOff", R"({"exits":true})");
+            pay_after(first, "an exit");
+            ASSERT_EQ(first.tandem({"kill", "payer/a"}).status, 0);
+            pay_after(first, "a kill");
+            ASSERT_EQ(first.tandem({"erase", "payer/a"}).status, 0);
+            pay_after(first, "an erasure");
+        }
+        for (int again = 0; again < 2; ++again) {
+            ASSERT_EQ(first.tandem({"kill", "payer/a"}).status, 0);
+            // A shard with very many producers lists the count under this hash.
+            const std::string by_hash = fmt::format("/v1/producers/~{:016x}", hash64("market", 0x63616C6C73U));
+            EXPECT_THAT(first.client().call({"DELETE", by_hash}).body, HasSubstr("counts the calls to market"));
+            std::ignore = first.client().call({"DELETE", "/v1/producers/calls%20to%20market"});
+            pay_after(first, "a deletion of the count");
+        }
+        ASSERT_EQ(first.tandem({"erase", "payer/a"}).status, 0);
+        ASSERT_EQ(first.tandem({"backup", "--to", backup.path()}).status, 0);
+    }
+    TestCluster second({.module = PAYERS, .boxes = 3, .shards = 7});
+    set_market(second, service.url());
+    ASSERT_EQ(second.tandem({"restore", "--from", backup.path()}).status, 0);
+    ASSERT_EQ(second.tandem({"release"}).status, 0);
+    pay_after(second, "an erasure and a restore");
 }
 
 TEST(Services, TellTheAskerOfEachAnswerThatIsNoReply) {

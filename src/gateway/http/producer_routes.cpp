@@ -154,9 +154,14 @@ void find_next_number(Calls& calls, const Reply& reply, const std::string& proce
 void forget_each(Calls& calls, const Reply& reply, std::vector<Command> commands) {
     Command last = std::move(commands.back());
     commands.pop_back();
+    const auto refusal = std::make_shared<std::string>();
     command_shards(
-        calls, std::move(last), [](ShardId /*shard*/, const answer::Any& /*done*/) {},
-        [&calls, reply, commands](const std::vector<ShardId>& silent) {
+        calls, std::move(last),
+        [refusal](ShardId /*shard*/, const answer::Any& answer) {
+            if (const auto* refused = std::get_if<answer::Refused>(&answer)) *refusal = refused->detail;
+        },
+        [&calls, reply, commands, refusal](const std::vector<ShardId>& silent) {
+            if (!refusal->empty()) return reply.problem(Status::bad_request, *refusal);
             if (!silent.empty()) return reply.failure(Failure::unknown);
             commands.empty() ? reply.done("forgotten") : forget_each(calls, reply, commands);
         });

@@ -36,6 +36,10 @@ std::string_view service_of(std::string_view to) {
     return to.substr(0, to.find('/'));
 }
 
+ProducerId counter_of(std::string_view service) {
+    return ProducerId{hash64(service, counter_seed)};
+}
+
 Consumer& call_queue(ShardState& shard, std::string_view service, std::string_view suffix) {
     const std::string name = fmt::format("{}{}{}", call_queue_name, service, suffix);
     const auto [queue, is_new] = ensure(shard.consumers).by_name.try_emplace(name);
@@ -100,7 +104,7 @@ std::optional<ByteView> name_given_to_call(const Process& asker, ByteView reques
 // is kept as a producer's number is, and so outlasts an exit.
 CallKey next_key(Turn& turn, Process& asker, const Consumer& fresh, TimerKey timer, ByteView to, ByteView request) {
     if (const std::optional<ByteView> name = name_given_to_call(asker, request)) return key_from(asker.name, to, *name);
-    const ProducerId counter{hash64(service_of(to), counter_seed)};
+    const ProducerId counter = counter_of(service_of(to));
     asker.producers.advance(counter, /*digest=*/1);
     const std::uint64_t count = asker.producers.numbering(counter).seq;
     if (count == 1) turn.shard.producer_names.add(counter, fmt::format("calls to {}", service_of(to)), protocol_of_0_6);
@@ -254,6 +258,16 @@ bool queue_call(Turn& turn, Process& asker, TimerKey timer, ByteView to, ByteVie
     const std::uint64_t quotas = queues.quotas_filled(turn);
     if (quotas != 0) hold_for_room(fresh, asker, quotas);
     return quotas != 0;
+}
+
+std::string_view service_counted_by(const ShardState& shard, ProducerId producer) {
+    if (!shard.consumers) return {};
+    for (const auto& [name, queue] : shard.consumers->by_name) {
+        if (!queue.is_call_queue()) continue;
+        const std::string_view service = std::string_view(name).substr(call_queue_name.size());
+        if (counter_of(service) == producer) return service;
+    }
+    return {};
 }
 
 void serve_calls(Turn& turn, Subscriber client, const request::TakeCalls& take) {

@@ -14,6 +14,9 @@ std::string timer_of_call(ByteView purpose);
 // For a handler that has set that timer. True if the queue is full: `reconsider` the process after its handler.
 bool queue_call(Turn& turn, Process& asker, TimerKey timer, ByteView to, ByteView request);
 
+// Empty unless the producer's numbers are the counts of calls to a service. To forget those would repeat keys.
+std::string_view service_counted_by(const ShardState& shard, ProducerId producer);
+
 void serve_calls(Turn& turn, Subscriber client, const request::TakeCalls& take);
 void serve_calls(Turn& turn, Subscriber client, const request::AnswerCall& outcome);
 void serve_calls(Turn& turn, Subscriber client, const request::ListCalls& list);

@@ -63,6 +63,8 @@ public:
     }
 
     void operator()(const request::ForgetProducer& forget) {
+        if (const std::string_view service = service_counted_by(shard_, forget.producer); !service.empty())
+            return refuse(fmt::format("that producer counts the calls to {}, whose keys would repeat", service));
         forget_producer(turn_, forget.producer);
         forget_positions(shard_, forget.producer);
         answer(answer::Done{});
