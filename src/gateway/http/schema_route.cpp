@@ -20,11 +20,18 @@ public:
 
     json::object take_structs() { return std::move(structs_); }
     json::object take_enums() { return std::move(enums_); }
+    json::object take_enum_fields() { return std::move(enum_fields_); }
 
-    std::string spell(schema::TypeId id) {
+    // Released programs read `structs`, where an enum is its integer.
+    enum class Enums : std::uint8_t { as_integers, by_name };
+
+    std::string spell(schema::TypeId id, Enums enums = Enums::as_integers) {
         const schema::Type& type = schema_.type(id);
-        const auto part = [&](std::size_t place) { return spell(type.parts.at(place).type); };
-        if (const schema::Enum* const named = schema_.enum_of(id)) return spell_enum(type, *named);
+        const auto part = [&](std::size_t place) { return spell(type.parts.at(place).type, enums); };
+        if (const schema::Enum* const named = schema_.enum_of(id)) {
+            note_enum(*named);
+            if (enums == Enums::by_name) return named->name;
+        }
         switch (type.kind) {
             case Kind::boolean:
                 return "bool";
@@ -47,9 +54,9 @@ public:
             case Kind::optional:
                 return fmt::format("optional<{}>", part(0));
             case Kind::tuple:
-                return spell_parts(type.parts.size() == 2 ? "pair" : "tuple", type);
+                return spell_parts(type.parts.size() == 2 ? "pair" : "tuple", type, enums);
             case Kind::variant:
-                return spell_parts("variant", type);
+                return spell_parts("variant", type, enums);
             case Kind::structure:
                 break;
         }
@@ -59,10 +66,10 @@ public:
 
 private:
     // An alternative's name is given where it is not its type's.
-    std::string spell_parts(std::string_view kind, const schema::Type& type) {
+    std::string spell_parts(std::string_view kind, const schema::Type& type, Enums enums) {
         std::vector<std::string> parts;
         for (const auto& part : type.parts) {
-            const std::string spelt = spell(part.type);
+            const std::string spelt = spell(part.type, enums);
             parts.push_back(part.name.empty() || part.name == spelt ? spelt : part.name + ": " + spelt);
         }
         return fmt::format("{}<{}>", kind, fmt::join(parts, ", "));
@@ -73,23 +80,29 @@ private:
         return fmt::format("{}{}{}", kind, 8 * type.size, type.name.empty() ? "" : " (" + type.name + ")");
     }
 
-    std::string spell_enum(const schema::Type& type, const schema::Enum& named) {
+    void note_enum(const schema::Enum& named) {
         json::object& enumerators = enums_[named.name].emplace_object();
         for (const auto& [name, number] : named.enumerators) enumerators[name] = number;
-        return fmt::format("{} ({})", spell_number(type.kind == Kind::signed_integer ? "int" : "uint", type),
-                           named.name);
     }
 
     void note_struct(const schema::Type& type) {
         if (!structs_.emplace(type.name, nullptr).second) return;  // It may hold itself.
         json::object fields;
-        for (const auto& part : type.parts) fields[part.name] = spell(part.type);
+        json::object with_enums;
+        for (const auto& part : type.parts) {
+            const std::string plain = spell(part.type);
+            fields[part.name] = plain;
+            if (const std::string named = spell(part.type, Enums::by_name); named != plain)
+                with_enums[part.name] = named;
+        }
+        if (!with_enums.empty()) enum_fields_[type.name] = std::move(with_enums);
         structs_[type.name] = std::move(fields);
     }
 
     const schema::Schema& schema_;
     json::object structs_;
     json::object enums_;
+    json::object enum_fields_;
 };
 
 }  // namespace
@@ -123,7 +136,8 @@ void get_schema(Exchange& exchange) {
                                                      {"tables", std::move(tables)},
                                                      {"services", std::move(services)},
                                                      {"structs", speller.take_structs()},
-                                                     {"enums", speller.take_enums()}}));
+                                                     {"enums", speller.take_enums()},
+                                                     {"enum_fields", speller.take_enum_fields()}}));
 }
 
 }  // namespace tandem::gateway
