@@ -49,3 +49,14 @@ The machine's 32 cores were shared with builds, at loads of about 80, 180 and 26
 |---|---|---|
 | In | 163,034; 129,340; 113,122 | 1.2 µs |
 | Out | 198,778; 147,403; 85,238 | 4.9 µs, and 3.2 µs in librdkafka's |
+
+## The first token's name
+
+It was at first logged only if the gateway knew of a module that reads it. But the module that handles an input can be deployed after the input was taken, by a gateway whose map is behind or for a parked process, and the handler then got an empty name.
+
+| Option | Verdict |
+|---|---|
+| Have the shard send back an input that was judged by another module | A note of 9 bytes, and no help for mail that is already kept |
+| Let a missing name mean `admin` | Free, but any token's input from before the upgrade would pass for the administrator's |
+| Always log the name | 7 bytes for each input |
+| **Always log it, with a note of one byte for `admin`** | Chosen. Its cost in time was not measured |

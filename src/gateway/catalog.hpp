@@ -36,11 +36,6 @@ public:
     [[nodiscard]] const schema::Schema* running() const { return running_; }
     [[nodiscard]] const schema::Schema* find(ModuleHash module) const;
     [[nodiscard]] const schema::Schema* schema_of(ByteView message) const;
-    // Whether the current module does, or the one that is being deployed.
-    [[nodiscard]] bool reads_caller() const {
-        return (current_ != nullptr && current_->reads_caller()) ||
-               (deploying_ != nullptr && deploying_->reads_caller());
-    }
     // False while this box lacks the module of the message, or the one that numbers its enumerators.
     [[nodiscard]] bool can_describe(ByteView message) const;
 

@@ -56,10 +56,9 @@ struct Services {
         return bytes <= limits::unsent_bytes || large_answer_bytes < limits::large_answer_bytes;
     }
 
-    // The first token's name is left out unless a handler may ask for it, since it would say nothing.
+    // Every input has it, since the module that will handle one may be deployed only after it was taken.
     [[nodiscard]] ByteView caller_to_log(const Grant& grant) {
-        const bool is_wanted = !grant.is_first_token || catalog.reads_caller();
-        return is_wanted && calls().speaks(protocol_of_0_6) ? grant.name : ByteView();
+        return calls().speaks(protocol_of_0_6) ? grant.name : ByteView();
     }
 
     [[nodiscard]] CommandVersion version_for(const change::Any& change) const;

@@ -95,8 +95,13 @@ struct Caller {
     ByteView name;
 };
 
+// From `protocol_of_0_6` on. One byte in place of the Caller that most inputs have.
+struct ByAdmin {
+    static constexpr std::string_view name = "admin";
+};
+
 using Any = std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative, InBatch, FormerDigest,
-                         Acknowledged, Skips, Caller>;
+                         Acknowledged, Skips, Caller, ByAdmin>;
 
 }  // namespace input_note
 
@@ -132,7 +137,9 @@ struct InputNotes {
         put_if(former_digest != 0, input_note::FormerDigest{former_digest});
         put_if(acknowledged.has_value(), input_note::Acknowledged{acknowledged.value_or(0)});
         put_if(skips.has_value(), skips.value_or(input_note::Skips{}));
-        put_if(!caller.empty(), input_note::Caller{caller});
+        const bool is_by_admin = caller == input_note::ByAdmin::name;
+        put_if(is_by_admin, input_note::ByAdmin{});
+        put_if(!is_by_admin && !caller.empty(), input_note::Caller{caller});
         put_if(follows, input_note::Follows{});
     }
 
@@ -149,6 +156,7 @@ struct InputNotes {
                                     [&](const input_note::Acknowledged& note) { acknowledged = note.through; },
                                     [&](const input_note::Skips& note) { skips = note; },
                                     [&](const input_note::Caller& note) { caller = note.name; },
+                                    [&](input_note::ByAdmin /*note*/) { caller = input_note::ByAdmin::name; },
                                     [&](const input_note::Follows& /*note*/) { follows = true; }};
         return wire::for_each_frame<input_note::Any>(notes, take).empty();
     }

@@ -14,6 +14,8 @@ struct Reading {
 TANDEM_FIELDS(Reading, watt_hours)
 struct Dispatch {};
 TANDEM_FIELDS(Dispatch)
+struct Knock {};
+TANDEM_FIELDS(Knock)
 
 }  // namespace plant_client
 
@@ -162,6 +164,19 @@ TEST_F(PlantCluster, EndsATokenAndItsStreamsWhenItExpires) {
     EXPECT_EQ(cluster.tandem({"token", "create", "x", "--expires", "90"}).status, 2);
 }
 
+// A gateway whose map is behind takes an input in the same ignorance of the module that will handle it.
+TEST(Callers, ReachAModuleThatIsDeployedAfterTheInputWasTaken) {
+    TestCluster cluster({.module = DOORS, .boxes = 3});
+    Client client(Access{cluster.client().cluster().endpoints, cluster.client().cluster().token});
+    client.send("door/a", plant_client::Knock{});
+    client.flush();
+    cluster.send("door/a", "Knock", "{}");
+    ASSERT_EQ(cluster.tandem({"deploy", DOORS_WITH_CALLERS}).status, 0);
+    std::ignore = cluster.tandem({"resume", "door/a"});
+    ASSERT_TRUE(eventually([&] { return cluster.state("door/a").at("callers").as_array().size() == 2; }));
+    EXPECT_EQ(cluster.state("door/a").at("callers"), rest::parse_json(R"(["admin","admin"])"));
+}
+
 TEST_F(PlantCluster, NamesEnumeratorsCallersAndDeploysAndCatchesMistypedNames) {
     cluster.send("home/a", "Dispatch", R"({"mode":2})");
     ASSERT_EQ(cluster.tandem({"deploy", LATER_PLANT}).status, 0);
@@ -169,7 +184,8 @@ TEST_F(PlantCluster, NamesEnumeratorsCallersAndDeploysAndCatchesMistypedNames) {
     EXPECT_THAT(cluster.tandem({"inspect", "home/a"}).out, testing::ContainsRegex("mode +charge"));
     EXPECT_EQ(cluster.state("home/a").at("mode"), 1);
     const boost::json::value schema = cluster.client().get("/v1/schema");
-    EXPECT_EQ(schema.at_pointer("/structs/Home/mode"), "uint8 (Mode)");
+    EXPECT_EQ(schema.at_pointer("/structs/Home/mode"), "uint8");
+    EXPECT_EQ(schema.at_pointer("/enum_fields/Home"), rest::parse_json(R"({"mode":"Mode"})"));
     EXPECT_EQ(schema.at_pointer("/enums/Mode/discharge"), 2);
 
     std::string story;

@@ -77,7 +77,9 @@ private:
     [[nodiscard]] std::string line_of(const request::Input& input, ByteView caller, WallTime time) const {
         std::string line = fmt::format(R"({{"time":"{}","to":{},"message":{})", time_text(time),
                                        json_string(input.process), message_json(input.message));
-        if (!caller.empty()) line += R"(,"caller":)" + json_string(caller);
+        const auto reads_caller = [](const auto& named) { return named.second->schema().reads_caller(); };
+        if (is_worth_showing(caller, std::ranges::any_of(modules_, reads_caller)))
+            line += R"(,"caller":)" + json_string(caller);
         if (input.seq == 0) return line + "}";
         const auto name = producers_.find(input.producer);
         return fmt::format(R"({},"producer":{},"seq":{}}})", line,

@@ -44,6 +44,10 @@ std::string json_string(std::string_view text) {
     return std::string(json.view());
 }
 
+bool is_worth_showing(ByteView caller, bool is_read_by_module) {
+    return !caller.empty() && (is_read_by_module || caller != input_note::ByAdmin::name);
+}
+
 std::string time_text(WallTime time) {
     const auto second = std::chrono::floor<std::chrono::seconds>(time);
     return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(second.time_since_epoch().count()), (time - second).count());
@@ -81,7 +85,8 @@ void Narrator::before_event(const runtime::Process& process, const runtime::Even
     const std::string time = time_text(shard_.now);
     const std::string message = message_json(event.message);
     const auto entry = static_cast<std::uint64_t>(shard_.position.index);
-    const bool has_caller = event.cause == runtime::Cause::input && !event.sender.empty();
+    const bool has_caller = event.cause == runtime::Cause::input && program_ != nullptr &&
+                            is_worth_showing(event.sender, program_->schema().reads_caller());
     const bool has_sender = event.cause == runtime::Cause::message ||
                             (event.cause == runtime::Cause::timer && event.sender != process.name);
     const std::string from =

@@ -11,6 +11,8 @@ extern "C" void tandem_replay_event(std::uint64_t number);
 namespace tandem {
 
 std::string json_string(std::string_view text);
+// The name `admin` says nothing in most clusters, where all inputs have it.
+bool is_worth_showing(ByteView caller, bool is_read_by_module);
 std::string time_text(WallTime time);
 
 class Narrator final : public runtime::Observer {
