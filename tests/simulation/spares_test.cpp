@@ -178,6 +178,17 @@ TEST(Spares, OneGivesItsVerdictOnAFaultWhenBothBackupsAreDeadAndTheMapCannotChan
     EXPECT_THAT(office.why_parked("teller/1"), HasSubstr("closed"));
 }
 
+TEST(Spares, OneThatIsCalledUpOnlyAfterAFaultStillGivesItsVerdict) {
+    Office office;
+    office.visit("teller/1");
+    office.client.reconnect(office.member(0));
+    office.cluster.run_for(1s);
+    office.cluster.map_store().set_down(true);
+    for (const std::size_t backup : {1, 2}) office.cluster.power_off(office.member(backup));
+    office.visit("teller/1", 1, Errand::fail);
+    EXPECT_THAT(office.why_parked("teller/1"), HasSubstr("closed"));
+}
+
 // A spare loads nothing, so it would not notice that an increment had gone onto a base that cannot be read.
 TEST(Spares, OneThatReturnsWithADamagedSnapshotIsCompleteOnlyWithAWholeOne) {
     Office office;

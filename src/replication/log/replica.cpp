@@ -109,7 +109,8 @@ peer::Readiness Replica::readiness() const {
 void Replica::wake() {
     if (std::exchange(executes_, true) || state_ != State::logging) return;
     TANDEM_RARE("a spare wakes");
-    woken_at_ = log_.committed();
+    // Not past an entry that is held back: only a backup that has caught up is let run one on which its primary failed.
+    woken_at_ = std::min(log_.committed(), replayable_);
     // Many wake at once, so each waits for its turn to read.
     state_ = State::reading;
     read_ticket_ = 0;
