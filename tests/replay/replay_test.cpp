@@ -2,6 +2,7 @@
 
 #include <boost/json/parse.hpp>
 
+#include "protocol/transcript.hpp"
 #include "runtime/fixture.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "tools/replay/changes.hpp"
@@ -58,6 +59,24 @@ TEST_F(Replay, AFaultIsSkippedAsInTheClusterOrRunOnRequest) {
     rig.log(0, shard.parks.at(0));
     EXPECT_THAT(lines_of({a}), testing::Contains(EndsWith("parks: " + a + " on Script: threw: as asked")));
     EXPECT_THROW(lines_of({.process = a, .run_faults = true}), std::runtime_error);
+}
+
+// Only the transcript tells of it. If the handler crashed, running it again would end the command.
+TEST_F(Replay, AFailureThatThePrimaryUndidOnTheSpotIsSkippedToo) {
+    const Rig::Shard& shard = rig.shards[0];
+    rig.run(beside_a, {{fail}});  // The shard is now cautious.
+    rig.log(0, shard.parks.at(0));
+    whim() = -1;
+    rig.run(a, {{add, 1}, {follow_whim, 0, b}});
+    whim() = 1;
+    Buffer pieces;
+    for (const auto& [of, lines] : shard.transcripts)
+        wire::put(pieces, TranscriptPiece{shard.position.index + 1 - of, TranscriptPiece::Part::whole, lines});
+    Buffer preface;
+    wire::put(preface, preface_mark, Preface{1, pieces.view()});
+    rig.append(0, preface.view());
+    EXPECT_THAT(lines_of({a}), testing::Contains(HasSubstr("parks: " + a)));
+    EXPECT_THAT(lines_of({a}), testing::Not(testing::Contains(HasSubstr("total: 0 -> 1"))));
 }
 
 TEST_F(Replay, ASnapshotWithNoEntryNextToItReachesBackOnlyToItsOwnTime) {

@@ -7,6 +7,7 @@
 #include "cluster/map/map_codec.hpp"
 #include "control/map_journal.hpp"
 #include "io/storage/offline.hpp"
+#include "replication/log/transcripts.hpp"
 #include "runtime/deploy/module_folder.hpp"
 #include "runtime/execute/execution.hpp"
 #include "runtime/snapshot/snapshot.hpp"
@@ -111,9 +112,12 @@ std::optional<Progress> tell_part(ShardId id, const Chain& chain, runtime::Works
                                   const ReplayOptions& options, Progress earlier, bool has_heir) {
     std::vector<Entry> entries;
     std::vector<event::Park> parks;
+    Transcripts transcripts(chain.start.index);  // They have the failures that the primary undid on the spot.
     for (const ByteView bytes : chain.entries) {
         entries.push_back(wire::decode<Entry>(bytes).value());
-        if (auto park = park_in(entries.back()); park && !options.run_faults) parks.push_back(std::move(*park));
+        if (options.run_faults) continue;
+        if (auto park = park_in(entries.back())) parks.push_back(std::move(*park));
+        transcripts.read(entries.back());
     }
 
     workspace.observer = nullptr;
@@ -140,6 +144,9 @@ std::optional<Progress> tell_part(ShardId id, const Chain& chain, runtime::Works
         if (was_here && entry.time >= options.since.value_or(WallTime{})) begin_to_tell();
         if (workspace.observer != nullptr) narrator.notice_deploy();
         runtime::Turn turn{shard, workspace, nullptr, parks};
+        Buffer pieces;
+        if (entry.position.index <= transcripts.logged_through())
+            turn.transcript = transcripts.logged(entry.position.index, pieces);
         runtime::execute(turn, entry);
         const std::optional<runtime::Mismatch> cause = turn.finding ? turn.finding->cause : std::nullopt;
         if (cause && (!cause->exact || group_of(cause->process) == group_of(options.process))) {
