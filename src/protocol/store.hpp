@@ -59,6 +59,9 @@ public:
     virtual void note_committed(ShardId /*shard*/, Position /*position*/) {}
     // Finds a snapshot and at least every entry after it that was synced before this call.
     virtual void read(ShardId shard, std::uint64_t ticket) = 0;
+    // While nobody waits for the reads that are under way, they may go slowly and leave the disk to the commits.
+    // Each new read ends that.
+    virtual void read_at_leisure(bool /*at_leisure*/) {}
     // Gives up what has been stored for the shard so far. Some of it may reappear after a restart, which is harmless.
     virtual void drop(ShardId shard) = 0;
 

@@ -66,6 +66,7 @@ void Lane::sweep() {
         membership->sweep();
         if (membership->primary) touch(membership->replica.shard());
     }
+    lane_.store.read_at_leisure(!was_unsettled_ && std::ranges::none_of(memberships_, &Membership::awaits_its_disk));
     lane_.has_election = lane_.has_loading = true;
     start_fetches();
 }

@@ -46,7 +46,10 @@ void Membership::on(BoxId from, const peer::Probe& probe) {
 
 void Membership::on(BoxId from, const peer::Duty& duty) {
     if (!backup_ || backup_->term() != duty.term || from != box_of(duty.term)) return;
-    if (duty.executes) return replica.wake();
+    if (duty.executes) {
+        executed_while_resting_.clear();
+        return replica.wake();
+    }
     if (!is_to_execute(lane_.self.box)) replica.rest();
     if (replica.state() == Replica::State::logging && replica.saved().position().index < duty.overdue_before)
         lane_.store.note_snapshot_due(replica.shard());
@@ -168,9 +171,24 @@ void Membership::on_map() {
 void Membership::wake_if_named() {
     if (!is_to_execute(lane_.self.box) || TANDEM_PLANTED("spare-ignores-the-map")) {
         wake_at_ = is_member() ? lane_.now + lane_.tuning.wake_after : Instant{};
+        executed_while_resting_.clear();
+        for (const Member& member : plan().members()) {
+            if (replica.state() == Replica::State::logging && is_to_execute(member.box))
+                executed_while_resting_.push_back(member.box);
+        }
+    } else if (replica.state() == Replica::State::live) {
+        executed_while_resting_.clear();
+        replica.wake();
     } else if (!replica.has_state() || lane_.now >= wake_at_) {
         replica.wake();
     }
+}
+
+// Nobody waits for a spare that the map has moved up, as long as two members that were executing still do.
+bool Membership::awaits_its_disk() const {
+    const auto still_executes = [&](BoxId box) { return is_to_execute(box) && !lane_.peers.misses(box, lane_.now); };
+    const bool is_reading = replica.state() == Replica::State::reading || replica.state() == Replica::State::opening;
+    return claim_ || (is_reading && (primary || std::ranges::count_if(executed_while_resting_, still_executes) < 2));
 }
 
 bool Membership::tend_role() {

@@ -45,6 +45,7 @@ public:
     // A copy without state fetches a snapshot, when the lane gives it its turn.
     [[nodiscard]] bool awaits_turn_to_fetch() const;
     void start_fetching();
+    [[nodiscard]] bool awaits_its_disk() const;
     // How long its node has owed the results of some entry.
     [[nodiscard]] Duration node_lag() const;
 
@@ -94,7 +95,8 @@ private:
     bool takes_over_ = false;   // The claim, or the term that it won, replaces a primary that did not resign.
     bool was_refused_ = false;  // As primary.
     std::optional<NewEpoch> new_epoch_;
-    Instant wake_at_;  // If the map names it then.
+    Instant wake_at_;                            // If the map names it then.
+    std::vector<BoxId> executed_while_resting_;  // Empty unless this is a spare, or one that wakes unhurried.
     std::size_t sources_tried_ = 0;
     from_node::SnapshotWaits waiting_snapshot_;
     Instant ask_to_try_loading_at_;

@@ -127,6 +127,7 @@ public:
 
     HighWater& high_water() { return high_water_; }
     Purge& purge() { return purge_; }
+    EntryFinder& finder() { return finder_; }
 
     void flush() {
         if (failure_) return;
@@ -454,7 +455,9 @@ std::filesystem::path lane_folder(const std::filesystem::path& data, LaneId lane
 
 DiskStore::DiskStore(const StoreOptions& options, Shelf& shelf) : parts_(std::make_unique<Parts>(options, shelf)) {}
 
-DiskStore::~DiskStore() = default;
+DiskStore::~DiskStore() {
+    read_at_leisure(false);  // Its threads must first end their reads.
+}
 
 WriteNumber DiskStore::append(ShardId shard, Position position, ByteView entry) {
     return parts_->append(shard, position, entry);
@@ -480,7 +483,12 @@ void DiskStore::note_committed(ShardId shard, Position position) {
     parts_->high_water().note_committed(shard, position);
 }
 
+void DiskStore::read_at_leisure(bool at_leisure) {
+    parts_->finder().set_leisure(at_leisure);
+}
+
 void DiskStore::read(ShardId shard, std::uint64_t ticket) {
+    read_at_leisure(false);  // Until the lane has considered this one too.
     parts_->read(shard, ticket);
 }
 

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <atomic>
 #include <future>
+#include <thread>
+
+#include "io/storage/pages.hpp"
 
 namespace tandem::storage {
 
@@ -75,6 +77,14 @@ ByShard<Position> EntryFinder::find(std::map<ShardId, Holdings>& holdings, std::
     return furthest;
 }
 
+// The scanners rest one after another, so all of them together keep to the rate.
+void EntryFinder::rest_before_reading(std::size_t bytes) {
+    constexpr std::size_t bytes_per_microsecond = 64;
+    if (!is_at_leisure_) return;
+    const std::lock_guard lock(resting_);
+    if (is_at_leisure_) std::this_thread::sleep_for(Duration(std::min(bytes, transfer_bytes) / bytes_per_microsecond));
+}
+
 // On several threads at once, each with another extent.
 ByShard<Found> EntryFinder::find_in(Extent extent, const Selection& selection) {
     if (extent.inherited) {
@@ -91,7 +101,7 @@ ByShard<Found> EntryFinder::find_in(Extent extent, const Selection& selection) {
         }
         sorted.reset();
     }
-    return scan_segment(folder_, extent, selection).found;
+    return scan_segment(folder_, extent, selection, [this](std::size_t bytes) { rest_before_reading(bytes); }).found;
 }
 
 }  // namespace tandem::storage

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <functional>
 #include <map>
+#include <mutex>
 #include <span>
 
 #include "base/os/priority.hpp"
@@ -14,7 +16,7 @@
 
 namespace tandem::storage {
 
-// Every call but the constructor blocks.
+// Every call but the constructor and `set_leisure` blocks.
 class EntryFinder {
 public:
     explicit EntryFinder(Folder folder) : folder_(std::move(folder)) {
@@ -25,6 +27,8 @@ public:
     Survey inherit(std::span<const Extent> extents, const std::vector<SnapshotOutline>& snapshots);
     // Adds each shard's entries in `extents` after its snapshot. Returns the furthest position that each then has.
     ByShard<Position> find(std::map<ShardId, Holdings>& holdings, std::span<const Extent> extents, Selection selection);
+    // From any thread. It also affects the call of `find` that is under way.
+    void set_leisure(bool at_leisure) { is_at_leisure_ = at_leisure; }
     // No read will name that segment again.
     void forget(Serial segment) { inherited_.erase(segment); }
     // Further reads scan the segments themselves.
@@ -40,11 +44,14 @@ private:
 
     // Calls `read` with each number below `count`, on several threads at once.
     void read_each(std::size_t count, const std::function<void(std::size_t)>& read);
+    void rest_before_reading(std::size_t bytes);
     ByShard<Found> find_in(Extent extent, const Selection& selection);
     SurveyedSegment inherit_segment(Extent extent, const Selection& unsaved);
 
     const Folder folder_;
     std::map<Serial, Inherited> inherited_;
+    std::atomic<bool> is_at_leisure_ = false;
+    std::mutex resting_;
     // Several, so that the disk is never idle. They last, since each new thread may get another heap, whose top stays.
     std::array<os::Worker, 4> scanners_{os::Worker("scan"), os::Worker("scan"), os::Worker("scan"), os::Worker("scan")};
 };

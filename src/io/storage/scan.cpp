@@ -10,7 +10,8 @@ namespace {
 // The start of a file, of which only the part in use is in memory.
 class Window {
 public:
-    Window(const os::File& file, std::uint64_t most_bytes) : file_(file), size_(std::min(most_bytes, file.size())) {}
+    Window(const os::File& file, std::uint64_t most_bytes, const BeforeReading& before_reading)
+        : file_(file), before_reading_(before_reading), size_(std::min(most_bytes, file.size())) {}
 
     [[nodiscard]] std::size_t size() const { return size_; }
     [[nodiscard]] std::uint64_t end_of_damage() const { return end_of_damage_; }
@@ -20,6 +21,7 @@ public:
         if (offset + length > start_ + pages_.size()) {
             start_ = offset;
             const std::size_t wanted = std::min(std::max(length, transfer_bytes), size_ - offset);
+            if (before_reading_) before_reading_(wanted);
             end_of_damage_ = std::max(end_of_damage_, pages_.load(file_, offset, wanted));
         }
         return pages_.view().substr(offset - start_, length);
@@ -27,6 +29,7 @@ public:
 
 private:
     const os::File& file_;
+    const BeforeReading& before_reading_;
     std::size_t size_;
     std::size_t start_ = 0;
     std::uint64_t end_of_damage_ = 0;
@@ -40,7 +43,8 @@ bool selected(const Selection& selection, const Entry& entry, WriteNumber write)
 
 }  // namespace
 
-Scan scan_segment(const Folder& folder, Extent extent, const Selection& selection) {
+Scan scan_segment(const Folder& folder, Extent extent, const Selection& selection,
+                  const BeforeReading& before_reading) {
     const std::optional<os::File> file = open_stored(folder.segment(extent.serial));
     if (!file) return {};
     Scan scan{.condition = {file->size()}};
@@ -59,7 +63,7 @@ Scan scan_segment(const Folder& folder, Extent extent, const Selection& selectio
             if (selection.with_entries) of_shard.entries += bytes;
         });
     };
-    Window window(*file, extent.bytes);
+    Window window(*file, extent.bytes, before_reading);
     for_each_block(window, folder.cluster, extent.serial, take);
     condition.end_of_damage = std::max(condition.end_of_damage, window.end_of_damage());
     return scan;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <limits>
 #include <map>
 #include <string>
@@ -62,7 +63,11 @@ struct SurveyedSegment {
 };
 using Survey = std::map<Serial, SurveyedSegment>;
 
+// Is told the size of each piece before that is read.
+using BeforeReading = std::function<void(std::size_t)>;
+
 // A segment that is missing counts as empty.
-Scan scan_segment(const Folder& folder, Extent extent, const Selection& selection);
+Scan scan_segment(const Folder& folder, Extent extent, const Selection& selection,
+                  const BeforeReading& before_reading = {});
 
 }  // namespace tandem::storage
