@@ -75,7 +75,8 @@ public:
     bool disk_stuck = false;
     bool saves_stuck = false;
     bool node_stuck = false;
-    bool transcribes = false;  // The node reports an empty transcript of each request, and also sends its shard a parcel.
+    bool transcribes =
+        false;  // The node reports an empty transcript of each request, and also sends its shard a parcel.
     bool congested = false;
     Lane::Entries entries = Lane::Entries::close;
     std::map<BoxId, Buffer> outboxes;
@@ -106,31 +107,29 @@ private:
         const auto report = [&](const auto& frame) { wire::put_frame<from_node::Any>(reports, frame); };
         wire::for_each_frame<to_node::Any>(
             std::exchange(orders_, {}).view(),
-            wire::Overloaded{[&](const to_node::Load& load) {
-                                 state.clear();
-                                 if (load.snapshot.size != 0)
-                                     state.assign(bins.map(load.snapshot).get(), load.snapshot.size);
-                                 position_ = load.position;
-                                 generation_ = load.generation;
-                             },
-                             [&](const to_node::Lead& lead) {
-                                 generation_ = lead.generation;
-                                 report(from_node::Leading{0, generation_});
-                             },
-                             [&](const to_node::Execute& execute) {
-                                 Buffer made;
-                                 const Buffer outputs = run(wire::Reader(execute.entry).get<Entry>());
-                                 if (transcribes && !outputs.empty() && !execute.transcript)
-                                     wire::put(made, Transcript{position_.index, {}});
-                                 report(
-                                     from_node::Executed{0, generation_, position_.index, outputs.view(), made.view()});
-                             },
-                             [&](const to_node::TakeSnapshot& take) {
-                                 const Shelved saved =
-                                     bins.write(take.bin, [&](Buffer& bytes) { bytes.append(state); });
-                                 report(from_node::Snapshot{0, generation_, position_, saved});
-                             },
-                             [](const auto&) {}});
+            wire::Overloaded{
+                [&](const to_node::Load& load) {
+                    state.clear();
+                    if (load.snapshot.size != 0) state.assign(bins.map(load.snapshot).get(), load.snapshot.size);
+                    position_ = load.position;
+                    generation_ = load.generation;
+                },
+                [&](const to_node::Lead& lead) {
+                    generation_ = lead.generation;
+                    report(from_node::Leading{0, generation_});
+                },
+                [&](const to_node::Execute& execute) {
+                    Buffer made;
+                    const Buffer outputs = run(wire::Reader(execute.entry).get<Entry>());
+                    if (transcribes && !outputs.empty() && !execute.transcript)
+                        wire::put(made, Transcript{position_.index, {}});
+                    report(from_node::Executed{0, generation_, position_.index, outputs.view(), made.view()});
+                },
+                [&](const to_node::TakeSnapshot& take) {
+                    const Shelved saved = bins.write(take.bin, [&](Buffer& bytes) { bytes.append(state); });
+                    report(from_node::Snapshot{0, generation_, position_, saved});
+                },
+                [](const auto&) {}});
         lane->on_node_frames(reports.view());
     }
 
