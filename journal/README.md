@@ -108,6 +108,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The gateway resends, and keeps each producer's inputs in order](gateway-retries.md)
 - [Turning inputs away at the gateway](overload-at-the-door.md)
 - [Credit in place of refusals](credits.md)
+- [A flood of slow processes stalls some clients](held-backlogs.md)
 - [Kafka: offsets as numbers, and a position in every shard](kafka.md)
 - [Streams buffer nothing in the gateway](output-streams.md)
 - [Many readers on one connection](many-readers.md)
@@ -165,6 +166,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Marking what affects a replay](recorded-logs.md)
 - [The gate: one pool, and one schedule](the-gate.md)
 - [Checking the fixes of 0.6.0](checking-the-fixes-of-0.6.0.md)
+- [Checking spares and splits in place](checking-spares-and-splits.md)
 
 ## Bugs that 0.5.1 fixes
 

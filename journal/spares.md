@@ -73,6 +73,21 @@ The price is beyond the promises. A shard needs three of five members where it n
 - **Two executing backups would take all of a dead box's primaries.** The placement now varies which two of the four execute, and which claims first. Of eight primaries, each of four boxes takes two. That goes by number, not by load.
 - **Checkpoints are routine,** so they must not count as a lane's loading. That would have kept shards from ever going home.
 
+## A death cost twice as much, and the cause was the disk
+
+At full size the longest wait of a kill rose from 128 to 155 ms to 289 to 398. The take-over was not at fault: in the timeline it cost about 100 ms, and the worst waits came 0.7 s later, for bystanders too.
+That is when the spares wake. A lane's journal mixes all its shards, so each waking spare had four threads read the whole of it, and the commits' syncs queued behind them.
+
+The first guess was the processor, since the replays take a core-second within 0.3 s. The second was the new allowance for inputs. A profile by tenths of a second showed the scanners just where the waits began.
+
+| Option | Verdict |
+|---|---|
+| Stagger the wakes by shard | Reasoned. A lane would then read its journal once for each shard |
+| Fetch a fresh snapshot, as a joiner does | Reasoned. It wastes the log that the spare has kept |
+| **Read at 64 MB/s while two members that were executing still do** | Chosen. A second death, a call-up or any other read ends the leisure at once |
+
+On nine boxes of a busy machine the wait at that moment fell from 237 ms to 138 and 87. The price is that a shard has only two executing members for longer: 23 s with a journal of 1.5 GB.
+
 ## Wrong guesses
 
 | Guess | What happened |
