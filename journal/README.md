@@ -143,6 +143,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Wake-ups, packets and the beat](wake-ups-and-the-beat.md)
 - [Choosing the beat](choosing-the-beat.md)
 - [The flat loop](the-flat-loop.md)
+- [A build with a profile and link-time optimization](tuned-build.md)
 - [What a packet costs a lane](cost-of-a-packet.md)
 - [What a box costs when it has little to do](fixed-costs.md)
 - [What each client interface costs](client-interfaces.md)
