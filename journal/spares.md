@@ -99,6 +99,7 @@ On nine boxes of a busy machine the wait at that moment fell from 237 ms to 138 
 | A waking spare may read its log at once | A restarted box opens its copies before the map takes it back, so all opened as spares and then woke together, past the bound on unreplayed entries. They now take turns |
 | A node gives back what a snapshot took | A backlog of sends passes through memory whole. Each source of a new spare kept 30 MiB, until the node was made to trim its heap. The hosts' buffers for the copies still add up to 55 MiB for a few seconds |
 | Seeds would find a spare that saves an older snapshot | 148 did not, so only the model has that planted bug |
+| Spares made a death during an endless loop cost 6.3 s | That came twice, on a machine with a load over 100. The copies' runs of the loop overlap, and the wait is one second of processor time, stretched by the load. Side by side, four executing members gave 1.5 to 3.4 s and spares 1.7 to 2.5 s |
 
 The story of two deaths on narrow links also failed in its last check, with one spare as with two. That check reads all 20 MB at once, and the answers jam the links that carry the log.
 The story now widens the links for that check alone. The jam itself is open.

@@ -63,7 +63,7 @@ protected:
     answer::Any finish(const auto& request) {
         for (;;) {
             const std::int64_t before = conversions();
-            const answer::Any answer = rig.ask(0, request);
+            answer::Any answer = rig.ask(0, request);
             EXPECT_LE(conversions() - before, copies * count / 2);
             if (!is<answer::Unfinished>(answer)) return answer;
         }

@@ -119,7 +119,7 @@ void Producers::advance_other(ProducerId producer, InputDigest digest) {
 
 void Producers::skip_through(ProducerId producer, std::uint64_t seq) {
     advance(producer, /*digest=*/0);
-    (is_first(producer) ? first_numbering_ : find(producer)->numbering).seq = seq;
+    (is_first(producer) ? first_numbering_ : move_to_others(producer).numbering).seq = seq;
 }
 
 void Producers::keep_latest_digest(ProducerId producer, std::optional<std::uint64_t> acknowledged) {
