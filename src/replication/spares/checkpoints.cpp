@@ -10,6 +10,7 @@ namespace {
 constexpr unsigned tries_for_an_increment = 2;
 constexpr unsigned most_tries = 5;
 constexpr std::size_t most_unmatched = 4;
+constexpr std::chrono::seconds between_wakes{5};
 
 }  // namespace
 
@@ -30,7 +31,10 @@ void Checkpoints::sweep() {
         return replica_.take_wanted_snapshot();
     }
     if (fetched_ || lane_.now < ask_at_) return;
+    // Under overload every checkpoint is late, and waking all the spares at once would make that much worse.
+    if (tries_ >= most_tries && lane_.now < lane_.wake_for_snapshot_at) tries_ = most_tries - 1;
     if (tries_ < most_tries) return ask();
+    lane_.wake_for_snapshot_at = lane_.now + between_wakes;
     TANDEM_RARE("a spare executes to take its own snapshot");
     replica_.wake();
 }
