@@ -87,11 +87,12 @@ TEST_F(Node, ALargeLoadDoesNotHoldUpAnotherShard) {
     queue(to_node::Load{.shard = 0});
     queue(to_node::Load{.shard = 1});
     Buffer events;
-    for (std::uint64_t nth = 0; nth < processes; ++nth) {
+    for (std::uint64_t key = 0, nth = 0; nth < processes; ++key) {
+        const std::string name = "w/" + std::to_string(key);  // `name_on` would search from the start each time.
+        if (first_shard_of(name, shard_count) != 0) continue;
         Buffer request;
-        wire::put_frame<request::Any>(
-            request, request::Input{name_on(0, static_cast<int>(nth)), {}, 1, encode_message(Script{})});
-        wire::put_frame<event::Any>(events, event::Request{{}, nth, request.view()});
+        wire::put_frame<request::Any>(request, request::Input{name, {}, 1, encode_message(Script{})});
+        wire::put_frame<event::Any>(events, event::Request{{}, nth++, request.view()});
     }
     queue(to_node::Execute{wire::encode(Entry{0, {Term{1}, LogIndex{1}}, {}, {}, events.view()})});
     const BinPtr bin = shelf.take_bin();
