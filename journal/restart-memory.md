@@ -38,3 +38,16 @@ The host had 100 MiB before the first kill. The longest wait was 26 s before and
 
 **What is left.** The host still peaks 270 MiB above its usual size. That should be the 64 MiB, the segments that four threads scan, the top of each thread's heap and the log that the box has missed, but it was not traced.
 The other hosts grew by about 130 MiB each, as they keep up to 16 MiB of each shard's log for the absent box.
+
+## Nodes beside a stopped shard
+
+The two tests of sends to a stopped shard missed their limit, 150 MiB of growth over the last three waves, in 3 of 11 runs. The hosts were suspected, but figures for each process showed the nodes.
+Each kept up to 25 MiB that bursts had freed on their way to the spill. The trim after a large snapshot gave that back once, and the next waves touched it again, which looked like growth.
+
+| Bursts of 2 MB, on a busy machine | Growth over the last three waves, MiB | The worst over any three after the fourth wave | In all, at the end |
+|---|---|---|---|
+| Before | 23, 126, 147 | 147 | 1,168 to 1,190 |
+| A node trims its heap when it has set 256 KiB of sends aside at once | -81, -23, -13 | 171, with snapshots under way | 891 to 900 |
+| **And a snapshot reserves room for its backlog, and does not copy it again** | 0 to 86, in nine runs | 125 | 867 to 934 |
+
+The other test's growth was 88 to 121 MiB before, and is 6 to 41 now. Each host still grows by 10 to 15 MiB for some seconds while checkpoints are copied.

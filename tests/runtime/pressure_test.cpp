@@ -161,6 +161,24 @@ TEST_F(Pressure, MailAndStuckSendsWaitOnDiskThroughSnapshotsAndFailovers) {
     EXPECT_THAT(rig.spill_file->contents, IsEmpty());
 }
 
+TEST_F(Pressure, ABacklogOfMegabytesComesBackWholeFromASnapshot) {
+    std::vector<Report> expected;
+    rig.stopped = {1};
+    for (int sender = 0; sender < 30; ++sender) {
+        const std::string text = std::to_string(sender);
+        rig.run(name_on(0, sender), {{send, 0, b}, {add, 1, std::string(100'000, 'x')}, {emit, 1, text}});
+        expected.push_back({sender + 1, text});
+    }
+    rig.pass(1s);
+    ASSERT_GT(rig.snapshot_of(0, true).size(), 3'000'000);
+    restart_from_snapshots();
+
+    rig.fail_over();
+    rig.stopped.clear();
+    rig.pass(200ms);
+    EXPECT_EQ(rig.records(b), expected);
+}
+
 TEST(Spilling, ACopyWhoseFileIsDamagedStopsAndSaysWhy) {
     Rig rig;
     const std::string parked = name_on(0);

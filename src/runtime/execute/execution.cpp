@@ -21,6 +21,14 @@
 namespace tandem::runtime {
 namespace {
 
+// Sends that lag pass through several buffers on their way to the spill, and the heap would keep all that room.
+bool has_set_a_burst_aside(const DebtChanges& changes) {
+    constexpr std::int64_t burst_bytes = 256 << 10;
+    std::int64_t bytes = 0;
+    for (const auto& change : changes) bytes += change.second.bytes;
+    return bytes >= burst_bytes;
+}
+
 class EventRunner {
 public:
     explicit EventRunner(Turn& turn) : turn_(turn), shard_(turn.shard) {}
@@ -54,7 +62,9 @@ public:
     void operator()(const event::TickFormat2& /*tick*/) { format_2::tick(turn_); }
 
     void operator()(const event::Confirmed& confirmed) {
-        apply_debts(turn_, shard_.outbox.confirm(confirmed, shard_.now, turn_.workspace.spill));
+        const DebtChanges changes = shard_.outbox.confirm(confirmed, shard_.now, turn_.workspace.spill);
+        turn_.workspace.has_freed_much |= has_set_a_burst_aside(changes);
+        apply_debts(turn_, changes);
         update_earlier_runs(shard_, confirmed);
         if (shard_.splitting) hand_over(turn_, confirmed);
     }

@@ -17,7 +17,7 @@ void LayerWriter::add(Write&& write) {
     digest_ += hash64(piece.view().substr(start));
 }
 
-LayerWriter::LayerWriter(const ShardState& shard, ByteView tables, Changes contents, std::vector<BlockPtr> blocks,
+LayerWriter::LayerWriter(const ShardState& shard, Buffer tables, Changes contents, std::vector<BlockPtr> blocks,
                          BinNumber bin, std::size_t piece_bytes)
     : shard_(shard),
       modules_(shard.ran),
@@ -32,7 +32,14 @@ LayerWriter::LayerWriter(const ShardState& shard, ByteView tables, Changes conte
     for (auto gone = unsaved_.first_from(shard.processes.size()); gone; gone = unsaved_.first_from(*gone)) {
         unsaved_.erase(*gone);
     }
-    add([&](Buffer& out) { wire::put(out, snapshot_format, LayerHead{modules_, tables}); });
+    if (tables.size() <= large_table_bytes) {
+        add([&](Buffer& out) { wire::put(out, snapshot_format, LayerHead{modules_, tables.view()}); });
+        return;
+    }
+    // The same bytes, without a second copy in memory.
+    add([&](Buffer& out) { wire::put(out, snapshot_format, modules_, tables.size()); });
+    digest_ += hash64(tables.view());
+    pieces_.push_back(std::move(tables));
 }
 
 void LayerWriter::save_process(std::size_t place) {

@@ -13,9 +13,12 @@ namespace tandem::runtime {
 
 class LayerWriter {
 public:
+    // Tables above this size hold a backlog of sends.
+    static constexpr std::size_t large_table_bytes = std::size_t{2} << 20U;
+
     // `tables` are the shard's as they are now. The shard must outlive the writer.
     // `blocks` are those of its backlogs that the layer is to have.
-    LayerWriter(const ShardState& shard, ByteView tables, Changes contents, std::vector<BlockPtr> blocks, BinNumber bin,
+    LayerWriter(const ShardState& shard, Buffer tables, Changes contents, std::vector<BlockPtr> blocks, BinNumber bin,
                 std::size_t piece_bytes);
 
     // These two leave out what has been saved already, or is not part of the layer.

@@ -65,12 +65,11 @@ void Snapshotter::begin(const to_node::TakeSnapshot& order) {
     end_stretch();
     Buffer tables;
     save_tables(shard_, tables);
-    constexpr std::size_t large_bytes = std::size_t{2} << 20U;
-    had_large_tables_ = tables.size() > large_bytes;
+    had_large_tables_ = tables.size() > LayerWriter::large_table_bytes;
     std::optional<Changes> increment = increment_for(order, tables.size());
     taking_ = {shard_.id, 0, shard_.position, {order.bin}, increment ? order.extends : Position{}};
     std::vector<BlockPtr> blocks = blocks_made_from(shard_, increment ? order.extends.index + 1 : LogIndex{});
-    writer_.emplace(shard_, tables.view(),
+    writer_.emplace(shard_, std::move(tables),
                     increment ? std::move(*increment) : Changes{PlaceSet::all_below(shard_.processes.size())},
                     std::move(blocks), order.bin, options_.piece_bytes);
     is_to_save_ = order.to_save;

@@ -197,6 +197,17 @@ void Outbox::save(Buffer& out) const {
     append_recent(recent);
     wire::put(out, recent.view());
     wire::put(out, lagging_.size());
+    // Growing step by step would touch up to three times the memory that a large backlog needs.
+    std::size_t backlog_bytes = 0;
+    const auto count = [&](const LaggingSend& send) {
+        constexpr std::size_t most_beside_the_parcel = 30;
+        backlog_bytes += most_beside_the_parcel + send.parcel.size();
+    };
+    for (const auto& [to, backlog] : lagging_) {
+        backlog.overdue.for_each(count);
+        backlog.later.for_each(count);
+    }
+    out.reserve(backlog_bytes);
     for (const auto& [to, backlog] : lagging_) {
         wire::put(out, to);
         wire::put(out, backlog.overdue.size() + backlog.later.size());
