@@ -143,7 +143,6 @@ void Primary::close_entry() {
     admit_inputs();
     if (lane_.now >= draft_due_) log_draft();
     if (draft_.empty() && !events_.empty()) {
-        if (std::exchange(confirmed_awaits_entry_, false) && service() != nullptr) log_confirmed(*service());
         draft_time_ = replica_.time();
         draft_due_ = lane_.now + lane_.tuning.wait_for_node;
         const bool is_running = service() != nullptr && replica_.run_draft(next_entry(draft_time_, events_.view()));
@@ -445,9 +444,7 @@ void Primary::sweep() {
     log_outages();
     serving->channels.probe_overdue();
     if (replica_.log().unsettled_bytes() > lane_.tuning.tail_that_stops) return;
-    // An entry of its own costs a whole commit, so a shard that has been logging lets it wait one round for the next.
-    confirmed_awaits_entry_ = !is_quiet && !confirmed_awaits_entry_;
-    if (!confirmed_awaits_entry_) log_confirmed(*serving);
+    log_confirmed(*serving);
 }
 
 void Primary::on(Endpoint from, const peer::Status& status) {

@@ -165,7 +165,6 @@ private:
     WallTime alarm_at_ = WallTime::max();
     Instant trim_at_;
     LogIndex last_at_trim_{};
-    bool confirmed_awaits_entry_ = false;
     LogIndex awaited_{};  // The log's end at `awaited_since_`.
     Instant awaited_since_;
     bool in_outage_ = false;                      // As the log has it.
