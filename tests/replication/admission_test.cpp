@@ -61,17 +61,6 @@ TEST_F(AdmissionTest, InputsWaitForALateNodeGatewayByGatewayAndALightOnePassesTh
     EXPECT_THAT(heard<peer::Credit>(), IsEmpty());
 }
 
-TEST_F(AdmissionTest, ABacklogThatWouldWaitForLongGoesBackToItsGateway) {
-    shard.boxes[0].node_stuck = true;
-    send(full_credit, "a");
-    shard.run(100);
-    EXPECT_GT(heard<peer::Busy>().size(), 0);
-
-    shard.boxes[0].node_stuck = false;
-    shard.run(3000);
-    EXPECT_EQ(run_so_far().size() + heard<peer::Busy>().size(), full_credit);
-}
-
 TEST_F(AdmissionTest, ALightInputGetsThroughThoughEveryBackupIsFarBehind) {
     shard.boxes[1].node_stuck = shard.boxes[2].node_stuck = true;
     send(1, "a");

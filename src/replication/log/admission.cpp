@@ -12,7 +12,6 @@ constexpr std::array kinds_of_input{RequestKind::light_input, RequestKind::input
 constexpr Duration credit_period = std::chrono::milliseconds(100);
 constexpr Duration wary_for = std::chrono::seconds(1);  // After the node was late.
 constexpr Duration starving_lingers = std::chrono::milliseconds(500);
-constexpr std::size_t allowances_held = 8;  // From one gateway, counted in inputs of the newest one's size.
 constexpr std::uint32_t largest_allowance = 1U << 20U;
 
 }  // namespace
@@ -20,12 +19,9 @@ constexpr std::uint32_t largest_allowance = 1U << 20U;
 bool Admission::hold(Endpoint from, const peer::Request& input) {
     // A gateway of 0.5.1 knows nothing of credit, and would send all again after a second.
     if (lane_.map->protocol < protocol_of_0_6 || held_bytes_ > lane_.tuning.tail_that_stops) return false;
+    TANDEM_RARE("an input waits at its primary");
     Line& line = lines_[place_of(input.kind)];
     Buffer& held = line.accounts[from].held;
-    // A gateway sends its whole backlog before it hears of a shortage. If a busy process then turns one input away,
-    // the rest can only meet a gap, and the repeat would wait behind them all (journal/held-backlogs.md).
-    if (held.size() > allowances_held * std::max(allowance_, 32U) * (input.payload.size() + 16)) return false;
-    TANDEM_RARE("an input waits at its primary");
     if (held.empty()) line.turns.push_back(from);
     held_bytes_ -= held.size();
     wire::put(held, input);
