@@ -109,6 +109,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Turning inputs away at the gateway](overload-at-the-door.md)
 - [Credit in place of refusals](credits.md)
 - [A flood of slow processes stalls some clients](held-backlogs.md)
+- [The full load falls behind on one machine, and not on another](falling-behind.md)
 - [Kafka: offsets as numbers, and a position in every shard](kafka.md)
 - [Streams buffer nothing in the gateway](output-streams.md)
 - [Many readers on one connection](many-readers.md)

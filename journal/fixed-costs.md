@@ -91,7 +91,7 @@ These ran `--processes 100 --rate 1000` in turn, three times, at a load average 
 |---|---|---|---|
 | The start of this work | 1.61, 1.59, 1.28 | 8.7, 7.9, 28.7 | 19,600, 21,700, 14,400 |
 | With these changes, and the single sync, which has most of the gain | 1.05, 0.77, 0.98 | 2.8, 15.4, 5.9 | 16,100, 11,900, 18,300 |
-| A `Confirmed` event also waits a round for an entry to ride with (dropped, as no gain showed) | 1.17, 1.03, 0.91 | 2.8, 4.0, 7.7 | 16,100, 16,300, 19,000 |
+| A `Confirmed` event also waits a round for an entry to ride with (7534ec8; dropped, as no gain showed) | 1.17, 1.03, 0.91 | 2.8, 4.0, 7.7 | 16,100, 16,300, 19,000 |
 
 Lanes have 0.6 core of it, half of that in the kernel. Each entry takes three packets to members, three acknowledgements, four syncs, a parcel and its confirmation, and nearly each of those wakes a lane.
 Two ways to fewer were only reasoned about. Confirmations could wait for the next packet, which saves an eighth of the packets. Both spares could get their entries in batches, which saves a quarter, but every commit would then wait for the slowest of three disks.

@@ -20,7 +20,7 @@ The last two runs in the first, third and fourth rows, and all in the fifth, wer
 Once a paced process turns one input away, the held inputs behind it can only meet a gap. Each still takes its turn in a small allowance, and the repeat waits behind them all.
 In one stall the shard ran 2,000 to 16,000 events a second, and its two hottest processes about 100 to 900 each. That a bound on what is held shortens the stalls supports this. It does not explain the slow splits.
 
-**Not solved.** A bound of 16 kB would refuse inputs that the shard has granted credit for, and most large ones. The bound in allowances only halves the stalls. Neither was measured under the benchmark's overload, so neither is in the product.
+**Not solved.** A bound of 16 kB would refuse inputs that the shard has granted credit for, and most large ones. The bound in allowances, which is in 1edb539, only halves the stalls. Neither was measured under the benchmark's overload, so neither is in the product.
 The right cure is probably to let a gateway withdraw the held inputs behind one that was turned away. It also takes back their credit too early, while they are still held.
 
 **Wrong guess:** that the box counted as overworked, which shuts out all but light inputs. That needs four late nodes, and these boxes had two. On larger boxes it may still happen, since an HTTP batch that has shrunk to 32 lines can be light.

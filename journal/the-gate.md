@@ -105,3 +105,8 @@ So the machine's one disk was stalling for every box, which is outside the promi
 Nothing was changed. A test has cores of its own but no disk of its own, so **the gate can still fail by chance** in such a spell.
 
 A third run passed all 747, in 16 minutes. Three clean runs in a row have thus not been seen.
+
+## With the lean path, services and TypeScript
+
+`.ci/run` passed in a fresh clone of 1f23d70 in 32:08, with a partly warm cache: 3,969 tests passed and 10 were skipped. The pool took 15:21 and 361 core-minutes, and the 789 cluster tests 16:46.
+That is further from the aim of 20 minutes. The plain tests took 9:42 for 40 core-minutes, and `scripts/gate/long-tests.tsv` lacks the new long stories, so they do not start first.
