@@ -12,7 +12,7 @@ restate the rules that it is meant to test (reasoned). Only the map's changes ar
 | 07f5a76 | 100,000 from 4,000,000 | One failed: a sound box was taken down for half a second |
 | **be6a056**, which cures that | The same 100,000 | Clean: 559,530 simulated seconds in 247 s on 10 threads. The longest promised wait is 4.3 s, up from 3.3 s |
 
-Most new batches have found something. In [the latest](#millions-of-seeds), about one seed in 500,000 fails.
+Most new batches have found something. In [the largest](#millions-of-seeds), about one seed in 500,000 failed. **[With spares](#with-spares-and-the-lean-path), one in 1,450 does.**
 
 ## Findings
 
@@ -108,6 +108,17 @@ for sound boxes no longer do. One of the four, 133012564, passes only by the 300
 
 That reader also found one seed in 12,000 that did not replay exactly. The runtime knew a slow process by its address, which the allocator could give
 to another. It now uses the name.
+
+### With spares and the lean path
+
+At 1f23d70, 11 of 15,916 seeds from 500,000 failed. At cc7fa42, before those changes, one of 8,214 did, with a wait of 6.5 s. So most of these are new. None has been diagnosed, and the gate's seeds find none of them.
+
+| Seeds | What the checker says | What the trace shows |
+|---|---|---|
+| 510923 | A consumer's stream was reset | In that seed one box has an old disk and later flipped bits. The reset comes 0.1 s after an operator recovers the lost shards. Whether the recovery lost anything is not known |
+| 501036, 503724, 504360 | Inputs that were never acknowledged are never applied | In the first, the only shard stops for good after a change from four members to three, while the cluster counts as healthy |
+| 505392, 507552, 507996, 508548, 509340 | A promised wait of 6.5 to 11 s | Not read |
+| 500791, 507001 | The cluster never became healthy again | In the first, the verdict comes 5 ms after an operator's recovery, and the cluster is healthy in the same instant. It may be the checker's fault |
 
 ## Checks that had been loosened
 
