@@ -33,6 +33,7 @@ public:
           stage_(options, cluster, testbed == nullptr ? nullptr : &testbed->cluster(), fetch_placement(http_)) {}
 
     Results run() {
+        note_zones();
         stage_.say(fmt::format("Filling the state of {} processes", options_.processes));
         stage_.start_load();
         stage_.pass(options_.warm_up);
@@ -59,6 +60,18 @@ public:
     }
 
 private:
+    void note_zones() {
+        std::set<std::string> zones;
+        for (const json::value& box : first_status_.at("boxes").as_array()) {
+            const json::string* const zone = box.at("zone").if_string();
+            if (zone == nullptr) continue;
+            results_.zones.emplace(box.at("name").as_string(), *zone);
+            zones.emplace(*zone);
+        }
+        if (options_.zones == 0 || options_.zones == zones.size()) return;
+        throw std::runtime_error(fmt::format("--zones is {}, but the cluster has {}", options_.zones, zones.size()));
+    }
+
     // A journal is trimmed by saving a snapshot of each shard that has entries in its oldest part.
     bool are_journals_trimmed() {
         const json::value latest = fetch_status(http_);

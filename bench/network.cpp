@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 
+#include "base/box_ids.hpp"
 #include "base/os/error.hpp"
 #include "bench/tools.hpp"
 
@@ -56,6 +57,31 @@ void Network::run_inside(BoxId box, const std::vector<std::string>& words) const
     std::vector<std::string> command = enter(box);
     command.insert(command.end(), words.begin(), words.end());
     run_tool(command);
+}
+
+// What a box sends to another zone is routed into its own zone's delay line, and from there by the usual routes.
+void Network::part_zones(std::size_t zones, Duration round_trip) {
+    constexpr std::size_t first_table = 1000;
+    const auto accept_any_source = [](std::string_view device) {
+        os::File(fmt::format("/proc/sys/net/ipv4/conf/{}/rp_filter", device), O_WRONLY).write_at(0, "0");
+    };
+    accept_any_source("all");
+    for (std::size_t zone = 0; zone < zones; ++zone) {
+        const std::string device = fmt::format("zone{}", zone);
+        const std::string table = std::to_string(first_table + zone);
+        delay_lines_.emplace_back(device, round_trip / 2);
+        accept_any_source(device);
+        run_tool({"ip", "link", "set", device, "up", "txqueuelen", "10000"});
+        for (const BoxId box : box_ids(namespaces_.size())) {
+            const std::string link = fmt::format("box{}", box);
+            if (box % zones == zone) {
+                accept_any_source(link);
+                run_tool({"ip", "rule", "add", "iif", link, "table", table});
+            } else {
+                run_tool({"ip", "route", "add", address(box), "dev", device, "table", table});
+            }
+        }
+    }
 }
 
 void Network::impair(BoxId box, Fault fault) const {

@@ -2,10 +2,12 @@
 // The namespaces have no names and touch nothing of the machine's, so they vanish with the program however it ends.
 #pragma once
 
+#include <list>
 #include <string>
 #include <vector>
 
 #include "base/os/file.hpp"
+#include "bench/delay_line.hpp"
 #include "bench/options.hpp"
 
 namespace tandem::bench {
@@ -19,6 +21,9 @@ public:
     // Words that run a command inside the box's namespace.
     [[nodiscard]] std::vector<std::string> enter(BoxId box) const;
 
+    // Deals the boxes out to zones that lie so far apart. This program stays next to all of them.
+    void part_zones(std::size_t zones, Duration round_trip);
+
     // `cut` drops all to and from the box, `one_way` all that is sent to it, and `loss` 5% of each.
     void impair(BoxId box, Fault fault) const;
     void mend(BoxId box) const;
@@ -28,6 +33,7 @@ private:
     void run_inside(BoxId box, const std::vector<std::string>& words) const;
 
     std::vector<os::File> namespaces_;
+    std::list<DelayLine> delay_lines_;
 };
 
 }  // namespace tandem::bench

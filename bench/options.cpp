@@ -25,7 +25,7 @@ const std::vector<std::string>& load_names() {
 
 const std::vector<std::string>& fault_names() {
     static const std::vector<std::string> names{"none",    "kill", "kill-two", "pause",    "rejoin", "cut",
-                                                "one-way", "loss", "disk",     "blackout", "node"};
+                                                "one-way", "loss", "disk",     "blackout", "node",   "zone"};
     return names;
 }
 
@@ -61,9 +61,13 @@ void add_cluster_flags(CLI::App& app, Options& options) {
              app.add_option("--journal-bytes", options.journal_bytes, "Trim a journal above this; 0 as in `tandem up`"),
              app.add_flag("--pin,!--no-pin", options.pin,
                           "Keep each box to its share of the cores, as `tandem up` does"),
+             add_time(app, "--zone-round-trip-ms", options.zone_round_trip, 1ms,
+                      "Delay the packets between zones by half of this each way; needs root"),
          }) {
         flag->excludes(outside);
     }
+    app.add_option("--zones", options.zones, "Deal the boxes out to so many zones. With --cluster, it must have them")
+        ->check(CLI::Range(0, 100));
 }
 
 void add_load_flags(CLI::App& app, Options& options) {
@@ -163,6 +167,7 @@ void choose_size(const CLI::App& app, Options& options) {
     by_default("--consoles", options.consoles, std::min(4 * substations_of(options), 12'000U));
     by_default("--commands", options.commands, std::clamp(options.rate / 200, 1.0, 1000.0));
     if (options.demo || options.kills > 1) by_default("--fault", options.fault, Fault::kill);
+    if (options.fault == Fault::zone) by_default("--zones", options.zones, 3);
     if (options.kills > 1) by_default("--after-trim", options.after_trim, true);
     if (options.fault == Fault::blackout) {
         by_default("--fault-seconds", options.fault_length, 1s);
@@ -185,7 +190,7 @@ void choose_threads(Options& options) {
     const std::uint32_t for_processes = std::min(1 + options.processes / options.parts / 100'000, 4U);
     if (options.threads == 0 && is_closed_loop(options)) options.threads = threads_for_closed_loop;
     const std::uint32_t for_consoles =
-        is_in_network(options.fault) ? options.consoles / tls_consoles_for_one_thread : 0;
+        has_private_network(options) ? options.consoles / tls_consoles_for_one_thread : 0;
     if (options.threads == 0)
         options.threads = std::max({static_cast<std::uint32_t>(for_inputs), for_processes, for_consoles});
     const Range substations = share_of(substations_of(options), options.part, options.parts);
@@ -199,7 +204,11 @@ void check(const Options& options) {
     const bool is_tree = options.load == Load::grid || options.load == Load::relay;
     require(options.rate > 0 || options.load != Load::grid, "--rate", "the grid is an open loop and needs a rate");
     require(!options.grouped || is_tree, "--grouped", "only the grid and the relay are trees");
-    require(options.kills == 1 || options.fault == Fault::kill, "--kills", "goes with --fault kill");
+    require(options.kills == 1 || options.fault == Fault::kill || options.fault == Fault::zone, "--kills",
+            "goes with --fault kill or zone");
+    require(options.fault != Fault::zone || options.zones >= 3, "--zones", "it takes three zones to outlive one");
+    require(options.zone_round_trip == Duration{} || options.zones >= 2, "--zone-round-trip-ms",
+            "needs --zones 2 or more");
     require(!options.demo || options.load == Load::grid, "--demo", "shows the grid");
     const bool is_trial = options.load == Load::interfaces || options.load == Load::consumer;
     require(options.fault == Fault::none || !is_trial, "--fault", "interfaces and consumers are timed without");
@@ -216,6 +225,8 @@ void check(const Options& options) {
     const bool needs_spare = options.fault != Fault::none && options.fault != Fault::blackout;
     require(!needs_spare || options.boxes >= 4, "--boxes", "it takes four boxes to outlive one");
     require(options.fault != Fault::kill_two || options.boxes >= 5, "--boxes", "it takes five boxes to outlive two");
+    require(options.zones <= options.boxes, "--zones", "each zone needs a box");
+    require(options.fault != Fault::zone || options.boxes >= 5, "--boxes", "it takes five boxes to outlive a zone");
 }
 
 }  // namespace
@@ -226,6 +237,10 @@ std::string_view name_of(Load load) {
 
 std::string_view name_of(Fault fault) {
     return fault_names()[static_cast<std::size_t>(fault)];
+}
+
+bool has_private_network(const Options& options) {
+    return is_in_network(options.fault) || options.zone_round_trip != Duration{};
 }
 
 bool is_closed_loop(const Options& options) {

@@ -11,7 +11,7 @@
 namespace tandem::bench {
 
 enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, idle, interfaces, consumer };
-enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk, blackout, node };
+enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk, blackout, node, zone };
 
 inline bool is_in_network(Fault fault) {
     return fault == Fault::cut || fault == Fault::one_way || fault == Fault::loss;
@@ -30,6 +30,8 @@ struct Options {
     std::uint16_t spares = 2;
     std::uint64_t journal_bytes = 0;
     bool pin = true;
+    std::uint16_t zones = 0;  // The boxes are dealt out to them in turn.
+    Duration zone_round_trip{};
 
     // The load.
     Load load = Load::grid;
@@ -83,6 +85,8 @@ std::variant<Options, int> parse_options(int argc, char** argv);
 
 std::string_view name_of(Load load);
 std::string_view name_of(Fault fault);
+// Whether each box runs in a network namespace of its own.
+bool has_private_network(const Options& options);
 bool is_closed_loop(const Options& options);
 std::uint32_t substations_of(const Options& options);
 double messages_per_input(const Options& options);

@@ -14,14 +14,28 @@ namespace {
 namespace json = boost::json;
 using namespace std::chrono_literals;
 
+bool falls_with(const Episode& episode, const Failover& failover, const Results& results) {
+    const auto zone_of = [&](const std::string& box) {
+        return results.zones.contains(box) ? results.zones.at(box) : box;
+    };
+    return zone_of(failover.box) == zone_of(episode.boxes.front()) &&
+           std::ranges::count(episode.boxes, failover.box) == 0;
+}
+
 // On a cluster that is not the benchmark's own, the first boxes to fall are taken to be the announced fault. When it
-// struck is unknown, so its repair counts from the failover, and it lasts until the next.
+// struck is unknown, so its repair counts from the failover, and it lasts until the next. The loss of a zone takes in
+// each box of that zone once.
 std::vector<Episode> episodes_of(const Options& options, const Results& results) {
     if (options.cluster.empty() || options.fault == Fault::none) return results.episodes;
     const std::size_t expected = options.fault == Fault::kill_two ? 2 : options.kills;
     std::vector<Episode> episodes;
     for (const Failover& failover : results.failovers) {
-        if (episodes.size() == expected) break;
+        if (options.fault == Fault::zone && !episodes.empty() && falls_with(episodes.back(), failover, results)) {
+            episodes.back().boxes.push_back(failover.box);
+            episodes.back().ended = failover.seen;
+            continue;
+        }
+        if (episodes.size() == expected) continue;
         const Episode next{{failover.box}, "outside", failover.seen, failover.seen, results.to};
         if (!episodes.empty()) episodes.back().settled = next.felt_from();
         episodes.push_back(next);
@@ -151,6 +165,9 @@ json::object figures_of(const Options& options, const Results& results) {
                          {"longest_record_ms", quantile(all.waits, 1)},
                          {"longest_ack_ms", milliseconds(all.longest_acknowledgement)}};
     if (options.cluster.empty()) figures.insert({{"boxes", options.boxes}, {"nodes", options.nodes}});
+    if (options.zones != 0) figures["zones"] = options.zones;
+    if (options.zones != 0 && options.cluster.empty())
+        figures["zone_round_trip_ms"] = milliseconds(options.zone_round_trip);
     if (options.parts > 1) figures.insert({{"part", options.part}, {"parts", options.parts}});
     if (options.load == Load::grid) {
         figures.insert({{"near_consoles", options.near_consoles}, {"timers_fired", results.measured.timers_fired}});

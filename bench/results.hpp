@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <map>
 
 #include "bench/drills.hpp"
 #include "bench/driver.hpp"
@@ -17,7 +18,8 @@ struct Results {
     std::vector<Episode> episodes;
     std::vector<Drill> drills;  // A run has these or episodes.
     std::vector<Failover> failovers;
-    std::vector<Usage> usage;  // Each second from `from` to `to`.
+    std::map<std::string, std::string> zones;  // By box, for those that name one.
+    std::vector<Usage> usage;                  // Each second from `from` to `to`.
     bool journals_trimmed = false;
     std::optional<Duration> slowest_sync;
 };

@@ -59,9 +59,19 @@ Episode Striker::choose_victims(std::uint32_t turn, const Placement& placement) 
     return {{name(most_used)}, "the box with the most clients"};
 }
 
+Episode Striker::zone_of(const Episode& of_one_box) const {
+    Episode episode{.role = "the zone of " + of_one_box.role};
+    const BoxId chosen = cluster_.box_named(of_one_box.boxes.front());
+    for (const BoxId box : cluster_.boxes()) {
+        if (box % options_.zones == chosen % options_.zones) episode.boxes.push_back(cluster_.name(box));
+    }
+    return episode;
+}
+
 Episode Striker::harm_some(std::uint32_t turn) {
     const Placement placement = fetch_placement(http_);
     Episode episode = choose_victims(turn, placement);
+    if (options_.fault == Fault::zone) episode = zone_of(episode);
     std::vector<BoxId> victims;
     victims.reserve(episode.boxes.size());
     for (const std::string& name : episode.boxes) victims.push_back(cluster_.box_named(name));
@@ -80,7 +90,7 @@ Episode Striker::harm_some(std::uint32_t turn) {
     note_moves(episode);
     for (const BoxId box : victims) testbed_.release(box);
     episode.promoted = probe.finish();
-    recover(episode, victims.front());
+    recover(episode, victims);
     return episode;
 }
 
@@ -134,22 +144,23 @@ bool Striker::is_repaired(const Episode& episode) const {
     });
 }
 
-void Striker::recover(Episode& episode, BoxId victim) {
+void Striker::recover(Episode& episode, const std::vector<BoxId>& victims) {
     const bool restart = options_.fault == Fault::rejoin || options_.kills > 1;
     const bool comes_back = restart || !ends_in_kill(options_.fault);
     stage_.pass(time_to_settle);
     stage_.withdraw_footprint();
     if (restart) {
-        stage_.say(fmt::format(">>> Restarting {}", cluster_.name(victim)));
+        stage_.say(fmt::format(">>> Restarting {}", fmt::join(episode.boxes, " and ")));
         episode.rejoin_began = steady_now();
-        cluster_.start(victim);
+        for (const BoxId box : victims) cluster_.start(box);
     }
     await("a healthy cluster", 500ms, [&] { return is_healthy(comes_back); });
     episode.ended = episode.rejoin_began.value_or(steady_now());
     watch_.avoid({});
     // Killing a box that holds next to nothing, or whose partners hold little, would be too easy.
-    if (restart) await("the box's share of the shards", 500ms, [&] { return has_share(victim); });
-    if (comes_back) await_quiet_map();
+    const auto have_shares = [&] { return std::ranges::all_of(victims, [&](BoxId box) { return has_share(box); }); };
+    if (restart) await("the box's share of the shards", 500ms, have_shares);
+    if (comes_back || options_.fault == Fault::zone) await_quiet_map();
     settle(episode);
 }
 

@@ -22,12 +22,13 @@ public:
 private:
     void await(std::string_view what, Duration interval, const std::function<bool()>& is_done);
     Episode choose_victims(std::uint32_t turn, const Placement& placement);
+    [[nodiscard]] Episode zone_of(const Episode& of_one_box) const;
     Episode harm_some(std::uint32_t turn);
     Episode black_out();
     void outlast(const Episode& episode);
     void note_moves(Episode& episode);
     [[nodiscard]] bool is_repaired(const Episode& episode) const;
-    void recover(Episode& episode, BoxId victim);
+    void recover(Episode& episode, const std::vector<BoxId>& victims);
     void settle(Episode& episode);
     void await_quiet_map();
     bool is_healthy(bool with_all_boxes);

@@ -24,7 +24,7 @@ void kill_busiest_node(std::vector<pid_t> programs) {
 }  // namespace
 
 bool ends_in_kill(Fault fault) {
-    return fault == Fault::kill || fault == Fault::kill_two || fault == Fault::rejoin;
+    return fault == Fault::kill || fault == Fault::kill_two || fault == Fault::rejoin || fault == Fault::zone;
 }
 
 Testbed::Folder::Folder(const Options& options) : keep_logs_(!options.dir.empty()) {
@@ -48,10 +48,11 @@ Testbed::Folder::~Folder() {
 Testbed::Testbed(const Options& options)
     : fault_(options.fault),
       folder_(options),
-      network_(is_in_network(fault_) ? std::make_unique<Network>(options.boxes) : nullptr),
+      network_(has_private_network(options) ? std::make_unique<Network>(options.boxes) : nullptr),
       ports_(std::size_t{etcd_peer_port + 1} * options.boxes),
       cluster_(plan(options)) {
     if (fault_ == Fault::disk) disk_.emplace(cluster_.data(box_with_loop_disk));
+    if (options.zone_round_trip != Duration{}) network_->part_zones(options.zones, options.zone_round_trip);
     cluster_.start_all();
 }
 
@@ -69,6 +70,8 @@ LocalCluster::Options Testbed::plan(const Options& options) {
                  .module = options.load == Load::grid ? grid_module() : grid_module().replace_filename("relay.so")};
     plan.spec.spares = static_cast<std::uint8_t>(options.spares);
     if (options.journal_bytes != 0) plan.spec.journal_bytes = options.journal_bytes;
+    for (BoxId box = 0; options.zones != 0 && box < options.boxes; ++box)
+        plan.spec.boxes[box].zone = fmt::format("z{}", box % options.zones);
     if (network_) {
         // With addresses of their own, the boxes would each be given the lanes of a whole machine.
         if (options.lanes == 0) plan.spec.lanes = choose_lanes(plan.spec);
@@ -84,14 +87,14 @@ std::optional<BoxId> Testbed::prepared_victim() const {
 }
 
 void Testbed::harm(BoxId box) {
-    if (network_) return network_->impair(box, fault_);
+    if (is_in_network(fault_)) return network_->impair(box, fault_);
     if (disk_) return disk_->freeze();
     if (fault_ == Fault::node) return kill_busiest_node(cluster_.pids(box));
     cluster_.freeze(box);
 }
 
 void Testbed::release(BoxId box) {
-    if (network_) return network_->mend(box);
+    if (is_in_network(fault_)) return network_->mend(box);
     if (disk_) return disk_->thaw();
     if (ends_in_kill(fault_)) return cluster_.kill(box);
     cluster_.thaw(box);

@@ -45,6 +45,14 @@ TEST(Bench, EachOfSeveralKillsIsFollowedByARejoin) {
     }
 }
 
+TEST(Bench, GridIsRightThroughTheLossOfAZone) {
+    const Outcome run =
+        bench({"--nodes=1", "--processes=600", "--rate=4000", "--boxes=6", "--zones=3", "--fault=zone"});
+    ASSERT_EQ(run.status, 0) << run;
+    EXPECT_EQ(run.json().at("faults").at(0).at("boxes").as_array().size(), 2);
+    EXPECT_GT(run.json().at("repair_ms").to_number<double>(), 0);
+}
+
 TEST(Bench, GridIsRightThroughABlackout) {
     const Outcome run = bench({"--boxes=3", "--nodes=1", "--processes=600", "--rate=4000", "--fault=blackout"});
     ASSERT_EQ(run.status, 0) << run;
@@ -148,6 +156,7 @@ TEST(Bench, RefusesAFaultThatTheClusterCannotOutlive) {
     const Outcome run = bench({"--boxes=4", "--fault=kill-two"});
     EXPECT_NE(run.status, 0);
     EXPECT_THAT(run.err, HasSubstr("five boxes"));
+    EXPECT_THAT(bench({"--zones=2", "--fault=zone"}).err, HasSubstr("three zones"));
 }
 
 TEST(Grid, TakesAPlainReadingWithNoSetUp) {
