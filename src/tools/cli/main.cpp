@@ -9,7 +9,7 @@
 #include "base/os/standard_output.hpp"
 #include "host/heap.hpp"
 #include "host/node/node.hpp"
-#include "tools/cli/command_line.hpp"
+#include "tools/cli/run_command_line.hpp"
 #include "tools/cli/terminal.hpp"
 #include "tools/launch/installation.hpp"
 

@@ -1,0 +1,122 @@
+// The options of the commands that run a cluster or a box.
+#include "host/host.hpp"
+#include "io/config/text_file.hpp"
+#include "io/storage/file_system.hpp"
+#include "tools/cli/local_commands.hpp"
+#include "tools/cli/options/command_line.hpp"
+#include "tools/launch/installation.hpp"
+
+namespace tandem::cli {
+namespace {
+
+struct LocalArguments {
+    UpOptions up;
+    std::filesystem::path path;
+    std::filesystem::path data;
+    bool allow_volatile_data = false;
+    std::vector<int> cpus;
+    std::vector<std::string> names;
+    std::vector<std::string> zones;
+    std::uint16_t box_count = 5;
+    std::uint16_t first_port = 7400;
+};
+
+void add_shape(CLI::App& command, LocalArguments& given) {
+    ClusterSpec& spec = given.up.spec;
+    spec.module = grid_module();
+    command.add_option("--dir", given.path, "The cluster's folder")->required()->type_name("DIR");
+    command.add_option("--nodes", spec.nodes, "Nodes on each box")
+        ->check(CLI::Range(1, +most_nodes))
+        ->capture_default_str();
+    command
+        .add_option_function<std::string>(
+            "--module", [&spec](const std::string& file) { spec.module = file; },
+            "The code to start with; by default the grid example")
+        ->type_name("FILE");
+    command.add_option("--shards", spec.shards, "To begin with; by default one for every four nodes, and 40 or more")
+        ->check(CLI::Range(1U, most_shards));
+    command.add_option("--lanes", spec.lanes, "Threads of each host, fixed for life; by default by nodes and cores")
+        ->check(CLI::Range(1, +most_lanes));
+    command
+        .add_option_function<unsigned>(
+            "--spares", [&spec](unsigned count) { spec.spares = static_cast<std::uint8_t>(count); },
+            "Members of each shard beyond three, which only log; by default 2")
+        ->check(CLI::Range(0, 2));
+}
+
+void add_site_etcd(CLI::App& command, LocalArguments& given) {
+    SiteEtcdConfig& etcd = given.up.spec.etcd;
+    CLI::Option* urls =
+        command.add_option("--etcd", etcd.urls, "An etcd of your own, in place of the one that Tandem runs")
+            ->delimiter(',')
+            ->type_name("URL,...");
+    const auto add_file = [&](const char* name, std::string& text, const char* summary) {
+        const auto read = [&text](const std::string& file) { text = read_text_file(file); };
+        return command.add_option_function<std::string>(name, read, summary)->type_name("FILE")->needs(urls);
+    };
+    add_file("--etcd-ca", etcd.keys.ca, "Its authority; by default the system's");
+    CLI::Option* key = add_file("--etcd-key", etcd.keys.private_key, "The key of the boxes' certificate for it");
+    key->needs(add_file("--etcd-certificate", etcd.keys.certificate, "That certificate")->needs(key));
+    CLI::Option* user = command.add_option("--etcd-user", etcd.user, "If its authentication is on")->needs(urls);
+    const auto read_password = [&etcd](const std::string& file) {
+        const std::string text = read_text_file(file);
+        etcd.password = text.substr(0, text.find_first_of("\r\n"));
+        if (etcd.password.empty()) throw std::runtime_error(file + " has no password on its first line");
+    };
+    user->needs(command.add_option_function<std::string>("--etcd-password-file", read_password, "That user's password")
+                    ->type_name("FILE")
+                    ->needs(user));
+}
+
+}  // namespace
+
+void add_local_commands(CommandLine& line) {
+    auto& given = line.keep<LocalArguments>();
+    line.begin_heading("Run a cluster");
+    CLI::App& up = line.command(line.root(), "up", "Start or resume a cluster with all its boxes on this machine", [&] {
+        given.up.spec.boxes = loopback_boxes(given.box_count, given.first_port);
+        given.up.json = line.session().json;
+        return cli::up(ClusterFolder(given.path), given.up);
+    });
+    add_shape(up, given);
+    up.add_option("--boxes", given.box_count, "How many boxes")->capture_default_str();
+    up.add_option("--port", given.first_port, "The first port; each box takes four")->capture_default_str();
+    up.add_flag("--detach", given.up.detach, "Return once the cluster is healthy, and leave it running");
+
+    line.command(line.root(), "down", "Stop the cluster that `up` started",
+                 [&] { return down(ClusterFolder(given.path), line.session().json); })
+        .add_option("--dir", given.path, "The cluster's folder")
+        ->required()
+        ->type_name("DIR");
+
+    CLI::App& init = line.command(line.root(), "init", "Write the configuration and keys of a new cluster", [&] {
+        for (const std::string& box : given.names) given.up.spec.boxes.push_back(parse_box_address(box));
+        for (const std::string& zone : given.zones) assign_zone(given.up.spec.boxes, zone);
+        return cli::init(ClusterFolder(given.path), given.up.spec, line.session().json);
+    });
+    add_shape(init, given);
+    init.add_option("--box", given.names, "Once for each box")->required()->type_name("NAME=ADDRESS:PORT");
+    add_site_etcd(init, given);
+    init.add_option("--zone", given.zones, "Boxes that may fail together share a zone")->type_name("BOX=ZONE");
+    init.add_option("--name", given.up.spec.names, "One more name for the boxes' certificates, such as a balancer's")
+        ->type_name("HOST");
+
+    CLI::App& host =
+        line.command(line.root(), "host", "Run one box. SIGTERM drains it first; SIGINT stops it at once", [&] {
+            BoxConfig config = load_box_config(given.path);
+            config.folder = std::filesystem::absolute(given.path).parent_path();
+            if (!given.cpus.empty()) config.cpus = given.cpus;
+            storage::require_fit_file_system(given.data, given.allow_volatile_data);
+            return run_host(config, std::filesystem::absolute(given.data));
+        });
+    host.add_option("--config", given.path, "The box's .toml file")->required()->type_name("FILE");
+    host.add_option("--data", given.data, "The folder for all that the box stores")->required()->type_name("PATH");
+    host.add_flag("--allow-volatile-data", given.allow_volatile_data,
+                  "Accept a data folder in memory, such as on tmpfs");
+    host.add_option("--cpus", given.cpus, "The processors to keep to, in place of the file's")
+        ->delimiter(',')
+        ->check(CLI::Range(0, CPU_SETSIZE - 1))
+        ->type_name("N,...");
+}
+
+}  // namespace tandem::cli
