@@ -35,7 +35,9 @@ public:
     Results run() {
         note_zones();
         stage_.say(fmt::format("Filling the state of {} processes", options_.processes));
+        results_.before_fill = stage_.latest_usage();
         stage_.start_load();
+        results_.fill_time = steady_now() - results_.before_fill.at;
         stage_.pass(options_.warm_up);
         if (options_.after_trim) await_trim();
         results_.journals_trimmed = are_journals_trimmed();
@@ -87,9 +89,12 @@ private:
         throw std::runtime_error("no trim in ten minutes: raise --rate, lower --journal-bytes or give --no-after-trim");
     }
 
-    // Each fault has an equal part of the run, and comes a third of the way into it.
+    // Each fault has an equal part of the run, and comes a third of the way into it, or else in its first storm.
     [[nodiscard]] Instant time_of_fault(std::uint32_t turn) const {
         const Instant steady_since = turn == 0 ? results_.from : results_.episodes.back().settled;
+        if (options_.storms >= options_.kills)
+            return std::max(stage_.storms()[turn * options_.storms / options_.kills].began + 300ms,
+                            steady_since + 500ms);
         return std::max(results_.from + options_.length * (3 * turn + 1) / (3 * options_.kills), steady_since + 1s);
     }
 

@@ -11,7 +11,6 @@
 #include "bench/wrong_answer.hpp"
 #include "examples/grid/layout.hpp"
 #include "io/config/founding.hpp"
-#include "tools/launch/installation.hpp"
 
 namespace tandem::bench {
 namespace {
@@ -72,7 +71,7 @@ Drill Drills::run(std::uint32_t turn) {
 }
 
 void Drills::run_tandem(std::vector<std::string> arguments) const {
-    arguments.insert(arguments.begin(), {main_program(), "--cluster", ClusterFolder(folder_).cluster_file()});
+    arguments.insert(arguments.begin(), {options_.program, "--cluster", ClusterFolder(folder_).cluster_file()});
     run_tool(arguments);
 }
 
@@ -84,7 +83,7 @@ void Drills::back_up(std::uint32_t turn) const {
 // A module is known by its file's hash, so a line at the end of the file makes the same code a new one.
 void Drills::deploy(std::uint32_t turn) const {
     const std::filesystem::path module = folder_ / "next.so";
-    os::replace_file(module, fmt::format("{}\nversion {}\n", os::read_file(grid_module()), turn));
+    os::replace_file(module, fmt::format("{}\nversion {}\n", os::read_file(module_of(options_.load)), turn));
     run_tandem({"deploy", module});
 }
 

@@ -122,7 +122,7 @@ void Driver::await(const std::function<std::uint64_t()>& missing, const std::fun
 }
 
 void Driver::send_each(std::string_view what, std::size_t count, const std::function<void(std::size_t)>& send) {
-    constexpr std::uint64_t window = 8192;
+    const std::uint64_t window = options_.load == Load::national ? 32'768 : 8192;
     std::size_t next = 0;
     await(
         [&] {
@@ -197,11 +197,39 @@ void Driver::drain(const std::function<std::uint64_t()>& awaited, const std::fun
     publish();
 }
 
-void Driver::acknowledge(const Outcome& outcome, Instant due) {
+void Driver::note_input(Instant due, std::uint64_t messages) {
+    Slot& slot = recent_.at(due);
+    ++slot.inputs;
+    slot.messages += messages;
+    ++sent_;
+    --budget_;
+}
+
+void Driver::note_saved(const Outcome& outcome) {
     if (!outcome.saved()) throw WrongAnswer("an input was not saved: {}", outcome.detail);
+    ++saved_;
+}
+
+void Driver::acknowledge(const Outcome& outcome, Instant due) {
+    note_saved(outcome);
     recent_.note_acknowledgement(due, now_);
     longest_ = std::max(longest_, now_ - due);
-    ++saved_;
+}
+
+void Driver::acknowledge_for_storm(const Outcome& outcome, Instant due) {
+    note_saved(outcome);
+    Duration& longest = recent_.at(due).longest_storm_acknowledgement;
+    longest = std::max(longest, now_ - due);
+}
+
+void Driver::note_storm_record(Instant due) {
+    recent_.at(due).storm_waits.add(steady_now() - due);
+    ++records_;
+}
+
+std::span<const Storm> Driver::storms() const {
+    const std::vector<Storm>* const storms = signals_.storms;
+    return storms == nullptr ? std::span<const Storm>() : *storms;
 }
 
 void Driver::note_record(Instant due, Role of_faulty_box) {

@@ -5,11 +5,13 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <tandem/client.hpp>
 
 #include "bench/consoles.hpp"
 #include "bench/options.hpp"
 #include "bench/popularity.hpp"
+#include "bench/storms.hpp"
 #include "bench/timeline.hpp"
 
 namespace tandem::bench {
@@ -30,6 +32,7 @@ struct Signals {
     std::atomic<Instant> stop{Instant::max()};
     std::atomic<bool> abort{false};
     std::atomic<const Footprint*> footprint{nullptr};
+    std::atomic<const std::vector<Storm>*> storms{nullptr};  // Set once, before measuring.
 
     std::atomic<std::uint32_t> ready{0};
     std::atomic<std::uint64_t> sent{0};
@@ -52,6 +55,7 @@ struct Measurements {
     std::uint64_t client_moves = 0;
     std::uint64_t console_moves = 0;
     std::uint64_t timers_fired = 0;
+    Duration latest_timer{};
 };
 
 class Driver {
@@ -84,14 +88,22 @@ public:
     template <class Message>
     void send(Client& through, std::string_view process, const Message& message, Instant due, std::uint64_t messages) {
         through.send(process, message, [this, due](const Outcome& outcome) { acknowledge(outcome, due); });
-        Slot& slot = recent_.at(due);
-        ++slot.inputs;
-        slot.messages += messages;
-        ++sent_;
-        --budget_;
+        note_input(due, messages);
     }
+    template <class Message>
+    void send_for_storm(Client& through, std::string_view process, const Message& message, Instant due) {
+        through.send(process, message, [this, due](const Outcome& outcome) { acknowledge_for_storm(outcome, due); });
+        note_input(due, 0);
+    }
+    void note_messages(Instant due, std::uint64_t messages) { recent_.at(due).messages += messages; }
+    void note_storm_record(Instant due);
+    // Empty until they are planned.
+    [[nodiscard]] std::span<const Storm> storms() const;
     void note_record(Instant due, Role of_faulty_box);
-    void note_timers(std::uint64_t fired) { measured_.timers_fired += fired; }
+    void note_timers(std::uint64_t fired, Duration latest = {}) {
+        measured_.timers_fired += fired;
+        measured_.latest_timer = std::max(measured_.latest_timer, latest);
+    }
     [[nodiscard]] const Footprint* footprint() const { return signals_.footprint; }
 
     // Messages carry due times as times of day. The offset is fixed, so a stepped clock changes nothing.
@@ -102,6 +114,9 @@ public:
 
 private:
     void acknowledge(const Outcome& outcome, Instant due);
+    void acknowledge_for_storm(const Outcome& outcome, Instant due);
+    void note_saved(const Outcome& outcome);
+    void note_input(Instant due, std::uint64_t messages);
     void poll();
     void rest(Instant until);
     void read_consoles_until(Instant until);
@@ -132,6 +147,7 @@ private:
 };
 
 void run_grid(Driver& driver);
+void run_national(Driver& driver);
 void run_relay(Driver& driver);
 
 }  // namespace tandem::bench

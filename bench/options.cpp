@@ -8,9 +8,11 @@
 
 #include "base/hash.hpp"
 #include "base/os/local_path.hpp"
+#include "bench/national/messages.hpp"
 #include "bench/popularity.hpp"
 #include "bench/relay/messages.hpp"
 #include "examples/grid/layout.hpp"
+#include "tools/launch/installation.hpp"
 
 namespace tandem::bench {
 namespace {
@@ -18,8 +20,13 @@ namespace {
 using namespace std::chrono_literals;
 
 const std::vector<std::string>& load_names() {
-    static const std::vector<std::string> names{"grid",    "relay", "pairs",      "hot",
-                                                "fan-out", "idle",  "interfaces", "consumer"};
+    static const std::vector<std::string> names{"grid", "relay",      "pairs",    "hot",     "fan-out",
+                                                "idle", "interfaces", "consumer", "national"};
+    return names;
+}
+
+const std::vector<std::string>& storm_names() {
+    static const std::vector<std::string> names{"inputs", "timers", "broadcast"};
     return names;
 }
 
@@ -53,6 +60,9 @@ void add_cluster_flags(CLI::App& app, Options& options) {
     for (auto* const flag : {
              app.add_option("--dir", options.dir, "Where to make the cluster's folder; its logs are then kept")
                  ->check(os::check_is_local_path),
+             app.add_option("--program", options.program,
+                            "Run the boxes with this `tandem`, such as an earlier release's")
+                 ->check(CLI::ExistingFile),
              app.add_option("--boxes", options.boxes, "Boxes")->check(CLI::Range(3, 1000)),
              app.add_option("--nodes", options.nodes, "Nodes on each box")->check(CLI::Range(1, 1000)),
              app.add_option("--lanes", options.lanes, "Host threads on each box; 0 as in `tandem up`"),
@@ -73,15 +83,18 @@ void add_cluster_flags(CLI::App& app, Options& options) {
 void add_load_flags(CLI::App& app, Options& options) {
     app.option_defaults()->group("Load");
     app.add_flag("--full")->description(
-        "Default to 25 boxes of 40 nodes, 300,000 processes and 2,000,000 messages a second");
+        "Default to 25 boxes of 40 nodes, 300,000 processes and 2,000,000 messages a second; "
+        "or to 41 million processes for the national load");
     add_choice(app, "--load", options.load, load_names(), "The grid by default");
     app.add_option("--processes", options.processes, "Processes")->check(CLI::Range(1, 100'000'000));
-    app.add_option("--rate", options.rate, "Messages a second. 0, the relay's default, is a closed loop")
+    app.add_option("--rate", options.rate,
+                   "Messages a second. 0, the relay's default, is a closed loop. The national load's follows its size")
         ->check(CLI::Range(0.0, 1e9));
     app.add_option("--window", options.window, "Inputs in flight in a closed loop")->check(CLI::PositiveNumber);
     app.add_option("--skew", options.skew, "Zipf exponent of the choice of meter")->check(CLI::Range(0.0, 4.0));
     const auto state_size = CLI::Range(0, 64 << 20);
-    app.add_option("--state-bytes", options.state_bytes, "State of each process; 0 by default outside the grid")
+    app.add_option("--state-bytes", options.state_bytes,
+                   "State of each process; by default 130 for a national meter, and otherwise 0 outside the grid")
         ->check(state_size);
     app.add_option("--large", options.large, "Processes with large state: one in 10,000")->default_str("");
     app.add_option("--large-bytes", options.large_bytes, "Their state: 256 times the others', at most 4 MiB")
@@ -127,6 +140,15 @@ void add_run_flags(CLI::App& app, Options& options) {
     app.add_option("--backups", options.backups, "The same for whole backups")->check(CLI::Range(0, 1000));
     app.add_option("--deploys", options.deploys, "The same for deploys")->check(CLI::Range(0, 1000));
     app.add_option("--splits", options.splits, "The same for splits of one shard")->check(CLI::Range(0, 1000));
+    auto* const storms = app.add_option("--storms", options.storms,
+                                        "The same for storms, in which a tenth of the national load's meters wake")
+                             ->check(CLI::Range(0, 1000));
+    const auto choose_kind = [&options](const std::string& name) {
+        options.storm_kind = static_cast<StormKind>(std::ranges::find(storm_names(), name) - storm_names().begin());
+    };
+    app.add_option_function<std::string>("--storms-by", choose_kind, "What wakes them; by default each in turn")
+        ->check(CLI::IsMember(storm_names()))
+        ->needs(storms);
     app.add_flag("--after-trim,!--no-after-trim", options.after_trim,
                  "Warm up until every journal has been trimmed; the default with several kills");
     add_time(app, "--patience", options.patience, 1s, "Give up after so many seconds without progress");
@@ -161,6 +183,16 @@ void choose_size(const CLI::App& app, Options& options) {
         by_default("--processes", options.processes, 300'000);
         by_default("--rate", options.rate, 1e6);
     }
+    if (options.load == Load::national) {
+        constexpr double readings_per_meter = 0.08 + 1.0 / national::seconds_between_readings;
+        const std::uint32_t feeders = app.count("--full") != 0 ? 40'000 : 100;
+        by_default("--processes", options.processes, feeders * national::processes_per_feeder);
+        options.processes = substations_of(options) * national::processes_per_feeder;
+        by_default("--state-bytes", options.state_bytes, 130);
+        by_default(
+            "--rate", options.rate,
+            readings_per_meter * messages_per_input(options) * substations_of(options) * national::meters_per_feeder);
+    }
     if (options.load == Load::idle) options.rate = 0;
     by_default("--large", options.large, options.processes / 10'000);
     by_default("--large-bytes", options.large_bytes, 256 * std::min(options.state_bytes, 16U << 10U));
@@ -174,6 +206,7 @@ void choose_size(const CLI::App& app, Options& options) {
         by_default("--patience", options.patience, 300s);
     }
     if (options.demo) by_default("--seconds", options.length, 12s);
+    options.program = options.program.empty() ? main_program() : std::filesystem::absolute(options.program);
     std::random_device entropy;
     by_default("--seed", options.seed, entropy());
     // Parts find each other by their seed.
@@ -182,7 +215,8 @@ void choose_size(const CLI::App& app, Options& options) {
 }
 
 void choose_threads(Options& options) {
-    constexpr double inputs_for_one_thread = 100'000;            // The one that has the busiest meter gets twice that.
+    // In the other loads, the thread that has the busiest meter gets twice its share.
+    const double inputs_for_one_thread = options.load == Load::national ? 250'000 : 100'000;
     constexpr std::uint32_t tls_consoles_for_one_thread = 1000;  // A dead box's all shake hands at once.
     constexpr std::uint32_t threads_for_closed_loop = 6;
     const double for_inputs =
@@ -201,6 +235,7 @@ void check(const Options& options) {
     const auto require = [](bool holds, const char* flag, const char* rule) {
         if (!holds) throw CLI::ValidationError(flag, rule);
     };
+    const bool is_national = options.load == Load::national;
     const bool is_tree = options.load == Load::grid || options.load == Load::relay;
     require(options.rate > 0 || options.load != Load::grid, "--rate", "the grid is an open loop and needs a rate");
     require(!options.grouped || is_tree, "--grouped", "only the grid and the relay are trees");
@@ -213,10 +248,19 @@ void check(const Options& options) {
     const bool is_trial = options.load == Load::interfaces || options.load == Load::consumer;
     require(options.fault == Fault::none || !is_trial, "--fault", "interfaces and consumers are timed without");
     require(options.rate > 0 || options.load != Load::consumer, "--rate", "records are emitted at a given rate");
-    require(options.broadcasts + options.scans + options.backups + options.deploys + options.splits == 0 ||
-                (options.load == Load::grid && options.fault == Fault::none && options.cluster.empty()),
-            "--broadcasts, --scans, --backups, --deploys and --splits",
-            "are for the grid, on the benchmark's own cluster and without a fault");
+    require(
+        options.broadcasts + options.scans + options.backups + options.deploys + options.splits == 0 ||
+            ((options.load == Load::grid || is_national) && options.fault == Fault::none && options.cluster.empty()),
+        "--broadcasts, --scans, --backups, --deploys and --splits",
+        "are for the grid or the national load, on the benchmark's own cluster and without a fault");
+    require(options.broadcasts + options.scans == 0 || !is_national, "--broadcasts and --scans", "are for the grid");
+    require(options.storms == 0 || (is_national && substations_of(options) >= national::regions), "--storms",
+            "are for --load national, with at least 10,260 processes");
+    require(options.storms * 2s <= options.length, "--storms", "each needs two of the run's --seconds");
+    require(options.storms == 0 || options.parts == 1 || options.start_at, "--storms",
+            "parts need --start-at to meet them together");
+    require(!is_national || (lively_share(options) >= 0 && lively_share(options) <= 0.5), "--rate",
+            "the national load takes from 0.004 to 0.6 messages a second for each meter");
     require(options.part < options.parts, "--part", "counts from 0, and must be below --parts");
     require(options.parts <= substations_of(options), "--parts", "each part needs a substation of its own");
     require(options.parts == 1 || (options.load != Load::fan_out && !is_trial), "--parts",
@@ -243,6 +287,10 @@ bool has_private_network(const Options& options) {
     return is_in_network(options.fault) || options.zone_round_trip != Duration{};
 }
 
+std::string_view name_of(StormKind kind) {
+    return storm_names()[static_cast<std::size_t>(kind)];
+}
+
 bool is_closed_loop(const Options& options) {
     return options.rate == 0 && options.load != Load::idle;
 }
@@ -250,13 +298,25 @@ bool is_closed_loop(const Options& options) {
 std::uint32_t substations_of(const Options& options) {
     constexpr std::uint32_t tree = grid::meters_per_substation + grid::feeders_per_substation + 1;
     if (options.load == Load::grid) return std::max(options.processes / tree, 1U);
+    if (options.load == Load::national) return std::max(options.processes / national::processes_per_feeder, 1U);
     return options.load == Load::hot ? 1 : (options.processes - 1) / relay::meters_per_substation + 1;
 }
 
 // The relay counts its input as a message, because the systems that it is compared with do.
 double messages_per_input(const Options& options) {
     if (options.load == Load::fan_out) return 2.0 * options.processes;
+    if (options.load == Load::national) return 1 + 1.0 / national::reports_per_summary;
     return options.load == Load::relay ? 3 : 4;
+}
+
+double lively_share(const Options& options) {
+    const double readings = options.rate / messages_per_input(options);
+    return readings / substations_of(options) / national::meters_per_feeder - 1.0 / national::seconds_between_readings;
+}
+
+std::filesystem::path module_of(Load load) {
+    if (load == Load::grid) return grid_module();
+    return grid_module().replace_filename(load == Load::national ? "national.so" : "relay.so");
 }
 
 std::variant<Options, int> parse_options(int argc, char** argv) {

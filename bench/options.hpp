@@ -10,7 +10,8 @@
 
 namespace tandem::bench {
 
-enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, idle, interfaces, consumer };
+enum class Load : std::uint8_t { grid, relay, pairs, hot, fan_out, idle, interfaces, consumer, national };
+enum class StormKind : std::uint8_t { inputs, timers, broadcast };
 enum class Fault : std::uint8_t { none, kill, kill_two, pause, rejoin, cut, one_way, loss, disk, blackout, node, zone };
 
 inline bool is_in_network(Fault fault) {
@@ -23,6 +24,7 @@ struct Options {
     // The cluster.
     std::filesystem::path cluster;  // Of one that is already running. Otherwise the benchmark starts its own.
     std::filesystem::path dir;
+    std::filesystem::path program;  // The `tandem` that runs the boxes.
     std::uint16_t boxes = 5;
     std::uint16_t nodes = 2;
     LaneId lanes = 0;
@@ -69,6 +71,8 @@ struct Options {
     std::uint32_t backups = 0;
     std::uint32_t deploys = 0;
     std::uint32_t splits = 0;
+    std::uint32_t storms = 0;
+    std::optional<StormKind> storm_kind;  // Otherwise each kind in turn.
     bool after_trim = false;
     Duration patience{30'000'000};
     Duration max_wait{5'000'000};
@@ -87,8 +91,13 @@ std::string_view name_of(Load load);
 std::string_view name_of(Fault fault);
 // Whether each box runs in a network namespace of its own.
 bool has_private_network(const Options& options);
+std::string_view name_of(StormKind kind);
 bool is_closed_loop(const Options& options);
+// The roots of the load's trees, which the generators share out. In the national load they are feeders.
 std::uint32_t substations_of(const Options& options);
 double messages_per_input(const Options& options);
+// The part of the national load's meters that must report every second to make up the rate.
+double lively_share(const Options& options);
+std::filesystem::path module_of(Load load);
 
 }  // namespace tandem::bench

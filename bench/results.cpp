@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "bench/figure_format.hpp"
+#include "bench/national/messages.hpp"
 
 namespace tandem::bench {
 namespace {
@@ -49,14 +50,16 @@ struct Stretch {
 };
 
 std::vector<Stretch> steady_stretches(const Results& results, const std::vector<Episode>& episodes) {
+    std::vector<Stretch> upsets;
+    upsets.reserve(episodes.size() + results.drills.size() + results.storms.size());
+    for (const Episode& episode : episodes) upsets.push_back({episode.felt_from(), episode.settled});
+    for (const Drill& drill : results.drills) upsets.push_back({drill.felt_from(), drill.ended});
+    for (const Storm& storm : results.storms) upsets.push_back({storm.felt_from(), storm.felt_until(results.timeline)});
+    std::ranges::sort(upsets, {}, &Stretch::from);
     std::vector<Stretch> stretches{{results.from, results.to}};
-    for (const Episode& episode : episodes) {
-        stretches.back().to = episode.felt_from();
-        stretches.push_back({episode.settled, results.to});
-    }
-    for (const Drill& drill : results.drills) {
-        stretches.back().to = drill.felt_from();
-        stretches.push_back({drill.ended, results.to});
+    for (const Stretch& upset : upsets) {
+        stretches.back().to = upset.from;
+        stretches.push_back({std::max(upset.to, stretches.back().from), results.to});
     }
     std::erase_if(stretches, [](const Stretch& stretch) { return stretch.to <= stretch.from; });
     return stretches;
@@ -133,6 +136,26 @@ void add_usage(const Options& options, const Results& results, double messages_p
     figures["disk_mib"] = course_of(&Usage::disk_bytes, results.usage);
 }
 
+// Events are inputs and messages. The ordinary timers are left out, since only the audit counts those.
+void add_national(const Options& options, const Results& results, double events_per_second, json::object& figures) {
+    const std::uint32_t meters = substations_of(options) * national::meters_per_feeder;
+    figures.insert({{"meters", meters},
+                    {"state_bytes", options.state_bytes},
+                    {"lively_percent", rounded(100 * lively_share(options))},
+                    {"fill_seconds", rounded(in_seconds(results.fill_time))},
+                    {"audit_seconds", rounded(in_seconds(results.audit_time))},
+                    {"timers_fired", results.measured.timers_fired},
+                    {"latest_timer_ms", milliseconds(results.measured.latest_timer)},
+                    {"events_per_second", std::llround(events_per_second)}});
+    if (!options.cluster.empty()) return;
+    const Usage& last = results.usage.back();
+    const double cores = cores_between(results.usage.front(), last).cluster();
+    const std::uint64_t empty = std::min(results.before_fill.memory_bytes, last.memory_bytes);
+    figures.insert({{"events_per_core_second", std::llround(events_per_second / std::max(cores, 0.01))},
+                    {"memory_bytes_per_meter", last.memory_bytes / meters},
+                    {"added_bytes_per_meter", (last.memory_bytes - empty) / meters}});
+}
+
 // A backlog at the stop was offered but not carried, so the time that it takes beyond a normal wait counts too. Some of
 // that time goes to what the warm-up left behind, so its messages count as well.
 double messages_per_second(const Results& results, const Slot& all) {
@@ -175,11 +198,18 @@ json::object figures_of(const Options& options, const Results& results) {
     const std::vector<Episode> episodes = episodes_of(options, results);
     add_steady_waits(results, steady_stretches(results, episodes), figures);
     add_drills(results.drills, results.timeline, figures);
+    add_storms(results.storms, results.timeline, results.from, figures);
     add_faults(results, episodes, figures);
     figures["client_moves"] = results.measured.client_moves;
     figures["console_moves"] = results.measured.console_moves;
     add_usage(options, results, rate, figures);
-    if (const Duration longest = all.longest_wait().value_or(Duration{}); longest > options.max_wait) {
+    if (options.load == Load::national) {
+        const double inputs_per_message =
+            static_cast<double>(all.inputs) / std::max(static_cast<double>(all.messages), 1.0);
+        add_national(options, results, rate * (1 + inputs_per_message), figures);
+    }
+    const Duration longest = std::max(all.longest_wait().value_or(Duration{}), all.longest_storm_wait());
+    if (longest > options.max_wait) {
         figures["ok"] = false;
         figures["error"] = fmt::format("a client waited {:.2f} s, and the limit is {} s", in_seconds(longest),
                                        in_seconds(options.max_wait));

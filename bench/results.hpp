@@ -17,7 +17,11 @@ struct Results {
     Measurements measured;
     std::vector<Episode> episodes;
     std::vector<Drill> drills;  // A run has these or episodes.
+    std::vector<Storm> storms;
     std::vector<Failover> failovers;
+    Usage before_fill;
+    Duration fill_time{};
+    Duration audit_time{};
     std::map<std::string, std::string> zones;  // By box, for those that name one.
     std::vector<Usage> usage;                  // Each second from `from` to `to`.
     bool journals_trimmed = false;

@@ -13,7 +13,11 @@ std::atomic<bool> interrupted{false};
 
 Measurements generate(const Options& options, const Access& access, Signals& signals, std::uint32_t index) {
     Driver driver(options, access, signals, index);
-    (options.load == Load::grid ? run_grid : run_relay)(driver);
+    if (options.load == Load::national) {
+        run_national(driver);
+    } else {
+        (options.load == Load::grid ? run_grid : run_relay)(driver);
+    }
     return driver.finish();
 }
 
@@ -121,7 +125,12 @@ void Stage::start_load() {
 }
 
 Instant Stage::start_measuring() {
-    const Instant from = next_slot();
+    Instant from = next_slot();
+    if (options_.storms != 0) {
+        from = Timeline(from).align(from + notice_for_storms(options_));
+        storms_ = plan_storms(options_, from);
+        signals_.storms = &storms_;
+    }
     pass_until(from);
     samples_ = {meter_.sample(cluster_)};
     return from;
@@ -138,12 +147,15 @@ void Stage::finish(Results& results) {
     pass_until([this] { return finished_.size() == options_.threads; }, 20ms, Duration::max());
 
     results.timeline = std::move(signals_.timeline);
+    results.storms = storms_;
+    results.audit_time = steady_now() - results.to;
     Measurements& sum = results.measured;
     for (const Measurements& part : finished_) {
         sum.drained = std::max(sum.drained, part.drained);
         sum.client_moves += part.client_moves;
         sum.console_moves += part.console_moves;
         sum.timers_fired += part.timers_fired;
+        sum.latest_timer = std::max(sum.latest_timer, part.latest_timer);
     }
 }
 

@@ -26,6 +26,7 @@ public:
     void withdraw_footprint() { signals_.footprint = nullptr; }
     void publish(Placement placement);
     [[nodiscard]] const Usage& latest_usage() const { return latest_; }
+    [[nodiscard]] const std::vector<Storm>& storms() const { return storms_; }
     void say(std::string_view news) const;
 
     void pass_until(Instant moment);
@@ -35,6 +36,7 @@ public:
 
     // Waits until the state is filled and the readers are attached, then starts the load.
     void start_load();
+    // Plans the storms, and returns when measuring begins.
     Instant start_measuring();
     // Stops the load, and waits for the drain and the audit.
     void finish(Results& results);
@@ -50,6 +52,7 @@ private:
     const LocalCluster* cluster_;
     Signals signals_;
     std::deque<Footprint> footprints_;
+    std::vector<Storm> storms_;
     std::vector<std::future<Measurements>> generators_;
     std::vector<Measurements> finished_;
     UsageMeter meter_;

@@ -62,12 +62,12 @@ Testbed::~Testbed() {
 
 LocalCluster::Options Testbed::plan(const Options& options) {
     LocalCluster::Options plan{.folder = folder_.path()};
-    plan.program = main_program();
+    plan.program = options.program;
     plan.spec = {.boxes = loopback_boxes(options.boxes, ports_.first()),
                  .nodes = options.nodes,
                  .shards = options.shards,
                  .lanes = options.lanes,
-                 .module = options.load == Load::grid ? grid_module() : grid_module().replace_filename("relay.so")};
+                 .module = module_of(options.load)};
     plan.spec.spares = static_cast<std::uint8_t>(options.spares);
     if (options.journal_bytes != 0) plan.spec.journal_bytes = options.journal_bytes;
     for (BoxId box = 0; options.zones != 0 && box < options.boxes; ++box)

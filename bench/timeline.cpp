@@ -69,6 +69,8 @@ void Slot::merge(const Slot& other) {
     bystanders.merge(other.bystanders);
     longest_past_backup = std::max(longest_past_backup, other.longest_past_backup);
     longest_acknowledgement = std::max(longest_acknowledgement, other.longest_acknowledgement);
+    storm_waits.merge(other.storm_waits);
+    longest_storm_acknowledgement = std::max(longest_storm_acknowledgement, other.longest_storm_acknowledgement);
 }
 
 std::optional<Duration> Slot::longest_wait() const {

@@ -42,10 +42,16 @@ struct Slot {
     // Inputs that took over `normal_wait`. The second counts those that were acknowledged that long after this slot.
     std::uint64_t backlog_joined = 0;
     std::uint64_t backlog_left = 0;
+    // The records and acknowledgements of a storm, which are in none of the waits above.
+    Histogram storm_waits;
+    Duration longest_storm_acknowledgement{};
 
     void merge(const Slot& other);
     // For a record, a reply or an acknowledgement. Empty if nothing was awaited.
     [[nodiscard]] std::optional<Duration> longest_wait() const;
+    [[nodiscard]] Duration longest_storm_wait() const {
+        return std::max(storm_waits.longest(), longest_storm_acknowledgement);
+    }
 };
 
 class Timeline {

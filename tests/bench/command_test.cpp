@@ -26,6 +26,21 @@ TEST(Bench, GridIsRightThroughASilentKill) {
     EXPECT_GT(figures.at("console_moves").to_number<int>(), 0);
 }
 
+TEST(Bench, TheNationalLoadIsRightThroughStormsAndAKill) {
+    const Outcome run =
+        support::run_tandem({"bench", "--json", "--load=national", "--nodes=1", "--processes=20520", "--threads=3",
+                             "--warm-up=0", "--seconds=6", "--storms=3", "--fault=kill", "--seed=1", "--max-wait=60"});
+    ASSERT_EQ(run.status, 0) << run;
+    const boost::json::value figures = run.json();
+    const double readings = 20'000 * (0.08 + 1.0 / 300) * figures.at("seconds").to_number<double>();
+    EXPECT_NEAR(figures.at("inputs").to_number<double>(), readings + 2000, 20);
+    EXPECT_GT(figures.at("timers_fired").to_number<int>(), 20 * 6);
+    EXPECT_GT(figures.at("memory_bytes_per_meter").to_number<int>(), 130);
+    ASSERT_EQ(figures.at("storms").as_array().size(), 3);
+    for (const boost::json::value& storm : figures.at("storms").as_array())
+        EXPECT_GT(storm.at("own_p50_ms").to_number<double>(), 0) << storm;
+}
+
 TEST(Bench, AConsumerGetsEveryRecordOverBothInterfaces) {
     const Outcome run = bench({"--load=consumer", "--boxes=3", "--nodes=1", "--processes=1000", "--rate=5000"});
     ASSERT_EQ(run.status, 0) << run;
