@@ -3,6 +3,7 @@
 #include <tandem/asking.hpp>
 #include <tandem/zone.hpp>
 
+#include "script/errors.hpp"
 #include "script/event.hpp"
 
 namespace tandem::script {
@@ -58,7 +59,10 @@ public:
             {"runJobs", &Calls::run_jobs},
             {"throwUnhandled", &Calls::throw_unhandled},
             {"fail", &Calls::fail},
-            {"guard", &Calls::guard},
+            {"callInState", &Calls::call_in_state},
+            {"watchResult", &Calls::watch_copy<&Event::results_of_state_>},
+            {"watchTable", &Calls::watch_copy<&Event::tables_>},
+            {"markAsScratch", &Calls::mark_as_scratch},
         });
         return all;
     }
@@ -295,8 +299,11 @@ private:
         Store& store = writable_store();
         StoreKey key = key_from(store, next());
         detail::Scratch out;
-        Misfit::within([] { return "a Store's value"; },
-                       [&] { ValueWriter(shapes(), out, engine_).write(part_of(store, 1), next()); });
+        Misfit::within(
+            [] { return "a Store's value"; },
+            [&] {
+                ValueWriter(shapes(), out, engine_, ValueWriter::Undeclared::refused).write(part_of(store, 1), next());
+            });
         store.entries[std::move(key)] = out.view();
         return undefined;
     }
@@ -348,16 +355,37 @@ private:
     Value throw_unhandled() { return engine_(tandem_engine_throw_unhandled); }
     Value fail() { throw Trap(next_text()); }
 
-    Value guard() {
-        const Value holder = next();
-        const std::string variable = next_text();
-        for (std::uint32_t place = 0; event_.guarded_ != nullptr; ++place) {
-            const std::uint64_t bytes = engine_(tandem_engine_bytes_of, holder, place);
-            if (bytes == 0) break;
-            const auto address = static_cast<EngineAddress>(bytes);
-            if (std::ranges::count(*event_.guarded_, address, &Guarded::address) == 0)
-                event_.guarded_->push_back({address, static_cast<std::uint32_t>(bytes >> 32U), variable});
+    // What must not change.
+
+    // A replay skips the function, so it must leave no trace but on the process. The module's variables are checked on
+    // both sides, since a value could pass through one that is as it was by the end of the event.
+    Value call_in_state() {
+        const Value function = next();
+        const Value process = next();
+        const Value context = next();
+        event_.require_variables_unchanged("an async handler");
+        Watch in_reach;
+        in_reach.add(engine_, function);
+        const std::uint64_t promises = engine_(tandem_engine_unfinished_promises);
+        const Value result = engine_.call(function, undefined, process, context);
+        event_.require_variables_unchanged("ctx.state");
+        if (const auto way = in_reach.find_change(engine_.machine())) {
+            throw Trap("ctx.state changed " + name_of(engine_, way->variable) +
+                       ", which would be forgotten at the next await. Return the value");
         }
+        if (engine_(tandem_engine_unfinished_promises) != promises)
+            throw Trap("ctx.state left a promise unfinished, whose work would be forgotten. It cannot wait");
+        return result;
+    }
+
+    template <Watch Event::*Copies>
+    Value watch_copy() {
+        (event_.*Copies).add(engine_, next());
+        return undefined;
+    }
+
+    Value mark_as_scratch() {
+        engine_(tandem_engine_mark_as_scratch, next());
         return undefined;
     }
 

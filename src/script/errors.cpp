@@ -10,14 +10,12 @@ constexpr std::size_t most_lines = 5;
 // The lines of the calls that led to an error, from the innermost.
 class Trace {
 public:
-    explicit Trace(const Plan& plan) : plan_(plan) {}
+    explicit Trace(const Program& program) : program_(program) {}
 
     void add(std::uint32_t line, std::uint32_t column) {
-        const auto next = std::ranges::upper_bound(plan_.origins, std::pair(line, column), {}, [](const Origin& each) {
-            return std::pair(each.line, each.column);
-        });
-        if (next == plan_.origins.begin() || next[-1].source_line == 0 || lines_.size() == most_lines) return;
-        std::string place = plan_.files[next[-1].file] + ":" + std::to_string(next[-1].source_line);
+        const Origin* const origin = program_.origin_at(line, column);
+        if (origin == nullptr || origin->source_line == 0 || lines_.size() == most_lines) return;
+        std::string place = program_.plan.files[origin->file].name + ":" + std::to_string(origin->source_line);
         if (lines_.empty() || lines_.back() != place) lines_.push_back(std::move(place));
     }
 
@@ -41,7 +39,7 @@ public:
     }
 
 private:
-    const Plan& plan_;
+    const Program& program_;
     std::vector<std::string> lines_;
 };
 
@@ -54,7 +52,7 @@ bool is_write_to_frozen_object(std::string_view text) {
 
 std::string explain_exception(const Program& program, const Engine& engine, std::string_view place) {
     const Value exception = engine(tandem_engine_take_exception);
-    Trace trace(program.plan);
+    Trace trace(program);
     std::string text = "a value that cannot be shown was thrown";
     try {
         text = engine.text_of(exception);
@@ -67,9 +65,24 @@ std::string explain_exception(const Program& program, const Engine& engine, std:
            ". Only a process's declared fields last to the next event, so the module's variables and tables are frozen";
 }
 
+std::string name_of(const Engine& engine, EngineName variable) {
+    return engine.text_of(engine(tandem_engine_string_of_name, variable));
+}
+
+std::string explain_change(const Program& program, const Engine& engine, Watch::Way way, std::string_view place) {
+    const File* const file = program.file_at(way.line);
+    const bool is_of_package = file != nullptr && !file->package.empty();
+    std::string text = way.variable == 0 ? "a class, or one of the language's own objects,"
+                                         : "what the module's variable " + name_of(engine, way.variable) + " holds";
+    text.append(" was changed in ").append(place).append(", and would be forgotten. ");
+    if (file != nullptr) text += "See " + file->name + ". ";
+    return text + "Keep it in a field of the process. If it is only a cache, say so with " +
+           (is_of_package ? "scratchPackage(\"" + file->package + "\")" : "scratch(...)");
+}
+
 std::string explain_trap(const Program& program, const Engine& engine, const Trap& trap, std::string_view place) {
     constexpr std::uint32_t most_calls = 50;
-    Trace trace(program.plan);
+    Trace trace(program);
     // The calls' frames lie on the engine's stack, which this must not write over.
     Machine& machine = engine.machine();
     machine.refuel(program.image);

@@ -34,8 +34,7 @@ Event::Event(const Program& program, Machine& machine, abi::Context* node)
     if (node != nullptr) clock_ms_ = static_cast<std::int64_t>(node->now_us / us_per_ms);
 }
 
-Event::Event(const Program& program, Machine& machine, std::vector<Guarded>* guarded)
-    : program_(program), engine_(machine), guarded_(guarded) {
+Event::Event(const Program& program, Machine& machine) : program_(program), engine_(machine), is_loading_(true) {
     machine.raw()->host = this;
 }
 
@@ -57,11 +56,17 @@ void Event::explain_failure(std::string_view place) const {
 }
 
 void Event::require_variables_unchanged(std::string_view place) const {
-    if (guarded_ != nullptr) return;
-    for (const Guarded& guarded : program_.guarded) {
-        if (!engine_.machine().has_changed(program_.image, guarded.address, guarded.size)) continue;
-        throw std::runtime_error("what the module's variable " + guarded.variable + " holds was changed in " +
-                                 std::string(place) + ", and would be forgotten. Keep it in a field of the process");
+    if (!is_loading_ && !engine_.machine().has_changed(program_.image)) return;
+    if (const auto way = program_.variables.find_change(engine_.machine()))
+        throw std::runtime_error(explain_change(program_, engine_, *way, place));
+}
+
+void Event::require_copies_unchanged() const {
+    if (tables_.find_change(engine_.machine())) throw Trap("a table is read-only, and was changed");
+    if (results_of_state_.find_change(engine_.machine())) {
+        throw Trap(
+            "a result of ctx.state was changed, which does not change the process. Change the process inside "
+            "ctx.state, or make a copy of your own, as in [...result]");
     }
 }
 
@@ -112,7 +117,10 @@ void Event::take_state(State& state, Value object) {
     const std::size_t fields = state.field_count(shapes);
     detail::Scratch out;
     Misfit::within([&] { return type.name; },
-                   [&] { ValueWriter(shapes, out, engine_).write_fields(state.type, fields, object); });
+                   [&] {
+                       ValueWriter(shapes, out, engine_, ValueWriter::Undeclared::refused)
+                           .write_fields(state.type, fields, object);
+                   });
     state.fields = out.view();
     for (std::size_t place = 0; place < state.stores.size() - (program_.has_flows(state) ? 1 : 0); ++place) {
         const Value field = engine_.get(object, shapes.field_names[state.type][fields + place]);

@@ -12,8 +12,8 @@ class Event {
 public:
     // Rewinds the machine. Without a node, the script can reach nothing but the states that it is given.
     Event(const Program& program, Machine& machine, abi::Context* node);
-    // While the program loads, with the list that its variables are added to.
-    Event(const Program& program, Machine& machine, std::vector<Guarded>* guarded);
+    // While the program loads.
+    Event(const Program& program, Machine& machine);
     Event(const Event&) = delete;
     Event& operator=(const Event&) = delete;
     ~Event() = default;
@@ -30,6 +30,7 @@ public:
         try {
             body();
             require_variables_unchanged(place);
+            require_copies_unchanged();
         } catch (...) {
             explain_failure(place);
         }
@@ -52,6 +53,7 @@ private:
 
     [[noreturn]] void explain_failure(std::string_view place) const;
     void require_variables_unchanged(std::string_view place) const;
+    void require_copies_unchanged() const;
     void attend(const Class& its_class, State& state);
     Value make_object(State& state, std::size_t first_store, Value prototype);
     std::size_t open_stores(State& state, bool is_of_table = false);
@@ -63,11 +65,13 @@ private:
     const Program& program_;
     const Engine engine_;
     abi::Context* node_ = nullptr;
-    std::vector<Guarded>* guarded_ = nullptr;
+    bool is_loading_ = false;
     const Class* class_ = nullptr;
     State* state_ = nullptr;
     std::vector<OpenStore> stores_;  // The script knows each by its place. Those of `state_` come first.
     std::optional<double> clock_ms_;
+    Watch results_of_state_;
+    Watch tables_;
 };
 
 }  // namespace tandem::script

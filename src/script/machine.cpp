@@ -21,6 +21,17 @@ char* memory_of(TandemMachine* machine) {
     return reinterpret_cast<char*>(machine + 1);
 }
 
+constexpr std::size_t stride = sizeof(__m128i);
+
+__m128i load_stride(const void* from) {
+    return _mm_loadu_si128(static_cast<const __m128i*>(from));
+}
+
+// A bit for each of `stride` cards.
+unsigned dirty_among(const TandemMachine* machine, std::size_t first) {
+    return _mm_movemask_epi8(_mm_cmpgt_epi8(load_stride(machine->dirty + first), _mm_setzero_si128()));
+}
+
 void run_in_new_memory(std::size_t capacity, const std::function<void(Machine&)>& use) {
     std::size_t room = alignof(TandemMachine) + sizeof(TandemMachine) + capacity + Machine::spare_bytes;
     const std::unique_ptr<void, decltype(&std::free)> block(std::calloc(room, 1), &std::free);
@@ -31,6 +42,15 @@ void run_in_new_memory(std::size_t capacity, const std::function<void(Machine&)>
 }
 
 }  // namespace
+
+void Image::guard(EngineAddress address, std::uint32_t size) {
+    const auto set = [](std::vector<std::uint16_t>& bits, std::size_t first, std::size_t last) {
+        for (std::size_t place = first; place <= last; ++place) bits[place / stride] |= 1U << (place % stride);
+    };
+    const std::size_t last = address + size - 1;
+    set(guarded_bytes, address, last);
+    set(guarded_cards, (address - Machine::spare_bytes) / machine_card_bytes, last / machine_card_bytes);
+}
 
 Machine::Machine(void* place, std::size_t capacity) : state_(static_cast<TandemMachine*>(place)) {
     state_->capacity = capacity;
@@ -54,7 +74,11 @@ Image Machine::take_image(EngineAddress used) {
     constexpr std::size_t room_for_a_usual_event = machine_page_bytes / 2;
     if (state_->size < used + room_for_a_usual_event) tandem_machine_grow(state_, 1);
     const std::string_view bytes(memory_of(state_), state_->size + spare_bytes);
-    return {std::hash<std::string_view>()(bytes) | 1U, state_->stack_pointer, {bytes.begin(), bytes.end()}};
+    return {std::hash<std::string_view>()(bytes) | 1U,
+            state_->stack_pointer,
+            {bytes.begin(), bytes.end()},
+            std::vector<std::uint16_t>(state_->size / stride),
+            std::vector<std::uint16_t>(state_->size / machine_card_bytes / stride)};
 }
 
 void Machine::rewind(const Image& image) {
@@ -67,17 +91,16 @@ void Machine::rewind(const Image& image) {
         std::memset(state_->dirty, 0, cards);
         state_->image = image.id;
     }
-    for (std::size_t first = 0; first < cards; first += sizeof(__m128i)) {
-        auto* const marks = reinterpret_cast<__m128i*>(state_->dirty + first);
-        const auto dirty = static_cast<unsigned>(_mm_movemask_epi8(_mm_cmpgt_epi8(*marks, _mm_setzero_si128())));
+    for (std::size_t first = 0; first < cards; first += stride) {
+        const unsigned dirty = dirty_among(state_, first);
         if (dirty == 0) continue;
         for (unsigned left = dirty; left != 0; left &= left - 1) {
             const std::size_t at = (first + std::countr_zero(left)) * machine_card_bytes;
-            for (std::size_t done = 0; done < machine_card_bytes; done += sizeof(__m128i))
-                std::memcpy(memory + at + done, &image.bytes[at + done], sizeof(__m128i));
+            for (std::size_t done = 0; done < machine_card_bytes; done += stride)
+                std::memcpy(memory + at + done, &image.bytes[at + done], stride);
             std::memcpy(memory + at + machine_card_bytes, &image.bytes[at + machine_card_bytes], spare_bytes);
         }
-        *marks = _mm_setzero_si128();
+        std::memset(state_->dirty + first, 0, stride);
     }
     std::memset(memory + size, 0, spare_bytes);
     state_->size = size;
@@ -90,11 +113,22 @@ void Machine::refuel(const Image& image) {
     state_->stack_pointer = image.stack_pointer;
 }
 
-bool Machine::has_changed(const Image& image, EngineAddress address, std::uint32_t size) const {
-    const std::size_t first = address / machine_card_bytes;
-    if (std::memchr(state_->dirty + first, 1, (address + size) / machine_card_bytes - first + 1) == nullptr)
-        return false;
-    return read(address, size) != std::string_view(&image.bytes[address], size);
+bool Machine::has_changed(const Image& image) const {
+    const char* const memory = memory_of(state_);
+    unsigned changed = 0;
+    for (std::size_t group = 0; group < image.guarded_cards.size(); ++group) {
+        if (image.guarded_cards[group] == 0) continue;
+        const std::size_t first = group * stride;
+        for (unsigned left = dirty_among(state_, first) & image.guarded_cards[group]; left != 0; left &= left - 1) {
+            const std::size_t start = (first + std::countr_zero(left)) * machine_card_bytes;
+            // A write may have reached into the next card. The image ends with unused room, so there is one.
+            for (std::size_t at = start; at <= start + machine_card_bytes; at += stride) {
+                const __m128i same = _mm_cmpeq_epi8(load_stride(memory + at), load_stride(&image.bytes[at]));
+                changed |= ~static_cast<unsigned>(_mm_movemask_epi8(same)) & image.guarded_bytes[at / stride];
+            }
+        }
+    }
+    return changed != 0;
 }
 
 std::string_view Machine::read(EngineAddress address, std::size_t size) const {

@@ -22,9 +22,14 @@ struct Trap : std::runtime_error {
 };
 
 struct Image {
+    // Makes Machine::has_changed look at these bytes.
+    void guard(EngineAddress address, std::uint32_t size);
+
     std::uint64_t id = 0;  // A hash of the bytes, and never zero.
     std::uint32_t stack_pointer = 0;
     std::vector<char> bytes;
+    std::vector<std::uint16_t> guarded_bytes;  // A bit for each byte.
+    std::vector<std::uint16_t> guarded_cards;  // A bit for each card from which a write can reach such a byte.
 };
 
 class Machine {
@@ -43,7 +48,8 @@ public:
     // `used` is the end of the engine's heap.
     [[nodiscard]] Image take_image(EngineAddress used);
     void rewind(const Image& image);
-    [[nodiscard]] bool has_changed(const Image& image, EngineAddress address, std::uint32_t size) const;
+    // Whether a guarded byte differs. It looks only at the cards that were written to.
+    [[nodiscard]] bool has_changed(const Image& image) const;
 
     // An address from the engine is checked like any other.
     [[nodiscard]] std::string_view read(EngineAddress address, std::size_t size) const;

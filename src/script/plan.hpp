@@ -88,6 +88,13 @@ struct Origin {
 };
 TANDEM_FIELDS(Origin, line, column, file, source_line)
 
+struct File {
+    std::string name;
+    std::string package;      // Empty for the user's own files.
+    bool is_scratch = false;  // What its code keeps may be forgotten.
+};
+TANDEM_FIELDS(File, name, package, is_scratch)
+
 // The types that Tandem itself needs.
 struct OwnTypes {
     TypeId timer = 0;
@@ -110,7 +117,7 @@ struct Plan {
     std::vector<MessageHookPlan> message_hooks;
     bool reads_caller = false;
     std::string code;
-    std::vector<std::string> files;
+    std::vector<File> files;
     std::vector<Origin> origins;  // In order.
 };
 TANDEM_FIELDS(Plan, shapes, own, processes, sendable, emitted, tables, services, message_hooks, reads_caller, code,

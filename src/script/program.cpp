@@ -32,8 +32,8 @@ void load(Program& program, Machine& machine) {
     const Engine engine(machine);
     machine.initialize();
     program.image.stack_pointer = machine.raw()->stack_pointer;
-    program.guarded.clear();
-    Event loading(program, machine, &program.guarded);
+    program.variables = {};
+    Event loading(program, machine);
     loading.run("the module's top level", [&] {
         engine(tandem_engine_start);
         intern_names(program.shapes, engine);
@@ -46,10 +46,19 @@ void load(Program& program, Machine& machine) {
         program.close_store = engine.get(program.runtime, "closeStore");
         program.start_flow = engine.get(program.runtime, "startFlow");
         program.resume_flow = engine.get(program.runtime, "resumeFlow");
+        loading.settle_promises();
+        program.variables.add(engine, program.runtime, [&](std::uint32_t line) {
+            const File* const file = program.file_at(line);
+            return file != nullptr && file->is_scratch;
+        });
+    });
+    // A constructor runs once for all of its class's processes, so it must not count them either.
+    loading.run("a constructor", [&] {
         find_classes(program, loading, engine);
         loading.settle_promises();
     });
     program.image = machine.take_image(engine(tandem_engine_settle));
+    program.variables.guard_in(program.image);
 }
 
 }  // namespace
@@ -63,6 +72,17 @@ Program::Program(std::string_view encoded_plan) {
     Machine::borrow(for_the_engine_itself + for_each_byte_of_code * plan.code.size(),
                     [&](Machine& machine) { load(*this, machine); });
     plan.code = std::string();
+}
+
+const Origin* Program::origin_at(std::uint32_t line, std::uint32_t column) const {
+    const auto next = std::ranges::upper_bound(plan.origins, std::pair(line, column), {},
+                                               [](const Origin& each) { return std::pair(each.line, each.column); });
+    return next == plan.origins.begin() ? nullptr : &next[-1];
+}
+
+const File* Program::file_at(std::uint32_t line) const {
+    const Origin* const origin = origin_at(line, UINT32_MAX);
+    return origin == nullptr ? nullptr : &plan.files[origin->file];
 }
 
 }  // namespace tandem::script

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "script/state.hpp"
+#include "script/watch.hpp"
 
 namespace tandem::script {
 
@@ -11,13 +12,6 @@ struct Class {
     Value prototype = undefined;
     std::vector<Value> handlers;  // As in the plan. A hook is rare, and is looked up by its name.
     State initial;
-};
-
-// Memory that a module's variable holds, and that freezing an object cannot protect.
-struct Guarded {
-    EngineAddress address = 0;
-    std::uint32_t size = 0;
-    std::string variable;
 };
 
 struct Program {
@@ -31,11 +25,15 @@ struct Program {
         return !state.stores.empty() && state.stores.back().type == plan.own.flows;
     }
 
+    // Of a place in the bundle. Null for what the bundler has put before all files.
+    [[nodiscard]] const Origin* origin_at(std::uint32_t line, std::uint32_t column) const;
+    [[nodiscard]] const File* file_at(std::uint32_t line) const;
+
     Plan plan;  // Without its shapes, and its code.
     Shapes shapes;
     std::vector<std::uint32_t> fingerprints;  // For each type that is a message or a table.
     std::vector<Class> classes;
-    std::vector<Guarded> guarded;
+    Watch variables;  // All in the image that an event can reach, and must not change.
     Image image;
 
     // What runtime/main.ts returns, and some of its members.

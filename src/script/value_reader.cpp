@@ -111,7 +111,7 @@ Value ValueReader::read_typed_array(const Shape& item) {
     if (engine_ == nullptr) return undefined;
     const Engine& engine = *engine_;
     const Value array = Engine::checked(engine(tandem_engine_new_typed_array, kind_of_typed_array(item.type), length));
-    engine.machine().write(static_cast<EngineAddress>(engine(tandem_engine_bytes_of, array, 0)), bytes);
+    engine.machine().write(static_cast<EngineAddress>(engine(tandem_engine_bytes_of, array)), bytes);
     return array;
 }
 

@@ -131,10 +131,25 @@ void ValueWriter::write_float(const Shape& shape, Value value) {
 void ValueWriter::write_fields(TypeId type, std::size_t count, Value object) {
     const std::vector<description::Part>& fields = shapes_[type].type.parts;
     if (fields.empty()) detail::put(out_, false);
+    std::size_t declared = fields.size() - count;
     for (std::size_t place = 0; place < count; ++place) {
         const Value value = engine_.get(object, shapes_.field_names[type][place]);
         Misfit::within([&] { return "." + fields[place].name; }, [&] { write(fields[place].type, value); });
+        if (value != undefined) ++declared;
         engine_.release(value);
+    }
+    if (undeclared_ == Undeclared::refused && engine_(tandem_engine_count_defined, object) > declared)
+        require_declared(shapes_[type], object);
+}
+
+void ValueWriter::require_declared(const Shape& shape, Value object) const {
+    const Value entries = Engine::checked(engine_(tandem_engine_flatten, object));
+    for (std::size_t place = 0; place < engine_(tandem_engine_length_of, entries); place += 2) {
+        const std::string name = engine_.text_of(engine_.item(entries, place));
+        if (engine_.item(entries, place + 1) != undefined &&
+            std::ranges::count(shape.type.parts, name, &description::Part::name) == 0)
+            throw Misfit("an object with only its declared fields",
+                         "one with the field " + name + ", which would be forgotten");
     }
 }
 
@@ -143,7 +158,7 @@ void ValueWriter::write_items(const Shape& shape, Value value) {
     const Kind kind = shape.type.kind;
     const std::vector<description::Part>& parts = shape.type.parts;
     if (shape.form == Form::typed_array) {
-        const std::string_view bytes = engine_.bytes_at(engine_(tandem_engine_bytes_of, value, 0));
+        const std::string_view bytes = engine_.bytes_at(engine_(tandem_engine_bytes_of, value));
         detail::put_varint(out_, bytes.size() / shapes_[parts[0].type].type.size);
         return detail::put_bytes(out_, bytes.data(), bytes.size());
     }

@@ -82,8 +82,13 @@ private:
 
 class ValueWriter {
 public:
-    ValueWriter(const Shapes& shapes, abi::Output& out, const Engine& engine)
-        : shapes_(shapes), out_(out), engine_(engine) {}
+    // What becomes of an object's fields that its type does not have. A message's type says what to send, but a state
+    // must come back as it was left.
+    enum class Undeclared : bool { left_out, refused };
+
+    ValueWriter(const Shapes& shapes, abi::Output& out, const Engine& engine,
+                Undeclared undeclared = Undeclared::left_out)
+        : shapes_(shapes), out_(out), engine_(engine), undeclared_(undeclared) {}
 
     void write(TypeId type, Value value, Width width = Width::compact);
     // A misfit's path begins with the type's name.
@@ -94,6 +99,7 @@ private:
     [[noreturn]] void refuse(const Shape& shape, Value value) const;
     [[nodiscard]] bool has_kind(const Shape& shape, Value value) const;
     [[nodiscard]] bool is_choice(const Shape& shape, Value value) const;
+    void require_declared(const Shape& shape, Value object) const;
     void write_integer(const Shape& shape, Value value, Width width);
     void write_float(const Shape& shape, Value value);
     void write_items(const Shape& shape, Value value);
@@ -102,6 +108,7 @@ private:
     const Shapes& shapes_;
     abi::Output& out_;
     const Engine& engine_;
+    Undeclared undeclared_;
     std::size_t depth_ = 0;
 };
 

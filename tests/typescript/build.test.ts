@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { buildFile, buildText, read, readManual } from "./support.js";
 
-const head = `import { Store, type Context, type Flow, type Int } from "tandem"; interface Go { n: Int }\n`;
+const head = `import { scratchPackage, Store, type Context, type Flow, type Int } from "tandem"; interface Go { n: Int }\n`;
 const handler = "onGo(ctx: Context, go: Go) {}";
 const withField = (field: string): string => `export class P { ${field}; ${handler} }`;
 const withBody = (body: string): string => `export class P { onGo(ctx: Context, go: Go) { ${body} } }`;
@@ -27,6 +27,11 @@ const refused: [string, RegExp][] = [
     [withBody("ctx.emit<Partial<Go>>({});"), /:2: a message needs one named interface/],
     [withBody("ctx.emit({ n: 1 });"), /:2: a message needs one named interface/],
     [`let count = 0; ${withBody("count += go.n;")}`, /:2: count is a variable of the module/],
+    [
+        `const ids = [1, 2].values(); ${withField("id = Number(ids.next().value)")}`,
+        /ids holds was changed in a constructor/,
+    ],
+    [`scratchPackage("absent"); ${withField("")}`, /:2: the program uses no package "absent"/],
     [`const began = Date.now(); ${withField("")}`, /the clock exists only inside a handler, at text\d+\.ts:2/],
     [`import "node:fs"; ${withField("")}`, /:2: Could not resolve "node:fs"\. A process has nothing of Node/],
     [

@@ -8,7 +8,17 @@ write(
     "node_modules/shouting/index.js",
     "const seen = {}; exports.shout = (text) => (seen[text] ??= text.toUpperCase());",
 );
+// One that keeps what must not be forgotten.
+write(
+    "node_modules/keeping/index.d.ts",
+    "export function uniqueId(): number; export class Queue { enqueue(item: number): void }",
+);
+write(
+    "node_modules/keeping/index.js",
+    "let lastId = 0; export const uniqueId = () => ++lastId; export class Queue { items = []; enqueue(item) { this.items.push(item); } }",
+);
 const cluster = await TestCluster.start(await buildFile("faults.ts"));
+await cluster.setTable("curve", { points: [1] });
 
 const at = (text: string): string => `at ${placeOf("faults.ts", text)}`;
 const handler = `in onTry ${at("onTry(ctx: Context")}`;
@@ -26,7 +36,18 @@ parks("probe", "throw", `RangeError: nothing to divide by, at helper.ts:2, from 
 parks("probe", "object", "is read-only", at("object:"), "the module's variables and tables are frozen");
 parks("probe", "map", "seen is read-only", at("map:"));
 parks("probe", "typed", `variable samples holds was changed ${handler}`);
-parks("probe", "closure", `variable nextNumber holds was changed ${handler}`);
+parks("probe", "closure", `variable count holds was changed ${handler}`, "See faults.ts");
+parks("probe", "private", `variable ownSecret holds was changed ${handler}`, "scratch(...)");
+parks("probe", "instance", "variable ownQueue holds was changed", 'scratchPackage("keeping")');
+parks("probe", "generator", "variable ownNumbers holds was changed");
+parks("probe", "captured", "variable inner holds was changed");
+parks("probe", "lastIndex", "variable letters holds was changed");
+parks("probe", "borrowed", "variable seen holds was changed");
+parks("probe", "counter", "variable lastId holds was changed", 'scratchPackage("keeping")');
+parks("probe", "builtIn", `one of the language's own objects, was changed ${handler}`);
+parks("probe", "table", `a table is read-only, and was changed, ${handler}`);
+parks("probe", "wider", "Probe.link must be an object with only its declared fields", "the field weight");
+parks("probe", "stored", "a Store's value must be an object with only its declared fields", at("stored:"));
 parks("probe", "static", "'made' is read-only", at("static:"));
 parks("probe", "global", "not extensible", at("global:"));
 parks("probe", "undeclared", "not extensible", at("undeclared:"));
@@ -53,6 +74,25 @@ parks("sleeper", "leak by closure", "ctx.state changed count, which would be for
 parks("sleeper", "leak by alias", "ctx.state changed rows", at("by alias"));
 parks("sleeper", "leak by argument", "ctx.state changed tally", at("by argument"));
 parks("sleeper", "leak by this", "ctx.state changed this", at("raiseIn(ctx:"));
+for (const [how, variable] of Object.entries({
+    ...{ "#private": "secret", package: "queue", generator: "numbers", iterator: "items", keys: "keys", size: "many" },
+    ...{ "foreign closure": "inner", "reused address": "inner", bytes: "bytes", date: "day", "weak set": "weak" },
+})) {
+    parks("sleeper", `leak by ${how}`, `ctx.state changed ${variable},`, at(`leak by ${how}`));
+}
+parks("sleeper", "leak by module", "variable inner holds was changed in ctx.state");
+parks("sleeper", "copy", "a result of ctx.state was changed, which does not change the process");
+parks("sleeper", "async", "ctx.state left a promise unfinished", at('=== "async"'));
+parks("sleeper", "rejected", "ctx.state left a promise unfinished", at('=== "rejected"'));
+
+test("ctx.state may use a handler's values in any way that leaves them as they are", async () => {
+    await cluster.submit("sleeper/user", "Try", { what: "uses" });
+    await cluster.runFor(3000);
+    assert.equal(await cluster.whyParked("sleeper/user"), null);
+    assert.deepEqual(await cluster.output("sleeper/user", "Done"), [
+        { text: "a,1,6,bb,object,9000,1,true,true,true,A" },
+    ]);
+});
 
 test("ctx.state may read a handler's large variables, and name those that are declared later", async () => {
     await cluster.submit("sleeper/reader", "Try", { what: "reads" });
@@ -67,6 +107,7 @@ async function attempt(what: string): Promise<string> {
 test("after all those faults the engine is as new", async () => {
     assert.deepEqual([await attempt("cache"), await attempt("cache")], ["1", "1"]);
     assert.deepEqual([await attempt("package"), await attempt("deep")], ["QUIET", "500"]);
+    assert.equal(await attempt("reads"), "x-x,3,0,a");
     assert.notEqual(await attempt("random"), await attempt("random"));
 });
 

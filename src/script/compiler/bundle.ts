@@ -3,6 +3,7 @@ import { readFileSync, realpathSync } from "node:fs";
 import { builtinModules } from "node:module";
 import path from "node:path";
 import type * as Esbuild from "esbuild";
+import type TS from "typescript";
 import type { Outline } from "../runtime/host.js";
 import type { Bundle, Origin } from "./plan.js";
 import type { Source } from "./source.js";
@@ -64,7 +65,7 @@ function explain({ text, location }: Esbuild.Message, folder: string): string {
     return place + text + (isOfNode ? ". A process has nothing of Node: no files, sockets or clock of its own" : "");
 }
 
-export async function bundle(source: Source, outline: Outline): Promise<Bundle> {
+export async function bundle(source: Source, outline: Outline, scratchPackages: Map<string, TS.Node>): Promise<Bundle> {
     const folder = path.dirname(source.file);
     const entry = [
         `import { start } from "tandem";`,
@@ -90,5 +91,13 @@ export async function bundle(source: Source, outline: Outline): Promise<Bundle> 
         result.outputFiles.find((file) => file.path.endsWith(ending))?.text ?? "";
     const map = JSON.parse(output(".map")) as { sources: string[]; mappings: string };
     const isUsers = map.sources.map((file) => !file.startsWith("tandem:") && file !== "<stdin>");
-    return { code: output(".js"), files: map.sources, origins: originsIn(map.mappings, isUsers) };
+    const files = map.sources.map((name, place) => {
+        const itsPackage = /.*node_modules\/((?:@[^/]+\/)?[^/]+)/.exec(name)?.[1] ?? "";
+        return { name, package: itsPackage, isScratch: !isUsers[place] || scratchPackages.has(itsPackage) };
+    });
+    for (const [name, call] of scratchPackages) {
+        if (name === "" || !files.some((file) => file.package === name))
+            source.fail(call, `the program uses no package "${name}"`);
+    }
+    return { code: output(".js"), files, origins: originsIn(map.mappings, isUsers) };
 }

@@ -4,7 +4,7 @@ import { typeMark, type Plan, type TypeId } from "./plan.js";
 import type { Shapes } from "./shapes.js";
 import { forEachNode, type Source } from "./source.js";
 import { ts } from "./tools.js";
-import { requireNothingLeavesState, variablesInReachOfState } from "./writes.js";
+import { requireNothingLeavesState } from "./writes.js";
 
 export class Calls {
     readonly sendable = new Set<TypeId>();
@@ -15,6 +15,7 @@ export class Calls {
     readonly tables: Plan["tables"] = [];
     readonly services: Plan["services"] = [];
     readonly messageHooks: Plan["messageHooks"] = [];
+    readonly scratchPackages = new Map<string, TS.Node>();
     readonly used = new Set<string>();
 
     constructor(
@@ -56,9 +57,10 @@ export class Calls {
         if (message) return [mark(message, this.sendable)];
         if (record) return [mark(record, this.emitted)];
         if (hook) return [this.addMessageHook(call, hook)];
-        if (name === "state") return [this.resultOfState(call, result), this.readersForState(call)];
+        if (name === "state") return [this.resultOfState(call, result)];
         if (name === "table" && typeOf("name")) return [typeMark + this.addTable(call, this.argumentOf(result))];
         if (name === "service") this.addService(call);
+        if (name === "scratchPackage") this.scratchPackages.set(this.declaredName(call), call);
         return [];
     }
 
@@ -81,11 +83,6 @@ export class Calls {
         const id = this.shapes.of(result, { node: call, path: "The result of ctx.state" });
         this.results.add(id);
         return typeMark + id;
-    }
-
-    private readersForState(call: TS.CallExpression): string {
-        const readers = variablesInReachOfState(this.source, call).map((name) => `["${name}", () => ${name}]`);
-        return `[${readers.join(", ")}]`;
     }
 
     /** A declaration counts whether or not it runs, so it must stand where it always does. */

@@ -73,7 +73,7 @@ async function build([file = "", output = "", ...cppFiles]: string[]): Promise<v
     const calls = new Calls(source, shapes);
     const plan = makePlan(source, shapes, calls, own);
     protectModuleVariables(source);
-    const code = await bundle(source, makeOutline(plan, shapes, calls));
+    const code = await bundle(source, makeOutline(plan, shapes, calls), calls.scratchPackages);
     link(encodePlan(plan, code), cppFiles, calls.used.has("zone"), output);
 }
 

@@ -77,7 +77,7 @@ export interface Origin {
 
 export interface Bundle {
     code: string;
-    files: string[];
+    files: { name: string; package: string; isScratch: boolean }[];
     origins: Origin[];
 }
 
@@ -214,7 +214,11 @@ export function encodePlan(plan: Plan, { code, files, origins }: Bundle): Buffer
     out.list(plan.messageHooks, ({ earlier, later }) => numbers(earlier, later));
     out.flag(plan.readsCaller);
     out.text(code);
-    out.list(files, out.text);
+    out.list(files, (file) => {
+        out.text(file.name);
+        out.text(file.package);
+        out.flag(file.isScratch);
+    });
     out.list(origins, ({ line, column, file, sourceLine }) => numbers(line, column, file, sourceLine));
     return Buffer.from(out.bytes);
 }

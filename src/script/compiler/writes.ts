@@ -1,4 +1,5 @@
 // Refuses writes that would be forgotten: to a module's variables, and from inside `ctx.state` to its handler's.
+// These are the ones that a compiler can see. script::Watch notices all of them at run time.
 import type TS from "typescript";
 import { forEachNode, type Source } from "./source.js";
 import { ts } from "./tools.js";
@@ -67,30 +68,6 @@ export function requireNothingLeavesState(source: Source, call: TS.CallExpressio
             );
         }
     });
-}
-
-/**
- * The handler's variables that the function in `ctx.state` can reach, also through local functions. It could change them
- * in ways that no compiler sees, so runtime/variables.ts compares them before and after.
- */
-export function variablesInReachOfState(source: Source, call: TS.CallExpression): string[] {
-    const visible = source.checker.getSymbolsInScope(call, ts.SymbolFlags.Variable | ts.SymbolFlags.Function);
-    const names = new Map(visible.map((symbol) => [symbol.valueDeclaration, symbol.name]));
-    const ownerOfThis = (node: TS.Node): TS.Node | undefined =>
-        ts.findAncestor(node, (each) => ts.isFunctionLike(each) && !ts.isArrowFunction(each));
-    const reached = new Set<string>();
-    const visit = (node: TS.Node): void => {
-        if (node.kind === ts.SyntaxKind.ThisKeyword && ownerOfThis(node) === ownerOfThis(call)) reached.add("this");
-        const declaration = declarationOf(source, node);
-        const name = declaration && functionAround(declaration) && names.get(declaration);
-        if (!declaration || !name || reached.has(name)) return;
-        reached.add(name);
-        forEachNode(declaration, (inner) => {
-            if (ts.isFunctionLike(inner)) forEachNode(inner, visit);
-        });
-    };
-    forEachNode(call.arguments[0] as TS.Node, visit);
-    return [...reached];
 }
 
 function namesIn(name: TS.BindingName): string[] {

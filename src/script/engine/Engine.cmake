@@ -26,7 +26,7 @@ foreach(source ${here}/bindings.c ${here}/heap.c ${quickjs}/cutils.c ${quickjs}/
         OUTPUT ${name}.wasm.o
         COMMAND ${clang} ${wasm} -fwrapv -DNDEBUG -DEMSCRIPTEN -D_GNU_SOURCE -DCONFIG_VERSION="${quickjs_version}"
                 -isystem ${quickjs} -c ${source} -o ${name}.wasm.o
-        DEPENDS ${source} ${here}/interface.h
+        DEPENDS ${source} ${here}/contents.h ${here}/heap.h ${here}/interface.h
         VERBATIM)
     list(APPEND wasm_objects ${name}.wasm.o)
 endforeach()

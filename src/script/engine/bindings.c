@@ -5,6 +5,7 @@
 #include <sys/time.h>
 #include <time.h>
 
+#include "heap.h"
 #include "interface.h"
 
 static int is_started;
@@ -28,10 +29,10 @@ _Static_assert(engine_tag_int == (int)JS_TAG_INT && engine_tag_bool == (int)JS_T
 _Static_assert(engine_tag_null == (int)JS_TAG_NULL && engine_tag_undefined == (int)JS_TAG_UNDEFINED, "");
 _Static_assert(engine_tag_exception == (int)JS_TAG_EXCEPTION, "");
 
-char* forget_free_blocks(void);
-
 static JSContext* js;
 static JSValue unhandled;  // A map from each rejected promise that has no handler to its reason.
+
+#include "contents.h"
 
 static uint64_t halves(uint32_t upper, uintptr_t lower) {
     return (uint64_t)upper << 32 | lower;
@@ -84,7 +85,7 @@ EngineAddress engine_settle(void) {
     enum { between_collections = 4 << 20 };
     JS_RunGC(js->rt);
     JS_SetGCThreshold(js->rt, js->rt->malloc_state.malloc_size + between_collections);
-    return (uintptr_t)forget_free_blocks();
+    return (uintptr_t)settle_heap();
 }
 
 EngineAddress engine_allocate(uint32_t size) {
@@ -111,6 +112,10 @@ EngineName engine_new_name(EngineAddress text, uint32_t size) {
     return JS_ValueToAtom(js, engine_new_string(text, size));
 }
 
+EngineValue engine_string_of_name(EngineName name) {
+    return JS_AtomToString(js, name);
+}
+
 static JSValue call_host(JSContext* context, JSValueConst self, int count, JSValueConst* arguments, int number) {
     return host_call(number, count, (uintptr_t)arguments);
 }
@@ -135,6 +140,10 @@ EngineValue engine_run_jobs(void) {
 EngineValue engine_throw_unhandled(void) {
     if (state_of(unhandled)->record_count == 0) return JS_UNDEFINED;
     return JS_Throw(js, engine_item_at(engine_flatten(unhandled), 1));
+}
+
+uint64_t engine_unfinished_promises(void) {
+    return halves(state_of(unhandled)->record_count, (uintptr_t)js->rt->job_list.prev);
 }
 
 EngineValue engine_throw_error(EngineValue message) {
@@ -238,6 +247,14 @@ EngineValue engine_get(EngineValue object, EngineName name) {
     return JS_GetProperty(js, object, name);
 }
 
+uint32_t engine_count_defined(EngineValue value) {
+    const JSObject* const object = JS_VALUE_GET_OBJ(value);
+    uint32_t count = 0;
+    for (int place = 0; place < object->shape->prop_count; ++place)
+        count += object->prop[place].u.value != JS_UNDEFINED;
+    return count;
+}
+
 void engine_prevent_extensions(EngineValue object) {
     JS_PreventExtensions(js, object);
 }
@@ -302,14 +319,7 @@ EngineValue engine_new_typed_array(uint32_t kind, uint32_t length) {
     return JS_NewTypedArray(js, 1, arguments, kind - engine_typed_array);
 }
 
-uint64_t engine_bytes_of(EngineValue value, uint32_t place) {
-    const JSObject* const object = JS_VALUE_GET_OBJ(value);
-    if (engine_kind_of(value) >= engine_typed_array) {
-        if (place > 0) return 0;
-        return halves(object->u.array.count << typed_array_size_log2(object->class_id),
-                      (uintptr_t)object->u.array.u.ptr);
-    }
-    const JSFunctionBytecode* const code = JS_GetFunctionBytecode(value);
-    if (code == NULL || place >= code->closure_var_count) return 0;
-    return halves(sizeof(JSValue), (uintptr_t)object->u.func.var_refs[place]->pvalue);
+uint64_t engine_bytes_of(EngineValue typed_array) {
+    const JSObject* const object = JS_VALUE_GET_OBJ(typed_array);
+    return halves(object->u.array.count << typed_array_size_log2(object->class_id), (uintptr_t)object->u.array.u.ptr);
 }

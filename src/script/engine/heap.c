@@ -1,18 +1,23 @@
 // The engine's malloc. An event is short and its memory is then rewound, so blocks are never merged: each size has a
 // list of free blocks, and a new block comes from the end. The fewer places an event writes to, the less there is to
 // rewind.
-#include <stdint.h>
+#include "heap.h"
+
 #include <string.h>
 
 enum { header_bytes = 8, page_bytes = 65536, largest_small = 256, size_classes = 160, largest_block = 1 << 30 };
 
 typedef struct Header {
     uint32_t size;
-    struct Header* next_free;
+    union {
+        struct Header* next_free;
+        uint32_t note;
+    };
 } Header;
 
 extern char __heap_base;
 static char* end = &__heap_base;
+static char* end_of_image;
 static Header* free_blocks[size_classes];
 
 // Small sizes go in steps of 8 bytes, and each doubling above them in four steps. Rounds `size` up to its class.
@@ -45,7 +50,7 @@ void* malloc(size_t size) {
 }
 
 void free(void* memory) {
-    if (memory == NULL) return;
+    if (memory == NULL || is_of_image(memory)) return;
     Header* const block = (Header*)memory - 1;
     size_t size = block->size;
     Header** const list = &free_blocks[class_of(&size)];
@@ -67,7 +72,15 @@ void* realloc(void* memory, size_t size) {
 }
 
 // The holes that loading has left are scattered. Without them, an event's blocks lie side by side.
-char* forget_free_blocks(void) {
+char* settle_heap(void) {
     memset(free_blocks, 0, sizeof free_blocks);
-    return end;
+    return end_of_image = end;
+}
+
+int is_of_image(const void* block) {
+    return (const char*)block <= end_of_image;
+}
+
+uint32_t* note_of(void* block) {
+    return &((Header*)block - 1)->note;
 }

@@ -56,7 +56,7 @@ DEFINE_ACCESS(f64)
 static inline void prepare_block(Machine* m, u64 at, u64 size) {
     REQUIRE(at + size <= m->size, machine_out_of_bounds);
     for (u64 card = at / machine_card_bytes; card <= (at + size) / machine_card_bytes; ++card) m->dirty[card] = 1;
-    m->fuel -= size / 32;
+    m->fuel -= size / machine_bytes_for_a_unit_of_fuel;
 }
 
 static inline void copy_block(Machine* m, u64 to, u64 from, u64 size) {

@@ -45,6 +45,9 @@ struct TandemMachine;
 // A script has called the function that `new_host_function(number)` made.
 IMPORT(EngineValue, call, uint32_t number, uint32_t count, EngineAddress arguments);
 IMPORT(double, now_ms);
+// What `walk_from` and `look_into` find. A part has a name if it is a variable. The results mean nothing.
+IMPORT(uint32_t, found_bytes, EngineAddress address, uint32_t size);
+IMPORT(uint32_t, found_part, EngineAddress address, EngineName variable);
 
 EXPORT(void, start);
 // Once the program has loaded, and before its memory becomes the image. Returns the end of what is in use.
@@ -56,6 +59,7 @@ EXPORT(void, release, EngineValue value);
 EXPORT(EngineValue, evaluate, EngineAddress code, uint32_t size);
 EXPORT(EngineValue, new_string, EngineAddress text, uint32_t size);
 EXPORT(EngineName, new_name, EngineAddress text, uint32_t size);
+EXPORT(EngineValue, string_of_name, EngineName name);
 
 EXPORT(EngineValue, new_host_function, uint32_t number);
 EXPORT(EngineValue, call, EngineValue function, EngineValue self, EngineValue first, EngineValue second,
@@ -64,6 +68,8 @@ EXPORT(EngineValue, call, EngineValue function, EngineValue self, EngineValue fi
 EXPORT(EngineValue, run_jobs);
 // Undefined, or an exception: the reason of the first rejected promise that nothing has handled yet.
 EXPORT(EngineValue, throw_unhandled);
+// A number that changes when a reaction is queued, or a promise is rejected with nothing to handle it.
+EXPORT(uint64_t, unfinished_promises);
 EXPORT(EngineValue, throw_error, EngineValue message);
 EXPORT(EngineValue, take_exception);
 // After a trap: the line in the upper half and the column in the lower, of that call from the innermost. Zero past the
@@ -86,6 +92,7 @@ EXPORT(void, release_text, EngineAddress text);
 EXPORT(EngineValue, new_object, EngineValue prototype_or_undefined);
 EXPORT(void, define, EngineValue object, EngineName name, EngineValue taken);
 EXPORT(EngineValue, get, EngineValue object, EngineName name);
+EXPORT(uint32_t, count_defined, EngineValue object);  // Its own properties that are not undefined.
 EXPORT(void, prevent_extensions, EngineValue object);
 
 // An array, a map or a set.
@@ -98,9 +105,16 @@ EXPORT(uint32_t, length_of, EngineValue array);
 EXPORT(EngineValue, item_at, EngineValue array, uint32_t place);
 
 EXPORT(EngineValue, new_typed_array, uint32_t kind, uint32_t length);
-// The size in the upper half and the address in the lower, of a typed array's items or of the variable that a function
-// has captured at that place. Zero if there is none.
-EXPORT(uint64_t, bytes_of, EngineValue value, uint32_t place);
+// The size of its items in the upper half, and their address in the lower.
+EXPORT(uint64_t, bytes_of, EngineValue typed_array);
+
+// A walk finds each part of the heap once. It finds none that is marked as scratch, or that was there at `settle`.
+// This begins one, with the value and with the part that holds the language's own objects.
+EXPORT(void, walk_from, EngineValue root);
+EXPORT(void, look_into, EngineAddress part);
+EXPORT(void, mark_as_scratch, EngineValue value);
+// Where a function begins, or the constructor of an object's class. Zero for any other part.
+EXPORT(uint32_t, line_of_maker, EngineAddress part);
 
 #undef EXPORT
 #undef IMPORT

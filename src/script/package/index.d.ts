@@ -93,6 +93,9 @@ export function upgradeMessage<Earlier, Later>(hook: (earlier: Earlier) => Later
 /** Marks a module's object, such as a cache, as one whose changes may be forgotten after each event. */
 export function scratch<Value extends object>(value: Value): Value;
 
+/** Declares the same of all that an npm package keeps: its variables, and the module's objects of its classes. */
+export function scratchPackage(name: string): void;
+
 /** A time zone. Times are milliseconds since 1970. A local time is one whose UTC fields show the zone's clock. */
 export interface Zone {
     /** How many milliseconds the zone's clocks are ahead of UTC. */
@@ -149,7 +152,7 @@ export interface Context extends Basics {
 
 /** What a `static async` handler gets. It can call `reply` and `refuse` only before it first waits. */
 export interface Flow<Process> extends Basics {
-    /** Reads or changes the process, once. The result is recorded, and is the only thing that may leave the function. */
+    /** Reads or changes the process, once. Only the result may leave the function, as a copy that must not be changed. */
     state<Result>(use: (process: Process, ctx: Context) => Result): Result;
     /** Sends the message, and resolves with the reply. Otherwise it rejects with an AskError. */
     ask<Message, Reply>(to: string, message: Message, timeoutMs: number): Promise<Reply>;

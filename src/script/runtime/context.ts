@@ -1,7 +1,7 @@
 // The context of a plain handler. Most of its methods are the host's own functions, so that they cost no call between.
 import type { Zone } from "../package/index.js";
 import { host, type TypeMark } from "./host.js";
-import { freeze } from "./variables.js";
+import { protectTable } from "./variables.js";
 
 export interface TableHandle {
     type: TypeMark;
@@ -28,8 +28,10 @@ export function zone(name: string): Zone {
 }
 
 function table({ type }: TableHandle): object {
-    const value = tablesRead.get(type) ?? host.table(type);
-    freeze(value, "a table");
+    const known = tablesRead.get(type);
+    if (known) return known;
+    const value = host.table(type);
+    protectTable(value);
     tablesRead.set(type, value);
     return value;
 }

@@ -3,7 +3,6 @@ import type { WaitingHandler } from "../package/own.js";
 import { context, lineOf, zone } from "./context.js";
 import { host, type Outline, type TypeMark } from "./host.js";
 import { Replay, type Handler, type Journal } from "./replay.js";
-import { watchVariables, type Variable } from "./variables.js";
 
 type AsyncMethod = (flow: Flow, message: unknown) => Promise<unknown>;
 
@@ -12,7 +11,10 @@ export let running: Flow | undefined;
 
 // As with a plain context, its methods work when they are taken off it.
 class Flow {
-    constructor(private readonly replay: Replay) {}
+    constructor(private readonly replay: Replay) {
+        host.markAsScratch(this);
+        host.markAsScratch(replay);
+    }
 
     self = (): string => this.replay.journal.self;
     key = (): string => this.self().slice(this.self().indexOf("/") + 1);
@@ -57,7 +59,7 @@ class Flow {
         this.replay.wait("sleep", undefined, (awaited) => host.at(this.replay.outline.awaited, time, awaited));
 
     /** `type` is null if nothing uses the result. */
-    state = (type: TypeMark | null, inReach: Variable[], use: (process: object, ctx: object) => unknown): unknown => {
+    state = (type: TypeMark | null, use: (process: object, ctx: object) => unknown): unknown => {
         const { replay } = this;
         if (replay.isInState) host.fail("ctx.state cannot be called inside ctx.state");
         if (type !== null) replay.nameOf(type);
@@ -65,9 +67,7 @@ class Flow {
             replay.isInState = true;
             try {
                 const process = host.loadState();
-                const requireUnchanged = watchVariables(inReach);
-                const result = use(process, this.#contextInState());
-                requireUnchanged();
+                const result = host.callInState(use, process, this.#contextInState());
                 host.saveState(process);
                 return type === null ? undefined : replay.record(type, host.copy(type, result));
             } catch (error) {
@@ -78,7 +78,9 @@ class Flow {
                 replay.isInState = false;
             }
         });
-        return type === null ? undefined : replay.recall(type, call.value);
+        const copy = type === null ? undefined : replay.recall(type, call.value);
+        if (typeof copy === "object") host.watchResult(copy);
+        return copy;
     };
 
     /** After an await, the event's sender and asker are no longer those of the handler's message. */

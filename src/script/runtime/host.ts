@@ -59,8 +59,14 @@ export interface Host {
     throwUnhandled: () => void;
     /** Ends the event with an error that no script can catch. */
     fail: (why: string) => never;
-    /** Makes it an error for an event to change a typed array's items, or the variables that a function has captured. */
-    guard: (holder: object, variable: string) => void;
+
+    /** Calls the function, and ends the event if that has changed anything but the process. */
+    callInState: (use: (process: object, ctx: object) => unknown, process: object, ctx: object) => unknown;
+    /** The event fails if it ends with this value, or anything in it, changed. */
+    watchResult: (value: unknown) => void;
+    watchTable: (value: unknown) => void;
+    /** None of those checks, nor that of the module's variables, looks into this object. */
+    markAsScratch: (value: object) => void;
 }
 
 // The bundle is the body of a function with this parameter.

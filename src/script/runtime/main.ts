@@ -21,6 +21,10 @@ export function service(): void {
     // It is all in the module's description.
 }
 
+export function scratchPackage(): void {
+    // The plan says it of each of the package's files.
+}
+
 export function upgradeMessage(place: number, hook: unknown): void {
     messageHooks[place] = hook;
 }
@@ -33,20 +37,10 @@ Object.assign(globalThis, {
     __tandemKeep: keepVariables,
 });
 
-/** The engine makes a built-in function when it is first named. In the image, that is done once and not in each event. */
-function makeCommonFunctions(): void {
-    for (const owner of [Object, Array, String, Number, Map, Set, Date, Promise, Function]) {
-        Object.getOwnPropertyDescriptors(owner);
-        Object.getOwnPropertyDescriptors(owner.prototype);
-    }
-    for (const owner of [Math, JSON]) Object.getOwnPropertyDescriptors(owner);
-}
-
 /** The bundle ends by calling this. program.cpp takes the result apart. */
 export function start(exported: Record<string, unknown>, outline: Outline): object {
     host.runJobs();
     freezeVariables();
-    makeCommonFunctions();
     const classes = outline.processes.map((process) => exported[process.exportName]);
     const flows = new Flows(outline, classes);
     return {

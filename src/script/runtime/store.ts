@@ -1,6 +1,6 @@
 import type { StoreRange } from "../package/index.js";
 import { host, type Key, type StoreNumber } from "./host.js";
-import { freeze } from "./variables.js";
+import { protectTable } from "./variables.js";
 
 export class Store {
     #number: StoreNumber;
@@ -12,6 +12,7 @@ export class Store {
         const store = new Store();
         store.#number = number;
         store.#isOfTable = isOfTable;
+        if (isOfTable) host.markAsScratch(store); // Reading an entry changes `#held`.
         return store;
     }
 
@@ -35,7 +36,7 @@ export class Store {
         const held = this.#held?.get(key);
         if (held !== undefined) return held;
         const value = host.storeGet(this.#number, key);
-        if (this.#isOfTable) freeze(value, "a table");
+        if (this.#isOfTable) protectTable(value);
         this.#hold(key, value);
         return value;
     }

@@ -1,5 +1,5 @@
-// Whatever an event writes to a module's variables is rewound with the engine's memory. So that nothing is forgotten in
-// silence, those variables are frozen once the program has loaded.
+// Whatever an event writes to a module's variables is rewound with the engine's memory. The host notices every such
+// write, but only when the event ends. Plain data is therefore frozen too, so that the error has the line of the write.
 import { host } from "./host.js";
 
 const mayBeForgotten = new WeakSet();
@@ -16,6 +16,7 @@ const writingMethods = new Map<unknown, string[]>([
 
 export function scratch<Value extends object>(value: Value): Value {
     mayBeForgotten.add(value);
+    host.markAsScratch(value);
     return value;
 }
 
@@ -35,13 +36,12 @@ function forbidMethods(object: object, methods: string[], name: string): void {
     for (const method of methods) Object.defineProperty(object, method, { value: refuse });
 }
 
-/** An object of a package's class is left alone, since those often fill caches of their own. */
-export function freeze(root: unknown, name: string): void {
+/** An object of a package's class is left alone, since `scratchPackage` may let it change. */
+function freeze(root: unknown, name: string): void {
     for (const unvisited = [root]; unvisited.length > 0;) {
         const value = unvisited.pop();
         if (!isObject(value) || mayBeForgotten.has(value)) continue;
         const isFunction = typeof value === "function";
-        if (isFunction || ArrayBuffer.isView(value)) host.guard(value, name);
         const prototype: unknown = Object.getPrototypeOf(value);
         const methods = writingMethods.get(prototype);
         const isOwnClass = isFunction && value.prototype !== undefined && ownPrototypes.has(value.prototype);
@@ -56,6 +56,11 @@ export function freeze(root: unknown, name: string): void {
     }
 }
 
+export function protectTable(value: unknown): void {
+    freeze(value, "a table");
+    host.watchTable(value);
+}
+
 export function freezeVariables(): void {
     const variables = files.flatMap((read) => Object.entries(read()));
     for (const [, value] of variables) {
@@ -63,61 +68,4 @@ export function freezeVariables(): void {
     }
     for (const [name, value] of variables) freeze(value, name);
     Object.freeze(globalThis);
-}
-
-/** The name of one of a handler's variables, and a function that reads it. */
-export type Variable = [string, () => unknown];
-
-/** How many more values this event may compare. Without a bound, the check could use up the work that it may do. */
-let valuesLeft = 10_000;
-
-/** What an object holds directly. No getter runs, and as in `freeze`, an object of a package's class is left alone. */
-function contentsOf(object: object): unknown[] {
-    if (object instanceof Date) return [object.getTime()];
-    if (object instanceof Map) return [...object.keys(), ...object.values()];
-    if (object instanceof Set) return [...object];
-    if (Array.isArray(object) || ArrayBuffer.isView(object)) return Array.from(object as ArrayLike<unknown>);
-    if (!ownPrototypes.has(Object.getPrototypeOf(object))) return [];
-    const keys = Object.keys(object);
-    return [...keys, ...keys.map((key): unknown => Object.getOwnPropertyDescriptor(object, key)?.value)];
-}
-
-function sizeOf(object: object): number {
-    if (object instanceof Map || object instanceof Set) return object.size;
-    return Array.isArray(object) || ArrayBuffer.isView(object) ? (object as unknown[]).length : 0;
-}
-
-function valueOf(read: () => unknown): unknown {
-    try {
-        return read();
-    } catch {
-        return undefined; // The handler has not yet come to its declaration.
-    }
-}
-
-/** Returns a function that ends the event if one of the variables, or anything that it holds, has changed since. */
-export function watchVariables(variables: Variable[]): () => void {
-    const watched: [name: string, read: () => unknown[], before: unknown[]][] = [];
-    const seen = new Set<object>();
-    const watch = (name: string, read: () => unknown[]): void => {
-        const before = read();
-        valuesLeft -= before.length + 1;
-        watched.push([name, read, before]);
-    };
-    for (const [name, read] of variables) watch(name, () => [valueOf(read)]);
-    for (const [name, , values] of watched) {
-        for (const value of values) {
-            if (valuesLeft <= 0) break;
-            if (typeof value !== "object" || value === null || seen.has(value) || mayBeForgotten.has(value)) continue;
-            seen.add(value);
-            if (sizeOf(value) <= valuesLeft) watch(name, () => contentsOf(value));
-        }
-    }
-    return () => {
-        for (const [name, read, before] of watched) {
-            const after = read();
-            if (after.length === before.length && after.every((value, at) => Object.is(value, before[at]))) continue;
-            host.fail(`ctx.state changed ${name}, which would be forgotten at the next await. Return the value`);
-        }
-    };
 }

@@ -1,11 +1,15 @@
-import { scratch, type Context, type Flow, type Int } from "tandem";
+import { scratch, scratchPackage, Store, table, type Context, type Flow, type Int } from "tandem";
 import { shout } from "shouting";
+import { Queue, uniqueId } from "keeping";
 import { divide } from "./helper.js";
 
 interface Try { what: string }
 interface Done { text: string }
 interface Link { next?: Link }
+interface Curve { points: Float64Array }
 
+scratchPackage("shouting");
+const curve = table<Curve>("curve");
 const settings = { limits: [1, 2] };
 const seen = new Map<string, number>();
 const samples = new Float64Array(4);
@@ -14,6 +18,20 @@ const nextNumber = (() => {
     let count = 0;
     return () => ++count;
 })();
+
+class Secret {
+    #count = 0;
+    raise() { return ++this.#count; }
+}
+
+function* countUp() { for (let number = 0; ; ) yield number++; }
+
+function makeBox() {
+    const inner: { text?: string } = { text: undefined };
+    return { put: (text: string) => void (inner.text = text), take() { const { text } = inner; inner.text = undefined; return text; } };
+}
+
+const [ownSecret, ownQueue, ownNumbers, ownBox, letters] = [new Secret(), new Queue(), countUp(), makeBox(), /\w/g];
 
 function descend(depth: number): number {
     return depth === 0 ? 0 : 1 + descend(depth - 1);
@@ -25,6 +43,17 @@ const attempts: Record<string, (probe: Probe, ctx: Context) => unknown> = {
     map: () => seen.set("a", 1),
     typed: () => (samples[1] = 5),
     closure: () => nextNumber(),
+    private: () => ownSecret.raise(),
+    instance: () => ownQueue.enqueue(1),
+    generator: () => ownNumbers.next(),
+    captured: () => ownBox.put("a"),
+    lastIndex: () => letters.test("ab"),
+    borrowed: () => Map.prototype.set.call(seen, "a", 1),
+    counter: () => uniqueId(),
+    builtIn: () => ((Array.prototype as any).last = 1),
+    table: (_, ctx) => (ctx.table(curve).points[0] = 5),
+    wider: (probe) => (probe.link = { ...{ next: undefined, weight: 5 } }),
+    stored: (probe) => probe.links.set("a", { ...{ next: {}, weight: 5 } }),
     static: () => ++Probe.made,
     global: () => ((globalThis as any).leak = 1),
     undeclared: (probe) => ((probe as any).extra = 1),
@@ -43,6 +72,7 @@ const attempts: Record<string, (probe: Probe, ctx: Context) => unknown> = {
     memory: () => { try { return new Uint8Array(40 << 20); } catch { return "caught"; } },
 
     cache: () => cache.set("a", cache.size + 1).get("a"),
+    reads: () => ["a-b".replace(letters, "x"), samples.subarray(1).length, [...seen].length, (ownBox.put("a"), ownBox.take())].join(),
     package: () => shout("quiet"),
     deep: () => descend(500),
     math: () => [Math.sin(1e22), Math.pow(1.1, 100.5), Math.exp(1), (0.1 + 0.2).toString(), 2n ** 100n / 7n, -7 % 3].join(),
@@ -56,6 +86,7 @@ export class Probe {
     total: Int = 0;
     names: string[] = [];
     link: Link = {};
+    links = new Store<string, Link>();
 
     onTry(ctx: Context, { what }: Try): Done {
         return { text: String(attempts[what](this, ctx)) };
@@ -63,6 +94,8 @@ export class Probe {
 }
 
 export class Sleeper {
+    names: string[] = [];
+
     static async onTry(ctx: Flow<Sleeper>, { what }: Try): Promise<void> {
         if (what === "never") await new Promise(() => {});
         if (what === "floating") void ctx.ask<Try, Done>("sleeper/mute", { what: "" }, 50);
@@ -71,6 +104,10 @@ export class Sleeper {
         if (what === "state") try { ctx.state(() => divide(1, 0)); } catch {}
         if (what.startsWith("leak")) leak(ctx, what);
         if (what === "reads") readMuch(ctx);
+        if (what === "uses") await useAll(ctx);
+        if (what === "copy") ctx.state((sleeper) => sleeper.names).push("a");
+        if (what === "async") ctx.state((sleeper) => { void Promise.resolve().then(() => sleeper.names.push("a")); });
+        if (what === "rejected") ctx.state(() => { void Promise.reject(new Error("nobody sees me")); });
         await ctx.sleep(10);
         if (what === "late") ctx.refuse("too late");
     }
@@ -92,6 +129,42 @@ function leak(ctx: Flow<Sleeper>, how: string): void {
     if (how === "leak by alias") ctx.state(() => { for (const row of rows) row.tags.add("a"); });
     if (how === "leak by argument") ctx.state(() => { Object.assign(tally, { count: 1 }); });
     if (how === "leak by this") tally.raiseIn(ctx);
+
+    const [secret, queue, numbers, box, bytes, day] = [new Secret(), new Queue(), countUp(), makeBox(), new Uint8Array(50_000), new Date(0)];
+    const [items, keys, weak] = [[1, 2].values(), new Set([1, 2]).keys(), new WeakSet()];
+    const many = Array.from({ length: 20_000 }, () => new Tally());
+    const [setByte, remember] = [() => void (bytes[49_999] = 1), () => void weak.add(tally)];
+    numbers.next();
+    keys.next();
+    box.put("a".repeat(20));
+    if (how === "leak by #private") ctx.state(() => secret.raise());
+    if (how === "leak by package") ctx.state(() => queue.enqueue(1));
+    if (how === "leak by generator") ctx.state(() => void numbers.next());
+    if (how === "leak by iterator") ctx.state(() => void items.next());
+    if (how === "leak by keys") ctx.state(() => void keys.next());
+    if (how === "leak by foreign closure") ctx.state(() => box.put("b"));
+    if (how === "leak by reused address") ctx.state(() => { box.take(); box.put("b".repeat(20)); });
+    if (how === "leak by size") ctx.state(() => many[19_999].raise());
+    if (how === "leak by bytes") ctx.state(() => setByte());
+    if (how === "leak by date") ctx.state(() => day.setTime(5));
+    if (how === "leak by weak set") ctx.state(() => remember());
+    if (how === "leak by module") { ctx.state(() => ownBox.put("a")); ownBox.take(); }
+}
+
+/** Each use changes something in the engine's memory, and none changes a value. */
+async function useAll(ctx: Flow<Sleeper>): Promise<void> {
+    function plain() { return 1; }
+    const [map, bytes, pattern, tally, later] = [new Map([["a", [1]]]), new Uint8Array(8), /a/g, new Tally(), ctx.sleep(1)];
+    const long = "a".repeat(9000) + "b".repeat(9000);
+    const use = () => {
+        for (let round = 0; round < 100; round++) { const cycle: unknown[] = [new Uint8Array(100_000)]; cycle.push(cycle); }
+        const weak = new WeakMap([[tally, { ...tally, more: 1 }]]);
+        return [[...map], bytes.subarray(2).length, "aa".replace(pattern, "b"), typeof plain.prototype, long.indexOf("b"),
+            ({ [long]: 1 })[long], weak.has(tally), later instanceof Promise, ctx.random() < 1, shout("a")].join();
+    };
+    const text = ctx.state(() => use());
+    await later;
+    ctx.emit<Done>({ text });
 }
 
 function readMuch(ctx: Flow<Sleeper>): void {
