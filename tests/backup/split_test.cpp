@@ -98,6 +98,26 @@ TEST(Split, ARestoreWaitsForTheSplitsThatAreUnderWay) {
     held.expect_balanced();
 }
 
+TEST(Split, WaitsForARestoreThatIsUnderWay) {
+    constexpr std::uint32_t accounts = 120;
+    const TempFolder folder;
+    {
+        TestCluster cluster({.module = BANK, .boxes = 3, .shards = 2});
+        tell_all(cluster, accounts, "founder", "Deposit", R"({"amount":1000})");
+        ASSERT_THAT(cluster.tandem({"backup", "--to", folder.path()}), prints("2 shards"));
+    }
+    TestCluster fresh({.module = BANK, .boxes = 3, .shards = 2});
+    ASSERT_EQ(fresh.client().ask({"POST", "/v1/restores/1"}).at("shards"), 2);
+    EXPECT_THAT(fresh.tandem({"split", "--to", "5", "--timeout", "2"}), fails_with("no restore is under way"));
+    EXPECT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("into 2 shards"));
+    ASSERT_TRUE(eventually([&] { return shards_of(fresh) == 5; }));
+    ASSERT_THAT(fresh.tandem({"release"}), prints("Released"));
+    ASSERT_THAT(fresh.tandem({"split", "--to", "5"}), prints("has 5 shards"));
+    const bank::Books books = scan(fresh.client()).value_or(bank::Books{});
+    EXPECT_EQ(books.accounts.size(), accounts);
+    books.expect_balanced();
+}
+
 TEST(Split, ALargerBoxBringsMoreShardsAndLeadsMoreOfThem) {
     TestCluster cluster({.module = BANK, .boxes = 4, .shards = 8});
     tell_all(cluster, 50, "starter", "Pay", R"({"accounts":50,"payments":1000000})");

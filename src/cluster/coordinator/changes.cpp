@@ -249,6 +249,14 @@ Refusal make(Map& map, const change::SplitShards& split) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const change::AdvanceRestore& advance) {
+    RestoreStage& stage = map.later.since_9.restore;
+    if (advance.to <= stage) return std::nullopt;
+    if (advance.to == RestoreStage::loading && map.standbys != 0) return change::AdvanceRestore::awaits_splits;
+    stage = advance.to;
+    return std::nullopt;
+}
+
 Refusal make(Map& map, const change::SetSpares& set) {
     if (set.spares > most_spares) return fmt::format("a shard has {} spares at most", most_spares);
     if (map.protocol < protocol_of_0_6) return change::SetSpares::needs_upgrade;

@@ -126,9 +126,16 @@ struct RemoveService {
     std::string name;
 };
 
+// No shard splits while a backup is loading, since that is divided by the shards' ranges. From `protocol_of_0_6` on.
+struct AdvanceRestore {
+    static constexpr const char* awaits_splits = "shards are being split: restore once that has ended";
+
+    RestoreStage to = RestoreStage::none;
+};
+
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
                          SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
-                         SetSpares, SetService, RemoveService, AddLimitedToken>;
+                         SetSpares, SetService, RemoveService, AddLimitedToken, AdvanceRestore>;
 
 }  // namespace change
 

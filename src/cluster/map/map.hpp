@@ -116,6 +116,9 @@ struct ChildInPlace {
     friend bool operator==(const ChildInPlace&, const ChildInPlace&) = default;
 };
 
+// A cluster is restored once at most, so this never goes back, and a request that comes late does no harm.
+enum class RestoreStage : std::uint8_t { none, loading, loaded };
+
 // A coordinator of 0.5.1 would drop this, so it keeps its defaults until the upgrade.
 struct MapOfProtocol9 {
     std::vector<ErasedProcess> erased;  // The latest, and those that an absent box may still hold. Oldest first.
@@ -129,6 +132,7 @@ struct MapOfProtocol9 {
     std::vector<ServicePlace> services;
     std::vector<ChildInPlace> children;  // For the last of the shards: all that have been added since the upgrade.
     std::vector<TokenLimits> token_limits;
+    RestoreStage restore = RestoreStage::none;
     friend bool operator==(const MapOfProtocol9&, const MapOfProtocol9&) = default;
 };
 

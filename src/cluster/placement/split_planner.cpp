@@ -49,6 +49,7 @@ bool may_have_split_already(const Map& map) {
 }
 
 bool is_ready_for_a_round(const Map& map) {
+    if (map.later.since_9.restore == RestoreStage::loading) return false;
     const auto is_sound = [&](const ShardPlan& plan) {
         return plan.primary() && map.boxes[*plan.primary()].serves() && plan.complete_count() >= copies_per_shard;
     };

@@ -58,6 +58,30 @@ void take_step(Calls& calls, const Reply& reply, const request::Restore& step,
     ask_shards(calls, every_shard(calls), step, add, end);
 }
 
+// Calls `then` with a map that has reached the stage. Otherwise it replies.
+void advance_in_map(Services& services, const Reply& reply, RestoreStage stage, std::function<void(const Map&)> then) {
+    const Map& map = services.map();
+    if (map.protocol < protocol_of_0_6) return then(map);
+    const auto on_result = [reply, then = std::move(then)](const ChangeResult& result) {
+        if (result.kind == ChangeResult::Kind::made) return then(*result.map);
+        reply.problem(Status::service_unavailable, result.detail);
+    };
+    services.change_map(change::AdvanceRestore{stage}, on_result, {});
+}
+
+// The command divides the backup by the ranges that it is told here, so they must be those of the shards that began.
+void begin_with_fixed_ranges(Services& services, const Reply& reply, wire::Fixed64 backup) {
+    const std::uint32_t shards = services.calls().shard_count();
+    take_step(services.calls(), reply, {RestoreStep::begin, backup}, [&services, reply, shards](answer::Restoring any) {
+        advance_in_map(services, reply, RestoreStage::loading, [reply, shards, any](const Map& map) {
+            if (map.shard_count() != shards)
+                return reply.problem(Status::service_unavailable, change::AdvanceRestore::awaits_splits);
+            reply.json(json::serialize(json::object{
+                {"shards", shards}, {"splits", rest::splits_json(map.layout())}, {"has_parts", any.had_parts}}));
+        });
+    });
+}
+
 }  // namespace
 
 CutId new_cut_id() {
@@ -120,19 +144,16 @@ void get_module_file(Exchange& exchange) {
 }
 
 void begin_restore(Exchange& exchange) {
-    // The command divides the backup by the ranges that it is told here, and a split would spoil the cluster for good.
-    if (const Map& map = exchange.services.map(); map.shards_wanted > map.shard_count() || map.standbys != 0)
-        throw Refusal("shards are being split: restore once that has ended", Status::service_unavailable);
-    Calls& calls = exchange.services.calls();
+    Services& services = exchange.services;
+    const Map& map = services.map();
+    if (map.later.since_9.restore != RestoreStage::loading &&
+        (map.shards_wanted > map.shard_count() || map.standbys != 0))
+        throw Refusal(change::AdvanceRestore::awaits_splits, Status::service_unavailable);
     const wire::Fixed64 backup = id_in(exchange);
-    const auto begin = [&calls, reply = exchange.reply, backup](answer::Restoring /*any*/) {
-        take_step(calls, reply, {RestoreStep::begin, backup}, [&calls, reply](answer::Restoring any) {
-            reply.json(json::serialize(json::object{{"shards", calls.shard_count()},
-                                                    {"splits", rest::splits_json(calls.layout())},
-                                                    {"has_parts", any.had_parts}}));
-        });
-    };
-    take_step(calls, exchange.reply, {RestoreStep::check, backup}, begin);
+    take_step(services.calls(), exchange.reply, {RestoreStep::check, backup},
+              [&services, reply = exchange.reply, backup](answer::Restoring /*any*/) {
+                  begin_with_fixed_ranges(services, reply, backup);
+              });
 }
 
 // Only empty shards may run a module unchecked, and a command that stalled must not bring back the backup's old code.
@@ -159,21 +180,29 @@ void put_restore_part(Exchange& exchange) {
 
 void finish_restore(Exchange& exchange) {
     take_step(exchange.services.calls(), exchange.reply, {RestoreStep::finish, id_in(exchange)},
-              [reply = exchange.reply](answer::Restoring /*any*/) { reply.done("restored"); });
+              [&services = exchange.services, reply = exchange.reply](answer::Restoring /*any*/) {
+                  advance_in_map(services, reply, RestoreStage::loaded,
+                                 [reply](const Map&) { reply.done("restored"); });
+              });
 }
 
 void post_release(Exchange& exchange) {
-    if (exchange.services.map().is_held()) return release_recovered_cluster(exchange);
-    Calls& calls = exchange.services.calls();
-    take_step(calls, exchange.reply, {RestoreStep::check_release},
-              [&calls, reply = exchange.reply](answer::Restoring any) {
-                  if (calls.map()->is_held())
-                      return reply.problem(Status::service_unavailable,
-                                           "this box has only now heard of a recovery: try again");
-                  if (!any.was_held) return reply.done("running");
-                  take_step(calls, reply, {RestoreStep::release},
-                            [reply](answer::Restoring /*any*/) { reply.done("released"); });
-              });
+    Services& services = exchange.services;
+    if (services.map().is_held()) return release_recovered_cluster(exchange);
+    const auto release = [&services, reply = exchange.reply](const Map& /*map*/) {
+        take_step(services.calls(), reply, {RestoreStep::release},
+                  [reply](answer::Restoring /*any*/) { reply.done("released"); });
+    };
+    const auto on_check = [&services, reply = exchange.reply, release](answer::Restoring any) {
+        const Map& map = services.map();
+        if (map.is_held())
+            return reply.problem(Status::service_unavailable, "this box has only now heard of a recovery: try again");
+        if (!any.was_held) return reply.done("running");
+        if (map.later.since_9.restore == RestoreStage::loaded) return release(map);
+        // The restore broke off just before its last step. Without that, no shard would ever split.
+        advance_in_map(services, reply, RestoreStage::loaded, release);
+    };
+    take_step(services.calls(), exchange.reply, {RestoreStep::check_release}, on_check);
 }
 
 }  // namespace tandem::gateway

@@ -26,7 +26,8 @@ void split_shards(Session& session, std::uint32_t to) {
         }
         if (steady_now() < deadline) continue;
         throw std::runtime_error(
-            fmt::format("there are {} shards so far. The rest follow once every shard is safe; see `tandem status`",
+            fmt::format("there are {} shards so far. The rest follow once every shard is safe and no restore is "
+                        "under way; see `tandem status`",
                         count_at(shards, "total")));
     }
     if (session.wants_json()) return say_json({{"status", "split"}, {"shards", done}});
