@@ -145,6 +145,12 @@ void Catalog::note_modules(InputNotes& notes) const {
     notes.alternative = alternative_;
 }
 
+// A box names no caller until it has heard of the upgrade. None of the modules that it knows by then reads the caller,
+// but the shard may already run one that does.
+void Catalog::note_modules_for_unconverted(InputNotes& notes) const {
+    if (notes.caller.empty()) note_modules(notes);
+}
+
 ByteView Catalog::input_from_json(std::string_view process, std::string_view message_name, std::string_view json) {
     check_size(json.size());
     return convert_input(process, {}, [&](const Schema& schema, const Process& receiver, Buffer& out) -> Problem {

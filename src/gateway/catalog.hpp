@@ -46,6 +46,8 @@ public:
     // Says which modules judged the latest of those inputs, so that its shard can tell if this box's map is behind.
     // The views last until the next input.
     void note_modules(InputNotes& notes) const;
+    // The same for a message that is logged as it came, and so means the same to every module. Set the caller first.
+    void note_modules_for_unconverted(InputNotes& notes) const;
 
     // Appends {"type":...,"body":...}. The type is null if no module explains the message.
     void append_json(ByteView message, Buffer& out) const;

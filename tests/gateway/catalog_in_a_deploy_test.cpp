@@ -40,6 +40,22 @@ TEST(Catalog, DuringARollbackReadsAnInputByBothModules) {
     EXPECT_THAT(std::string(notes.alternative.problem), HasSubstr(R"(unknown field "estimated")"));
 }
 
+// ReadByAModule, in the runtime's tests, shows that a shard with a later module then leaves the input unapplied.
+TEST(Catalog, KeepsAnInputWithoutACallerFromModulesThatItHasNotHeardOf) {
+    const Schema schema = schema_of<Nothing, narrower::Reading>();
+    gateway::Catalog catalog;
+    catalog.set_modules({.current = "01", .known = {"01"}}, [&](const std::string&) { return schema.encoded(); });
+    const std::string message = encode_message(narrower::Reading{5});
+    ASSERT_EQ(catalog.input_from_binary("p/1", message, nullptr).data(), message.data());
+
+    InputNotes before_upgrade;
+    catalog.note_modules_for_unconverted(before_upgrade);
+    EXPECT_EQ(before_upgrade.read_by, ModuleHash{1});
+    InputNotes after_upgrade{.caller = "meters"};
+    catalog.note_modules_for_unconverted(after_upgrade);
+    EXPECT_EQ(after_upgrade.read_by, std::nullopt);
+}
+
 namespace open_first {
 enum class Position : std::uint8_t { open, closed };
 struct Moved {

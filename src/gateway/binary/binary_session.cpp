@@ -321,9 +321,10 @@ private:
     void pass_on(const from_client::Input& input, ByteView message, InputNotes notes) {
         if (token_->limits.is_narrow()) require_message(*token_, name_of(message));
         notes.caller = services_.caller_to_log(*token_);
-        if (message.data() != input.message.data()) notes.digest = digest_from(hash64(input.message));
-        // A message that is logged as it came means the same to every module.
-        if (!input.message.empty() && message.data() != input.message.data()) services_.catalog.note_modules(notes);
+        const bool is_converted = message.data() != input.message.data();
+        if (is_converted) notes.digest = digest_from(hash64(input.message));
+        if (const Catalog& catalog = services_.catalog; !input.message.empty())
+            is_converted ? catalog.note_modules(notes) : catalog.note_modules_for_unconverted(notes);
         if (input.seq == 1 || producer_expiry_ != WallTime::max()) notes.producer = producer_name_;
         const request::Input request{input.to, *producer_, input.seq, message};
         if (!services_.calls().send_input(request, shared_from_this(), input.id, notes)) {
