@@ -84,5 +84,23 @@ TEST_F(Credits, ABoxThatIsShortHandsItsShardsToOthersUntilItHasRoomAgain) {
     EXPECT_TRUE(cluster.run_until([&] { return flood.is_over() && led_by(slow) != 0; }));
 }
 
+// A paced process takes a few inputs for each tick. Those that it turns away come again, and keep the log's tail full.
+TEST(HeldInputs, LeaveRoomForTheTickThatTheirProcessAwaits) {
+    Options options = with_spares(0, with_boxes(3));
+    options.shards = 1;
+    options.sync_delay = 30ms;
+    options.handler_clock = hasty_clock;
+    Tuning& tuning = options.lane_tuning;
+    std::tie(tuning.window_bytes, tuning.tail_that_slows, tuning.tail_that_stops) = std::tuple(750, 1500, 3000);
+    tuning.first_inputs = tuning.least_inputs = 1;
+    Story story(options, {.cells = 1, .steps = 0});
+    story.promise_no_pause();
+    for (std::size_t input = 0; input < 600; ++input) story.workload.send(story.workload.client(input), story.cell);
+    for (std::uint64_t done = 0; done < 600; done = story.workload.history().notes_seen(story.cell)) {
+        const auto has_gone_on = [&] { return story.workload.history().notes_seen(story.cell) > done; };
+        ASSERT_TRUE(story.cluster.run_until(has_gone_on, 2s)) << "after " << done << " inputs";
+    }
+}
+
 }  // namespace
 }  // namespace tandem::sim

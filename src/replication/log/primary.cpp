@@ -282,6 +282,7 @@ void Primary::on(Endpoint from, const peer::Request& request) {
     if (serving == nullptr) return defer(from, request);
     // Readers and operators are few. Held up with the inputs, they would never get through a flood of those.
     if (!request.is_input()) return full() ? refuse(from, request) : take(*serving, from, request);
+    log_owed_tick(*serving);
     if (serving->admission.lets_in(request.kind, door(*serving))) return take(*serving, from, request);
     if (!serving->admission.hold(from, request)) refuse(from, request);
 }
@@ -289,7 +290,9 @@ void Primary::on(Endpoint from, const peer::Request& request) {
 // After this entry's messages and timers.
 void Primary::admit_inputs() {
     Service* serving = service();
-    if (serving == nullptr || !serving->admission.is_holding()) return;
+    if (serving == nullptr) return;
+    log_owed_tick(*serving);
+    if (!serving->admission.is_holding()) return;
     serving->admission.admit([&] { return door(*serving); },
                              [&](Endpoint from, const peer::Request& input) { take(*serving, from, input); });
 }
@@ -366,8 +369,17 @@ void Primary::on_alarm() {
     const Service* serving = service();
     if (serving == nullptr) return;
     if (wake_at_ > replica_.time()) return aim_alarm();
-    if (overloaded(*serving) || lane_.map->stands_still(replica_.shard()))
-        return set_alarm(lane_.wall + lane_.tuning.sweep_interval);
+    is_tick_owed_ = true;
+    log_owed_tick(*serving);
+    if (is_tick_owed_) set_alarm(lane_.wall + lane_.tuning.sweep_interval);
+}
+
+// It gets the first room that a commit frees. If inputs took that, a process that turns them away until its next tick
+// would keep them coming again for ever.
+void Primary::log_owed_tick(const Service& service) {
+    if (!is_tick_owed_ || overloaded(service) || lane_.map->stands_still(replica_.shard())) return;
+    is_tick_owed_ = false;
+    if (wake_at_ > replica_.time()) return aim_alarm();
     wake_at_ = WallTime::max();
     log(event::Tick{agenda_});
 }

@@ -109,6 +109,7 @@ private:
     void take(Service& service, Endpoint from, const peer::Request& request);
     void refuse(Endpoint from, const peer::Request& request);
     void admit_inputs();
+    void log_owed_tick(const Service& service);
     void answer(Service& service, Endpoint from, const peer::ChannelProbe& probe);
     void seal();
     // Logs what the node has run, without waiting for an event that it could go with.
@@ -162,6 +163,7 @@ private:
     Fifo<std::pair<LogIndex, WallTime>> uncommitted_requests_;  // The entries that have any.
     WallTime wake_at_ = WallTime::max();
     std::string agenda_;
+    bool is_tick_owed_ = false;
     WallTime alarm_at_ = WallTime::max();
     Instant trim_at_;
     LogIndex last_at_trim_{};
