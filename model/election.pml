@@ -43,7 +43,10 @@ inline find_first_asked(claimant_) {
     from = (IS_UNBROKEN(claimant_) || PLANTED(BROKEN_LOG_SKIPS_LINE_UPS) -> result : 0)
 }
 
-/* quorum_of and has_heard_all, for the claimant and the voters in `counted`: set `is_quorum` and `is_all`. */
+/*
+ * quorum_of and has_heard_all, for the claimant and the voters in `counted`: set `is_quorum` and `is_all`. Those in
+ * `further` count as bad disks. No other bad disk is noticed here.
+ */
 inline find_quorum() {
     counted = counted | BIT(b);
     find_first_asked(b);
@@ -57,10 +60,12 @@ inline find_quorum() {
         vouching = 0;
         FOR(k, 0, BOXES)
             found = (k == b -> box[b].first_epoch : claim[c].first_epoch[k]);
-            WHEN(HAS(counted & members[j], k) && (found <= since || PLANTED(RESTARTED_BOX_VOUCHES))) vouching++ END
+            WHEN(HAS(counted & ~further & members[j], k) && (found <= since || PLANTED(RESTARTED_BOX_VOUCHES)))
+                vouching++
+            END
         NEXT(k);
-        WHEN(!WITHIN(members[j], counted))
-            is_all = false;
+        is_all = is_all && WITHIN(members[j], counted);
+        WHEN(!WITHIN(members[j], counted) || BOXES_IN(members[j] & further) >= 3)
             is_quorum = is_quorum && vouching + (PLANTED(ONE_VOUCHER_DOES) -> 3 : 2) >=
                         (PLANTED(TWO_VOUCHERS_OF_FIVE_DO) -> 4 : BOXES_IN(members[j]))
         END
@@ -89,6 +94,7 @@ inline win_with_own_log() {
         WHEN(claim[c].reach[k] <= box[b].log || PLANTED(FURTHER_PROMISES_COUNT)) counted = counted | BIT(k) END
     NEXT(k);
     counted = counted & claim[c].voters;
+    further = 0;
     find_quorum();
     WHEN(is_quorum && IS_UNBROKEN(b) && REACH(b) <= box[b].log && REACHES_LED(box[b].log) &&
          box[b].log < BIT(BEGIN(claim[c].term)))
@@ -96,9 +102,21 @@ inline win_with_own_log() {
     END
 }
 
+/* quorum_for_log_to: sets `is_whole` if the log in `result` may leave out what some boxes hold beyond a hole. */
+inline judge_hole() {
+    entries = result;
+    further = (REACH(b) > entries -> BIT(b) : 0);
+    FOR(k, 0, BOXES) WHEN(claim[c].reach[k] > entries) further = further | BIT(k) END NEXT(k);
+    find_quorum();
+    is_whole = is_quorum;
+    claim[c].is_further = is_whole && HAS(further, b);
+    result = entries
+}
+
 /* Claim::splice_from_disks, up to the moment when the disks are read. A voter may have restarted since it promised. */
 inline splice() {
     counted = claim[c].voters;
+    further = 0;
     find_quorum();
     WHEN(is_quorum)
         entries = 0;
@@ -116,9 +134,12 @@ inline splice() {
         :: furthest >= BIT(BEGIN(claim[c].term))
         :: else ->
             WHEN(PLANTED(SPLICE_FORGETS_PROMISED_REACH)) promised = 0 END;
+            is_whole = true;
+            WHEN(result < furthest && furthest >= promised) judge_hole() END;
             check_not_lost(is_all && CLAIM_EPOCH == epoch,
-                           result < furthest || (PLANTED(LOST_IF_SHORT_OF_A_PROMISE) && result < promised));
-            WHEN(result >= furthest && result >= promised)
+                           !is_whole || (holes == 0 && result < furthest) ||
+                           (PLANTED(LOST_IF_SHORT_OF_A_PROMISE) && result < promised));
+            WHEN(is_whole && furthest >= promised)
                 WHEN(PLANTED(SPLICE_BY_INDEX_ALONE)) prefer_the_longest() END;
                 forget_votes(c);
                 claim[c].spliced = result | BIT(BEGIN(claim[c].term));
@@ -142,13 +163,13 @@ inline prefer_the_longest() {
 /* Replica::adopt. Since the disks were read, the claimant may have taken more entries, or saved a snapshot. */
 #define SPLICED (claim[c].spliced & BELOW(BEGIN(claim[c].term)))
 #define MAY_ADOPT (IS_CLAIMANT && claim[c].spliced != 0 && REACHES_LED(SPLICED) && \
-                   (SPLICED >= REACH(b) || PLANTED(SPLICE_FORGETS_OWN_LATER_ENTRIES)) && \
+                   (SPLICED >= REACH(b) || claim[c].is_further || PLANTED(SPLICE_FORGETS_OWN_LATER_ENTRIES)) && \
                    (claim[c].spliced_from >= box[b].snapshot || PLANTED(SPLICE_REPLACES_A_LATER_SNAPSHOT)))
 inline adopt() {
     start = claim[c].spliced_from;
     entries = SPLICED;
     box[b].owed = 0;
-    box[b].beyond = 0;
+    box[b].beyond = (claim[c].is_further && REACH(b) > entries -> REACH(b) : 0);
     box[b].log = start;
     save_snapshot(start);
     extend_to(entries);

@@ -12,6 +12,7 @@ inline end_claim(slot) {
     claim[slot].claimant = 0;
     claim[slot].spliced = 0;
     claim[slot].spliced_from = 0;
+    claim[slot].is_further = false;
     forget_votes(slot)
 }
 

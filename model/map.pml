@@ -60,6 +60,14 @@ inline spoil_disk() {
     WHEN(box[b].snapshot >= BIT(e)) box[b].snapshot = 0 END
 }
 
+/* A damaged disk lacks only entry `e`, or the snapshot that has it. */
+inline damage_disk() {
+    bad_disks++;
+    holes++;
+    box[b].journal = box[b].journal & ~BIT(e);
+    WHEN(HAS(box[b].snapshot, e)) box[b].snapshot = 0 END
+}
+
 /* On the map of epoch `n`. Lane::holds_for_map ensures that this is no older than any term that the box has taken. */
 #define MAY_ERASE (n <= epoch && !HAS(members[n], b) && (box[b].journal | box[b].log) != 0 && \
                    (box[b].fence < START_OF(n + 1) || PLANTED(ERASE_ON_A_STALE_MAP)))

@@ -51,20 +51,26 @@ inline check_disks() {
     assert(saved_inputs_are_unbroken_on_three_disks)
 }
 
-/* A claim that heard every box of `listed` would meet no hole, and miss no commit and nothing that was promised. */
+/* A claim that heard every box of `listed` would miss no commit. Only a damaged disk could reach beyond its log. */
 inline check_splice(are_running) {
     entries = 0;
     start = 0;
-    promised = 0;
     FOR(k, 0, BOXES)
         WHEN(HAS(listed, k))
             entries = entries | box[k].journal | (are_running * box[k].unsynced);
-            promised = MAX(promised, are_running * REACH(k));
             start = MAX(start, box[k].snapshot)
         END
     NEXT(k);
     find_chain(entries, start);
-    check_not_lost(true, (result < furthest || result < promised || !WITHIN(committed, result)))
+    count = 0;
+    FOR(k, 0, BOXES)
+        promised = are_running * REACH(k);
+        FOR(j, 0, (result < furthest -> ENTRIES : 0))
+            WHEN(HAS(box[k].journal | (are_running * box[k].unsynced), j)) promised = MAX(promised, LOG_TO(j)) END
+        NEXT(j);
+        count = count + (HAS(listed, k) && promised > result)
+    NEXT(k);
+    check_not_lost(true, (count > holes || !WITHIN(committed, result)))
 }
 
 /* The shard could go on from here if all boxes answered: after a blackout, and for each member that might claim. */

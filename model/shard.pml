@@ -93,7 +93,10 @@ inline step_of_map() {
     :: d_step { MAY_RESTART -> restart() }
     :: MAY_RESTART && bad_disks < BAD_DISKS ->
         choose_entry(box[b].journal | box[b].snapshot);
-        d_step { WHEN(MAY_SPOIL) spoil_disk(); restart() END }
+        if
+        :: d_step { WHEN(MAY_SPOIL) spoil_disk(); restart() END }
+        :: d_step { holes < HOLES && MAY_SPOIL -> damage_disk(); restart() }
+        fi
     :: changes > 0 -> choose(n, BELOW(epoch + 1)); d_step { WHEN(MAY_ERASE) erase() END }
     :: else
     fi

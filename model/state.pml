@@ -33,6 +33,9 @@
 #ifndef BAD_DISKS
 #define BAD_DISKS 0 /* Restarts with an old or empty disk. The promises allow two. */
 #endif
+#ifndef HOLES
+#define HOLES 0 /* Of those disks, so many may be damaged instead. */
+#endif
 #ifndef SLOW_SYNCS
 #define SLOW_SYNCS 0 /* Every other write is synced at once. */
 #endif
@@ -98,7 +101,8 @@ typedef Claim {
     byte first_epoch[BOXES];
     Entries reach[BOXES];
     Entries spliced; /* Zero until it has read the voters' disks. */
-    Entries spliced_from
+    Entries spliced_from;
+    bool is_further /* The claimant has counted itself among those that reach beyond what it spliced. */
 };
 Claim claim[OPEN_CLAIMS];
 
@@ -114,7 +118,7 @@ Entries commits;         /* Entries that three disks acknowledged. Each commits 
 Entries committed;
 Entries saved;           /* The log through the last entry for which a client may have an acknowledgement. */
 
-byte claims, inputs, changes, restarts, bad_disks, slow_syncs, skips, snapshots;
+byte claims, inputs, changes, restarts, bad_disks, holes, slow_syncs, skips, snapshots;
 
 /* The choices of the present step. They are zero between steps. */
 byte b, c, e, n;
@@ -122,7 +126,7 @@ bool slow;
 
 /* Scratch, never live outside a d_step. */
 hidden int i, j, k, count, listed, found, result, from, since, vouching, counted, entries, start, furthest, promised;
-hidden int is_quorum, is_all;
+hidden int further, is_quorum, is_all, is_whole;
 
 #define FOR(v, first, end) v = first; do :: v >= (end) -> break :: else ->
 #define NEXT(v) ; v++ od; skip

@@ -446,7 +446,7 @@ TEST(Blackout, AnEmptiedDiskStillCountsAsLostAfterItHasClaimed) {
     EXPECT_THAT(answers_to(shard, "c"), IsEmpty());
 }
 
-TEST(KnownBugBlackout, AHoleAmongEntriesThatNeverCommittedStopsNothing) {
+TEST(Blackout, AHoleAmongEntriesThatNeverCommittedStopsNothing) {
     Shard shard;
     answers_to(shard, "a");
     shard.grant_petitions();
@@ -461,6 +461,29 @@ TEST(KnownBugBlackout, AHoleAmongEntriesThatNeverCommittedStopsNothing) {
     for (const BoxId box : {1, 2, 3}) shard.boxes[box].disk_stuck = false;
     black_out(shard, {0, 1, 2, 3});
     EXPECT_FALSE(is_lost(shard));
+    EXPECT_THAT(answers_to(shard, "d"), ElementsAre("record ad", "saved ad"));
+    black_out(shard, {0, 1, 2, 3});
+    EXPECT_THAT(answers_to(shard, "e"), ElementsAre("record ade", "saved ade"));
+}
+
+TEST(Blackout, AHoleStopsTheShardIfThreeDisksMayHaveHeldWhatIsMissing) {
+    for (const BoxId emptied : {0, 1, 2}) {
+        Shard shard;
+        answers_to(shard, "a");
+        shard.grant_petitions();
+        shard.run();
+        shard.cut_off = {3};
+        const std::size_t before = shard.boxes[0].disk.entries.size();
+        EXPECT_THAT(answers_to(shard, "b"), ElementsAre("record ab", "saved ab"));
+        const std::size_t damaged = shard.boxes[0].disk.entries.size() - before;
+        answers_to(shard, "c");
+        shard.cut_off = {};
+        for (BoxId box = 0; box < 3; ++box) shard.boxes[box].disk.entries.erase(before, damaged);
+        for (BoxId box = 0; box < emptied; ++box) shard.boxes[box].disk = {};
+        black_out(shard, {0, 1, 2, 3});
+        EXPECT_TRUE(is_lost(shard)) << emptied;
+        EXPECT_THAT(answers_to(shard, "d"), IsEmpty());
+    }
 }
 
 TEST(Frames, RandomBytesFromAStrangerChangeNothing) {

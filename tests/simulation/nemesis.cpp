@@ -81,17 +81,8 @@ void Nemesis::strike_at_birth() {
 
 void Nemesis::await_repair() {
     cluster_.run_for(late_verdict);
-    const auto is_stuck = [&] {
-        return !cluster_.map().lost.empty() && cluster_.map_store().leader() && beyond_promise_since_ &&
-               !spoilt_.empty();
-    };
-    // A bad disk can show a hole among entries that never committed. Only an operator may rule that they did not.
-    while (cluster_.run_until([&] { return cluster_.healthy() || is_stuck(); }, 30s) && is_stuck()) {
-        world_.trace("an operator recovers the lost shards");
-        // It is refused if a restart has meanwhile begun the recovery anew.
-        if (cluster_.change(change::Recover{}) && is_stuck()) break;
-    }
-    if (!cluster_.healthy()) world_.fail("the cluster never became healthy again");
+    if (!cluster_.run_until([&] { return cluster_.healthy(); }, 30s))
+        world_.fail("the cluster never became healthy again");
     if (beyond_promise_since_) excuse_outage(*beyond_promise_since_, world_.now());
     world_.trace("healthy");
     beyond_promise_since_.reset();

@@ -74,6 +74,19 @@ void Claim::advance() {
     }
 }
 
+// Entries that lie beyond a hole on one or two disks were never committed, and can be left out like any other tail.
+bool Claim::has_every_commit(const Recovery::Result& spliced, Epoch from) const {
+    const ShardPlan& plan = lane_.plan_of(replica_.shard());
+    const Position end = spliced.chain.end;
+    if (end.term < plan.led) return false;
+    if (end >= spliced.furthest) return quorum_of(*lane_.map, plan, from, votes_) == Quorum::reached;
+    std::vector<Vote> votes = votes_;
+    votes.front().reach = replica_.reach().value();
+    if (quorum_for_log_to(end, *lane_.map, plan, from, std::move(votes)) != Quorum::reached) return false;
+    TANDEM_RARE("entries beyond a hole are left out");
+    return true;
+}
+
 void Claim::splice_from_disks() {
     const Map& map = *lane_.map;
     const ShardPlan& plan = lane_.plan_of(replica_.shard());
@@ -86,22 +99,23 @@ void Claim::splice_from_disks() {
     if (!recovery_) {
         recovery_.emplace(lane_, replica_.shard());
         saved_before_ = replica_.last_saved();
+        last_before_ = replica_.log().last_position();
     }
     const std::optional<Recovery::Result> result = recovery_->advance(votes_);
     if (recovery_->is_abandoned()) state_ = State::outdated;
     if (!result || result->furthest.term >= term_) return;  // In the second case a later term is about to end this one.
-    const bool is_whole =
-        quorum == Quorum::reached && result->chain.end >= result->furthest && result->chain.end.term >= plan.led;
     // Since the disks were read, this box may have taken more from the old primary, or saved a later snapshot. A voter
     // may have restarted, and lost what it had not synced.
     const Position promised = std::max(std::ranges::max(votes_, {}, &Vote::reach).reach, replica_.reach().value());
-    if (promised > result->furthest || replica_.last_saved() != saved_before_) {
+    const Position last = replica_.log().last_position();
+    const bool has_taken_more = last != last_before_ && last > result->chain.end;
+    if (promised > result->furthest || has_taken_more || replica_.last_saved() != saved_before_) {
         TANDEM_RARE("a recovery starts again");
         state_ = State::outdated;
         return;
     }
     const bool may_fork = is_all && epoch_of(std::max(result->furthest.term, plan.led)) < plan.forked;
-    if (is_whole || may_fork) {
+    if (may_fork || has_every_commit(*result, from)) {
         TANDEM_RARE("shard recovered from disks");
         is_all ? replica_.adopt_without_lost_half(result->chain) : replica_.adopt(result->chain);
         state_ = State::won;

@@ -34,6 +34,7 @@ private:
     template <class Frame>
     void send_to_all(const Frame& frame);
     [[nodiscard]] bool wins_with_own_log() const;
+    [[nodiscard]] bool has_every_commit(const Recovery::Result& spliced, Epoch from) const;
     void splice_from_disks();
 
     LaneContext& lane_;
@@ -42,7 +43,8 @@ private:
     State state_ = State::open;
     std::vector<Vote> votes_;  // The claimant's own comes first.
     std::optional<Recovery> recovery_;
-    Position saved_before_;  // The claimant's latest snapshot when the recovery began.
+    Position saved_before_;  // The claimant's latest snapshot when the recovery began,
+    Position last_before_;   // and the end of its log.
     Instant began_ = lane_.now;
     Instant repeat_at_;
 };

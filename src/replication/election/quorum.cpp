@@ -52,6 +52,13 @@ Quorum quorum_of(const Map& map, const ShardPlan& plan, Epoch from, std::span<co
     return quorum;
 }
 
+Quorum quorum_for_log_to(Position end, const Map& map, const ShardPlan& plan, Epoch from, std::vector<Vote> votes) {
+    for (Vote& vote : votes) {
+        if (vote.reach > end) vote = {.box = vote.box, .first_epoch = next(plan.epoch), .has_lost_entries = true};
+    }
+    return quorum_of(map, plan, std::min(from, epoch_of(end.term)), votes);
+}
+
 bool has_bad_disk(const ShardPlan& plan, const Vote& vote) {
     return std::ranges::any_of(plan.line_ups, [&](const LineUp& line_up) {
         const Member* member = line_up.find(vote.box);
