@@ -105,6 +105,7 @@ std::uint32_t Copy::execute(const Entry& entry, std::optional<ByteView> transcri
     if (turn.finding) report_finding(turn, *turn.finding, out);
     if (leading_) {
         if (turn.ticked) wake_ = never;
+        planner_.note_entry(turn);
         for (const TimedBacklog& timed : turn.timed_backlogs) planner_.learn(timed);
         if (state_.now > entry.time) reports_.put(out, from_node::ClockMoved{state_.id, generation_, state_.now});
         if (turn.has_inherited) {

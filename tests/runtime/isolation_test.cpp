@@ -125,7 +125,7 @@ TEST_F(Isolation, ATickFiresTheTimersOfABoundedNumberOfProcesses) {
     rig.jump(10ms);
     rig.tick(first_shard_of("{all}", shard_count));
     EXPECT_THAT(rig.state(counter).total + rig.summary(counter).mail,
-                testing::AllOf(testing::Ge(1024), testing::Le(2048)));
+                testing::AllOf(testing::Ge(256), testing::Le(256 + 1024)));
     rig.work_off();
     EXPECT_EQ(rig.state(counter).total, processes);
 }

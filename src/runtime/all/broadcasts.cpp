@@ -10,36 +10,33 @@ namespace {
 
 using namespace std::chrono_literals;
 using Pending = Broadcasts::Pending;
-using Receiver = Broadcasts::Receiver;
 
-constexpr std::int64_t turns = 256;
 constexpr Duration spread = 500ms;
 constexpr Duration step_interval = 10ms;
 constexpr std::size_t few_receivers = 128;
 constexpr std::size_t most_pending = 16;  // One more, and the oldest is finished at once.
 
-// The same for a whole group, and through splits, so a later broadcast never overtakes an earlier one.
-std::uint8_t turn_at(Point point) {
-    return static_cast<std::uint8_t>(point % turns);
-}
-
-std::pair<std::uint8_t, std::string_view> order_of(const Receiver& receiver) {
-    return {receiver.turn, receiver.name};
-}
-
-// Sorted, because the order of the table depends on what other groups have done.
-std::vector<Receiver> receivers_of(const ProcessTable& processes, const letter::Broadcast& broadcast) {
-    std::vector<Receiver> receivers;
+Receivers receivers_of(const ProcessTable& processes, const letter::Broadcast& broadcast) {
+    std::vector<Receivers::Receiver> receivers;
     for (std::size_t place = 0; place < processes.size(); ++place) {
         const std::string_view name = processes.name_at(place);
         if (!name.starts_with(broadcast.prefix)) continue;
         if (stays_in_group(name, broadcast.from) != broadcast.is_for_own_group()) continue;
         const Point point = point_of(name);
         if (broadcast.is_for_own_group() || broadcast.points.range().contains(point))
-            receivers.push_back({turn_at(point), std::string(name)});
+            receivers.push_back({Receivers::turn_at(point), name});
     }
-    std::ranges::sort(receivers, {}, order_of);
-    return receivers;
+    return Receivers(receivers);
+}
+
+bool is_small(const Pending& broadcast) {
+    return broadcast.receivers.size() <= few_receivers;
+}
+
+// If nothing but the time held them back.
+std::size_t receivers_due(const Pending& broadcast, WallTime now) {
+    return broadcast.receivers.count_before(std::int64_t{Receivers::turns} *
+                                            std::clamp(now - broadcast.arrived, Duration{}, spread) / spread);
 }
 
 void deliver_if_alive(Turn& turn, const letter::Message& message) {
@@ -47,25 +44,40 @@ void deliver_if_alive(Turn& turn, const letter::Message& message) {
     if (process != nullptr && process->is_alive()) receive_broadcast(turn, message);
 }
 
-void hand_to(Turn& turn, const Pending& broadcast, Receiver& receiver) {
-    if (std::exchange(receiver.has_it, true)) return;
-    begin_run(turn, hash64(receiver.name, static_cast<std::uint64_t>(broadcast.salt)), limits::steps_per_event,
+void hand_to(Turn& turn, Pending& broadcast, std::size_t place) {
+    if (!broadcast.receivers.note_delivery(place)) return;
+    const std::string_view name = broadcast.receivers.name_at(place);
+    begin_run(turn, hash64(name, static_cast<std::uint64_t>(broadcast.salt)), limits::steps_per_event,
               limits::send_bytes_per_timer_run);
-    deliver_if_alive(turn, {receiver.name, broadcast.from, broadcast.message});
-    finish_run(turn, receiver.name);
+    deliver_if_alive(turn, {name, broadcast.from, broadcast.message});
+    finish_run(turn, name);
 }
 
-void hand_out(Turn& turn, Pending& broadcast, std::int64_t turns_due) {
-    auto& receivers = broadcast.receivers;
-    for (; broadcast.passed < receivers.size() && receivers[broadcast.passed].turn < turns_due; ++broadcast.passed)
-        hand_to(turn, broadcast, receivers[broadcast.passed]);
+// Gives the process what that sender has broadcast before `later`, or all of it.
+void catch_up(Turn& turn, ByteView from, ByteView to, const Pending* later) {
+    for (Pending& broadcast : turn.shard.broadcasts->pending) {
+        if (&broadcast == later) return;
+        if (broadcast.from != from) continue;
+        if (const auto place = broadcast.receivers.find(to, broadcast.passed)) hand_to(turn, broadcast, *place);
+    }
+}
+
+void hand_out(Turn& turn, Pending& broadcast, std::size_t count) {
+    for (; broadcast.passed < count; ++broadcast.passed) {
+        catch_up(turn, broadcast.from, broadcast.receivers.name_at(broadcast.passed), &broadcast);
+        hand_to(turn, broadcast, broadcast.passed);
+    }
+}
+
+void finish_one(Turn& turn, const std::deque<Pending>::iterator& broadcast) {
+    std::deque<Pending>& pending = turn.shard.broadcasts->pending;
+    hand_out(turn, *broadcast, broadcast->receivers.size());
+    pending.erase(broadcast);
+    if (pending.empty()) turn.shard.broadcasts.reset();
 }
 
 void finish_oldest(Turn& turn) {
-    std::deque<Pending>& pending = turn.shard.broadcasts->pending;
-    hand_out(turn, pending.front(), turns);
-    pending.pop_front();
-    if (pending.empty()) turn.shard.broadcasts.reset();
+    finish_one(turn, turn.shard.broadcasts->pending.begin());
 }
 
 }  // namespace
@@ -81,10 +93,10 @@ void send_broadcast(Turn& turn, Process& author, ByteView prefix, ByteView messa
 
 void on_broadcast(Turn& turn, const letter::Broadcast& broadcast) {
     ShardState& shard = turn.shard;
-    std::vector<Receiver> receivers = receivers_of(shard.processes, broadcast);
+    Receivers receivers = receivers_of(shard.processes, broadcast);
     if (broadcast.is_for_own_group()) {  // The sender's run goes on.
-        for (const Receiver& receiver : receivers)
-            deliver_if_alive(turn, {receiver.name, broadcast.from, broadcast.message});
+        for (std::size_t place = 0; place < receivers.size(); ++place)
+            deliver_if_alive(turn, {receivers.name_at(place), broadcast.from, broadcast.message});
         return;
     }
     const wire::Fixed64 salt{static_cast<std::uint64_t>(shard.position.index) << 32U | turn.logged_runs};
@@ -99,50 +111,93 @@ void finish_broadcasts(Turn& turn) {
     while (turn.shard.broadcasts) finish_oldest(turn);
 }
 
+// Several might overlap without end.
+bool is_amid_one_broadcast(const ShardState& shard) {
+    constexpr Duration longest_wait = 5s;
+    if (shard.protocol < protocol_of_0_6 || !shard.broadcasts || shard.broadcasts->pending.size() != 1) return false;
+    const Pending& broadcast = shard.broadcasts->pending.front();
+    return broadcast.passed != 0 && shard.now - broadcast.arrived < longest_wait;
+}
+
 WallTime handed_out_before(const ShardState& shard) {
     if (!shard.broadcasts) return WallTime::max();
     return std::ranges::min_element(shard.broadcasts->pending, {}, &Pending::sent)->sent;
 }
 
 void catch_up_on_broadcasts(Turn& turn, ByteView from, ByteView to) {
-    for (Pending& broadcast : turn.shard.broadcasts->pending) {
-        if (broadcast.from != from) continue;
-        const auto found =
-            std::ranges::lower_bound(broadcast.receivers, std::pair(turn_at(point_of(to)), to), {}, order_of);
-        if (found != broadcast.receivers.end() && found->name == to) hand_to(turn, broadcast, *found);
+    catch_up(turn, from, to, nullptr);
+}
+
+void step_broadcasts(Turn& turn, std::span<const Broadcasts::Share> shares) {
+    turn.shard.broadcasts->stepped = turn.shard.now;
+    for (const auto& [salt, last_receiver] : shares) {
+        if (!turn.shard.broadcasts) return;
+        std::deque<Pending>& pending = turn.shard.broadcasts->pending;
+        const auto broadcast = std::ranges::find(pending, salt, &Pending::salt);
+        if (broadcast == pending.end()) continue;  // It has been finished since the Tick was planned.
+        last_receiver.empty() ? finish_one(turn, broadcast)
+                              : hand_out(turn, *broadcast, broadcast->receivers.count_through(last_receiver));
     }
 }
 
-void step_broadcasts(Turn& turn, std::optional<WallTime> finish_through) {
+bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most,
+                          std::vector<Broadcasts::Share>& shares) {
+    const std::deque<Pending>& pending = shard.broadcasts->pending;
+    bool is_held_back = false;
+    for (const Pending& broadcast : pending) {
+        const std::size_t due = receivers_due(broadcast, at);
+        const std::size_t count = std::min(due, broadcast.passed + 1 + most / pending.size());
+        if (is_small(broadcast) || count == broadcast.receivers.size()) {
+            shares.push_back({broadcast.salt});
+        } else if (count > broadcast.passed) {
+            shares.push_back({broadcast.salt, broadcast.receivers.name_at(count - 1)});
+            is_held_back |= count < due;
+        }
+    }
+    return is_held_back;
+}
+
+void step_broadcasts_of_0_5(Turn& turn, std::optional<WallTime> finish_through) {
     ShardState& shard = turn.shard;
     const WallTime through = std::max(finish_through.value_or(WallTime{}), shard.now - spread);
     while (shard.broadcasts && shard.broadcasts->pending.front().arrived <= through) finish_oldest(turn);
     if (!shard.broadcasts) return;
-    for (Pending& broadcast : shard.broadcasts->pending)
-        hand_out(turn, broadcast, turns * (shard.now - broadcast.arrived) / spread);
+    for (Pending& broadcast : shard.broadcasts->pending) hand_out(turn, broadcast, receivers_due(broadcast, shard.now));
     shard.broadcasts->stepped = shard.now;
 }
 
 std::optional<WallTime> latest_small_broadcast(const ShardState& shard) {
     std::optional<WallTime> latest;
     for (const Pending& broadcast : shard.broadcasts->pending) {
-        if (broadcast.receivers.size() > few_receivers) return latest == broadcast.arrived ? std::nullopt : latest;
+        if (!is_small(broadcast)) return latest == broadcast.arrived ? std::nullopt : latest;
         latest = broadcast.arrived;
     }
     return latest;
 }
 
 WallTime next_broadcast_step(const ShardState& shard) {
-    return latest_small_broadcast(shard) ? shard.now : shard.broadcasts->stepped + step_interval;
+    const bool has_small = shard.protocol >= protocol_of_0_6 ? std::ranges::any_of(shard.broadcasts->pending, is_small)
+                                                             : latest_small_broadcast(shard).has_value();
+    return has_small ? shard.now : shard.broadcasts->stepped + step_interval;
 }
 
 void save_broadcasts(const ShardState& shard, Buffer& out) {
-    shard.broadcasts ? wire::put(out, shard.broadcasts->pending) : wire::put(out, std::deque<Pending>());
+    wire::put(out, shard.broadcasts ? shard.broadcasts->pending.size() : 0);
+    if (!shard.broadcasts) return;
+    for (const Pending& each : shard.broadcasts->pending) {
+        wire::put(out, each.from, each.prefix, each.message, each.sent, each.arrived, each.salt);
+        each.receivers.save(out);
+        wire::put(out, each.passed);
+    }
 }
 
 void load_broadcasts(ShardState& shard, wire::Reader& in) {
-    auto pending = in.get<std::deque<Pending>>();
-    if (!pending.empty()) ensure(shard.broadcasts).pending = std::move(pending);
+    for (auto count = in.get<std::uint64_t>(); count != 0 && in.ok(); --count) {
+        ensure(shard.broadcasts)
+            .pending.push_back({in.get<std::string>(), in.get<std::string>(), in.get<std::string>(), in.get<WallTime>(),
+                                in.get<WallTime>(), in.get<wire::Fixed64>(),
+                                Receivers(in.get<std::vector<Receivers::Receiver>>()), in.get<std::uint64_t>()});
+    }
 }
 
 }  // namespace tandem::runtime

@@ -105,6 +105,7 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::OpenCut& open) {
     if (splits < open.splits || is_in_a_split(shard, turn.workspace)) return turn.answer(client, answer::Busy{});
     // A backup waits for a deploy to end. A recovery can put a shard back into one that no gateway is finishing.
     if (open.contents.is_backup() && !convert_more_states(turn)) return turn.answer(client, answer::Unfinished{});
+    if (open.contents.is_backup() && is_amid_one_broadcast(shard)) return turn.answer(client, answer::Unfinished{});
     if (!shard.cuts) shard.cuts = std::make_unique<Cuts>(shard);
     std::vector<Cut>& cuts = shard.cuts->cuts_;
     if (std::ranges::count(cuts, open.cut, &Cut::id) != 0) return turn.answer(client, answer::Done{});

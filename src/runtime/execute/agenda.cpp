@@ -9,9 +9,19 @@ namespace {
 constexpr WallTime never = WallTime::max();
 constexpr std::uint32_t steps_of_quick = limits::slice_time / slow_event;
 
+// Timers go before inputs again once they are two seconds late, or inputs that set timers could outrun them for good.
+constexpr Duration patience_of_timers = std::chrono::milliseconds(400);
+constexpr Duration patience_of_broadcasts = std::chrono::seconds(4);
+
+struct AgendaOfProtocol9 {
+    std::vector<Broadcasts::Share> broadcasts;
+    friend bool operator==(const AgendaOfProtocol9&, const AgendaOfProtocol9&) = default;
+};
+
 // What protocol 8 added.
 struct LaterAgenda {
     std::vector<std::uint32_t> most_steps;  // For each of the backlogs.
+    wire::Tail<AgendaOfProtocol9> since_9;
     friend bool operator==(const LaterAgenda&, const LaterAgenda&) = default;
 };
 
@@ -19,7 +29,7 @@ struct Agenda {
     std::optional<TimerKey> last_timer;  // A process whose earliest timer comes after this waits for a later Tick.
     std::vector<ByteView> backlogs;      // These processes share one Tick's steps and bytes.
     bool calls_roll = false;
-    std::optional<WallTime> last_broadcast;  // Those that arrived by then are finished.
+    std::optional<WallTime> last_broadcast;  // Before protocol 9, those that arrived by then are finished.
     wire::Tail<LaterAgenda> later;
 };
 
@@ -79,7 +89,10 @@ void run_agenda(Turn& turn, ByteView encoded) {
     ++turn.logged_runs;
     if (turn.shard.expects_deploy()) count_down_leases(turn);
     if (turn.outputs != nullptr || !TANDEM_PLANTED("timer-not-logged")) run_due_timers(turn, agenda->last_timer);
-    if (turn.shard.broadcasts) step_broadcasts(turn, agenda->last_broadcast);
+    if (turn.shard.broadcasts) {
+        turn.shard.protocol >= protocol_of_0_6 ? step_broadcasts(turn, agenda->later.since_9.broadcasts)
+                                               : step_broadcasts_of_0_5(turn, agenda->last_broadcast);
+    }
     if (turn.shard.roll_call) spread_table(turn);
     if (agenda->calls_roll) begin_roll_call_if_allowed(turn);
     run_backlogs(turn, *agenda);
@@ -113,7 +126,11 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
     constexpr Duration usual_lateness = std::chrono::milliseconds(20);
     constexpr std::size_t most_backlogs = 256;
     insertions_ = shard.timers.insertions();
-    Agenda agenda{shard.timers.cut(limits::timer_runs_per_tick, std::max(at, shard.now) + usual_lateness)};
+    at = std::max(at, shard.now);
+    bool is_behind = shard.timers.next_due() <= shard.now;
+    const std::size_t timers =
+        pace_.runs(is_behind ? shard.now - shard.timers.next_due() : Duration{}, patience_of_timers);
+    Agenda agenda{shard.timers.cut(std::min(timers, limits::timer_runs_per_tick), at + usual_lateness)};
 
     Names& waiting = shard.awaiting_tick;
     auto name = waiting.upper_bound(last_named_);
@@ -136,9 +153,16 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
         for (const ByteView process : agenda.backlogs)
             agenda.later.most_steps.push_back(steps_for(*shard.processes.find(process)));
     }
-    agenda.calls_roll = shard.roll_call && next_roll_call(shard) <= std::max(at, shard.now);
-    if (shard.broadcasts) agenda.last_broadcast = latest_small_broadcast(shard);
-    if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll || agenda.last_broadcast)
+    agenda.calls_roll = shard.roll_call && next_roll_call(shard) <= at;
+    std::vector<Broadcasts::Share>& shares = agenda.later.since_9.broadcasts;
+    if (shard.broadcasts && shard.protocol >= protocol_of_0_6) {
+        const Duration age = shard.now - shard.broadcasts->pending.front().arrived;
+        is_behind |= share_out_broadcasts(shard, at, pace_.runs(age, patience_of_broadcasts), shares);
+    } else if (shard.broadcasts) {
+        agenda.last_broadcast = latest_small_broadcast(shard);
+    }
+    pace_.on_asked(at, shard.now, is_behind);
+    if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll || agenda.last_broadcast || !shares.empty())
         wire::put(out, agenda);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "runtime/deploy/coming.hpp"
+#include "runtime/execute/tick_pace.hpp"
 #include "runtime/execute/turn.hpp"
 
 namespace tandem::runtime {
@@ -32,11 +33,13 @@ public:
     // Appends the agenda for a Tick at that time.
     void plan(ShardState& shard, WallTime at, Buffer& out);
     void learn(const TimedBacklog& timed);
+    void note_entry(const Turn& turn) { pace_.on_entry(turn.shard.now, turn.ticked); }
 
 private:
     static WallTime next_backlog(ShardState& shard);
     [[nodiscard]] std::uint32_t steps_for(const Process& process) const;
 
+    TickPace pace_;
     std::uint64_t insertions_ = 0;
     std::string last_named_;                                   // Those that await a Tick take turns.
     std::map<std::string, std::uint32_t, std::less<>> steps_;  // How many each of them can run in a slice's time.

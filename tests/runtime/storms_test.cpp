@@ -1,0 +1,93 @@
+// A storm of timers or a broadcast takes only the time that its node has to spare.
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+// All the members are in shard 0, and each that wakes sends one message to a shard that counts them.
+class Storms : public Story {
+protected:
+    static constexpr std::int64_t many = 6000;
+
+    void give_each(const std::vector<Action>& script) {
+        rig.pass(2s);  // A new shard asks for its first Tick before it knows the time, so that one counts as late.
+        rig.run(b, {});
+        for (int key = 0; std::ssize(members) < many; ++key) {
+            const std::string name = "w/member" + std::to_string(key);
+            if (first_shard_of(name, shard_count) == 0) rig.run(members.emplace_back(name), script);
+        }
+    }
+    std::int64_t woken() { return rig.state(b).total + static_cast<std::int64_t>(rig.summary(b).mail); }
+
+    // How many the next Tick wakes. A node is late if other entries are logged well after it has asked for the Tick.
+    std::int64_t tick(bool is_node_late) {
+        const std::int64_t before = woken();
+        rig.jump(40ms);
+        if (is_node_late) rig.ask(request::Read{a});
+        rig.tick(0);
+        return woken() - before;
+    }
+    std::int64_t fifth_tick(bool is_node_late) {
+        for (int earlier = 0; earlier < 4; ++earlier) tick(is_node_late);
+        return tick(is_node_late);
+    }
+
+    std::vector<std::string> members;
+};
+
+TEST_F(Storms, TimersGiveWayOnALateNodeUntilTheyAreTwoSecondsLate) {
+    give_each({{after, 10}, {send, 0, b}, {add, 1}});
+    EXPECT_LE(fifth_tick(true), 130);
+    rig.jump(2s);
+    tick(true);
+    EXPECT_GE(tick(true), 1000);
+    rig.work_off();
+    EXPECT_EQ(woken(), many);
+}
+
+TEST_F(Storms, TimersGatherPaceOnANodeThatKeepsUp) {
+    give_each({{after, 10}, {send, 0, b}, {add, 1}});
+    tick(false);
+    EXPECT_GE(fifth_tick(false), 1000);
+}
+
+TEST_F(Storms, ABroadcastGivesWayOnALateNodeAndOutlastsARestart) {
+    give_each({});
+    rig.run(c, {{broadcast, 0, "w/member"}, {send, 0, b}, {add, 1}});
+    rig.jump(1s);
+    EXPECT_THAT(fifth_tick(true), testing::AllOf(testing::Gt(0), testing::Le(130)));
+    restart_from_snapshots();
+    rig.pass(300ms, 10ms);
+    EXPECT_EQ(woken(), many);
+}
+
+TEST_F(Storms, ASmallBroadcastPassesALargeOneButKeepsItsSendersOrder) {
+    give_each({});
+    const std::string& last = members.back();
+    rig.run(c, {{broadcast, 0, "w/member"}, {add, 5}});
+    rig.run(b, {{broadcast, 0, last}, {emit, 1, "another's"}});
+    rig.run(c, {{broadcast, 0, last}, {emit, 1, "the same's"}});
+    rig.work_off();
+    EXPECT_THAT(rig.records(last), ElementsAre(Report{0, "another's"}, Report{5, "the same's"}));
+    EXPECT_EQ(rig.state(members.front()).total, 0);
+    restart_from_snapshots();
+    rig.pass(1s, 10ms);
+    EXPECT_EQ(rig.state(members.front()).total, 5);
+    EXPECT_EQ(rig.state(last).total, 5);
+}
+
+TEST_F(Storms, ABackupWaitsAWhileForABroadcast) {
+    give_each({});
+    rig.run(c, {{broadcast, 0, "w/member"}, {send, 0, b}, {add, 1}});
+    tick(true);
+    tick(true);
+    const request::OpenCut backup{.cut = CutId{1}};
+    EXPECT_TRUE(is<answer::Unfinished>(rig.ask(0, backup)));
+    EXPECT_LT(woken(), many);
+    rig.jump(5s);
+    EXPECT_TRUE(is<answer::Done>(rig.ask(0, backup)));
+    EXPECT_EQ(woken(), many);
+}
+
+}  // namespace
+}  // namespace tandem::rig
