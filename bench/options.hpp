@@ -31,6 +31,7 @@ struct Options {
     std::uint32_t shards = 0;
     std::uint16_t spares = 2;
     std::uint64_t journal_bytes = 0;
+    std::uint64_t memory_bytes = 0;
     bool pin = true;
     std::uint16_t zones = 0;  // The boxes are dealt out to them in turn.
     Duration zone_round_trip{};

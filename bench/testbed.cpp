@@ -69,6 +69,7 @@ LocalCluster::Options Testbed::plan(const Options& options) {
                  .lanes = options.lanes,
                  .module = module_of(options.load)};
     plan.spec.spares = static_cast<std::uint8_t>(options.spares);
+    plan.spec.memory_bytes = options.memory_bytes;
     if (options.journal_bytes != 0) plan.spec.journal_bytes = options.journal_bytes;
     for (BoxId box = 0; options.zones != 0 && box < options.boxes; ++box)
         plan.spec.boxes[box].zone = fmt::format("z{}", box % options.zones);

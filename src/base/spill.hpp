@@ -2,36 +2,9 @@
 // in what is read back, so it cannot make copies differ. The file is only a cache, and need not survive its process.
 #pragma once
 
-#include <cstdint>
-#include <memory>
-#include <span>
-#include <vector>
-
-#include "base/buffer.hpp"
+#include "base/paged_file.hpp"
 
 namespace tandem {
-
-// Each call throws std::runtime_error, naming the cause, if it fails.
-class SpillFile {
-public:
-    virtual ~SpillFile() = default;
-
-    virtual void write(std::uint64_t offset, ByteView bytes) = 0;  // At its end, or over earlier bytes.
-    virtual void read(std::uint64_t offset, std::span<char> into) = 0;
-    // Afterwards that part reads as zeros.
-    virtual void wipe(std::uint64_t offset, std::size_t length) { write(offset, std::string(length, '\0')); }
-    virtual void clear() noexcept = 0;  // Gives the disk's space back.
-};
-
-// For the simulator, tests and tools that only replay.
-class HeapSpillFile : public SpillFile {
-public:
-    void write(std::uint64_t offset, ByteView bytes) override { contents.replace(offset, bytes.size(), bytes); }
-    void read(std::uint64_t offset, std::span<char> into) override { contents.copy(into.data(), into.size(), offset); }
-    void clear() noexcept override { contents.clear(); }
-
-    std::string contents;
-};
 
 struct SpillOptions {
     std::shared_ptr<SpillFile> file = std::make_shared<HeapSpillFile>();  // No other Spill may use it.
@@ -44,24 +17,20 @@ class Spill {
 public:
     class Page;
 
-    explicit Spill(SpillOptions options = {}) : options_(std::move(options)) {}
+    explicit Spill(SpillOptions options = {})
+        : file_(std::move(options.file), options.page_bytes), memory_bytes_(options.memory_bytes) {}
     Spill(const Spill&) = delete;
     Spill& operator=(const Spill&) = delete;
     ~Spill() = default;
 
-    [[nodiscard]] std::size_t page_bytes() const { return options_.page_bytes; }
+    [[nodiscard]] std::size_t page_bytes() const { return file_.page_bytes(); }
     // Leaves nothing in the file of the pages that are gone.
-    void wipe_free_pages();
+    void wipe_free_pages() { file_.wipe_free_pages(); }
 
 private:
-    std::uint64_t write(ByteView page);  // Returns its offset.
-    void release(std::uint64_t offset);
-
-    SpillOptions options_;
+    PagedFile file_;
+    std::size_t memory_bytes_;
     std::size_t bytes_in_memory_ = 0;
-    std::uint64_t file_bytes_ = 0;
-    std::vector<std::uint64_t> free_offsets_;
-    std::size_t wiped_ = 0;  // So many of the first of those.
 };
 
 class Spill::Page {

@@ -8,6 +8,7 @@
 #include "base/os/profile.hpp"
 #include "base/os/spill_file.hpp"
 #include "base/os/thread_times.hpp"
+#include "host/memory_budget.hpp"
 #include "io/pipe/shelf_memory.hpp"
 #include "protocol/gateway_frames.hpp"
 
@@ -51,7 +52,7 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
       log_links_(listener, net::Service::log, id),
       bulk_links_(listener, net::Service::bulk, id),
       cores_(config.cpus, id),
-      nodes_(nodes_of_lane(config, id)),
+      nodes_(nodes_of_lane(config, id), memory_budget_of(config) / config.lanes),
       lane_({config.self, id}, nodes_of_lane(config, id), *this, store_, tuning_for(config)),
       gateway_(config, id, control, [this] { doorbell_.ring(); }) {
     poller_.watch(log_links_.fd(), from_log_links);
@@ -313,6 +314,7 @@ void LaneThread::report() {
     if (now_ >= check_nodes_at_) {
         check_nodes_at_ = now_ + LoadMeter::interval;
         nodes_.kill_stuck(lane_);
+        nodes_.share_out_memory();
         load_meter_.look(lane_.look_at_led_shards(), store_.unsynced_age(now_), now_);
     }
     if (now_ < figures_at_) return;

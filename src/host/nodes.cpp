@@ -6,6 +6,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "host/memory_budget.hpp"
+
 namespace tandem {
 namespace {
 
@@ -73,6 +75,15 @@ std::vector<pid_t> Nodes::pids() const {
     std::vector<pid_t> pids;
     for (NodeId node = 0; node < launched_; ++node) pids.push_back(nodes_[node]->child().pid());
     return pids;
+}
+
+void Nodes::share_out_memory() {
+    if (!started()) return;
+    std::vector<std::uint64_t> needs;
+    needs.reserve(nodes_.size());
+    for (const auto& node : nodes_) needs.push_back(node->pipe().resident_bytes() + node->pipe().cold_bytes());
+    for (auto node = nodes_.begin(); const std::uint64_t share : share_memory(memory_bytes_, needs))
+        (*node++)->pipe().allow_bytes(share);
 }
 
 void Nodes::kill_stuck(const Lane& lane) {

@@ -14,7 +14,8 @@ namespace tandem {
 
 class Nodes {
 public:
-    explicit Nodes(NodeId count) : nodes_(count), kills_(count) {}
+    // Their processes may take so much memory in all.
+    Nodes(NodeId count, std::uint64_t memory_bytes) : nodes_(count), kills_(count), memory_bytes_(memory_bytes) {}
 
     [[nodiscard]] bool started() const { return nodes_.front() != nullptr; }
     // Makes the pipes. Each launch waits for the scheduler, so all of them in one turn would look like a stuck lane.
@@ -36,6 +37,8 @@ public:
     [[nodiscard]] int fd() const { return exits_.fd(); }
     void restart_ended(Lane& lane);
     void kill_stuck(const Lane& lane);
+    // Several times a second.
+    void share_out_memory();
     [[nodiscard]] std::vector<pid_t> pids() const;
 
 private:
@@ -45,6 +48,7 @@ private:
     Poller exits_;
     std::vector<std::unique_ptr<NodeProcess>> nodes_;
     std::vector<KillHistory> kills_;
+    std::uint64_t memory_bytes_;
     NodeId launched_ = 0;
 };
 

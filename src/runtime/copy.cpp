@@ -5,6 +5,7 @@
 #include "base/prefetch.hpp"
 #include "base/rare.hpp"
 #include "runtime/execute/execution.hpp"
+#include "runtime/execute/sweep.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/half.hpp"
@@ -20,7 +21,8 @@ constexpr Duration census_interval = 1s;
 // Reports that are due wait this long for an entry to ride on, so that a busy shard logs no Ticks for them.
 constexpr Duration patience = 200ms;
 
-static_assert(sizeof(Copy) == page_bytes);
+// All that a usual entry touches lies in the first page.
+static_assert(sizeof(Copy) <= 2 * page_bytes);
 
 from_node::Census::Restore restore_of(const ShardState& shard) {
     using enum from_node::Census::Restore;
@@ -193,6 +195,9 @@ void Copy::ask_for_tick(Buffer& out) {
         wanted = std::min(wanted, report + patience);
     }
     if (state_.awaits_sweep()) wanted = std::min(wanted, state_.next_sweep + patience);
+    // On whole steps of time, so that a busy shard seldom asks again.
+    if (is_sweeping(state_))
+        wanted = std::min(wanted, state_.now - state_.now.time_since_epoch() % patience + 2 * patience);
     const bool is_on_its_way = wanted == wake_ || std::max(wanted, wake_) <= state_.now;
     if (wanted == never || (is_on_its_way && !planner_.is_outdated(state_))) return;
     wake_ = wanted;

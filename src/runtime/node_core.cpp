@@ -34,7 +34,9 @@ public:
         : workspace_(options),
           shelf_(options.shelf),
           snapshot_options_(options.snapshots),
-          split_options_(options.splits) {}
+          split_options_(options.splits) {
+        split_options_.first_shard_count = options.shard_count;
+    }
 
     std::size_t receive(ByteView frames, Buffer& out) {
         ++round_;
@@ -69,8 +71,15 @@ public:
         return std::ranges::any_of(slots_,
                                    [](const auto& each) { return each.second.copy && each.second.copy->is_leading(); });
     }
-    bool take_dropped() { return std::exchange(workspace_.has_freed_much, false); }
+    bool take_dropped() {
+        const std::uint64_t resident = records().memory().resident();
+        most_resident_ = std::max(most_resident_, resident);
+        const bool has_shrunk = most_resident_ > resident + resident / 4 + 4 * runtime::limits::mib;
+        if (has_shrunk) most_resident_ = resident;
+        return std::exchange(workspace_.has_freed_much, false) || has_shrunk;
+    }
     [[nodiscard]] const Activity& activity() const { return workspace_.activity; }
+    [[nodiscard]] runtime::RecordStore& records() { return workspace_.records; }
 
 private:
     struct Loading {
@@ -154,6 +163,7 @@ private:
         if (slot.is_snapshot_postponed) begin_snapshot(slot, out);
         if (slot.snapshotter->is_waiting() && slot.snapshotter->try_to_begin_again()) report_waiting(slot, out);
         if (++slot.entries % runtime::Snapshotter::entries_in_stretch == 0) slot.snapshotter->end_stretch();
+        if (records().memory().resident() > records().budget()) press_next_shard(slot.copy->state().now);
         const Duration work = now() - began;
         advise_on_splitting(slot, work, out);
         slot.unsaved_work += work;
@@ -185,6 +195,15 @@ private:
         workspace_.has_freed_much |= slot.copy != nullptr;
         workspace_.bequeathed.erase(order.shard);
         drop(slot, out);
+    }
+
+    // An idle shard has no entry in which to put its processes to rest.
+    void press_next_shard(WallTime time) {
+        auto next = slots_.find(last_pressed_);
+        if (next == slots_.end() || ++next == slots_.end()) next = slots_.begin();
+        last_pressed_ = next->first;
+        if (const auto& copy = next->second.copy; copy && !copy->is_stopped())
+            copy->state().residency.give_up_memory(records(), time);
     }
 
     // One piece for all the shards, since a node that leads may be given several loads at once after a death.
@@ -222,6 +241,7 @@ private:
         slot.is_snapshot_postponed = !runtime::may_take_snapshot(slot.copy->state());
         if (slot.is_snapshot_postponed) return TANDEM_RARE("a parent's snapshot waits until its child has saved");
         if (slot.snapshot_order.to_save) slot.unsaved_work = {};
+        slot.copy->state().residency.begin_purge();
         slot.snapshotter->begin(slot.snapshot_order);
         snapshotting_.insert(slot.snapshot_order.shard);
         write_piece(slot, out);
@@ -239,13 +259,13 @@ private:
     }
 
     void write_piece(Slot& slot, Buffer& out) {
+        if (!slot.copy->state().residency.purge_piece(snapshot_options_.piece_bytes)) return;
         std::optional<from_node::Snapshot> taken = slot.snapshotter->write_piece(*shelf_);
         if (slot.snapshotter->is_waiting()) report_waiting(slot, out);
         if (!taken) return;
         taken->generation = slot.copy->generation();
         workspace_.has_freed_much |= slot.snapshotter->had_large_tables();
-        if (taken->extends == Position{})
-            workspace_.spill.wipe_free_pages();  // An erasure ends with a base, or a drop.
+        if (taken->extends == Position{}) wipe_free_pages();
         reports_.put(out, *taken);
         return_bin(slot, out);
     }
@@ -278,8 +298,14 @@ private:
     void drop(Slot& slot, Buffer& out) {
         stop_snapshots(slot, out);
         slot.copy.reset();
-        workspace_.spill.wipe_free_pages();
+        wipe_free_pages();
         slot.unsaved_work = {};
+    }
+
+    // An erasure ends with a base, or a drop.
+    void wipe_free_pages() {
+        workspace_.spill.wipe_free_pages();
+        workspace_.records.wipe_free_pages();
     }
 
     runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.
@@ -292,6 +318,8 @@ private:
     std::vector<ShardId> waiting_;  // Those with a backlog, in the order that they got it.
     std::deque<ShardId> loading_;
     std::set<ShardId> snapshotting_;
+    ShardId last_pressed_ = 0;
+    std::uint64_t most_resident_ = 0;  // Since memory was last given back.
 };
 
 NodeCore::NodeCore(const NodeOptions& options) : shards_(std::make_unique<Shards>(options)) {}
@@ -316,6 +344,14 @@ bool NodeCore::leads_any() const {
 
 bool NodeCore::take_dropped() {
     return shards_->take_dropped();
+}
+
+const ProcessMemory& NodeCore::memory() const {
+    return shards_->records().memory();
+}
+
+void NodeCore::set_memory_budget(std::uint64_t bytes) {
+    shards_->records().set_budget(bytes);
 }
 
 const Activity& NodeCore::activity() const {

@@ -9,6 +9,7 @@
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
 #include "runtime/execute/activity.hpp"
+#include "runtime/state/record_store.hpp"
 
 namespace tandem {
 
@@ -33,7 +34,8 @@ struct SnapshotOptions {
 struct SplitOptions {
     std::uint64_t large_bytes = std::uint64_t{64} << 20U;  // Beside its largest group.
     Duration busy_for = std::chrono::seconds(10);          // Its entries have taken three quarters of that time.
-    Duration (*cpu_time)() = nullptr;  // The node's. One that only waits for a core gains nothing from a split.
+    Duration (*cpu_time)() = nullptr;     // The node's. One that only waits for a core gains nothing from a split.
+    std::uint32_t first_shard_count = 0;  // Filled in by the NodeCore.
 };
 
 struct NodeOptions {
@@ -47,6 +49,7 @@ struct NodeOptions {
     SnapshotOptions snapshots;
     SplitOptions splits;
     Sealer seal = nullptr;  // For shared tables.
+    ColdOptions cold;
 };
 
 class NodeCore {
@@ -70,6 +73,10 @@ public:
     bool take_dropped();
 
     [[nodiscard]] const Activity& activity() const;
+
+    [[nodiscard]] const ProcessMemory& memory() const;
+    // In place of ColdOptions::memory_bytes.
+    void set_memory_budget(std::uint64_t bytes);
 
 private:
     class Shards;

@@ -13,7 +13,8 @@ std::map<std::string, std::string> contents_of(ShardState& shard) {
     Buffer out;
     const auto add = [&](const std::string& name) { contents[name] += std::exchange(out, {}).view(); };
     shard.processes.peek_at_each([&](const runtime::Process& process) {
-        runtime::save_process(process, shard.ran, out);
+        runtime::write_body(process, 0, out);
+        if (process.instance) wire::put(out, process.instance.type().module);
         add(process.name);
     });
     for (std::size_t place = 0; place < shard.processes.size(); ++place)
@@ -27,7 +28,7 @@ std::map<std::string, std::string> contents_of(ShardState& shard) {
     for (const std::string& name : shard.parked) contents["parked"] += name;
     shard.consumers->by_name.at("c").backlog.read({}, runtime::limits::mib, out);
     add("backlog");
-    while (const runtime::Process* due = shard.timers.take_due(runtime::TimerKey::last_at(WallTime::max())))
+    for (const runtime::Process* due : shard.timers.take_due(runtime::TimerKey::last_at(WallTime::max())))
         contents["timers"] += due->name;
     return contents;
 }
@@ -56,8 +57,8 @@ protected:
         rig.pass(2s);
     }
 
-    std::unique_ptr<Family> family() {
-        return std::make_unique<Family>(rig.snapshot_of(0, true), rig.shards[0].position, rig.now);
+    std::unique_ptr<Family> family(const ColdOptions& cold = {}) {
+        return std::make_unique<Family>(rig.snapshot_of(0, true), rig.shards[0].position, rig.now, cold);
     }
 };
 
@@ -71,6 +72,18 @@ TEST_F(Halves, HoldWhatTheSeedsOfEarlierVersionsDid) {
     ASSERT_GT(in_place->parent.processes.size(), count / 4);
     EXPECT_EQ(contents_of(in_place->parent), contents_of(by_seed->parent));
     EXPECT_EQ(contents_of(in_place->child), contents_of(by_seed->child));
+}
+
+TEST_F(Halves, AreTheSameWhenTheirProcessesAreOnDisk) {
+    const auto cold = family({.memory_bytes = 0, .run_bytes = 512});
+    const auto warm = family();
+    for (Family* const each : {cold.get(), warm.get()}) {
+        each->divide();
+        each->inherit();
+    }
+    EXPECT_TRUE(cold->parent.processes.any_is_on_disk() && cold->child.processes.any_is_on_disk());
+    EXPECT_EQ(contents_of(cold->parent), contents_of(warm->parent));
+    EXPECT_EQ(contents_of(cold->child), contents_of(warm->child));
 }
 
 TEST_F(Halves, AChildRunsItsParentsOwnObjects) {

@@ -25,5 +25,59 @@ TEST(ProcessTable, AgreesWithAMapThroughGrowthAndRemovals) {
     }
 }
 
+TEST(Directory, AgreesWithAListThroughGrowthAndRemovals) {
+    Directory directory;
+    std::vector<std::string> expected;
+    std::mt19937 random(1);
+    for (int round = 0; round < 30'000; ++round) {
+        const auto key = random() % 600;
+        const std::string name = std::string(key, 'x') + std::to_string(key);
+        const auto known = std::ranges::find(expected, name);
+        if (known == expected.end()) {
+            ASSERT_EQ(directory.find(name, hash64(name)), std::nullopt);
+            directory.add(expected.emplace_back(name));
+            continue;
+        }
+        const auto place = static_cast<std::size_t>(known - expected.begin());
+        ASSERT_EQ(directory.find(name, hash64(name)), place);
+        ASSERT_EQ(directory.find_by_hash(hash64(name)), place);
+        ASSERT_EQ(directory.name_at(place), name);
+        directory.remove(place);
+        *known = expected.back();
+        expected.pop_back();
+    }
+    Directory fresh;
+    for (const std::string& name : expected) fresh.add(name);
+    EXPECT_EQ(directory.checksum(), fresh.checksum());
+    EXPECT_LT(directory.bytes(), 3 * fresh.bytes());
+}
+
+TEST(LeastTree, AgreesWithAMap) {
+    LeastTree tree;
+    std::map<std::size_t, std::uint64_t> expected;
+    std::mt19937 random(1);
+    for (std::size_t round = 1; round < 6000; ++round) {
+        const std::size_t place = random() % std::min<std::size_t>(round, 700);
+        if (random() % 3 == 0) {
+            tree.set(place, LeastTree::none);
+            expected.erase(place);
+        } else {
+            tree.set(place, expected[place] = random() % 500);
+        }
+        const std::uint64_t bound = random() % 50;
+        std::map<std::size_t, std::uint64_t> found;
+        tree.for_each_up_to(bound, [&](std::size_t at, std::uint64_t number) { found[at] = number; });
+        std::uint64_t least = LeastTree::none;
+        std::map<std::size_t, std::uint64_t> low;
+        for (const auto& [at, number] : expected) {
+            least = std::min(least, number);
+            if (number <= bound) low[at] = number;
+        }
+        ASSERT_EQ(found, low);
+        ASSERT_EQ(tree.least(), least);
+        ASSERT_EQ(tree.count(), expected.size());
+    }
+}
+
 }  // namespace
 }  // namespace tandem::runtime

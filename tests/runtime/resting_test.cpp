@@ -90,31 +90,5 @@ TEST_F(Crowd, TimersStillFire) {
     EXPECT_EQ(rig.state<v1::Account>(account(size)).cents, 1);
 }
 
-void define_worker(Types& types) {
-    types.process<Worker, Script, Report, AddEven, Due>("w");
-}
-
-TEST(Resting, OnlyASmallProcessWithNothingElseRests) {
-    using namespace runtime;
-    Activity activity;
-    Chores chores{activity};
-    const Program program(first_version, Module::linked(&module_entry<&define_worker>), chores);
-    ProcessTable table;
-    const auto rests = [&](std::string_view name, const auto& prepare) {
-        Process& process = table.find_or_add(name);
-        EXPECT_EQ(process.instance.start(*program.type_of(name)), std::nullopt);
-        prepare(process, *static_cast<Worker*>(process.instance.object()));
-        table.rest(process.place, [](const Process& /*process*/) {});
-        return table.awake_at(table.size() - 1) == nullptr;
-    };
-    EXPECT_TRUE(rests("w/small", [](Process&, Worker& worker) { worker.ballast = "kept"; }));
-    EXPECT_FALSE(rests("w/large", [](Process&, Worker& worker) { worker.ballast.resize(1000); }));
-    EXPECT_FALSE(rests("w/read", [](Process& process, Worker&) { ensure(process.output); }));
-    EXPECT_FALSE(rests("w/tied", [](Process& process, Worker&) { ensure(process.ties); }));
-    ASSERT_EQ(table.find("w/small")->instance.load_kept(), std::nullopt);
-    EXPECT_EQ(static_cast<Worker*>(table.find("w/small")->instance.object())->ballast, "kept");
-    EXPECT_NE(table.awake_at(0), nullptr);
-}
-
 }  // namespace
 }  // namespace tandem::rig

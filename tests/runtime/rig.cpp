@@ -3,8 +3,39 @@
 #include <fmt/format.h>
 
 #include "base/check.hpp"
+#include "runtime/snapshot/snapshot.hpp"
+#include "runtime/split/estate.hpp"
 
 namespace tandem::rig {
+namespace {
+
+// The same whole snapshot with its processes by place, since those on disk are saved in the order in which they lie.
+std::string in_order(ByteView snapshot) {
+    if (snapshot.empty()) return {};
+    const std::vector<runtime::Layer> layers = runtime::read_layers(snapshot);
+    TANDEM_CHECK(layers.size() == 1);
+    Buffer sorted;
+    wire::put(sorted, runtime::snapshot_format, layers[0].head);
+    std::map<std::uint64_t, ByteView> processes;
+    const auto put_processes = [&] {
+        for (const auto& [place, bytes] : std::exchange(processes, {})) sorted.append(bytes);
+    };
+    for (wire::Reader in(layers[0].records); !in.done();) {
+        const ByteView rest = in.rest();
+        const auto record = in.get<runtime::LayerRecord>();
+        const ByteView bytes = rest.substr(0, rest.size() - in.rest().size());
+        if (record.kind == runtime::RecordKind::process) {
+            TANDEM_CHECK(processes.emplace(record.number, bytes).second);
+        } else {
+            put_processes();
+            sorted.append(bytes);
+        }
+    }
+    put_processes();
+    return runtime::end_estate(std::move(sorted));
+}
+
+}  // namespace
 
 std::string name_on(ShardId shard, int nth, std::string_view type) {
     for (int key = 0;; ++key) {
@@ -81,6 +112,7 @@ Rig::Rig(ModuleHash first_module, bool in_format_2, Protocol protocol) : protoco
     NodeOptions options{shard_count, first_module, test_module, handler_clock, &shelf_};
     primary_ = std::make_unique<NodeCore>(options);
     options.spill = {spill_file, 0, 1000};  // Unlike the other node's, since that must not make them differ.
+    options.cold = {cold_file, 0, 64};      // Every process that can is on disk between any two entries.
     options.snapshots = {.piece_bytes = 64, .most_increments_percent = 2000};
     backup_ = std::make_unique<NodeCore>(options);
     for (ShardId shard = 0; shard < shard_count; ++shard) {
@@ -123,7 +155,7 @@ void Rig::hear(ByteView reports, bool from_primary) {
         [&](const from_node::Snapshot& snapshot) {
             const BinPtr& saving = saved_[snapshot.shard].bin;
             if (saving && saving->number() == snapshot.state.bin) return check_saved(snapshot);
-            last_snapshot_ = ByteView(shelf_.map(snapshot.state).get(), snapshot.state.size);
+            last_snapshot_ = in_order({shelf_.map(snapshot.state).get(), snapshot.state.size});
         },
         [](const from_node::SnapshotDue&) {},
         [](const from_node::SnapshotWaits&) {},

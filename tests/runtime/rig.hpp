@@ -128,6 +128,7 @@ public:
     std::size_t notes = 0;
     bool drops_notes = false;
     std::shared_ptr<HeapSpillFile> spill_file = std::make_shared<HeapSpillFile>();  // Of the first backup.
+    std::shared_ptr<HeapSpillFile> cold_file = std::make_shared<HeapSpillFile>();
 
 private:
     // All along, the backup saves snapshots in tiny pieces between its entries, and increments where it may. Each must

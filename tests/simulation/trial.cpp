@@ -58,6 +58,7 @@ void vary_tuning(Options& options, Random& random) {
     if (random.chance(0.3)) std::tie(lane.lag_that_slows, lane.lag_that_stops) = std::pair(50ms, 300ms);
     // By the seed itself, so that this draws no number from the other choices.
     if (options.seed % 4 == 0) std::tie(lane.first_inputs, lane.least_inputs) = std::pair(1U, 1U);
+    if (options.seed % 3 == 0) options.cold_boxes = static_cast<std::uint8_t>(hash64({}, options.seed));
     ClusterTuning& cluster = options.cluster_tuning;
     sometimes(cluster.silence, 120ms);
     sometimes(cluster.stand_in, 10ms);

@@ -17,6 +17,9 @@ public:
     void write(std::uint64_t offset, ByteView bytes) override { file().write_at(offset, bytes); }
     // A short read fails the page's checksum.
     void read(std::uint64_t offset, std::span<char> into) override { std::ignore = file().read_at(offset, into); }
+    void prefetch(std::uint64_t offset, std::size_t length) override {
+        ::posix_fadvise(file().fd(), static_cast<off_t>(offset), static_cast<off_t>(length), POSIX_FADV_WILLNEED);
+    }
     void wipe(std::uint64_t offset, std::size_t length) override {
         constexpr int punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
         if (::fallocate(file().fd(), punch, static_cast<off_t>(offset), static_cast<off_t>(length)) == 0) return;

@@ -29,6 +29,8 @@ constexpr Duration longest_burst{500};
     for (bool leads = false;;) {
         if (leads != core.leads_any()) os::set_turns(0, (leads = !leads) ? os::Turns::prompt : os::Turns::patient);
         pipe.receive(/*wait=*/!core.has_backlog());
+        if (const std::uint64_t allowed = pipe.exchange_memory_figures(core.memory().resident(), core.memory().on_disk))
+            core.set_memory_budget(allowed);
         pipe.consume(core.receive(pipe.inbox(), pipe.outbox()));
         if (core.has_backlog()) {
             const Instant until = steady_now() + longest_burst;
@@ -66,6 +68,7 @@ int run_node(int argc, char** argv) {
     options.modules = modules_in(modules, open_sealed);
     options.seal = make_sealed;
     options.spill.file = os::spill_file_in(spill);
+    options.cold.file = os::spill_file_in(spill);
     options.clock = steady_now;
     options.snapshots.clock = os::coarse_now;
     options.splits.cpu_time = [] { return std::chrono::floor<Duration>(os::cpu_time()); };

@@ -158,6 +158,9 @@ void read_box(const Section& top, const std::filesystem::path& folder, BoxConfig
     }
     constexpr std::uint32_t ten_years = 87'660;
     if (top.has("replay_hours")) config.replay_hours = top.number<std::uint32_t>("replay_hours", 0, ten_years);
+    if (top.has("memory_bytes")) {
+        config.memory_bytes = top.number<std::uint64_t>("memory_bytes", 1, std::numeric_limits<std::int64_t>::max());
+    }
     if (top.has("replay_bytes")) {
         config.replay_bytes = top.number<std::uint64_t>("replay_bytes", 0, std::numeric_limits<std::int64_t>::max());
     }
@@ -192,6 +195,7 @@ std::string optional_settings(const BoxConfig& config, const std::filesystem::pa
     std::string text = fmt::format("journal_bytes = {}\n", config.journal_bytes);
     if (config.replay_hours != BoxConfig{}.replay_hours)
         text += fmt::format("replay_hours = {}\n", config.replay_hours);
+    if (config.memory_bytes != 0) text += fmt::format("memory_bytes = {}\n", config.memory_bytes);
     if (config.replay_bytes != BoxConfig{}.replay_bytes)
         text += fmt::format("replay_bytes = {}\n", config.replay_bytes);
     if (!config.cpus.empty()) text += fmt::format("cpus = [{}]\n", fmt::join(config.cpus, ", "));
@@ -253,8 +257,8 @@ BoxConfig load_box_config(const std::filesystem::path& file) {
                                              format->is_string() ? ", without quotes" : ""));
     }
     const Section top(
-        table, {"format", "name", "nodes", "module", "journal_bytes", "replay_hours", "replay_bytes", "cpus", "listen",
-                "client_certificate", "client_key", "names", "cluster", "secrets", "etcd"});
+        table, {"format", "name", "nodes", "module", "journal_bytes", "replay_hours", "replay_bytes", "memory_bytes",
+                "cpus", "listen", "client_certificate", "client_key", "names", "cluster", "secrets", "etcd"});
     BoxConfig config;
     read_cluster(Section(top.at("cluster"), {"id", "shards", "lanes", "spares", "founders", "boxes"}), config);
     read_box(top, folder_of(file), config);

@@ -66,8 +66,9 @@ struct BoxConfig {
     // Each lane keeps its old journal and snapshots for `tandem replay`, within both of these.
     std::uint32_t replay_hours = 24;
     std::uint64_t replay_bytes = std::uint64_t{1} << 30U;
-    std::vector<int> cpus;  // If not empty, the box runs on these processors only.
-    std::string listen;     // The IP address to bind, if not the one at which others reach this box.
+    std::uint64_t memory_bytes = 0;  // For its processes. Zero follows the machine.
+    std::vector<int> cpus;           // If not empty, the box runs on these processors only.
+    std::string listen;              // The IP address to bind, if not the one at which others reach this box.
     std::filesystem::path
         client_certificate;  // With its key, the client port's own. Absolute once loaded; may be empty.
     std::filesystem::path client_key;

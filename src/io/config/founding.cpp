@@ -34,6 +34,7 @@ BoxConfig shared_settings(const ClusterSpec& spec) {
                      .module = spec.module,
                      .admin_token = make_token(),
                      .journal_bytes = spec.journal_bytes,
+                     .memory_bytes = spec.memory_bytes,
                      .names = spec.names,
                      .etcd = spec.etcd};
     if (config.nodes < config.lanes || config.shards < config.lanes) {

@@ -17,6 +17,7 @@ struct ClusterSpec {
     LaneId lanes = 0;          // Zero chooses by the nodes and this machine's cores.
     std::filesystem::path module;
     std::uint64_t journal_bytes = BoxConfig{}.journal_bytes;
+    std::uint64_t memory_bytes = 0;  // As in BoxConfig.
     std::uint8_t spares = BoxConfig{}.spares;
     std::vector<std::string> names;  // As in BoxConfig.
     SiteEtcdConfig etcd;

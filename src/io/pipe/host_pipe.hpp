@@ -34,6 +34,9 @@ public:
 
     [[nodiscard]] const LastWords& last_words() const { return memory_->last_words; }
     [[nodiscard]] std::uint64_t running() const { return memory_->running; }
+    [[nodiscard]] std::uint64_t resident_bytes() const { return memory_->resident_bytes; }
+    [[nodiscard]] std::uint64_t cold_bytes() const { return memory_->cold_bytes; }
+    void allow_bytes(std::uint64_t bytes) { memory_->allowed_bytes.store(bytes, std::memory_order_relaxed); }
 
 private:
     os::Fd fd_;

@@ -26,6 +26,12 @@ public:
         reason.copy(words.reason.data(), words.reason.size() - 1);
     }
     void note_running(std::uint64_t id) { memory_->running.store(id, std::memory_order_relaxed); }
+    // Returns how much may be resident, or zero for any amount.
+    std::uint64_t exchange_memory_figures(std::uint64_t resident, std::uint64_t cold) {
+        memory_->resident_bytes.store(resident, std::memory_order_relaxed);
+        memory_->cold_bytes.store(cold, std::memory_order_relaxed);
+        return memory_->allowed_bytes.load(std::memory_order_relaxed);
+    }
 
 private:
     MappedPipe memory_ = map_pipe(pipe_memory_fd);

@@ -33,6 +33,10 @@ struct PipeMemory {
     SharedQueue from_node;
     LastWords last_words;
     std::atomic<std::uint64_t> running;  // The id of the step or chore that a tracing node is in, or zero.
+    // What the node's processes take, and how much of that the host lets lie in memory. Zero is no limit.
+    std::atomic<std::uint64_t> resident_bytes;
+    std::atomic<std::uint64_t> cold_bytes;
+    std::atomic<std::uint64_t> allowed_bytes;
 
     // std::atomic's own wait and notify do not reach across processes.
     void sleep_node(Sleep reason) { ::syscall(SYS_futex, &node, FUTEX_WAIT, reason, nullptr); }

@@ -13,6 +13,20 @@ void Deadlines::set(const std::string& process, std::optional<WallTime> time) {
     if (time) in_order_.emplace(*time, by_name_.emplace(process, *time).first->first);
 }
 
+Deadlines Deadlines::take(Range range) {
+    Deadlines taken;
+    for (auto next = in_order_.begin(); next != in_order_.end();) {
+        const auto each = next++;
+        if (range.contains(point_of(each->second)))
+            taken.in_order_.insert(taken.in_order_.end(), in_order_.extract(each));
+    }
+    for (auto next = by_name_.begin(); next != by_name_.end();) {
+        const auto each = next++;
+        if (range.contains(point_of(each->first))) taken.by_name_.insert(taken.by_name_.end(), by_name_.extract(each));
+    }
+    return taken;
+}
+
 // While mail waits the deadline stays one, because an ordinary timer may overtake the mail of a slow process.
 void tend_deadlines(ShardState& shard, Process& process) {
     if (!process.is_behind()) {

@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "base/ids.hpp"
+#include "base/layout.hpp"
 
 namespace tandem::runtime {
 
@@ -19,6 +19,9 @@ class Deadlines {
 public:
     // An empty time removes the process.
     void set(const std::string& process, std::optional<WallTime> time);
+    // For a split: takes out the processes in that range.
+    Deadlines take(Range range);
+    [[nodiscard]] bool empty() const { return by_name_.empty(); }
     [[nodiscard]] WallTime earliest() const { return in_order_.empty() ? WallTime::max() : in_order_.begin()->first; }
     [[nodiscard]] std::string earliest_process() const { return std::string(in_order_.begin()->second); }
 

@@ -12,6 +12,7 @@ constexpr std::size_t most_kept_send_bytes = 256 * limits::mib;
 // So that a page which yields little holds up its node no longer than a full one.
 constexpr std::uint64_t units_per_page = 4096;
 constexpr std::uint64_t scanned_bytes_per_page = 4 * limits::mib;
+constexpr std::uint64_t units_ahead = 512;  // So many are on their way from the disk.
 // No key is this large. Its item names its process only while that is known, so two copies' items may differ.
 constexpr std::size_t largest_undivided_unit = 4 * limits::mib;
 
@@ -25,7 +26,8 @@ std::string saved(const Table& table) {
 }  // namespace
 
 // A receiver may confirm, before this shard's cut, what it took after its own. So the outbox at the cut is not enough.
-Image::Image(ShardState& shard, CutContents contents) : shard_(shard), contents_(std::move(contents)) {
+Image::Image(ShardState& shard, RecordStore& store, CutContents contents)
+    : shard_(shard), contents_(std::move(contents)), saved_(store) {
     if (contents_.has_letters()) shard_.outbox.append_unconfirmed(sends_);
     most_send_bytes_ = sends_.size() + most_kept_send_bytes;
 }
@@ -58,7 +60,7 @@ void Image::seal(const std::vector<SendNumber>& taken) {
     };
     for_each_send(sends_.view(), write_if_in_flight);
     sends_ = Buffer();
-    saved_.emplace(letters_unit, letters.view());
+    saved_.add(letters_unit, letters.view());
 }
 
 void Image::save_process(std::size_t place) {
@@ -74,31 +76,33 @@ void Image::save(std::uint64_t unit) {
     if (unit < first_wanted_ || saved_.contains(unit)) return;
     Buffer bytes;
     write(unit, bytes);
-    saved_.emplace(unit, bytes.view());
+    saved_.add(unit, bytes.view());
 }
 
 bool Image::skip_to(CutCursor cursor) {
     if (cursor.unit < first_wanted_ || cursor.unit >= summary_.units) return false;
     first_wanted_ = cursor.unit;
-    saved_.erase(saved_.begin(), saved_.lower_bound(first_wanted_));
+    saved_.drop_below(first_wanted_);
     return true;
 }
 
 std::optional<CutCursor> Image::read(CutCursor from, std::size_t page_bytes, Buffer& page) {
-    Buffer fresh;
     scanned_bytes_ = 0;
     for (CutCursor at = from; at.unit < summary_.units; at = {at.unit + 1, 0}) {
         if (page.size() >= page_bytes || at.unit - from.unit == units_per_page ||
             scanned_bytes_ >= scanned_bytes_per_page)
             return at;
-        const auto found = saved_.find(at.unit);
-        fresh.clear();
-        if (found == saved_.end()) write(at.unit, fresh);
-        const ByteView whole = found == saved_.end() ? fresh.view() : ByteView(found->second);
+        for (; shard_.processes.any_is_on_disk() && prefetched_ < at.unit + units_ahead; ++prefetched_)
+            prefetch(prefetched_ = std::max(prefetched_, at.unit));
+        if (std::exchange(divided_unit_, std::nullopt) != at.unit) {
+            unit_.clear_after_burst();
+            saved_.contains(at.unit) ? saved_.read(at.unit, unit_) : write(at.unit, unit_);
+        }
+        const ByteView whole = unit_.view();
         const ByteView rest = whole.substr(std::min<std::size_t>(at.offset, whole.size()));
         page.append(rest.substr(0, largest_undivided_unit));
         if (rest.size() <= largest_undivided_unit) continue;
-        saved_.try_emplace(at.unit, whole);
+        divided_unit_ = at.unit;
         return CutCursor{at.unit, at.offset + largest_undivided_unit};
     }
     return std::nullopt;
@@ -108,13 +112,26 @@ void Image::write(std::uint64_t unit, Buffer& out) {
     if (unit == tables_unit) return write_tables(out);
     if (unit < first_process_unit_) return write_key(first_key_ + (unit - first_key_unit), out);
     if (unit >= first_backlog_unit_) return backlogs_[unit - first_backlog_unit_].write_items(out);
-    shard_.processes.peek(unit - first_process_unit_, [&](const Process& process) {
-        if (!contents_.is_backup()) return write_scanned(process, out);
-        const ModuleHash module = process.instance ? process.instance.type().module : ModuleHash{};
-        Buffer record;
-        runtime::save_process(process, {&module, 1}, record);
-        put_item(out, item::Process{module, record.view()});
-    });
+    const ProcessTable& processes = shard_.processes;
+    const std::size_t place = unit - first_process_unit_;
+    if (!needs_process(place)) return;
+    if (!contents_.is_backup()) return processes.peek(place, [&](const Process& found) { write_scanned(found, out); });
+    const ProcessType* const type = processes.type_at(place);
+    state_.clear_after_burst();
+    processes.write_record(place, 0, state_);
+    put_item(out, item::Process{type == nullptr ? ModuleHash{} : type->module, state_.view()});
+}
+
+// One at rest has no mail and no letters.
+bool Image::needs_process(std::size_t place) const {
+    const ProcessTable& processes = shard_.processes;
+    return contents_.is_backup() || !processes.rests(place) || processes.name_at(place).starts_with(contents_.prefix);
+}
+
+void Image::prefetch(std::uint64_t unit) const {
+    if (saved_.contains(unit)) return saved_.prefetch(unit);
+    if (unit < first_process_unit_ || unit >= first_backlog_unit_) return;
+    if (needs_process(unit - first_process_unit_)) shard_.processes.prefetch(unit - first_process_unit_);
 }
 
 void Image::write_tables(Buffer& out) const {

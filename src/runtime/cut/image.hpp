@@ -3,10 +3,9 @@
 // on from a new primary where it stopped. No snapshot holds an image, and none affects execution.
 #pragma once
 
-#include <map>
-
 #include "protocol/cut_items.hpp"
 #include "runtime/consume/saving.hpp"
+#include "runtime/cut/saved_units.hpp"
 #include "runtime/state/shard_state.hpp"
 
 namespace tandem::runtime {
@@ -15,8 +14,8 @@ namespace tandem::runtime {
 // backlogs.
 class Image {
 public:
-    // At the cut's opening. The shard must outlive the image.
-    Image(ShardState& shard, CutContents contents);
+    // At the cut's opening. The shard and the store must outlive the image.
+    Image(ShardState& shard, RecordStore& store, CutContents contents);
 
     // The frames of output::Send of each entry between the opening and the cut. False if there are too many to keep.
     [[nodiscard]] bool keep_sends(ByteView sends);
@@ -41,6 +40,8 @@ private:
 
     void save(std::uint64_t unit);
     void write(std::uint64_t unit, Buffer& out);
+    [[nodiscard]] bool needs_process(std::size_t place) const;
+    void prefetch(std::uint64_t unit) const;
     void write_tables(Buffer& out) const;
     void write_key(KeyNumber key, Buffer& out) const;
     void write_scanned(const Process& process, Buffer& out);
@@ -58,7 +59,10 @@ private:
     std::uint64_t first_backlog_unit_ = 0;
     std::vector<BacklogPart> backlogs_;
     std::uint64_t first_wanted_ = 0;
-    std::map<std::uint64_t, std::string> saved_;  // By unit.
+    std::uint64_t prefetched_ = 0;  // The units before this one.
+    SavedUnits saved_;
+    Buffer unit_;  // The bytes of the one that is being read. A large one stays here until its last page.
+    std::optional<std::uint64_t> divided_unit_;
     Buffer state_;
     std::uint64_t scanned_bytes_ = 0;  // Of whole states, for the page that is being read.
 };

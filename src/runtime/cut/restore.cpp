@@ -113,8 +113,10 @@ public:
             forget_process(shard_, std::string(saved.name()));  // Half of one would make a snapshot that cannot load.
             return false;
         }
-        shard_.processes.change(place, [&](Process& process) { settle_in(process); });
-        if (shard_.processes.awake_at(place) != nullptr) shard_.processes.tidy(shard_.processes.at(place));
+        Process& process = shard_.processes.at(place);
+        settle_in(process);
+        shard_.processes.tidy(process);
+        shard_.residency.rest_if_idle(place, turn_.workspace.records);
         return true;
     }
 

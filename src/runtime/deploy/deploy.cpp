@@ -25,6 +25,17 @@ void upgrade_or_park(Turn& turn, Process& process) {
     park(turn, process, Parked::Why::state, std::move(*problem));
 }
 
+// Returns the work that it did.
+std::int64_t upgrade_at(Turn& turn, std::size_t place) {
+    ShardState& shard = turn.shard;
+    const bool rested = shard.processes.rests(place);
+    Process& process = shard.processes.at(place);
+    const std::int64_t done = work::of_converting(shard.program->weigh_state(process.name, process.audited_size));
+    upgrade_or_park(turn, process);
+    if (rested) shard.residency.rest_if_idle(place, turn.workspace.records);
+    return done;
+}
+
 bool accepts(const Program* program, const letter::Message& letter) {
     if (program == nullptr || program->type_of(letter.from) == nullptr) return false;
     const ProcessType* const type = program->type_of(letter.to);
@@ -55,8 +66,7 @@ void switch_to_prepared(Turn& turn) {
     end_coming_deploys(turn, [](const ComingDeploy& /*any*/) { return true; });
     upgrade_tables(turn);
     if (shard.protocol < protocol_of_0_6) {
-        for (std::size_t place = 0; place < shard.processes.size(); ++place)
-            shard.processes.change(place, [&](Process& process) { upgrade_or_park(turn, process); });
+        for (std::size_t place = 0; place < shard.processes.size(); ++place) upgrade_at(turn, place);
         return;
     }
     shard.later.since_9.forget_surveys();
@@ -68,13 +78,8 @@ void switch_to_prepared(Turn& turn) {
 bool convert_more_states(Turn& turn) {
     ShardState& shard = turn.shard;
     return walk_on(turn, shard.later.since_9.conversion, work::slice, [&](std::size_t place) {
-        std::int64_t done = 0;
-        shard.processes.peek(place, [&](const Process& process) {
-            if (process.instance && is_left_behind(shard, process))
-                done = work::of_converting(shard.program->weigh_state(process.name, process.audited_size));
-        });
-        if (done != 0) shard.processes.change(place, [&](Process& process) { upgrade_or_park(turn, process); });
-        return done;
+        const ProcessType* const type = shard.processes.type_at(place);
+        return type == nullptr || type->program == shard.program ? 0 : upgrade_at(turn, place);
     });
 }
 

@@ -26,11 +26,24 @@ void resume_walk(const Turn& turn, Walk& walk);
 // Calls `visit(place)`, which returns the work that it did, until `budget` is spent. True once the walk is over.
 // It goes from the last place to the first, so it misses no process that was there at its beginning: a removal moves
 // the last one down, and only a split renumbers them in any other way.
-bool walk_on(const Turn& turn, Walk& walk, std::int64_t budget, const auto& visit) {
+// `reads(place)` says whether the visit will read the record of a process at rest, so that many are fetched at once.
+bool walk_on(const Turn& turn, Walk& walk, std::int64_t budget, const auto& visit, const auto& reads) {
+    constexpr std::int64_t look_ahead = 256;
+    const ProcessTable& processes = turn.shard.processes;
     if (walk.left != 0) resume_walk(turn, walk);
-    while (walk.left != 0 && budget > 0) budget -= work::look + visit(--walk.left);
+    for (auto fetched = walk.left; walk.left != 0 && budget > 0;) {
+        const auto wanted = static_cast<std::uint64_t>(std::min(look_ahead, budget / work::look));
+        while (processes.any_is_on_disk() && fetched != 0 && fetched + wanted > walk.left) {
+            if (--fetched < walk.left && processes.rests(fetched) && reads(fetched)) processes.prefetch(fetched);
+        }
+        budget -= work::look + visit(--walk.left);
+    }
     if (walk.left == 0) walk = {};
     return walk.left == 0;
+}
+
+bool walk_on(const Turn& turn, Walk& walk, std::int64_t budget, const auto& visit) {
+    return walk_on(turn, walk, budget, visit, [](std::size_t /*place*/) { return true; });
 }
 
 }  // namespace tandem::runtime

@@ -38,7 +38,7 @@ void run_due_timers(Turn& turn, std::optional<TimerKey> last) {
     const TimerKey all_due = TimerKey::last_at(turn.shard.now);
     Buffer& names = turn.workspace.due_names;
     names.clear();
-    while (const Process* const process = turn.shard.timers.take_due(std::min(last.value_or(all_due), all_due))) {
+    for (const Process* const process : turn.shard.timers.take_due(std::min(last.value_or(all_due), all_due))) {
         // Whether one that cannot fire is still queued is in no snapshot, so it must not count. `reconsider` puts it
         // back.
         if (!process->pressed && !process->is_behind()) wire::put(names, process->name);

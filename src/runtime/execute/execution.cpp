@@ -8,15 +8,12 @@
 #include "runtime/execute/agenda.hpp"
 #include "runtime/execute/flat_loop.hpp"
 #include "runtime/execute/format_2.hpp"
-#include "runtime/execute/producer_expiry.hpp"
-#include "runtime/execute/replies.hpp"
 #include "runtime/execute/run.hpp"
-#include "runtime/execute/watches.hpp"
+#include "runtime/execute/sweep.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/snapshot/audit.hpp"
 #include "runtime/snapshot/loadability.hpp"
 #include "runtime/split/seeds_of_0_5.hpp"
-#include "runtime/state/idleness.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -132,85 +129,6 @@ void excuse_silence(ShardState& shard, const Entry& entry) {
     }
 }
 
-// The latest records of a process that has ended go by their age alone, unless its type asks for more than is usual.
-void expire_ended_output(ShardState& shard, const Process& ended, const Retention& retention) {
-    if (shard.in_format_2 || retention.records > limits::output_records) return;
-    if (ended.output->log.has_records_since(shard.served() - retention.age)) {
-        shard.has_expiring = true;
-        return;
-    }
-    Process& process = shard.processes.at(ended.place);
-    OutputLog& log = process.output->log;
-    if (!process.output->subscribers.empty() || log.latest() > LastRecords::highest) {
-        log.drop_records(shard.protocol);
-    } else {
-        shard.last_records.add(process.name, log.runs(shard.protocol));
-        process.output.reset();
-        shard.has_expiring = true;  // The next sweep puts what is left to rest.
-        shard.processes.tidy(process);
-    }
-}
-
-// The log of a process that has ended goes by the age of its last line.
-void expire_ended_log(ShardState& shard, const Process& ended) {
-    shard.has_expiring = true;  // The next sweep deals with whatever is left.
-    if (shard.now - ended.ties->log.lines.back().time <= limits::output_age) return;
-    Process& process = shard.processes.at(ended.place);
-    process.ties->log = {};
-    shard.processes.tidy(process);
-}
-
-// Only a running process has these, so its record stays.
-void expire_ties(ShardState& shard, Process& process) {
-    shard.has_expiring = true;
-    expire_claims(shard, process);
-    expire_told_of(*process.ties);
-    if (process.instance) shard.processes.tidy(process);
-}
-
-// It asks for a process to change only if it must, or every sweep would put all of them into the next snapshot.
-void expire(ShardState& shard, const Process& process) {
-    if (process.producers.has_replies())
-        shard.processes.at(process.place).producers.expire_replies(shard.served(), shard.protocol);
-    shard.has_expiring |= process.producers.has_replies();
-    if (process.ties && !(process.ties->claims.empty() && process.ties->told_of.empty())) {
-        expire_ties(shard, shard.processes.at(process.place));
-    }
-    if (process.has_log() && !process.is_alive()) return expire_ended_log(shard, process);
-    if (!process.output) return;
-    const ProcessType* const type = shard.type_of(process.name);
-    const Retention retention = type == nullptr ? Retention{} : type->retention;
-    if (process.output->log.has_expired(shard.served(), retention)) {
-        shard.processes.at(process.place).output->log.trim(shard.served(), retention);
-    }
-    shard.has_expiring |= process.output->log.has_expiring(retention);
-    if (!process.is_alive()) expire_ended_output(shard, process, retention);
-}
-
-// Rides on whatever entry comes next, so that an idle shard wakes for it only while something is to expire.
-void sweep(Turn& turn) {
-    ShardState& shard = turn.shard;
-    shard.next_sweep = shard.now + limits::sweep_interval;
-    shard.has_expiring = false;
-    shard.keys.expire(shard.served());
-    shard.subscriptions.expire(shard.now, shard.processes);
-    shard.endings.expire();
-    expire_consumers(shard);
-    forget_expired_producers(shard);
-    if (!shard.in_format_2) forget_finished_backlogs(shard);
-    rest_idle_processes(shard, 0);
-    for (std::size_t place = shard.processes.size(); place-- > 0;) {  // Backwards, since a removal moves the last one.
-        const Process* const process = shard.processes.awake_at(place);
-        if (process == nullptr) continue;
-        if (process->has_holds()) {
-            shard.has_expiring = true;
-            query_holds(turn, shard.processes.at(place));
-        }
-        expire(shard, *process);
-    }
-    shard.last_records.merge();
-}
-
 void close_entry(Turn& turn) {
     ShardState& shard = turn.shard;
     Packing packing{&turn.layout(), shard.in_format_2 ? format_2::parcel_bytes : limits::parcel_bytes};
@@ -249,21 +167,14 @@ void execute(Turn& turn, Entry entry) {
     shard.position = entry.position;
     turn.has_events = !entry.events.empty();
     turn.workspace.transcriber.begin_entry(turn);
+    const Duration silence = entry.time - shard.now;
     excuse_silence(shard, entry);
     shard.now = std::max(shard.now, entry.time);
     if (shard.hold) begin_held_entry(shard, entry);
     if (shard.has_cuts) Cuts::begin_entry(turn, entry);
-    if (shard.now >= shard.next_sweep) {
-        const std::size_t before = shard.last_records.size();
-        sweep(turn);
-        turn.killed |= shard.last_records.size() != before;  // The census has changed.
-        turn.workspace.has_freed_much |=
-            shard.last_records.size() > before + std::max(shard.processes.size() / 4, limits::kib);
-        turn.workspace.held_state.drop_if_abandoned(shard.now);
-    }
+    if (shard.now >= shard.next_sweep || (is_sweeping(shard) && !shard.hold)) sweep(turn, silence);
     if (shard.in_format_2) format_2::begin_entry(turn);
     turn.allowance_per_byte = 1 + limits::send_bytes_per_entry / (entry.events.size() + 1);
-    const std::size_t known = shard.processes.size();
     for (wire::Reader events(entry.events); !events.done();) {
         if (!run_letters_and_requests(turn, events)) wire::read_frame<event::Any>(events, EventRunner(turn));
         if (!events.ok()) throw malformed();
@@ -271,8 +182,8 @@ void execute(Turn& turn, Entry entry) {
     turn.workspace.transcriber.catch_up(turn, std::numeric_limits<std::uint32_t>::max());
     if (shard.in_format_2) format_2::end_entry(turn);
     if (turn.tries_loading) try_loading_all(turn);
-    if (shard.processes.size() > known && !turn.has_new_places) rest_idle_processes(shard, known);
     close_entry(turn);
+    shard.residency.tend(turn.workspace.records);
 }
 
 }  // namespace tandem::runtime

@@ -58,16 +58,21 @@ void do_leftover_work(Turn& turn) {
     }
 }
 
+// Strictly in the order of their keys, also those that are set meanwhile.
 void fire_timers(Turn& turn) {
+    ShardState& shard = turn.shard;
+    std::set<std::pair<std::optional<TimerKey>, std::string>> due;
     while (turn.budget > 0) {
-        const Process* const due = turn.shard.timers.take_due(TimerKey::last_at(turn.shard.now));
-        if (due == nullptr) return;
-        Process& process = *turn.shard.processes.find(due->name);
-        if (!process.has_timer_to_fire(turn.shard.now)) continue;  // `reconsider` queues it again.
+        for (const Process* const process : shard.timers.take_due(TimerKey::last_at(shard.now)))
+            due.emplace(process->timers->earliest(), process->name);
+        if (due.empty()) return;
+        Process& process = *shard.processes.find(due.extract(due.begin()).value().second);
+        if (!process.has_timer_to_fire(shard.now)) continue;  // `reconsider` queues it again.
         --turn.budget;
         fire_earliest_timer(turn, process);
-        turn.shard.processes.tidy(process);
+        shard.processes.tidy(process);
     }
+    for (const auto& [key, name] : due) shard.timers.enqueue(*shard.processes.find_to_read(name));
 }
 
 void begin_slices(Turn& turn) {

@@ -4,6 +4,7 @@
 #include <tandem/encoding.hpp>
 
 #include "runtime/deploy/versions.hpp"
+#include "runtime/deploy/walk.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/state/envelope.hpp"
 
@@ -62,6 +63,24 @@ void disown_mail(Turn& turn, std::string_view name, ProducerId producer) {
     });
 }
 
+void forget_in_processes(Turn& turn, ProducerId producer) {
+    ProcessTable& processes = turn.shard.processes;
+    const auto may_know_it = [&](std::size_t place) {
+        return processes.may_have_producer(place, [&](ProducerId known) { return known == producer; });
+    };
+    const auto forget = [&](std::size_t place) {
+        if (!may_know_it(place)) return 0;
+        const bool rested = processes.rests(place);
+        if (processes.at_to_read(place).producers.numbering(producer).seq != 0) {
+            processes.at(place).producers.forget(producer);
+            processes.tidy(processes.at(place));
+        }
+        if (rested) turn.shard.residency.rest_if_idle(place, turn.workspace.records);
+        return 0;
+    };
+    for (Walk walk = begin_walk(turn); !walk_on(turn, walk, work::slice, forget, may_know_it);) continue;
+}
+
 }  // namespace
 
 void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply) {
@@ -93,7 +112,7 @@ void forget_producer(Turn& turn, ProducerId producer) {
             for (const std::string& name : *with_mail) disown_mail(turn, name, producer);
         }
     }
-    shard.processes.forget_producer(producer);
+    forget_in_processes(turn, producer);
     shard.producer_names.forget(producer);
     shard.later.since_9.blanks.forget(producer);
 }

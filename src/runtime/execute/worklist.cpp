@@ -85,13 +85,25 @@ template <class NoteParcel>
     return std::span(items_).first(count_);
 }
 
+// All at once, so that the stretch waits for the disk only once.
+void Worklist::fetch_those_at_rest(const ProcessTable& processes) {
+    const std::span<const Item> items = std::span(items_).first(count_);
+    for (const Item& item : items) processes.awake().prefetch_slot(item.hash);
+    hashes_.clear();
+    for (const Item& item : items) {
+        if (!processes.awake().may_have(item.hash)) hashes_.push_back(item.hash);
+    }
+    processes.prefetch_all(hashes_);
+}
+
 void Worklist::begin_fetching(const ShardState& shard, std::size_t event_bytes) {
     const ProcessTable& processes = shard.processes;
+    if (processes.any_rests()) fetch_those_at_rest(processes);
     const auto first = [&](std::size_t count) { return std::span(items_).first(std::min(count, count_)); };
-    for (const Item& item : first(slot_lead)) processes.prefetch_slot(item.hash);
+    for (const Item& item : first(slot_lead)) processes.awake().prefetch_slot(item.hash);
     prefetch_ends(shard, event_bytes);
-    for (Item& item : first(record_lead)) item.slot = processes.prefetch_record(item.hash);
-    for (const Item& item : first(state_lead)) prefetch_parts(processes.awake_in(item.slot));
+    for (Item& item : first(record_lead)) item.slot = processes.awake().prefetch_process(item.hash);
+    for (const Item& item : first(state_lead)) prefetch_parts(processes.awake().in(item.slot));
     // Whatever lies beyond the end is fetched too, so make that something which is needed anyway.
     for (Item& beyond : std::span(items_).subspan(count_, slot_lead)) {
         beyond.hash = items_.front().hash;
@@ -104,7 +116,7 @@ void Worklist::prefetch_short_vectors(const ProcessTable& processes, std::size_t
     constexpr std::uintptr_t longest = 1024;
     constexpr std::uintptr_t lowest_address = std::uintptr_t{1} << 40U;
     warm_[slot % warm_.size()] = true;
-    const Process* const process = processes.awake_in(slot);
+    const Process* const process = processes.awake().in(slot);
     if (process == nullptr || process->instance.object() == nullptr) return;
     const auto* const state = static_cast<const char*>(process->instance.object());
     const std::size_t size = std::min(process->instance.type().code.size, state_lines * cache_line);
@@ -119,7 +131,7 @@ void Worklist::fetch_slots(const ShardState& shard, ByteView events) {
     wire::Reader reader(events);
     read(reader, [](const event::Message& /*parcel*/) {});
     for (const Item& item : std::span(items_).first(count_)) {
-        shard.processes.prefetch_slot(item.hash);
+        shard.processes.awake().prefetch_slot(item.hash);
         targets_.push_back({&shard.processes, item.hash});
     }
     prefetch_bytes(shard.taken.end());
@@ -127,8 +139,8 @@ void Worklist::fetch_slots(const ShardState& shard, ByteView events) {
 }
 
 void Worklist::fetch_states() {
-    for (Target& target : targets_) target.slot = target.table->prefetch_record(target.hash);
-    for (const Target& target : targets_) prefetch_parts(target.table->awake_in(target.slot));
+    for (Target& target : targets_) target.slot = target.table->awake().prefetch_process(target.hash);
+    for (const Target& target : targets_) prefetch_parts(target.table->awake().in(target.slot));
     targets_.clear();
 }
 

@@ -37,9 +37,9 @@ public:
     // Before a stretch runs, and before each of its items.
     void begin_fetching(const ShardState& shard, std::size_t event_bytes);
     [[gnu::always_inline]] void fetch_ahead_of(Item* item, const ProcessTable& processes) {
-        processes.prefetch_slot(item[slot_lead].hash);
-        item[record_lead].slot = processes.prefetch_record(item[record_lead].hash);
-        prefetch_parts(processes.awake_in(item[state_lead].slot));
+        processes.awake().prefetch_slot(item[slot_lead].hash);
+        item[record_lead].slot = processes.awake().prefetch_process(item[record_lead].hash);
+        prefetch_parts(processes.awake().in(item[state_lead].slot));
         const std::size_t slot = item[vectors_lead].slot;
         if (!warm_[slot % warm_.size()]) prefetch_short_vectors(processes, slot);
     }
@@ -70,6 +70,7 @@ private:
         prefetch_lines<1>(process->name.data());
         prefetch_lines<2>(process->timers ? static_cast<const void*>(process->timers.get()) : process);
     }
+    void fetch_those_at_rest(const ProcessTable& processes);
     void prefetch_short_vectors(const ProcessTable& processes, std::size_t slot);
 
     template <class NoteParcel>
@@ -80,6 +81,7 @@ private:
     std::vector<Item> items_;  // At least `slot_lead` more than `count_`, so that looking ahead needs no check.
     std::size_t count_ = 0;
     std::vector<Target> targets_;
+    std::vector<std::uint64_t> hashes_;
     std::bitset<4096> warm_;  // By slot: the states that have been searched for vectors since the node woke.
 };
 

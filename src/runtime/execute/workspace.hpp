@@ -29,7 +29,8 @@ struct Workspace {
           first_module(options.first_module),
           programs(options.modules, chores),
           table_values(options.seal),
-          spill(options.spill) {}
+          spill(options.spill),
+          records(options.cold) {}
 
     Layout first_layout;
     Stopwatch stopwatch;
@@ -55,6 +56,7 @@ struct Workspace {
     Programs programs;
     TableValues table_values;  // After the modules that destroy them.
     Spill spill;
+    RecordStore records;
     HeldState held_state;
     std::map<ShardId, std::shared_ptr<Half>> bequeathed;  // By child, until that runs its event::Inherit.
 };

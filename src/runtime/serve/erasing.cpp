@@ -45,6 +45,7 @@ bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes) {
     const auto is_erased = [&](std::uint64_t hash) { return std::ranges::binary_search(hashes, hash); };
     if (shard.cuts) shard.cuts->end_all();
     turn.workspace.held_state = {};
+    shard.residency.note_erasure();
     // A deploy's refusal can quote a state.
     if (shard.protocol >= protocol_of_0_6) shard.later.latest_check.reset();
     bool was_running = false;

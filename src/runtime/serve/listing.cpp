@@ -93,6 +93,23 @@ ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail
     return summary;
 }
 
+bool is_listed(const ProcessTable& processes, std::size_t place, const request::List& list) {
+    if (!processes.name_at(place).starts_with(list.prefix)) return false;
+    const Process* const process = processes.awake_at(place);
+    if (process == nullptr) return !list.parked_only && processes.type_at(place) != nullptr;
+    return list.parked_only ? process->is_parked() && !process->awaits_deploy() : process->is_running();
+}
+
+void keep_least(std::vector<Candidate>& heap, std::size_t most, const Candidate& candidate) {
+    if (heap.size() == most) {
+        if (most == 0 || candidate > heap.front()) return;
+        std::ranges::pop_heap(heap);
+        heap.pop_back();
+    }
+    heap.push_back(candidate);
+    std::ranges::push_heap(heap);
+}
+
 }  // namespace
 
 ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail) {
@@ -108,23 +125,34 @@ answer::Processes list_processes(const Turn& turn, const request::List& list) {
     if (list.order == ProcessOrder::most_memory) weigh_changed_states(turn.shard, list.prefix);
     answer::Processes page;
     std::vector<Candidate> candidates;
-    turn.shard.processes.peek_at_each([&](const Process& process) {
-        if (!process.is_running() || !process.name.starts_with(list.prefix)) return;
-        if (list.parked_only && (!process.is_parked() || process.awaits_deploy())) return;
+    const ProcessTable& processes = turn.shard.processes;
+    const bool reads_all = list.order != ProcessOrder::name && processes.can_read_all_at_once();
+    const std::size_t wanted = std::min(list.limit, limits::listed_processes);
+    for (std::uint32_t place = 0; place < processes.size(); ++place) {
+        if (!is_listed(processes, place, list)) continue;
         ++page.matching;
-        if (process.name <= list.after) return;
-        const auto [first, second] = listing_weight(measure(turn, process, cpu), list.order);
-        candidates.push_back({{~first, ~second}, turn.shard.processes.name_at(process.place), process.place});
-    });
-    const auto count = std::min<std::ptrdiff_t>({std::ssize(candidates), list.limit, limits::listed_processes});
-    std::ranges::partial_sort(candidates, candidates.begin() + count);
-    candidates.resize(static_cast<std::size_t>(count));
+        if (processes.name_at(place) <= list.after) continue;
+        ProcessSummary measured;
+        if (processes.rests(place) && !reads_all) {
+            measured.memory_bytes = processes.record_size_at(place);
+        } else {
+            processes.peek(place, [&](const Process& process) { measured = measure(turn, process, cpu); });
+        }
+        const auto [first, second] = listing_weight(measured, list.order);
+        keep_least(candidates, wanted, {{~first, ~second}, processes.name_at(place), place});
+    }
+    std::ranges::sort_heap(candidates);
+    for (const Candidate& candidate : candidates) processes.prefetch(candidate.place);
     StateScale scale(bytes_weighed_to_show);
     for (const Candidate& candidate : candidates) {
         turn.shard.processes.peek(candidate.place, [&](const Process& process) {
             scale.weigh(process);
             page.processes.push_back(summarize(turn, process, Detail::brief, cpu));
         });
+    }
+    if (!reads_all) {
+        std::ranges::stable_sort(page.processes, std::greater(),
+                                 [&](const ProcessSummary& each) { return listing_weight(each, list.order); });
     }
     return page;
 }

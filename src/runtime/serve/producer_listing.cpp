@@ -15,19 +15,39 @@ bool keep_first(std::vector<Item>& items, std::ptrdiff_t most, const auto& order
     return too_many;
 }
 
+using NamedPlace = std::pair<std::string_view, std::size_t>;
+
+std::vector<NamedPlace> those_that_may_know(const ProcessTable& processes, const request::FindNumbers& query) {
+    std::vector<NamedPlace> found;
+    for (std::size_t place = 0; place < processes.size(); ++place) {
+        const std::string_view name = processes.name_at(place);
+        if (name.starts_with(query.process) && name > query.after &&
+            processes.may_have_producer(place, [&](ProducerId producer) { return producer == query.producer; }))
+            found.emplace_back(name, place);
+    }
+    return found;
+}
+
 }  // namespace
 
 answer::Numbers find_numbers(ShardState& shard, const request::FindNumbers& query) {
     answer::Numbers page;
+    ProcessTable& processes = shard.processes;
     const auto add = [&](const Process& process) {
-        if (!process.name.starts_with(query.process) || process.name <= query.after) return;
         const std::uint64_t seq = process.producers.numbering(query.producer).seq;
-        if (seq != 0) page.numbers.push_back({process.name, seq + 1});
+        if (seq != 0 && process.name > query.after) page.numbers.push_back({process.name, seq + 1});
     };
-    if (query.is_prefix) {
-        shard.processes.peek_at_each(add);
-    } else if (const Process* const process = shard.processes.find(query.process)) {
-        add(*process);
+    if (!query.is_prefix) {
+        if (const Process* const process = processes.find(query.process)) add(*process);
+        return page;
+    }
+    // In the order of their names, so that only one page of them is read.
+    std::vector<NamedPlace> left = those_that_may_know(processes, query);
+    for (auto next = left.begin(); next != left.end() && page.numbers.size() <= limits::listed_processes;) {
+        const auto end = next + std::min<std::ptrdiff_t>(left.end() - next, limits::listed_processes + 1);
+        std::nth_element(next, end, left.end());
+        for (const auto& [name, place] : std::span(next, end)) processes.prefetch(place);
+        for (; next != end; ++next) processes.peek(next->second, add);
     }
     page.more = keep_first(page.numbers, limits::listed_processes, std::less(), &answer::Numbers::Next::process);
     return page;
@@ -35,13 +55,18 @@ answer::Numbers find_numbers(ShardState& shard, const request::FindNumbers& quer
 
 answer::Producers list_producers(const ShardState& shard) {
     std::map<ProducerId, ProducerSummary> by_id;
-    shard.processes.peek_at_each([&](const Process& process) {
-        process.producers.for_each([&](ProducerId producer, std::size_t bytes) {
-            ProducerSummary& summary = by_id[producer];
-            ++summary.processes;
-            summary.bytes += bytes;
-        });
-    });
+    const auto count = [&](ProducerId producer, std::size_t bytes) {
+        ProducerSummary& summary = by_id[producer];
+        ++summary.processes;
+        summary.bytes += bytes;
+    };
+    const auto count_or_read = [&](std::size_t place) {
+        if (!shard.processes.rests(place)) return true;
+        const Habit& habit = shard.processes.habit_at(place);
+        if (habit.only_producer) count(*habit.only_producer, habit.producer_bytes);
+        return habit.has_other_producers;
+    };
+    shard.processes.peek_at_each(count_or_read, [&](const Process& process) { process.producers.for_each(count); });
     answer::Producers list;
     for (const auto& [id, summary] : by_id) {
         list.producers.push_back({id, std::string(shard.producer_names.of(id)), summary.processes, summary.bytes});

@@ -41,6 +41,7 @@ std::size_t digest_state(Turn& turn, Process& process) {
 
 void audit(Turn& turn, Process& process) {
     const std::size_t size = digest_state(turn, process);
+    process.cannot_rest = false;
     process.audit_shift = next_shift(process, size);
     process.audited_size = static_cast<std::uint32_t>(std::min(size, limits::state_bytes));
     constexpr std::size_t cheap_to_load = 64 * limits::kib;  // A larger one is left to the next snapshot.

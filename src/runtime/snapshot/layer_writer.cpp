@@ -32,6 +32,7 @@ LayerWriter::LayerWriter(const ShardState& shard, Buffer tables, Changes content
     for (auto gone = unsaved_.first_from(shard.processes.size()); gone; gone = unsaved_.first_from(*gone)) {
         unsaved_.erase(*gone);
     }
+    plan_reads();
     if (tables.size() <= large_table_bytes) {
         add([&](Buffer& out) { wire::put(out, snapshot_format, LayerHead{modules_, tables.view()}); });
         return;
@@ -45,10 +46,24 @@ LayerWriter::LayerWriter(const ShardState& shard, Buffer tables, Changes content
 void LayerWriter::save_process(std::size_t place) {
     if (!unsaved_.contains(place)) return;
     unsaved_.erase(place);
-    shard_.processes.peek(place, [&](const Process& process) {
-        const bool is_in_doubt = is_loadable_ && may_prove_unloadable(shard_, process) && tries_loading_;
-        add([&](Buffer& out) { save_record(process, modules_, out, is_in_doubt ? &is_loadable_ : nullptr); });
-    });
+    const Process* const awake = shard_.processes.awake_at(place);  // One at rest was loaded on trial then.
+    if (awake != nullptr && is_loadable_ && tries_loading_ && may_prove_unloadable(shard_, *awake)) {
+        add([&](Buffer& out) { save_record(*awake, modules_, out, &is_loadable_); });
+    } else {
+        add([&](Buffer& out) { save_record(shard_.processes, place, modules_, out); });
+    }
+}
+
+// A few are fetched at once. Many are saved first, a run at a time.
+void LayerWriter::plan_reads() {
+    constexpr std::size_t few = 256;
+    const ProcessTable& processes = shard_.processes;
+    if (!processes.any_is_on_disk()) return;
+    for (auto place = unsaved_.first_from(0); place; place = unsaved_.first_from(*place + 1)) {
+        if (processes.is_on_disk(*place)) on_disk_.push_back(static_cast<std::uint32_t>(*place));
+    }
+    if (on_disk_.size() > few) return processes.sort_as_stored(on_disk_);
+    for (const std::uint32_t place : std::exchange(on_disk_, {})) processes.prefetch(place);
 }
 
 void LayerWriter::save_keys_through(KeyNumber last) {
@@ -70,6 +85,9 @@ void LayerWriter::save_piece() {
     while (pieces_.empty() || pieces_.back().size() < piece_bytes_) {
         if (next_key_ < end_key_) {
             save_keys_through(next_key_);
+        } else if (!on_disk_.empty()) {
+            save_process(on_disk_.back());
+            on_disk_.pop_back();
         } else if (const std::optional<std::size_t> place = unsaved_.first_from(next_place_)) {
             save_process(next_place_ = *place);
         } else if (!blocks_.empty()) {

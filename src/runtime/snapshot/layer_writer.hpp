@@ -38,6 +38,7 @@ private:
     [[nodiscard]] bool has_saved_all() const {
         return blocks_.empty() && next_key_ == end_key_ && !unsaved_.first_from(next_place_);
     }
+    void plan_reads();
     void save_piece();
     void shelve_piece(NodeShelf& shelf);
 
@@ -47,7 +48,8 @@ private:
     const bool tries_loading_;
     bool is_loadable_ = true;
     PlaceSet unsaved_;
-    std::size_t next_place_ = 0;  // None below it is unsaved.
+    std::size_t next_place_ = 0;          // None below it is unsaved.
+    std::vector<std::uint32_t> on_disk_;  // Places, of which some may have been saved since.
     KeyNumber next_key_;
     const KeyNumber end_key_;
     std::vector<BlockPtr> blocks_;  // Unsaved.

@@ -48,6 +48,8 @@ schema::Problem try_loading(Turn& turn, std::size_t place) {
 void try_loading_all(Turn& turn) {
     const ShardState& shard = turn.shard;
     for (std::size_t place = 0; place < shard.processes.size(); ++place) {
+        const ProcessType* const type = shard.processes.type_at(place);
+        if (type == nullptr || !type->may_fail_to_load) continue;
         bool is_in_doubt = false;
         shard.processes.peek(place,
                              [&](const Process& process) { is_in_doubt = may_prove_unloadable(shard, process); });

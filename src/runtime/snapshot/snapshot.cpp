@@ -3,12 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "runtime/consume/saving.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/snapshot/layers.hpp"
-#include "runtime/state/idleness.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -31,186 +29,21 @@ struct Head {
     std::uint64_t local_charged = 0;
 };
 
-struct SavedHold {
-    ByteView receiver;
-    Signal signal;
-};
+std::uint32_t number_among(std::span<const ModuleHash> modules, const ProcessType* type) {
+    return type == nullptr ? 0 : static_cast<std::uint32_t>(std::ranges::find(modules, type->module) - modules.begin());
+}
 
-struct SavedTies {
-    std::optional<Parked> parked;
-    std::uint64_t mail_bytes = 0;
-    std::uint64_t inputs_in_mail = 0;
-    std::uint32_t slice = 0;
-    std::uint32_t slice_used = 0;
-    bool pressed = false;
-    Debt debt;
-    std::vector<SavedHold> holds;
-    Signal signal;
-    std::vector<ByteView> feeders;
-    std::vector<ByteView> watchers;
-    std::vector<ByteView> watching;
-};
-
-// What format 3 added. The ids are in the order of the names above.
-struct LaterTies {
-    WallTime slice_ends;
-    std::vector<std::uint64_t> watcher_ids;
-    std::vector<WatchIds> watching_ids;
-    LogLines log;
-};
-
-// What protocol 8 added.
-struct LatestTies {
-    struct Told {
-        ByteView of;
-        std::uint32_t sweeps = 0;
-        friend bool operator==(const Told&, const Told&) = default;
-    };
-    std::vector<Told> told;
-    std::vector<Claim> claims;
-    bool on_trial = false;
-    std::uint32_t inputs_since_tick = 0;
-    WallTime holds_queried;
-    friend bool operator==(const LatestTies&, const LatestTies&) = default;
-};
-
-struct Life {
-    std::uint32_t module = 0;  // A place in its layer's modules.
-    std::uint64_t events = 0;
-    std::uint32_t audited_size = 0;
-    std::uint8_t audit_shift = 0;
-};
-
-// Writes what `write()` appends to `out` as a wire ByteView, without copying it. The length is a varint padded to a
-// fixed width, so that it can be filled in afterwards.
-template <class Write>
-void put_in_place(Buffer& out, Write&& write) {
-    constexpr std::size_t width = 6;
-    const std::size_t start = out.size();
-    out.reserve(width);
-    out.grow(width);
-    write();
-    std::size_t length = out.size() - start - width;
-    for (std::size_t place = 0; place < width; ++place, length >>= 7U) {
-        out.data()[start + place] = static_cast<char>((length & 0x7FU) | (place + 1 < width ? 0x80U : 0U));
+// Enters a process that has just been read in the shard's other tables.
+void enrol(ShardState& shard, Process& process) {
+    if (process.instance) {
+        process.tally = tally_of(shard, process.instance.type().name);
+        shard.timers.enqueue(process);
+        if (process.has_deadlines()) index_deadlines(shard, process);
     }
-}
-
-std::vector<ByteView> views_of(const Names& names) {
-    return {names.begin(), names.end()};
-}
-
-template <class Value>
-std::vector<ByteView> views_of(const std::map<std::string, Value, std::less<>>& map) {
-    const auto names = std::views::keys(map);
-    return {names.begin(), names.end()};
-}
-
-template <class Value>
-std::vector<Value> values_of(const std::map<std::string, Value, std::less<>>& map) {
-    const auto values = std::views::values(map);
-    return {values.begin(), values.end()};
-}
-
-template <class Value>
-std::map<std::string, Value, std::less<>> map_of(const std::vector<ByteView>& names, std::vector<Value> values) {
-    values.resize(names.size());
-    std::map<std::string, Value, std::less<>> map;
-    for (std::size_t place = 0; place < names.size(); ++place) map.emplace(names[place], values[place]);
-    return map;
-}
-
-Names names_of(const std::vector<ByteView>& views) {
-    return {views.begin(), views.end()};
-}
-
-void save_ties(const Ties& ties, bool pressed, Buffer& out) {
-    std::vector<SavedHold> holds;
-    holds.reserve(ties.holds.size());
-    for (const auto& [receiver, signal] : ties.holds) holds.push_back({receiver, signal});
-    wire::put(out, SavedTies{ties.parked, ties.mail_bytes, ties.inputs_in_mail, ties.slice, ties.slice_used, pressed,
-                             ties.debt, std::move(holds), ties.signal, views_of(ties.feeders), views_of(ties.watchers),
-                             views_of(ties.watching)});
-    wire::put(out, ties.mail.size());
-    ties.mail.save(out);
-    wire::put(out, LaterTies{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
-    wire::put(out, ties.unsent.size());
-    ties.unsent.save(out);
-    wire::Tail<LatestTies> latest{
-        {{}, {ties.claims.begin(), ties.claims.end()}, ties.on_trial, ties.inputs_since_tick, ties.holds_queried}};
-    for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
-    wire::put(out, latest);
-}
-
-void load_ties(ShardState& shard, Process& process, wire::Reader& in, std::uint32_t format, Spill& spill) {
-    const auto saved = in.get<SavedTies>();
-    Ties& ties = ensure(process.ties);
-    ties.parked = saved.parked;
-    ties.mail_bytes = saved.mail_bytes;
-    ties.inputs_in_mail = saved.inputs_in_mail;
-    ties.slice = saved.slice;
-    ties.slice_used = saved.slice_used;
-    ties.debt = saved.debt;
-    for (const SavedHold& hold : saved.holds) ties.holds.set(hold.receiver, hold.signal);
-    ties.signal = saved.signal;
-    ties.feeders = names_of(saved.feeders);
-    ties.mail.load(spill, in);
-    const LaterTies later = format == 2 ? LaterTies{} : in.get<LaterTies>();
-    ties.slice_ends = later.slice_ends;
-    ties.log = later.log;
-    ties.watchers = map_of(saved.watchers, later.watcher_ids);
-    ties.watching = map_of(saved.watching, later.watching_ids);
-    if (format != 2) ties.unsent.load(spill, in);
-    const auto latest = format == 2 ? wire::Tail<LatestTies>{} : in.get<wire::Tail<LatestTies>>();
-    for (const auto& [of, sweeps] : latest.told) ties.told_of.emplace(of, sweeps);
-    ties.claims = {latest.claims.begin(), latest.claims.end()};
-    ties.on_trial = latest.on_trial;
-    ties.inputs_since_tick = latest.inputs_since_tick;
-    ties.holds_queried = latest.holds_queried;
-    process.pressed = saved.pressed;
-    if (ties.parked) shard.parked.insert(process.name);
-    if (ties.has_backlog() && (!shard.in_format_2 || ties.has_used_slice())) shard.awaiting_tick.insert(process.name);
-}
-
-void save_life(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable) {
-    const auto module = std::ranges::find(modules, process.instance.type().program->hash()) - modules.begin();
-    wire::put(out, Life{static_cast<std::uint32_t>(module), process.events, process.audited_size, process.audit_shift});
-    process.rate.save(out);
-    put_in_place(out, [&] {
-        const std::size_t start = out.size();
-        process.save_state(out);
-        if (is_loadable != nullptr) *is_loadable = process.instance.can_be_replaced_by(out.view().substr(start));
-    });
-    const bool has_timers = process.timers && process.timers->size() != 0;
-    wire::put(out, has_timers);
-    if (!has_timers) return;
-    process.timers->save(out);
-    process.timers->save_deadlines(out);
-    wire::put(out, process.timers->last_id());
-}
-
-void load_life(ShardState& shard, Process& process, wire::Reader& in, std::uint32_t format,
-               std::span<const ModuleHash> modules, Programs& programs) {
-    const auto life = in.get<Life>();
-    process.rate.load(in);
-    const auto state = in.get<ByteView>();
-    if (in.get<bool>()) {  // Before the state, so that they lie beside the record.
-        ensure(process.timers).load(in);
-        if (format != 2) process.timers->load_deadlines(in);
-        if (format != 2) process.timers->skip_ids_to(in.varint());
-    }
-    constexpr std::uint8_t event_count_bits = 64;
-    if (!in.ok() || life.module >= modules.size() || life.audit_shift >= event_count_bits) return in.fail();
-    if (std::ranges::count(shard.ran, modules[life.module]) == 0) return in.fail();
-    const ProcessType* const type = programs.get(modules[life.module]).type_of(process.name);
-    if (type == nullptr || process.instance) return in.fail();
-    process.instance.restore({type, state});
-    process.events = life.events;
-    process.audited_size = life.audited_size;
-    process.audit_shift = life.audit_shift;
-    process.tally = tally_of(shard, type->name);
-    shard.timers.enqueue(process);
-    if (process.has_deadlines()) index_deadlines(shard, process);
+    const Ties* const ties = process.ties.get();
+    if (ties == nullptr) return;
+    if (ties->parked) shard.parked.insert(process.name);
+    if (ties->has_backlog() && (!shard.in_format_2 || ties->has_used_slice())) shard.awaiting_tick.insert(process.name);
 }
 
 void save_head(ShardState& shard, Buffer& out) {
@@ -341,30 +174,33 @@ OpenedSnapshot open_snapshot(ByteView snapshot) {
 
 }  // namespace
 
-void save_process(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable) {
-    wire::put(out, process.name);
-    process.producers.save(out);
-    wire::put(out, static_cast<bool>(process.instance));
-    if (process.instance) save_life(process, modules, out, is_loadable);
-    wire::put(out, process.latest_record() != 0);
-    if (process.latest_record() != 0) process.output->log.save(out);
-    wire::put(out, process.ties != nullptr);
-    if (process.ties) save_ties(*process.ties, process.pressed, out);
-}
-
 void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, std::span<const ModuleHash> modules,
                   Workspace& workspace) {
     Process& process = shard.processes.find_or_add(in.get<ByteView>());
-    format == 2 ? process.producers.load_format_2(in, shard.served()) : process.producers.load(in);
-    if (in.get<bool>()) load_life(shard, process, in, format, modules, workspace.programs);
-    if (in.get<bool>()) ensure(process.output).log.load(in, format);
-    if (in.get<bool>()) load_ties(shard, process, in, format, workspace.spill);
-    rest_idle_processes(shard, process.place);
+    if (process.instance) return in.fail();
+    if (format == 2) process.producers.load_format_2(in, shard.served());
+    const auto type_in = [&](std::uint32_t module) -> const ProcessType* {
+        if (module >= modules.size() || std::ranges::count(shard.ran, modules[module]) == 0) return nullptr;
+        return workspace.programs.get(modules[module]).type_of(process.name);
+    };
+    read_body(process, in, format, std::cref(type_in), &workspace.spill);
+    enrol(shard, process);
+    if (!in.ok() || !shard.residency.rest_if_idle(process.place, workspace.records))
+        process.instance.load_borrowed_bytes();
 }
 
 void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable) {
     wire::put(out, RecordKind::process, process.place);
-    put_in_place(out, [&] { save_process(process, modules, out, is_loadable); });
+    put_in_place(out, [&] {
+        wire::put(out, process.name);
+        write_body(process, number_among(modules, process.instance ? &process.instance.type() : nullptr), out,
+                   is_loadable);
+    });
+}
+
+void save_record(const ProcessTable& processes, std::size_t place, std::span<const ModuleHash> modules, Buffer& out) {
+    wire::put(out, RecordKind::process, place);
+    put_in_place(out, [&] { processes.write_record(place, number_among(modules, processes.type_at(place)), out); });
 }
 
 void save_record(const Keys& keys, KeyNumber number, Buffer& out) {
@@ -398,6 +234,7 @@ void save_tables(ShardState& shard, Buffer& out) {
     wire::put(out, shard.draining.size());
     for (const Process* const process : shard.draining) wire::put(out, process->name);
     shard.later.consumers = lives_of_consumers(shard);
+    shard.later.since_9.sweep_walk = shard.sweep_walk;
     wire::put(out, shard.later);
     shard.later.consumers.clear();
 }
@@ -459,6 +296,7 @@ void SnapshotLoader::load_after_processes() {
     shard_.subscriptions.load(tables_, shard_.processes);
     load_draining(shard_, tables_);
     shard_.later = tables_.get<wire::Tail<LaterState>>();
+    shard_.sweep_walk = shard_.later.since_9.sweep_walk;
     if (!load_lives_of_consumers(shard_, std::exchange(shard_.later.consumers, {}))) tables_.fail();
     if (!tables_.ok() || !tables_.done()) throw std::runtime_error("the snapshot is malformed");
 }

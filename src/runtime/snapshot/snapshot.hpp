@@ -4,18 +4,16 @@
 
 #include "runtime/execute/turn.hpp"
 #include "runtime/snapshot/layers.hpp"
+#include "runtime/state/process_record.hpp"
 
 namespace tandem::runtime {
 
-inline constexpr std::uint32_t snapshot_format = 3;  // Format 2, of 0.4.0, is read too.
-
 void save_tables(ShardState& shard, Buffer& out);
-// A process names its module by its place in `modules`. With `is_loadable`, its saved state is loaded on trial.
-void save_process(const Process& process, std::span<const ModuleHash> modules, Buffer& out,
-                  bool* is_loadable = nullptr);
+// A record names its module by its place in `modules`.
 void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, std::span<const ModuleHash> modules,
                   Workspace& workspace);
-// These two append a LayerRecord.
+// These append a LayerRecord. With `is_loadable`, the saved state is loaded on trial.
+void save_record(const ProcessTable& processes, std::size_t place, std::span<const ModuleHash> modules, Buffer& out);
 void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable = nullptr);
 void save_record(const Keys& keys, KeyNumber number, Buffer& out);
 

@@ -28,7 +28,8 @@ void Snapshotter::before_process_changes(std::size_t place) {
     if (unsaved_.processes.contains(place)) return;
     constexpr std::uint64_t beside_the_state = 48;
     const Process* const process = shard_.processes.awake_at(place);
-    unsaved_process_bytes_ += beside_the_state + (process == nullptr ? 0 : process->audited_size);
+    unsaved_process_bytes_ +=
+        process == nullptr ? shard_.processes.record_size_at(place) : beside_the_state + process->audited_size;
 }
 
 void Snapshotter::before_key_changes(KeyNumber key) {

@@ -49,14 +49,13 @@ std::shared_ptr<Half> set_aside_half(Turn& turn, ShardId child) {
     half->counts.resize(parent.tallies.size());
     parent.processes.divide(range, half->processes, [&](std::optional<std::uint16_t> tally, const Process* awake) {
         if (tally) ++half->counts[*tally];
-        if (awake == nullptr || !(awake->ties || awake->has_deadlines())) return;
-        forget_deadlines(parent, *awake);
-        half->unusual.push_back(awake->place);
+        if (awake != nullptr && awake->ties) half->unusual.push_back(awake->place);
     });
     for (std::size_t tally = 0; tally < half->counts.size(); ++tally)
         parent.tallies[tally].processes -= half->counts[tally];
     const auto has_left = [&](const Process& process) { return half->processes.holds(process); };
-    half->timers = parent.timers.take_if(has_left);
+    if (parent.roll_call) half->deadlines = parent.roll_call->deadlines.take(range);
+    half->must_purge = parent.residency.must_purge();
     half->subscriptions = parent.subscriptions.take_if(has_left);
     half->parked = take_names(parent.parked, range);
     half->awaiting_tick = take_names(parent.awaiting_tick, range);
@@ -70,16 +69,14 @@ void take_half(Turn& turn, Half& half) {
     ShardState& shard = turn.shard;
     load_estate(turn, half.estate);
     swap_objects(shard, half);
-    shard.timers = std::move(half.timers);
+    if (!half.deadlines.empty()) ensure(shard.roll_call).deadlines = std::move(half.deadlines);
+    if (half.must_purge) shard.residency.note_erasure();
     shard.parked = std::move(half.parked);
     shard.awaiting_tick = std::move(half.awaiting_tick);
     for (std::size_t tally = 0; tally < half.counts.size(); ++tally)
         shard.tallies[tally].processes = half.counts[tally];
-    for (const std::uint32_t place : std::views::reverse(half.unusual)) {  // A removal moves the last one.
-        if (const Process& process = shard.processes.at(place); process.has_deadlines())
-            index_deadlines(shard, process);
-        cancel_debts(turn, place);
-    }
+    // Backwards, since a removal moves the last one.
+    for (const std::uint32_t place : std::views::reverse(half.unusual)) cancel_debts(turn, place);
     const Range own = turn.layout().range_of(shard.id);
     keep_own_part(turn, [&](ByteView process) { return own.contains(point_of(process)); });
 }

@@ -11,8 +11,9 @@ struct Half {
     std::string estate;  // Every table that is not below.
     ProcessTable processes;
     std::vector<std::uint64_t> counts;   // Of the running processes, for each tally.
-    std::vector<std::uint32_t> unusual;  // The places of those that have ties or deadlines, in order.
-    TimerQueue timers;
+    std::vector<std::uint32_t> unusual;  // The places of those that are awake and have ties, in order.
+    Deadlines deadlines;
+    bool must_purge = false;  // As Residency::must_purge.
     Names parked;
     Names awaiting_tick;
     Subscriptions subscriptions;

@@ -25,7 +25,7 @@ std::string make_seed(Turn& turn, Range of_child) {
     for (std::uint32_t place = 0; place < parent.processes.size(); ++place) {
         const std::string_view name = parent.processes.name_at(place);
         if (of_child.contains(point_of(name))) {
-            parent.processes.peek(place, [&](const Process& process) { save_record(process, parent.ran, seed); });
+            save_record(parent.processes, place, parent.ran, seed);
         } else {
             save_record(Process{.name = std::string(name), .place = place}, parent.ran, seed);
         }

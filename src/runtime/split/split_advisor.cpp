@@ -9,20 +9,24 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration shortest_interval = 2s;
-constexpr Duration interval_for_each_process = 250us;  // So that reviews take under a thousandth of a node's time.
+constexpr Duration interval_for_each_process = 20us;  // So that reviews take under a thousandth of a node's time.
 
-std::uint64_t bytes_of(const Process* process) {
+std::uint64_t bytes_at(const ProcessTable& processes, std::size_t place) {
     constexpr std::uint64_t beside_the_state = 128;
-    constexpr std::uint64_t for_timers = 384;  // They also take the most time to divide.
-    if (process == nullptr) return beside_the_state;
-    return beside_the_state + process->audited_size + (process->timers ? for_timers : 0);
+    const Process* const process = processes.awake_at(place);
+    if (process == nullptr) return std::max<std::uint64_t>(processes.record_size_at(place), beside_the_state);
+    return beside_the_state + process->audited_size;
 }
 
-// A process that rests is small and idle, so `weigh` gets null for it.
 struct Weights {
+    // Of many processes at rest, a sample stands for all.
     Weights(const ProcessTable& processes, const auto& weigh) {
+        constexpr std::size_t sample = 8192;
+        const std::size_t one_in = 1 + (processes.size() - processes.awake().size()) / sample;
         for (std::size_t place = 0; place < processes.size(); ++place) {
-            const std::uint64_t weight = weigh(processes.awake_at(place));
+            const std::size_t times = processes.rests(place) ? one_in : 1;
+            if (times != 1 && hash64({}, place) % times != 0) continue;
+            const std::uint64_t weight = times * weigh(processes, place);
             largest = std::max(largest, of_groups[point_of(processes.name_at(place))] += weight);
             total += weight;
         }
@@ -43,19 +47,28 @@ struct Weights {
     std::uint64_t largest = 0;
 };
 
+// With a thousand shards nearly every message travels alone, so in a large cluster they grow larger instead.
+std::uint64_t large_bytes_of(const ShardState& shard, const SplitOptions& options) {
+    constexpr std::uint32_t many = 100;
+    constexpr std::uint32_t most_times = 4;
+    const std::uint32_t shards = shard.splitting ? shard.splitting->layout.size() : options.first_shard_count;
+    return options.large_bytes * std::clamp(shards, many, most_times * many) / many;
+}
+
 // A parent takes no snapshot until its child has saved, so a very large shard gives up a piece at a time.
 std::optional<Point> cut_for_size(const ProcessTable& processes, std::uint64_t large_bytes) {
     std::uint64_t total = 0;
-    for (std::size_t place = 0; place < processes.size(); ++place) total += bytes_of(processes.awake_at(place));
+    for (std::size_t place = 0; place < processes.size(); ++place) total += bytes_at(processes, place);
     if (total < large_bytes) return std::nullopt;
-    const Weights bytes(processes, bytes_of);
+    const Weights bytes(processes, bytes_at);
     if (bytes.total - bytes.largest < large_bytes) return std::nullopt;
     return bytes.cut_off(large_bytes * 3 / 8).first;
 }
 
 // Nothing is gained if one group has most of the work.
 std::optional<Point> cut_for_work(const ShardState& shard) {
-    const Weights events(shard.processes, [&](const Process* process) -> std::uint64_t {
+    const Weights events(shard.processes, [&](const ProcessTable& processes, std::size_t place) -> std::uint64_t {
+        const Process* const process = processes.awake_at(place);
         return process == nullptr ? 0 : process->rate.per_second(shard.now);
     });
     const auto [point, above] = events.cut_off(events.total / 4 + 1);
@@ -80,7 +93,7 @@ void SplitAdvisor::review(const ShardState& shard, Edition edition, const SplitO
 
 std::optional<SplitWish> SplitAdvisor::choose_cut(const ShardState& shard, const SplitOptions& options) const {
     if (shard.hold) return std::nullopt;
-    std::optional<Point> at = cut_for_size(shard.processes, options.large_bytes);
+    std::optional<Point> at = cut_for_size(shard.processes, large_bytes_of(shard, options));
     if (!at && is_busy_) at = cut_for_work(shard);
     return at ? std::optional(SplitWish{edition_, *at}) : std::nullopt;
 }

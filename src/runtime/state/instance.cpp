@@ -101,6 +101,14 @@ void Instance::stand_for(const Saved& saved) {
     form_ = Form::borrowed_bytes;
 }
 
+void Instance::keep_borrowed_bytes() {
+    if (type_ != nullptr) keep({type_, bytes()});
+}
+
+void Instance::load_borrowed_bytes() {
+    if (type_ != nullptr) restore({std::exchange(type_, nullptr), bytes()});
+}
+
 void Instance::save(std::string_view process, Buffer& out) const {
     if (form_ != Form::object) return out.append(bytes());
     const std::size_t start = out.size();

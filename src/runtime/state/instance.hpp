@@ -32,6 +32,9 @@ public:
     void restore(const Saved& saved);
     // As `keep`, but copies nothing. The Instance cannot run, and must not outlast the bytes.
     void stand_for(const Saved& saved);
+    // For one that stands for bytes, or is empty: these end that, as `keep` and as `restore` would.
+    void keep_borrowed_bytes();
+    void load_borrowed_bytes();
 
     // Loads the state, and destroys it again.
     [[nodiscard]] static schema::Problem try_loading(const Saved& saved) { return Instance().load(saved); }

@@ -83,6 +83,12 @@ bool OutputLog::has_expired(WallTime now, const Retention& retention) const {
     return has_expiring(retention) && now - blocks_[0].last_written > retention.age;
 }
 
+WallTime OutputLog::next_expiry(const Retention& retention) const {
+    constexpr Duration far_enough = std::chrono::hours(1000);  // An age may be too long to add.
+    if (records_.size() > limits::output_bytes) return {};
+    return has_expiring(retention) ? blocks_[0].last_written + std::min(retention.age, far_enough) : WallTime::max();
+}
+
 void OutputLog::trim(WallTime now, const Retention& retention) {
     std::size_t dropped = 0;
     while (has_expired(now, retention)) {

@@ -53,6 +53,9 @@ public:
     [[nodiscard]] bool has_expiring(const Retention& retention) const {
         return blocks_.size() > 1 && latest_ + 1 - blocks_[1].first >= retention.records;
     }
+    // Before this time, `trim` drops nothing.
+    [[nodiscard]] WallTime next_expiry(const Retention& retention) const;
+    [[nodiscard]] std::size_t bytes() const { return records_.size(); }
     // As many of the records that follow `after` as fit in one answer. `id_offset` is that of the next record.
     [[nodiscard]] answer::Subscribed read(RecordNumber after, IdOffset id_offset) const;
 

@@ -76,7 +76,7 @@ struct Process {
     std::uint16_t tally = 0;         // Its type's place in ShardState::tallies, while it is running.
     std::uint8_t audit_shift = 0;    // Its state is audited whenever `events` is a multiple of two to this power.
     bool pressed : 1 = false;        // Takes no inputs and no timers.
-    bool outgrew_rest : 1 = false;   // Spares saving a large state again only to find that. Never affects execution.
+    bool cannot_rest : 1 = false;    // Spares saving its state again only to find that. Never affects execution.
 
     void save_state(Buffer& out) const { instance.save(name, out); }
 

@@ -1,30 +1,12 @@
 #include "runtime/state/process_table.hpp"
 
-#include "base/check.hpp"
+#include <boost/container/static_vector.hpp>
+#include <numeric>
 
 namespace tandem::runtime {
-namespace {
-
-constexpr std::size_t look_ahead = 16;  // How many records a walk prefetches.
-
-// A lookup that goes past its first slot is mispredicted, so an index is kept sparse while that costs little memory.
-std::size_t most_records_in(std::size_t slots) {
-    constexpr std::size_t most_sparse_slots = 4096;
-    return slots / 8 * (slots < most_sparse_slots ? 3 : 6);
-}
-
-}  // namespace
-
-void ProcessTable::Record::destroy() const {
-    if (rests()) {
-        delete resting();
-    } else {
-        delete process();
-    }
-}
 
 ProcessTable::~ProcessTable() {
-    for (const Record record : all_) record.destroy();
+    for (const Home home : homes_) home.rests() ? records_.release(home.packed().address) : delete home.process();
 }
 
 PlaceSet ProcessTable::take_changes() {
@@ -37,11 +19,6 @@ void ProcessTable::watch_for_cut(ChangeWatcher* watcher) {
     if (watcher != nullptr) ensure(changes_before_cut_).insert_all(std::exchange(changes_, {}));
 }
 
-std::string_view ProcessTable::name_with_hash(std::uint64_t hash) const {
-    const Record record = probe(hash, [&](Record found) { return hash64(found.name()) == hash; });
-    return record == Record() ? std::string_view() : record.name();
-}
-
 void ProcessTable::note_first_change(std::size_t place) {
     const bool is_first = !changes_before_cut_ || !changes_before_cut_->contains(place);
     if (watcher_ != nullptr && is_first) watcher_->before_process_changes(place);
@@ -49,149 +26,179 @@ void ProcessTable::note_first_change(std::size_t place) {
     changes_.insert(place);
 }
 
+std::string_view ProcessTable::name_with_hash(std::uint64_t hash) const {
+    const std::optional<std::size_t> place = names_.find_by_hash(hash);
+    return place ? name_at(*place) : std::string_view();
+}
+
+const ProcessType* ProcessTable::type_at(std::size_t place) const {
+    if (rests(place)) return habit_at(place).type;
+    const Instance& instance = homes_[place].process()->instance;
+    return instance ? &instance.type() : nullptr;
+}
+
+Process& ProcessTable::settle_awake(std::unique_ptr<Process> process) {
+    awake_.insert(*process);
+    woken_.push_back({process->place, process->rate});
+    homes_[process->place] = {process.get(), 0};
+    return *process.release();
+}
+
+void ProcessTable::free_awake(std::size_t place) {
+    const std::unique_ptr<Process> process(homes_[place].process());
+    awake_bytes_ -= homes_[place].awake_bytes();
+    awake_.erase(*process);
+}
+
 Process& ProcessTable::add(std::string_view name) {
-    if (all_.size() == all_.capacity()) all_.reserve(all_.size() + all_.size() / 4 + 16);  // Doubling wastes more.
-    const Record record = all_.emplace_back(new Process{.name = std::string(name)});
-    record.place() = static_cast<std::uint32_t>(all_.size() - 1);
-    toggle_in_checksum(record);
-    if (all_.size() <= most_records_in(slots_.size())) {
-        index(record);
-    } else {
-        index_all(2 * slots_.size());
+    auto fresh = std::make_unique<Process>();
+    fresh->name = name;
+    fresh->place = static_cast<std::uint32_t>(size());
+    names_.add(fresh->name);
+    make_room_in(homes_);
+    homes_.emplace_back(nullptr, 0);
+    Process& process = settle_awake(std::move(fresh));
+    note_change(process.place);
+    return process;
+}
+
+Process* ProcessTable::wake_by_name(std::string_view name, std::uint64_t hash) {
+    const std::optional<std::size_t> place = any_rests() ? names_.find(name, hash) : std::nullopt;
+    return place ? &wake(*place) : nullptr;
+}
+
+void ProcessTable::unpack(std::size_t place, Process& process, Buffer& body) const {
+    process.name = name_at(place);
+    process.place = static_cast<std::uint32_t>(place);
+    records_.unpack(homes_[place].packed(), process, body);
+}
+
+// It calls no user code: the state is loaded by the process's next step, where a failure can park it.
+Process& ProcessTable::wake(std::size_t place) {
+    auto process = std::make_unique<Process>();
+    unpack(place, *process, body_);
+    process->instance.keep_borrowed_bytes();
+    if (body_.capacity() > 64 * limits::kib) body_ = Buffer();
+    if (process->timers) process->timers->queued_rank = timer_ranks_.at(place);
+    records_.release(homes_[place].packed().address);
+    return settle_awake(std::move(process));
+}
+
+void ProcessTable::write_record(std::size_t place, std::uint32_t module, Buffer& out) const {
+    wire::put(out, name_at(place));
+    if (rests(place)) return records_.write_body(homes_[place].packed().address, module, out);
+    write_body(*homes_[place].process(), module, out);
+}
+
+void ProcessTable::prefetch(std::size_t place) const {
+    if (rests(place)) records_.store()->prefetch(homes_[place].packed().address);
+}
+
+void ProcessTable::prefetch(std::string_view name) const {
+    if (!any_is_on_disk()) return;
+    if (const std::optional<std::size_t> place = names_.guess(hash64(name))) prefetch(*place);
+}
+
+// Each step is a miss of the processor's cache, so it is taken for a batch at a time.
+void ProcessTable::prefetch_all(std::span<const std::uint64_t> hashes) const {
+    constexpr std::size_t batch_size = 32;
+    while (!hashes.empty()) {
+        const auto batch = hashes.first(std::min(batch_size, hashes.size()));
+        hashes = hashes.subspan(batch.size());
+        boost::container::static_vector<std::size_t, batch_size> places;
+        for (const std::uint64_t hash : batch) names_.prefetch_slot(hash);
+        for (const std::uint64_t hash : batch) {
+            const std::optional<std::size_t> place = names_.guess(hash);
+            if (!place) continue;
+            places.push_back(*place);
+            prefetch_lines<1>(&homes_[*place]);
+            names_.prefetch_start(*place);
+            prefetch_lines<1>(timer_ranks_.address_of(*place));
+        }
+        for (const std::size_t place : places) {
+            names_.prefetch_name(place);
+            prefetch(place);
+        }
     }
-    return to_change(record);
 }
 
-Process& ProcessTable::wake(Record record) {
-    Process* const process = record.resting()->wake(habits_).release();
-    replace(record, Record(process));
-    return *process;
-}
-
-void ProcessTable::replace(Record old, Record fresh) {
-    const std::uint64_t hash = hash64(fresh.name());
-    slots_[slot_of(old, hash)] = {hash, fresh};
-    all_[fresh.place()] = fresh;
-    old.destroy();
-}
-
-void ProcessTable::forget_producer(ProducerId producer) {
-    for (std::size_t place = size(); place-- > 0;) {  // Backwards, since a removal moves the last one.
-        bool knows_it = false;
-        peek(place, [&](const Process& process) { knows_it = process.producers.numbering(producer).seq != 0; });
-        if (!knows_it) continue;
-        change(place, [&](Process& process) { process.producers.forget(producer); });
-        if (awake_at(place) != nullptr) tidy(at(place));
-    }
-}
-
-void ProcessTable::forget_producers(const std::function<bool(ProducerId)>& is_unwanted) {
-    std::vector<ProducerId> unwanted;
-    const auto gather = [&](ProducerId producer, std::size_t /*bytes*/) {
-        if (is_unwanted(producer)) unwanted.push_back(producer);
+// By run alone, which can be counted and need not be compared.
+void ProcessTable::sort_as_stored(std::vector<std::uint32_t>& places) const {
+    const auto run_of = [&](std::size_t place) -> std::size_t {
+        return rests(place) ? homes_[place].packed().address.run : 0;
     };
-    for (std::size_t place = size(); place-- > 0; unwanted.clear()) {
-        peek(place, [&](const Process& process) { process.producers.for_each(gather); });
-        if (unwanted.empty()) continue;
-        change(place, [&](Process& process) { process.producers.forget_all(unwanted); });
-        if (awake_at(place) != nullptr) tidy(at(place));
+    std::vector<std::uint32_t> starts;
+    for (const std::uint32_t place : places) {
+        starts.resize(std::max(starts.size(), run_of(place) + 1));
+        ++starts[run_of(place)];
     }
-}
-
-std::size_t ProcessTable::slot_of(Record record, std::uint64_t hash) const {
-    std::size_t at = hash & mask();
-    while (slots_[at].record() != record) at = (at + 1) & mask();
-    return at;
-}
-
-void ProcessTable::index(Record record, std::uint64_t hash) {
-    std::size_t at = hash & mask();
-    while (!slots_[at].is_free()) at = (at + 1) & mask();
-    slots_[at] = {hash, record};
-    TANDEM_CHECK(slots_[at].record() == record);
-}
-
-// `hashes` are those of the names, by place.
-void ProcessTable::index_afresh(std::span<const std::uint64_t> hashes) {
-    std::size_t slots = fewest_slots;
-    while (size() > most_records_in(slots)) slots *= 2;
-    slots_.assign(slots, Slot{});
-    for (std::size_t place = 0; place < size(); ++place) {
-        if (place + look_ahead < size()) prefetch_slot(hashes[place + look_ahead]);
-        index(all_[place], hashes[place]);
-    }
+    std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
+    for (const std::uint32_t place : std::vector(places)) places[starts[run_of(place)]++] = place;
 }
 
 void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_moved) {
+    constexpr std::size_t look_ahead = 16;
     for (std::size_t place = 0; cut_watcher_ != nullptr && place < size(); ++place)
         cut_watcher_->before_process_changes(place);
-    other.habits_ = habits_;
-    checksum_ = 0;
-    const std::vector<Record> whole = std::exchange(all_, {});
-    std::vector<std::uint64_t> own_hashes;
-    std::vector<std::uint64_t> other_hashes;
-    for (std::size_t place = 0; place < whole.size(); ++place) {
-        if (place + look_ahead < whole.size())
-            prefetch_lines<sizeof(Process) / cache_line + 1>(whole[place + look_ahead].process());
-        if (place + look_ahead / 2 < whole.size()) prefetch_lines<1>(whole[place + look_ahead / 2].name().data());
-        const Record record = whole[place];
-        const bool moves = range.contains(point_of(record.name()));
+    other.records_.share(records_);
+    const std::vector<Home> homes = std::exchange(homes_, {});
+    const Directory names = std::exchange(names_, {});
+    const LeastTree ranks = std::exchange(timer_ranks_, {});
+    awake_ = {};
+    awake_bytes_ = 0;
+    woken_.clear();
+    for (std::size_t place = 0; place < homes.size(); ++place) {
+        if (place + look_ahead < homes.size() && !homes[place + look_ahead].rests())
+            prefetch_lines<sizeof(Process) / cache_line + 1>(homes[place + look_ahead].process());
+        const Home home = homes[place];
+        const std::string_view name = names.name_at(place);
+        const bool moves = range.contains(point_of(name));
         ProcessTable& table = moves ? other : *this;
-        record.place() = static_cast<std::uint32_t>(table.size());
-        table.all_.push_back(record);
-        table.toggle_in_checksum(record);
-        (moves ? other_hashes : own_hashes).push_back(hash64(record.name()));
-        if (!moves) continue;
-        if (record.rests()) {
-            on_moved(record.resting()->tally(habits_), nullptr);
-        } else {
-            const Process& process = *record.process();
-            on_moved(process.instance ? std::optional(process.tally) : std::nullopt, &process);
+        const auto new_place = static_cast<std::uint32_t>(table.size());
+        table.timer_ranks_.set(new_place, ranks.at(place));
+        table.names_.add_unindexed(name);
+        make_room_in(table.homes_);
+        table.homes_.push_back(home);
+        if (home.rests()) {
+            const Habit& habit = records_.habit(home.packed().habit);
+            if (moves) on_moved(habit.type != nullptr ? std::optional(habit.tally) : std::nullopt, nullptr);
+            continue;
         }
+        Process& process = *home.process();
+        process.place = new_place;
+        table.awake_.insert(process);
+        table.awake_bytes_ += home.awake_bytes();
+        if (moves) on_moved(process.instance ? std::optional(process.tally) : std::nullopt, &process);
     }
-    index_afresh(own_hashes);
-    other.index_afresh(other_hashes);
+    names_.index_all();
+    other.names_.index_all();
 }
 
 void ProcessTable::swap_records(ProcessTable& other) {
-    all_.swap(other.all_);
-    slots_.swap(other.slots_);
-    habits_.swap(other.habits_);
-    std::swap(checksum_, other.checksum_);
-}
-
-void ProcessTable::index_all(std::size_t slots) {
-    slots_.assign(slots, Slot{});
-    for (const Record each : all_) index(each);
-}
-
-void ProcessTable::unindex(Record record) {
-    std::size_t at = slot_of(record, hash64(record.name()));
-    slots_[at] = {};
-    // A lookup stops at a free slot, so those that follow the new one must find their places again.
-    for (at = (at + 1) & mask(); !slots_[at].is_free(); at = (at + 1) & mask()) {
-        index(std::exchange(slots_[at], {}).record());
-    }
+    homes_.swap(other.homes_);
+    std::swap(awake_, other.awake_);
+    woken_.swap(other.woken_);
+    std::swap(timer_ranks_, other.timer_ranks_);
+    std::swap(names_, other.names_);
+    records_.swap(other.records_);
+    std::swap(awake_bytes_, other.awake_bytes_);
 }
 
 void ProcessTable::tidy_rare(Process& process) {
     note_change(process.place);
     if (process.ties && process.ties->empty()) process.ties.reset();
     if (process.instance || process.ties || process.output || !process.producers.empty()) return;
-    const Record record(&process);
-    note_change(all_.size() - 1);
-    unindex(record);
-    toggle_in_checksum(record);
-    toggle_in_checksum(all_.back());
-    all_.back().place() = process.place;
-    toggle_in_checksum(all_.back());
-    all_[process.place] = all_.back();
-    all_.pop_back();
-    record.destroy();
-    if (slots_.size() == fewest_slots || 16 * all_.size() > slots_.size()) return;
-    index_all(std::max(slots_.size() / 4, fewest_slots));
-    slots_.shrink_to_fit();
-    all_.shrink_to_fit();
+    const std::size_t place = process.place;
+    const std::size_t last = size() - 1;
+    note_change(last);
+    free_awake(place);
+    names_.remove(place);
+    timer_ranks_.set(place, timer_ranks_.at(last));
+    timer_ranks_.set(last, LeastTree::none);
+    homes_[place] = homes_[last];
+    homes_.pop_back();
+    if (place != last && !rests(place)) homes_[place].process()->place = static_cast<std::uint32_t>(place);
+    if (4 * homes_.size() + limits::kib < homes_.capacity()) homes_.shrink_to_fit();
 }
 
 }  // namespace tandem::runtime

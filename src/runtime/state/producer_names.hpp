@@ -44,6 +44,7 @@ struct ProducerExpiry {
     struct Round {
         WallTime expired_by;
         WallTime due;  // A served time: see ShardState::served.
+        bool is_under_way = false;
         friend bool operator==(const Round&, const Round&) = default;
     };
 

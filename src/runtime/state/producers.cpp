@@ -77,9 +77,9 @@ void Producers::Other::forget_oldest(Protocol protocol, Sort sort, std::size_t d
               [&](const Reply& old) { return std::cmp_greater(bytes[sort], down_to_bytes) && old.sort() == sort; });
 }
 
-bool Producers::Other::has_expired(const Reply& reply, WallTime now) const {
+WallTime Producers::Other::end_of(const Reply& reply) const {
     const bool lasts = reply.seq == numbering.seq || is_sealed(reply.message);
-    return now - reply.made > (lasts ? limits::latest_reply_age : limits::earlier_reply_age);
+    return reply.made + (lasts ? limits::latest_reply_age : limits::earlier_reply_age);
 }
 
 bool Producers::is_full(const Other* other, Protocol protocol) {
@@ -251,6 +251,16 @@ void Producers::postpone(Duration by) {
 
 bool Producers::has_replies() const {
     return others_ && std::ranges::any_of(*others_, [](const auto& entry) { return entry.second.has_replies(); });
+}
+
+WallTime Producers::next_expiry() const {
+    WallTime next = WallTime::max();
+    if (!others_) return next;
+    for (const auto& [producer, other] : *others_) {
+        if (other.forgotten_through != 0 && other.forgotten_made != WallTime{}) return {};
+        if (!other.replies.empty()) next = std::min(next, other.end_of(other.replies.front()));
+    }
+    return next;
 }
 
 void Producers::save(Buffer& out) const {

@@ -88,13 +88,13 @@ public:
     // Counts every reply as made that much later.
     void postpone(Duration by);
     [[nodiscard]] bool has_replies() const;
-    // `expire_replies` would change nothing, whenever it was called.
-    [[nodiscard]] bool is_settled() const { return !others_ || !(has_replies() || fits_usual_case()); }
-
-    // Empty unless this is the usual case.
-    [[nodiscard]] std::optional<ProducerId> only_one() const {
-        return first_numbering_.seq != 0 && !others_ ? std::optional(first_) : std::nullopt;
+    // Before this time, `expire_replies` changes nothing.
+    [[nodiscard]] WallTime next_expiry() const;
+    // About how much memory lies outside the object.
+    [[nodiscard]] std::size_t bytes() const {
+        return others_ ? others_->size() * bytes_of(others_->begin()->second) : 0;
     }
+
     // Calls `visit(producer, bytes)` with about how much memory each takes.
     void for_each(const auto& visit) const {
         if (first_numbering_.seq != 0) visit(first_, sizeof first_ + sizeof first_numbering_);
@@ -142,7 +142,8 @@ private:
         [[nodiscard]] bool has_replies() const {
             return !replies.empty() || (forgotten_through != 0 && forgotten_made != WallTime{});
         }
-        [[nodiscard]] bool has_expired(const Reply& reply, WallTime now) const;
+        [[nodiscard]] WallTime end_of(const Reply& reply) const;
+        [[nodiscard]] bool has_expired(const Reply& reply, WallTime now) const { return now > end_of(reply); }
     };
 
     [[nodiscard]] bool is_first(ProducerId producer) const { return first_numbering_.seq != 0 && producer == first_; }

@@ -1,100 +1,124 @@
 #include "runtime/state/resting.hpp"
 
 #include <algorithm>
+#include <bit>
+
+#include "base/check.hpp"
+
+// In the store a process is its body, with zero for the module's number, and then where that number stands.
 
 namespace tandem::runtime {
 namespace {
 
-// Beside a larger state the record hardly counts, and copying the state would.
-constexpr std::size_t largest_block = 512;
-
-struct Head {
-    ByteView name;
-    std::size_t habit = 0;
-    std::uint64_t events = 0;
-    std::uint32_t audited_size = 0;
-    std::uint8_t audit_shift = 0;
-};
-
-bool can_rest(const Process& process) {
-    const bool has_timers = process.timers && !process.timers->is_unused();
-    const bool may_be_small = process.audited_size < largest_block && !process.outgrew_rest;
-    if (!may_be_small || has_timers || process.ties || process.output) return false;
-    if (!process.producers.is_settled()) return false;  // A sweep must be able to reach it.
-    if (!process.instance) return !process.producers.empty();
-    const ProcessType& type = process.instance.type();
-    return !type.chores->distrusts(type.destroying());  // Each rest would leak.
+void put_module_place(Buffer& out, std::size_t place) {
+    const std::size_t start = out.size();
+    wire::put(out, place);
+    std::reverse(out.data() + start, out.data() + out.size());
 }
 
-std::size_t habit_of(const Process& process, Resting::Habits& habits) {
-    constexpr std::size_t most_with_producers = 100;  // Every process may have a producer of its own.
-    Resting::Habit habit{process.instance ? &process.instance.type() : nullptr, process.tally,
-                         process.producers.only_one()};
-    auto found = std::ranges::find(habits, habit);
-    if (found == habits.end() && habits.size() >= most_with_producers) {
-        habit.only_producer.reset();
-        found = std::ranges::find(habits, habit);
+std::size_t take_module_place(ByteView& packed) {
+    std::size_t place = 0;
+    for (unsigned shift = 0;; shift += 7) {
+        const auto part = static_cast<std::uint8_t>(packed.back());
+        packed.remove_suffix(1);
+        place |= std::size_t{part & 0x7FU} << shift;
+        if (part < 0x80U) return place;
     }
-    if (found == habits.end()) found = habits.insert(found, habit);
-    return static_cast<std::size_t>(found - habits.begin());
 }
 
 }  // namespace
 
-std::unique_ptr<Resting> Resting::pack(Process& process, Habits& habits, Buffer& scratch) {
-    if (!can_rest(process)) return nullptr;
-    const std::size_t habit = habit_of(process, habits);
-    scratch.clear();
-    wire::put(scratch, Head{process.name, habit, process.events, process.audited_size, process.audit_shift});
-    process.rate.save(scratch);
-    if (const std::optional<ProducerId>& producer = habits[habit].only_producer) {
-        wire::put(scratch, process.producers.numbering(*producer));
-    } else {
-        process.producers.save(scratch);
-    }
-    const std::size_t state_at = scratch.size();
-    if (process.instance) process.save_state(scratch);
-    if (scratch.size() > largest_block ||
-        (process.instance && !process.instance.can_be_replaced_by(scratch.view().substr(state_at)))) {
-        process.outgrew_rest = true;
-        scratch = Buffer();  // The state has grown since its audit, by any amount.
-        return nullptr;
-    }
-    return std::unique_ptr<Resting>(new (scratch.view()) Resting(process.place, scratch.view()));
+RestingRecords::~RestingRecords() {
+    if (store_ == nullptr) return;
+    store_->close(open_);
+    store_->recount(counted_, 0, 0);
 }
 
-Resting::Resting(std::uint32_t at, ByteView bytes) : place(at), size_(static_cast<std::uint32_t>(bytes.size())) {
-    bytes.copy(reinterpret_cast<char*>(this + 1), bytes.size());
+void RestingRecords::recount(RecordStore& store, std::uint64_t awake_bytes, std::uint64_t directory_bytes) {
+    (store_ = &store)->recount(counted_, awake_bytes, directory_bytes);
 }
 
-Instance::Saved Resting::unpack(const Habits& habits, Process& process) const {
-    wire::Reader in(bytes());
-    const auto head = in.get<Head>();
-    const Habit& habit = habits[head.habit];
-    process.name = head.name;
-    process.place = place;
-    process.events = head.events;
-    process.audited_size = head.audited_size;
+HabitNumber RestingRecords::habit_of(const Process& process) {
+    constexpr std::size_t most_with_producers = 200;  // Every process may have a producer of its own.
+    const Habit vague{process.instance ? &process.instance.type() : nullptr,
+                      process.instance ? process.tally : std::uint16_t{0}, !process.producers.empty()};
+    Habit habit = vague;
+    if (process.producers.size() == 1) {
+        process.producers.for_each([&](ProducerId producer, std::size_t bytes) {
+            habit.has_other_producers = false;
+            habit.only_producer = producer;
+            habit.producer_bytes = static_cast<std::uint32_t>(bytes & ~(std::bit_floor(bytes) / 4 - 1));
+        });
+    }
+    auto found = std::ranges::find(habits_, habit);
+    if (found == habits_.end() && habits_.size() >= most_with_producers)
+        found = std::ranges::find(habits_, habit = vague);
+    if (found == habits_.end()) found = habits_.insert(found, habit);
+    return static_cast<HabitNumber>(found - habits_.begin());
+}
+
+std::optional<RestingRecords::Packed> RestingRecords::pack(const Process& process, RecordStore& store) {
+    if (habits_.size() > std::numeric_limits<HabitNumber>::max()) return std::nullopt;
+    store_ = &store;
+    bool is_loadable = true;
+    scratch_.clear();
+    put_module_place(scratch_, runtime::write_body(process, 0, scratch_, &is_loadable));
+    std::optional<Packed> packed;
+    if (is_loadable && scratch_.size() <= largest_record)
+        packed = {store.add(open_, scratch_.view()), habit_of(process)};
+    if (scratch_.capacity() > 64 * limits::kib) scratch_ = Buffer();  // Each of a node's many shards has one.
+    return packed;
+}
+
+void RestingRecords::unpack(Packed packed, Process& process, Buffer& body) const {
+    body.clear();
+    store_->read(packed.address, body);
+    const Habit& habit = habits_[packed.habit];
+    ByteView bytes = body.view();
+    take_module_place(bytes);
+    wire::Reader in(bytes);
+    read_body(
+        process, in, snapshot_format, [&](std::uint32_t /*module*/) { return habit.type; }, nullptr);
+    TANDEM_CHECK(in.ok());
     process.tally = habit.tally;
-    process.audit_shift = head.audit_shift;
-    process.rate.load(in);
-    if (habit.only_producer) {
-        process.producers = Producers(*habit.only_producer, in.get<Numbering>());
-    } else {
-        process.producers.load(in);
-    }
-    return {habit.type, in.rest()};
 }
 
-std::optional<std::uint16_t> Resting::tally(const Habits& habits) const {
-    const Habit& habit = habits[wire::Reader(bytes()).get<Head>().habit];
-    return habit.type == nullptr ? std::nullopt : std::optional(habit.tally);
+void RestingRecords::write_body(Address address, std::uint32_t module, Buffer& out) const {
+    const std::size_t start = out.size();
+    store_->read(address, out);
+    ByteView body = out.view().substr(start);
+    const std::size_t module_at = take_module_place(body);
+    out.truncate(start + body.size());
+    if (module_at == 0 || module == 0) return;
+    const std::string rest(body.substr(module_at + 1));
+    out.truncate(start + module_at);
+    wire::put(out, module);
+    out.append(rest);
 }
 
-std::unique_ptr<Process> Resting::wake(const Habits& habits) const {
-    auto process = std::make_unique<Process>();
-    if (const Instance::Saved saved = unpack(habits, *process); saved.type != nullptr) process->instance.keep(saved);
-    return process;
+void RestingRecords::release(Address address) {
+    store_->release(address);
+    ++released_;
+}
+
+RestingRecords::Address RestingRecords::move(Address address) {
+    scratch_.clear();
+    store_->read(address, scratch_);
+    const Address fresh = store_->add(open_, scratch_.view());
+    store_->release(address);
+    return fresh;
+}
+
+void RestingRecords::share(const RestingRecords& other) {
+    store_ = other.store_;
+    habits_ = other.habits_;
+}
+
+void RestingRecords::swap(RestingRecords& other) noexcept {
+    std::swap(store_, other.store_);
+    std::swap(open_, other.open_);
+    std::swap(counted_, other.counted_);
+    habits_.swap(other.habits_);
 }
 
 }  // namespace tandem::runtime

@@ -1,57 +1,73 @@
-// A process at rest: its record and its saved state in one small block, at under half the memory of one that is awake.
-// Waking gives back an equal process, so nothing that executing a log yields depends on which processes rest.
+// What a shard's processes at rest have in the node's RecordStore. Waking gives back an equal process, so nothing that
+// executing a log yields depends on which processes rest.
 #pragma once
 
-#include <memory>
 #include <vector>
 
-#include "runtime/state/process.hpp"
+#include "runtime/state/process_record.hpp"
+#include "runtime/state/record_store.hpp"
 
 namespace tandem::runtime {
 
-class Resting {
+// What is known of a process at rest without reading its record. Many share one.
+struct Habit {
+    const ProcessType* type = nullptr;  // Null once the process has ended, and only its producers are left.
+    std::uint16_t tally = 0;
+    bool has_other_producers = false;  // Only the record tells which.
+    std::optional<ProducerId> only_producer;
+    std::uint32_t producer_bytes = 0;  // The memory that this one takes in a process that is awake, rounded.
+    friend bool operator==(const Habit&, const Habit&) = default;
+};
+using HabitNumber = std::uint16_t;
+
+class RestingRecords {
 public:
-    // What many of a shard's resting processes have in common, so that each names its own in one byte.
-    struct Habit {
-        const ProcessType* type = nullptr;  // Null once the process has ended, and only its producers are left.
-        std::uint16_t tally = 0;
-        std::optional<ProducerId> only_producer;  // If empty, the block has all the producers.
-        friend bool operator==(const Habit&, const Habit&) = default;
+    using Address = RecordStore::Address;
+    struct Packed {
+        Address address;
+        HabitNumber habit = 0;
     };
-    using Habits = std::vector<Habit>;
 
-    // Null unless the process is small and has nothing but producers and a state that can be loaded again.
-    // `scratch` is overwritten.
-    static std::unique_ptr<Resting> pack(Process& process, Habits& habits, Buffer& scratch);
-    // Calls no user code: the state is loaded by the process's next step, where a failure can park it.
-    [[nodiscard]] std::unique_ptr<Process> wake(const Habits& habits) const;
+    // A larger process stays awake. Saving and loading it around each event would stop its shard.
+    static constexpr std::size_t largest_record = 16 * limits::mib;
 
-    // Calls `look(process)` with a passing record, whose state can be saved but not run. No user code is called.
-    template <class Look>
-    void peek(const Habits& habits, Look&& look) const {
-        Process process;
-        process.instance.stand_for(unpack(habits, process));
-        look(std::as_const(process));
-    }
+    RestingRecords() = default;
+    RestingRecords(const RestingRecords&) = delete;
+    RestingRecords& operator=(const RestingRecords&) = delete;
+    ~RestingRecords();
 
-    [[nodiscard]] std::string_view name() const { return wire::Reader(bytes()).get<ByteView>(); }
-    // Empty once the process has ended.
-    [[nodiscard]] std::optional<std::uint16_t> tally(const Habits& habits) const;
+    // The store must outlive this. It is null until something has been counted or packed.
+    [[nodiscard]] RecordStore* store() const { return store_; }
+    void recount(RecordStore& store, std::uint64_t awake_bytes, std::uint64_t directory_bytes);
+    [[nodiscard]] const Habit& habit(HabitNumber number) const { return habits_[number]; }
 
-    // The bytes follow the object.
-    static void* operator new(std::size_t size, ByteView bytes) { return ::operator new(size + bytes.size()); }
-    static void operator delete(void* block) { ::operator delete(block); }
+    // Empty if the state has grown too large, or might not load again.
+    std::optional<Packed> pack(const Process& process, RecordStore& store);
+    // Fills in all but the name and the place, and calls no user code. The state stands for bytes in `body`.
+    void unpack(Packed packed, Process& process, Buffer& body) const;
+    // As write_body, for the process that was packed.
+    void write_body(Address address, std::uint32_t module, Buffer& out) const;
 
-    std::uint32_t place = 0;  // In the ProcessTable.
+    void release(Address address);
+    // To the newest run.
+    [[nodiscard]] Address move(Address address);
+    void begin_new_run() { store_->close(open_); }
+    // Whether so many records have been released since it last said so.
+    bool take_releases(std::size_t enough) { return released_ >= enough && std::exchange(released_, 0) != 0; }
+
+    // For a split: some of the other's records are to be this one's.
+    void share(const RestingRecords& other);
+    void swap(RestingRecords& other) noexcept;
 
 private:
-    Resting(std::uint32_t at, ByteView bytes);
+    HabitNumber habit_of(const Process& process);
 
-    [[nodiscard]] ByteView bytes() const { return {reinterpret_cast<const char*>(this + 1), size_}; }
-    // Fills in all but the instance.
-    Instance::Saved unpack(const Habits& habits, Process& process) const;
-
-    std::uint32_t size_ = 0;
+    RecordStore* store_ = nullptr;
+    RecordStore::RunNumber open_ = 0;
+    ProcessMemory counted_;
+    std::vector<Habit> habits_;
+    std::size_t released_ = 0;
+    Buffer scratch_;
 };
 
 }  // namespace tandem::runtime

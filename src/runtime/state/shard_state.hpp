@@ -24,7 +24,9 @@
 #include "runtime/state/recent_blanks.hpp"
 #include "runtime/state/recent_commands.hpp"
 #include "runtime/state/recent_inputs.hpp"
+#include "runtime/state/residency.hpp"
 #include "runtime/state/subscriptions.hpp"
+#include "runtime/state/timer_queue.hpp"
 
 namespace tandem::runtime {
 
@@ -60,6 +62,7 @@ struct StateOfProtocol9 {
     std::vector<ProducerPosition> positions;
     bool has_restored_positions = false;
     std::vector<AcknowledgedParts> acknowledged_parts;
+    Walk sweep_walk;  // A copy for snapshots of ShardState's, which every entry looks at.
     friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
 };
 
@@ -100,7 +103,7 @@ struct ShardState {
     Digests digests;
     LocalLetters local;
     Outbox outbox;
-    TimerQueue timers;
+    Walk sweep_walk;
     Names parked;
     Names awaiting_tick;  // Has every process that has a backlog, and perhaps others.
 
@@ -108,6 +111,8 @@ struct ShardState {
     Taken taken;
     RecentInputs recent_inputs;
     ProcessTable processes;
+    TimerQueue timers{processes};
+    Residency residency{*this};
 
     std::uint64_t random = 0;  // The term's seed.
     WallTime next_sampled_audit;
@@ -148,6 +153,16 @@ struct ShardState {
     // Null if the running module has no such type.
     [[nodiscard, gnu::always_inline]] const ProcessType* type_of(std::string_view process) const {
         return program == nullptr ? nullptr : program->type_of(process);
+    }
+    [[nodiscard]] Retention retention_of(std::string_view process) const {
+        const ProcessType* const type = type_of(process);
+        return type == nullptr ? Retention{} : type->retention;
+    }
+    // Before this served time, no sweep takes a reply or a record from the process while it runs.
+    [[nodiscard]] WallTime next_expiry_of(const Process& process) const {
+        const WallTime of_replies = process.producers.next_expiry();
+        if (!process.output) return of_replies;
+        return std::min(of_replies, process.output->log.next_expiry(retention_of(process.name)));
     }
 };
 

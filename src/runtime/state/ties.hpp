@@ -132,11 +132,12 @@ struct Ties {
                    : std::visit([](const auto& letter) { return weight_of(letter); }, unsent.front().letter());
     }
 
-    [[nodiscard]] bool empty() const {
+    // Nothing here changes until the process has an event.
+    [[nodiscard]] bool is_still() const {
         return !parked && !is_held_back() && mail.empty() && unsent.empty() && !draining && debt == Debt{} &&
-               holds.empty() && feeders.empty() && watchers.empty() && watching.empty() && told_of.empty() &&
-               claims.empty() && log.lines.empty();
+               holds.empty() && feeders.empty() && told_of.empty() && claims.empty();
     }
+    [[nodiscard]] bool empty() const { return is_still() && watchers.empty() && watching.empty() && log.lines.empty(); }
 };
 
 }  // namespace tandem::runtime

@@ -2,8 +2,8 @@
 // touches only its process's own TimerSet and allocates nothing.
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -14,8 +14,6 @@
 #include "base/wire.hpp"
 
 namespace tandem::runtime {
-
-struct Process;
 
 struct TimerKey {
     WallTime due;
@@ -34,6 +32,9 @@ inline std::uint64_t short_id(std::uint64_t bits) {
 // an id is not taken for one of another process or life, and does not depend on other processes.
 class TimerSet {
 public:
+    // So many take no further memory: a watchdog beside a repeating timer, say.
+    static constexpr std::size_t held_inline = 2;
+
     void add(TimerKey key, ByteView message);
     [[nodiscard]] std::uint64_t last_id() const { return last_id_; }
     void skip_ids_to(std::uint64_t id) { last_id_ = id; }
@@ -45,7 +46,9 @@ public:
     void replace(std::uint64_t id, std::string message);
     // Removes the timer and returns its message.
     std::string take(TimerKey key);
-    [[nodiscard]] std::size_t size() const { return (only_.id != 0 ? 1 : 0) + (more_ ? more_->due_by_id.size() : 0); }
+    [[nodiscard]] std::size_t size() const {
+        return (keys_[0].id != 0 ? 1 : 0) + (keys_[1].id != 0 ? 1 : 0) + (more_ ? more_->due_by_id.size() : 0);
+    }
 
     // A deadline (all/deadlines.hpp) can be cancelled, but is never the earliest timer until it is released.
     void add_deadline(TimerKey key, ByteView message);
@@ -55,65 +58,55 @@ public:
     void save_deadlines(Buffer& out) const;
     void load_deadlines(wire::Reader& in);
 
-    // It has no timers, and the TimerQueue does not refer to its process.
-    [[nodiscard]] bool is_unused() const { return size() == 0 && queued_as_.id == 0; }
-    // Calls `visit(message)` for each, in order of firing but for one.
+    // Calls `visit(message)` for each, in order of firing, and then for the deadlines.
     void for_each(const auto& visit) const {
-        if (only_.id != 0) visit(only_message_);
+        in_order([&](TimerKey /*key*/, ByteView message) { visit(message); });
         if (!more_) return;
-        for (const auto& [key, message] : more_->messages) visit(message);
         for (const auto& [key, message] : more_->deadlines) visit(message);
     }
 
     void save(Buffer& out) const;
     void load(wire::Reader& in);
 
-private:
-    friend class TimerQueue;
+    // The TimerQueue's rank of the process. It has a copy here, so that setting a later timer need not look there.
+    std::uint64_t queued_rank = ~std::uint64_t{0};
 
+private:
     struct More {
         std::map<TimerKey, std::string> messages;
         boost::unordered_flat_map<std::uint64_t, WallTime> due_by_id;  // Of deadlines too.
         std::map<TimerKey, std::string> deadlines;
     };
 
-    TimerKey only_;  // Most processes have one timer at a time. Free if the id is 0.
+    // Empty unless that timer is held inline.
+    [[nodiscard]] std::optional<std::size_t> inline_place_of(std::uint64_t id) const {
+        if (keys_[0].id == id) return 0;
+        return keys_[1].id == id ? std::optional<std::size_t>(1) : std::nullopt;
+    }
+
+    // Calls `visit(key, message)` in order of firing, so that it does not show which are held inline.
+    void in_order(const auto& visit) const {
+        std::size_t place = keys_[1] < keys_[0] ? 1 : 0;
+        std::size_t left = held_inline;
+        const auto visit_inline_before = [&](const TimerKey* other) {
+            for (; left != 0 && (keys_[place].id == 0 || other == nullptr || keys_[place] < *other); --left) {
+                if (keys_[place].id != 0) visit(keys_[place], ByteView(messages_[place]));
+                place = 1 - place;
+            }
+        };
+        if (more_) {
+            for (const auto& [key, message] : more_->messages) {
+                visit_inline_before(&key);
+                visit(key, ByteView(message));
+            }
+        }
+        visit_inline_before(nullptr);
+    }
+
+    std::array<TimerKey, held_inline> keys_;  // Free if the id is 0.
     std::uint64_t last_id_ = 0;
-    std::string only_message_;
     std::unique_ptr<More> more_;
-    TimerKey queued_as_;  // The id is 0 while the process is not in the TimerQueue.
-};
-
-// The processes that have timers, each once. A process's key may be earlier than its earliest timer, and is put right
-// only when it comes to the front. So keys depend on history, but the order of firing does not.
-class TimerQueue {
-public:
-    // Makes sure that the process comes up no later than its earliest timer.
-    void enqueue(Process& process);
-    void remove(Process& process);
-    // For a split: takes those processes out, into a queue of their own.
-    TimerQueue take_if(const std::function<bool(const Process&)>& leaves);
-    // Takes the process with the shard's earliest timer out of the queue. Null if that timer comes after `last`.
-    Process* take_due(TimerKey last);
-    // A `last` that lets at most that many processes through. Empty if the queue has no more. To be quick, it may leave
-    // out timers that are due after `horizon`.
-    [[nodiscard]] std::optional<TimerKey> cut(std::size_t most, WallTime horizon) const;
-    [[nodiscard]] std::uint64_t insertions() const { return insertions_; }
-    // No timer is due before this.
-    [[nodiscard]] WallTime next_due() const { return next_due_; }
-
-private:
-    void note_front() { next_due_ = queue_.empty() ? WallTime::max() : queue_.begin()->first.due; }
-
-    // A restore can bring two timers of 0.4.0 together whose keys were unique only within their shards.
-    using Queued = std::pair<TimerKey, Process*>;
-    struct ByKeyThenName {
-        bool operator()(const Queued& one, const Queued& other) const;
-    };
-
-    WallTime next_due_ = WallTime::max();  // Asked for after every entry, and the tree is rarely in the cache.
-    std::uint64_t insertions_ = 0;
-    std::set<Queued, ByKeyThenName> queue_;
+    std::array<std::string, held_inline> messages_;
 };
 
 }  // namespace tandem::runtime

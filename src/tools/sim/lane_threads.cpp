@@ -18,19 +18,21 @@ std::string take_all(Buffer& buffer) {
     return bytes;
 }
 
-NodeOptions node_options(const Options& options, NodeShelf& shelf) {
+NodeOptions node_options(const Options& options, BoxId box, NodeShelf& shelf) {
     const auto source = [&options](ModuleHash hash) {
         return hash == Options::first_module ? options.module : options.modules_to_deploy.at(hash);
     };
-    return {options.shards,
-            options.module ? Options::first_module : ModuleHash{},
-            source,
-            options.handler_clock,
-            &shelf,
-            eager_spill(),
-            {},
-            options.snapshots,
-            options.splits};
+    NodeOptions node{options.shards,
+                     options.module ? Options::first_module : ModuleHash{},
+                     source,
+                     options.handler_clock,
+                     &shelf,
+                     eager_spill(),
+                     {},
+                     options.snapshots,
+                     options.splits};
+    if ((options.cold_boxes >> (box % 8U) & 1U) != 0) node.cold = {.memory_bytes = 0, .run_bytes = 256};
+    return node;
 }
 
 }  // namespace
@@ -64,7 +66,9 @@ Instant GatewayThread::end_turn() {
 }
 
 NodeThread::NodeThread(const Site& site, LaneThread& lane)
-    : Thread(site.world), lane_(lane), core_(std::make_unique<NodeCore>(node_options(site.options, lane.shelf()))) {}
+    : Thread(site.world),
+      lane_(lane),
+      core_(std::make_unique<NodeCore>(node_options(site.options, site.box, lane.shelf()))) {}
 
 void NodeThread::take(std::string orders) {
     post_soon([this, orders = std::move(orders)] {

@@ -48,6 +48,8 @@ struct Options {
     Duration congested_beyond{160'000};  // A link that needs this long for what it holds.
     std::size_t entries_per_snapshot = 50;
     SnapshotOptions snapshots;
+    // A bit for each box, modulo eight. Its nodes have no memory for processes, so every event finds its own on disk.
+    std::uint8_t cold_boxes = 0;
     SplitOptions splits;
     Tuning lane_tuning;
     ClusterTuning cluster_tuning;

@@ -42,6 +42,12 @@ void add_shape(CLI::App& command, LocalArguments& given) {
             "--spares", [&spec](unsigned count) { spec.spares = static_cast<std::uint8_t>(count); },
             "Members of each shard beyond three, which only log; by default 2")
         ->check(CLI::Range(0, 2));
+    command
+        .add_option("--memory", spec.memory_bytes,
+                    "What each box may spend on processes, such as 16GiB; by default half of its machine's")
+        ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+        ->check(CLI::Range(std::int64_t{1}, std::numeric_limits<std::int64_t>::max()).description(""))
+        ->type_name("BYTES");
 }
 
 void add_site_etcd(CLI::App& command, LocalArguments& given) {

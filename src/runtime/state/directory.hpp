@@ -1,0 +1,68 @@
+// The names of a shard's processes, each at a *place*. Places follow from the log alone, so snapshots and walks may go
+// by them. Every name stays in memory, so that splits, broadcasts and listings read nothing from disk, and neither does
+// the search for a name that is not there.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/prefetch.hpp"
+
+namespace tandem::runtime {
+
+// Grows a list of millions by an eighth, since doubling wastes more.
+template <class Item>
+void make_room_in(std::vector<Item>& list, std::size_t more = 1) {
+    if (list.size() + more > list.capacity()) list.reserve(list.size() + list.size() / 8 + more + 16);
+}
+
+class Directory {
+public:
+    [[nodiscard]] std::size_t size() const { return starts_.size(); }
+    // Valid until the directory changes.
+    [[nodiscard]] std::string_view name_at(std::size_t place) const;
+    // Of which name is at which place.
+    [[nodiscard]] std::uint64_t checksum() const { return checksum_; }
+    [[nodiscard]] std::size_t bytes() const {
+        return text_.capacity() + sizeof(std::uint32_t) * (starts_.capacity() + slots_.capacity());
+    }
+
+    // `hash` is the name's hash64.
+    [[nodiscard]] std::optional<std::size_t> find(std::string_view name, std::uint64_t hash) const;
+    [[nodiscard]] std::optional<std::size_t> find_by_hash(std::uint64_t hash) const;
+    // The steps of a search, for prefetching. The second may be wrong.
+    void prefetch_slot(std::uint64_t hash) const { prefetch_lines<1>(&slots_[hash & mask()]); }
+    [[nodiscard]] std::optional<std::size_t> guess(std::uint64_t hash) const;
+    void prefetch_start(std::size_t place) const { prefetch_lines<1>(&starts_[place]); }
+    void prefetch_name(std::size_t place) const { prefetch_lines<1>(&text_[starts_[place]]); }
+
+    // It must be new, and gets the next place.
+    void add(std::string_view name);
+    // The last name moves to that place.
+    void remove(std::size_t place);
+    // For many names at once. None can be found until `index_all` has been called.
+    void add_unindexed(std::string_view name);
+    void index_all();
+
+private:
+    static constexpr std::size_t fewest_slots = 16;
+
+    [[nodiscard]] std::uint32_t mask() const { return static_cast<std::uint32_t>(slots_.size() - 1); }
+    template <class Matches>
+    std::optional<std::size_t> probe(std::uint64_t hash, Matches&& matches) const;
+    void index(std::size_t place, std::uint64_t hash);
+    void unindex(std::size_t place);
+    void toggle_in_checksum(std::size_t place);
+
+    std::vector<char> text_;  // Each name behind its length, and names that have gone.
+    std::size_t removed_ = 0;
+    std::vector<std::uint32_t> starts_;  // In `text_`, by place.
+    // Linear probing, at most three quarters full. A slot has one more than a place in the bits of `mask`, and the
+    // name's hash in the others.
+    std::vector<std::uint32_t> slots_ = std::vector<std::uint32_t>(fewest_slots);
+    std::uint64_t checksum_ = 0;
+};
+
+}  // namespace tandem::runtime

@@ -1,0 +1,198 @@
+#include "runtime/state/process_record.hpp"
+
+#include <ranges>
+
+namespace tandem::runtime {
+namespace {
+
+struct SavedHold {
+    ByteView receiver;
+    Signal signal;
+};
+
+struct SavedTies {
+    std::optional<Parked> parked;
+    std::uint64_t mail_bytes = 0;
+    std::uint64_t inputs_in_mail = 0;
+    std::uint32_t slice = 0;
+    std::uint32_t slice_used = 0;
+    bool pressed = false;
+    Debt debt;
+    std::vector<SavedHold> holds;
+    Signal signal;
+    std::vector<ByteView> feeders;
+    std::vector<ByteView> watchers;
+    std::vector<ByteView> watching;
+};
+
+// What format 3 added. The ids are in the order of the names above.
+struct LaterTies {
+    WallTime slice_ends;
+    std::vector<std::uint64_t> watcher_ids;
+    std::vector<WatchIds> watching_ids;
+    LogLines log;
+};
+
+// What protocol 8 added.
+struct LatestTies {
+    struct Told {
+        ByteView of;
+        std::uint32_t sweeps = 0;
+        friend bool operator==(const Told&, const Told&) = default;
+    };
+    std::vector<Told> told;
+    std::vector<Claim> claims;
+    bool on_trial = false;
+    std::uint32_t inputs_since_tick = 0;
+    WallTime holds_queried;
+    friend bool operator==(const LatestTies&, const LatestTies&) = default;
+};
+
+struct Life {
+    std::uint64_t events = 0;
+    std::uint32_t audited_size = 0;
+    std::uint8_t audit_shift = 0;
+};
+
+std::vector<ByteView> views_of(const Names& names) {
+    return {names.begin(), names.end()};
+}
+
+template <class Value>
+std::vector<ByteView> views_of(const std::map<std::string, Value, std::less<>>& map) {
+    const auto names = std::views::keys(map);
+    return {names.begin(), names.end()};
+}
+
+template <class Value>
+std::vector<Value> values_of(const std::map<std::string, Value, std::less<>>& map) {
+    const auto values = std::views::values(map);
+    return {values.begin(), values.end()};
+}
+
+template <class Value>
+std::map<std::string, Value, std::less<>> map_of(const std::vector<ByteView>& names, std::vector<Value> values) {
+    values.resize(names.size());
+    std::map<std::string, Value, std::less<>> map;
+    for (std::size_t place = 0; place < names.size(); ++place) map.emplace(names[place], values[place]);
+    return map;
+}
+
+Names names_of(const std::vector<ByteView>& views) {
+    return {views.begin(), views.end()};
+}
+
+void save_ties(const Ties& ties, bool pressed, Buffer& out) {
+    std::vector<SavedHold> holds;
+    holds.reserve(ties.holds.size());
+    for (const auto& [receiver, signal] : ties.holds) holds.push_back({receiver, signal});
+    wire::put(out, SavedTies{ties.parked, ties.mail_bytes, ties.inputs_in_mail, ties.slice, ties.slice_used, pressed,
+                             ties.debt, std::move(holds), ties.signal, views_of(ties.feeders), views_of(ties.watchers),
+                             views_of(ties.watching)});
+    wire::put(out, ties.mail.size());
+    ties.mail.save(out);
+    wire::put(out, LaterTies{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
+    wire::put(out, ties.unsent.size());
+    ties.unsent.save(out);
+    wire::Tail<LatestTies> latest{
+        {{}, {ties.claims.begin(), ties.claims.end()}, ties.on_trial, ties.inputs_since_tick, ties.holds_queried}};
+    for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
+    wire::put(out, latest);
+}
+
+template <class Record>
+void load_spool(Spool<Record>& spool, wire::Reader& in, Spill* spill) {
+    if (spill != nullptr) return spool.load(*spill, in);
+    if (in.varint() != 0) in.fail();
+}
+
+void load_ties(Process& process, wire::Reader& in, std::uint32_t format, Spill* spill) {
+    const auto saved = in.get<SavedTies>();
+    Ties& ties = ensure(process.ties);
+    ties.parked = saved.parked;
+    ties.mail_bytes = saved.mail_bytes;
+    ties.inputs_in_mail = saved.inputs_in_mail;
+    ties.slice = saved.slice;
+    ties.slice_used = saved.slice_used;
+    ties.debt = saved.debt;
+    for (const SavedHold& hold : saved.holds) ties.holds.set(hold.receiver, hold.signal);
+    ties.signal = saved.signal;
+    ties.feeders = names_of(saved.feeders);
+    load_spool(ties.mail, in, spill);
+    const LaterTies later = format == 2 ? LaterTies{} : in.get<LaterTies>();
+    ties.slice_ends = later.slice_ends;
+    ties.log = later.log;
+    ties.watchers = map_of(saved.watchers, later.watcher_ids);
+    ties.watching = map_of(saved.watching, later.watching_ids);
+    if (format != 2) load_spool(ties.unsent, in, spill);
+    const auto latest = format == 2 ? wire::Tail<LatestTies>{} : in.get<wire::Tail<LatestTies>>();
+    for (const auto& [of, sweeps] : latest.told) ties.told_of.emplace(of, sweeps);
+    ties.claims = {latest.claims.begin(), latest.claims.end()};
+    ties.on_trial = latest.on_trial;
+    ties.inputs_since_tick = latest.inputs_since_tick;
+    ties.holds_queried = latest.holds_queried;
+    process.pressed = saved.pressed;
+}
+
+void save_life(const Process& process, Buffer& out, bool* is_loadable) {
+    wire::put(out, Life{process.events, process.audited_size, process.audit_shift});
+    process.rate.save(out);
+    put_in_place(out, [&] {
+        const std::size_t start = out.size();
+        process.save_state(out);
+        if (is_loadable != nullptr) *is_loadable = process.instance.can_be_replaced_by(out.view().substr(start));
+    });
+    const bool has_timers = process.timers && process.timers->size() != 0;
+    wire::put(out, has_timers);
+    if (!has_timers) return;
+    process.timers->save(out);
+    process.timers->save_deadlines(out);
+    wire::put(out, process.timers->last_id());
+}
+
+void load_life(Process& process, wire::Reader& in, std::uint32_t format, const TypeInModule& type_in) {
+    const auto module = in.get<std::uint32_t>();
+    const auto life = in.get<Life>();
+    process.rate.load(in);
+    const auto state = in.get<ByteView>();
+    if (in.get<bool>()) {
+        ensure(process.timers).load(in);
+        if (format != 2) process.timers->load_deadlines(in);
+        if (format != 2) process.timers->skip_ids_to(in.varint());
+    }
+    constexpr std::uint8_t event_count_bits = 64;
+    if (!in.ok() || life.audit_shift >= event_count_bits) return in.fail();
+    const ProcessType* const type = type_in(module);
+    if (type == nullptr || process.instance) return in.fail();
+    process.instance.stand_for({type, state});
+    process.events = life.events;
+    process.audited_size = life.audited_size;
+    process.audit_shift = life.audit_shift;
+}
+
+}  // namespace
+
+std::size_t write_body(const Process& process, std::uint32_t module, Buffer& out, bool* is_loadable) {
+    const std::size_t start = out.size();
+    process.producers.save(out);
+    wire::put(out, static_cast<bool>(process.instance));
+    const std::size_t module_at = process.instance ? out.size() - start : 0;
+    if (process.instance) {
+        wire::put(out, module);
+        save_life(process, out, is_loadable);
+    }
+    wire::put(out, process.latest_record() != 0);
+    if (process.latest_record() != 0) process.output->log.save(out);
+    wire::put(out, process.ties != nullptr);
+    if (process.ties) save_ties(*process.ties, process.pressed, out);
+    return module_at;
+}
+
+void read_body(Process& process, wire::Reader& in, std::uint32_t format, const TypeInModule& type_in, Spill* spill) {
+    if (format != 2) process.producers.load(in);  // Those of format 2 need the shard's time, so the caller reads them.
+    if (in.get<bool>()) load_life(process, in, format, type_in);
+    if (in.get<bool>()) ensure(process.output).log.load(in, format);
+    if (in.get<bool>()) load_ties(process, in, format, spill);
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,214 @@
+#include "runtime/state/residency.hpp"
+
+#include "runtime/state/shard_state.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::chrono::seconds quiet_while = 3s;
+
+// The runs are going to disk, or soon will.
+bool is_short_of_memory(const RecordStore& store) {
+    return store.memory().resident() >= store.budget() - store.budget() / 8 || store.has_any_on_disk();
+}
+
+// Even those that are busy do not fit. Names leave them half of the budget, however many there are.
+bool is_out_of_memory(const RecordStore& store) {
+    return store.memory().awake + std::min(store.memory().directory, store.budget() / 2) >= store.budget();
+}
+
+std::size_t state_bytes_of(const Process& process) {
+    return std::max<std::size_t>(process.audited_size, process.instance.last_saved_size());
+}
+
+// What resting and waking would copy.
+std::size_t contents_of(const Process& process) {
+    constexpr std::size_t each_further = 128;
+    const std::size_t timers = process.timers ? process.timers->size() : 0;
+    const Ties* const ties = process.ties.get();
+    const std::size_t tied =
+        ties == nullptr ? 0 : ties->watchers.size() + ties->watching.size() + ties->log.lines.size();
+    return state_bytes_of(process) + (process.output ? process.output->log.bytes() : 0) + process.producers.bytes() +
+           each_further * (timers - std::min(timers, TimerSet::held_inline) + tied);
+}
+
+std::uint32_t memory_of(const Process& process) {
+    constexpr std::size_t beside_each_block = 16;
+    std::size_t bytes = sizeof(Process) + 4 * beside_each_block + contents_of(process);
+    if (process.instance) bytes += std::min(process.instance.type().code.size, limits::kib / 4);
+    if (process.timers) bytes += sizeof(TimerSet) + beside_each_block;
+    if (process.output) bytes += sizeof(Output) + limits::kib / 4;
+    if (process.ties) bytes += sizeof(Ties);
+    return static_cast<std::uint32_t>(std::min<std::size_t>(bytes, std::numeric_limits<std::uint32_t>::max()));
+}
+
+// Other tables point to the rest, or count on finding them awake.
+bool can_rest(const ShardState& shard, const Process& process) {
+    if (process.cannot_rest || process.pressed || (process.ties && !process.ties->is_still())) return false;
+    if (process.output && (!process.output->subscribers.empty() || process.latest_record() == 0)) return false;
+    if (!process.instance) return !process.output && !process.ties && !process.producers.empty();
+    if (shard.in_format_2 && (process.timers || process.ties)) return false;
+    const ProcessType& type = process.instance.type();
+    // Each rest would leak, or stop the node again.
+    return !type.chores->distrusts(type.destroying()) && !type.chores->distrusts(type.saving(process.name));
+}
+
+}  // namespace
+
+bool Residency::should_rest(const Process& process, bool is_quiet, const RecordStore& store) const {
+    constexpr std::size_t fewest_worth_it = 64;
+    constexpr std::size_t small_state = 512;
+    if (is_out_of_memory(store) || (is_quiet && is_short_of_memory(store)))
+        return contents_of(process) < RestingRecords::largest_record;
+    return is_quiet && shard_.processes.size() >= fewest_worth_it && state_bytes_of(process) < small_state &&
+           contents_of(process) < 2 * small_state;
+}
+
+bool Residency::rest(Process& process, RecordStore& store) {
+    ProcessTable& table = shard_.processes;
+    const std::optional<RestingRecords::Packed> packed = table.records_.pack(process, store);
+    process.cannot_rest = !packed;
+    if (!packed) return false;
+    const std::size_t place = process.place;
+    const SweepMark mark(shard_.next_expiry_of(process), shard_.served());
+    shard_.timers.enqueue_exactly(process);
+    shard_.digests.keep_name(process.name);
+    table.free_awake(place);
+    table.homes_[place] = {*packed, mark};
+    return true;
+}
+
+// Puts a process that is awake to rest, or else counts its memory afresh.
+bool Residency::settle(std::size_t place, bool is_quiet, RecordStore& store) {
+    ProcessTable& table = shard_.processes;
+    Process& process = *table.homes_[place].process();
+    const bool rests = should_rest(process, is_quiet, store) && can_rest(shard_, process) && rest(process, store);
+    if (!rests) {
+        table.awake_bytes_ -= table.homes_[place].awake_bytes();
+        table.homes_[place] = {&process, memory_of(process)};
+        table.awake_bytes_ += table.homes_[place].awake_bytes();
+    }
+    recount(store);
+    return rests;
+}
+
+void Residency::recount(RecordStore& store) {
+    ProcessTable& table = shard_.processes;
+    const std::size_t homes = table.homes_.capacity() * sizeof(ProcessTable::Home);
+    table.records_.recount(store, table.awake_bytes_, table.names_.bytes() + homes + table.timer_ranks_.bytes());
+}
+
+bool Residency::rest_if_idle(std::size_t place, RecordStore& store) {
+    ProcessTable& table = shard_.processes;
+    if (!table.woken_.empty() && table.woken_.back().place == place) table.woken_.pop_back();
+    if (place >= table.size()) return false;
+    const Process* const process = table.awake_at(place);
+    return process == nullptr ||
+           settle(place, process->events <= 1 || process->rate.quiet_for(shard_.now) >= quiet_while, store);
+}
+
+void Residency::tend(RecordStore& store) {
+    constexpr Duration between_looks = 100ms;
+    ProcessTable& table = shard_.processes;
+    const bool is_time_to_look = shard_.now - tended_at_ >= between_looks;
+    if (table.woken_.empty() && !is_time_to_look) return;
+    if (is_time_to_look) tended_at_ = shard_.now;
+
+    std::size_t rested_bytes = 0;
+    for (const auto& [place, rate] : table.woken_) {
+        if (place >= table.size() || table.rests(place)) continue;
+        if (settle(place, rate.quiet_for(shard_.now) >= quiet_while, store))
+            rested_bytes += table.record_size_at(place);
+    }
+    table.woken_.clear();
+    if (table.woken_.capacity() > 16 * limits::kib) table.woken_.shrink_to_fit();
+    if (is_time_to_look || is_out_of_memory(store)) look_at_awake(store, shard_.now);
+
+    // Runs also empty when a shard that shared them since a split has left the node.
+    constexpr Duration longest_between_plans = 20s;
+    if (to_move_.empty() && table.any_rests() &&
+        (table.records_.take_releases(table.size() / 32) || shard_.now - moves_planned_at_ >= longest_between_plans))
+        plan_moves(/*only_condemned=*/false);
+    // Each record that is replaced leaves at most three to be moved.
+    move_records(4 * rested_bytes + (is_time_to_look ? 256 * limits::kib : 0));
+    store.write_out();
+}
+
+void Residency::give_up_memory(RecordStore& store, WallTime now) {
+    if (now - looked_at_ >= 1s) look_at_awake(store, now);
+}
+
+void Residency::look_at_awake(RecordStore& store, WallTime now) {
+    const Duration lap = is_out_of_memory(store) ? 100ms : 4s;
+    constexpr std::size_t fewest_slots = 16;
+    constexpr std::size_t most_slots = 16 * limits::kib;
+    constexpr std::size_t most_bytes = limits::mib;  // About two milliseconds of work.
+    const ProcessTable& table = shard_.processes;
+    const Duration passed = std::clamp(now - std::exchange(looked_at_, now), Duration{}, lap);
+    const std::size_t slots = table.awake().slots();
+    const std::size_t share = fewest_slots + slots * passed.count() / lap.count();
+    std::size_t rested_bytes = 0;
+    for (std::size_t left = std::min(share, most_slots); left != 0 && rested_bytes < most_bytes;) {
+        const Process* const process = table.awake().in(next_slot_);
+        const std::size_t place = process == nullptr ? 0 : process->place;
+        // Another may take the slot of one that rests.
+        if (process != nullptr && settle(place, process->rate.quiet_for(now) >= quiet_while, store)) {
+            rested_bytes += table.record_size_at(place) + limits::kib / 4;
+        } else {
+            prefetch_lines<3>(table.awake().in(++next_slot_ + 16));
+            --left;
+        }
+    }
+    recount(store);
+}
+
+void Residency::plan_moves(bool only_condemned) {
+    const ProcessTable& table = shard_.processes;
+    moves_planned_at_ = shard_.now;
+    for (std::uint32_t place = 0; place < table.size(); ++place) {
+        if (!table.rests(place)) continue;
+        const RecordStore& store = *table.records_.store();
+        const RecordStore::Address address = table.homes_[place].packed().address;
+        if (only_condemned ? store.is_condemned(address) : store.should_move(address)) to_move_.push_back(place);
+    }
+    table.sort_as_stored(to_move_);
+}
+
+void Residency::move_records(std::size_t bytes) {
+    constexpr std::size_t look_ahead = 8;
+    ProcessTable& table = shard_.processes;
+    for (std::size_t moved = 0; moved < bytes && !to_move_.empty(); to_move_.pop_back()) {
+        if (to_move_.size() > look_ahead && to_move_.rbegin()[look_ahead] < table.size())
+            prefetch_lines<1>(&table.homes_[to_move_.rbegin()[look_ahead]]);
+        const std::size_t place = to_move_.back();
+        if (place >= table.size() || !table.rests(place)) continue;
+        RestingRecords::Packed packed = table.homes_[place].packed();
+        if (!table.records_.store()->should_move(packed.address)) continue;
+        moved += table.record_size_at(place);
+        packed.address = table.records_.move(packed.address);
+        table.homes_[place] = {packed, table.sweep_mark_at(place)};
+    }
+    if (to_move_.empty()) to_move_.shrink_to_fit();
+}
+
+void Residency::begin_purge() {
+    ProcessTable& table = shard_.processes;
+    if (!std::exchange(has_erased_, false) || table.records_.store() == nullptr) return;
+    table.records_.begin_new_run();
+    for (const ProcessTable::Home home : table.homes_) {
+        if (home.rests()) table.records_.store()->condemn(home.packed().address);
+    }
+    is_purging_ = true;
+}
+
+bool Residency::purge_piece(std::size_t bytes) {
+    if (!is_purging_) return true;
+    if (to_move_.empty()) plan_moves(/*only_condemned=*/true);
+    is_purging_ = !to_move_.empty();
+    move_records(bytes);
+    return !is_purging_;
+}
+
+}  // namespace tandem::runtime

@@ -1,0 +1,38 @@
+// The processes that have timers, awake or not. Each stands under a *rank*, which is the first 64 bits of a timer's
+// key. That may be lower than its earliest timer's, and is put right only when it comes up. So ranks depend on history,
+// but the order of firing does not.
+#pragma once
+
+#include "runtime/state/process_table.hpp"
+
+namespace tandem::runtime {
+
+class TimerQueue {
+public:
+    explicit TimerQueue(ProcessTable& processes) : processes_(processes) {}
+
+    // Makes sure that the process comes up no later than its earliest timer.
+    void enqueue(Process& process);
+    // And no earlier, for one that is about to rest.
+    void enqueue_exactly(Process& process);
+    void remove(Process& process);
+    // Takes out the processes whose earliest timers come no later than `last`, and wakes them. They are in the order of
+    // those timers.
+    std::vector<Process*> take_due(TimerKey last);
+    // A `last` that lets at most that many processes through. Empty if the queue has no more. To be quick, it may
+    // leave out timers that are due after `horizon`.
+    [[nodiscard]] std::optional<TimerKey> cut(std::size_t most, WallTime horizon) const;
+    [[nodiscard]] std::uint64_t insertions() const { return insertions_; }
+    // No timer is due before this.
+    [[nodiscard]] WallTime next_due() const;
+
+private:
+    // The same among those that share one rank, which are more than that.
+    [[nodiscard]] TimerKey cut_within(std::uint64_t rank, std::size_t most) const;
+    void set_rank(Process& process, std::uint64_t rank);
+
+    ProcessTable& processes_;
+    std::uint64_t insertions_ = 0;
+};
+
+}  // namespace tandem::runtime

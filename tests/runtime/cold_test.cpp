@@ -1,0 +1,197 @@
+// Processes on disk. Every story has them, since the rig's backup has no memory for any. These are about what that
+// costs, and about shards too large to walk in one entry.
+#include <fmt/format.h>
+
+#include <random>
+
+#include "runtime/family.hpp"
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class CountingFile final : public HeapSpillFile {
+public:
+    void read(std::uint64_t offset, std::span<char> into) override {
+        ++reads;
+        unannounced += announced_.erase(offset) == 0 ? 1 : 0;
+        HeapSpillFile::read(offset, into);
+    }
+    void prefetch(std::uint64_t offset, std::size_t /*length*/) override { announced_.insert(offset); }
+
+    std::size_t reads = 0;
+    std::size_t unannounced = 0;
+
+private:
+    std::set<std::uint64_t> announced_;
+};
+
+// Two copies of one large shard, stepped by hand. One has memory for a tenth of it.
+class ColdShard : public testing::Test {
+protected:
+    static constexpr std::size_t count = 10'000;
+    static constexpr std::int64_t ballast = 1000;
+    static constexpr std::size_t budget = count * ballast / 10;
+
+    ColdShard() {
+        for (int key = 0; names.size() < count; ++key) {
+            if (const std::string name = fmt::format("w/{}", key); first_shard_of(name, shard_count) == 0)
+                names.push_back(name);
+        }
+        log(event::UseProtocol{newest_protocol});
+    }
+
+    void log(const auto& event) {
+        for (Family* const copy : {&warm, &cold}) copy->log(copy->parent, event);
+    }
+    void request(const auto& request) {
+        Buffer payload;
+        wire::put_frame<request::Any>(payload, request);
+        log(event::Request{{}, 1, payload.view()});
+    }
+    void run(const std::string& name, std::vector<Action> actions) {
+        request(request::Input{name, producer_id("p"), ++seqs[name], encode_message(Script{std::move(actions)})});
+    }
+    void pass(Duration time, Duration step) {
+        for (; time > Duration{}; time -= step) {
+            warm.now = cold.now += step;
+            log(event::Tick{});
+        }
+    }
+    void expect_copies_alike() {
+        const auto saved = [](runtime::ShardState& shard) {
+            Buffer bytes;
+            runtime::save_tables(shard, bytes);
+            for (std::size_t place = 0; place < shard.processes.size(); ++place)
+                runtime::save_record(shard.processes, place, shard.ran, bytes);
+            return std::string(bytes.view());
+        };
+        EXPECT_TRUE(saved(warm.parent) == saved(cold.parent));
+    }
+    [[nodiscard]] std::size_t count_of(const auto& is_counted) const {
+        std::size_t found = 0;
+        cold.parent.processes.peek_at_each([&](const runtime::Process& each) { found += is_counted(each) ? 1 : 0; });
+        return found;
+    }
+    [[nodiscard]] const ProcessMemory& memory() const { return cold.workspace.records.memory(); }
+
+    const WallTime start{500'000h};
+    std::shared_ptr<CountingFile> file = std::make_shared<CountingFile>();
+    Family warm{{}, {}, start};
+    Family cold{{}, {}, start, {file, budget, 16 * runtime::limits::kib}};
+    std::vector<std::string> names;
+    std::map<std::string, std::uint64_t> seqs;
+};
+
+TEST_F(ColdShard, KeepsToItsBudgetAndItsFileLevelsOff) {
+    for (const std::string& name : names) run(name, {{grow, ballast}});
+    std::mt19937 random(1);
+    for (std::size_t event = 0; event < 4 * count; ++event) {
+        warm.now = cold.now += 5ms;
+        run(names[random() % count], {{add, 1}});
+        ASSERT_LT(memory().resident(), budget + budget / 10);
+    }
+    EXPECT_LT(file->contents.size(), 2 * count * ballast);
+    expect_copies_alike();
+}
+
+TEST_F(ColdShard, LeavesItsBusyProcessesAwake) {
+    for (const std::string& name : names) {
+        warm.now = cold.now += 1ms;
+        run(name, {{grow, ballast}});
+        run(names[0], {{add, 1}});
+        ASSERT_FALSE(cold.parent.processes.rests(0));
+    }
+}
+
+TEST_F(ColdShard, IsSweptListedAndSplitWithoutBeingRead) {
+    for (const std::string& name : names) run(name, {{grow, ballast}, {emit, 2, "x"}, {after, 3'600'000}, {add, 1}});
+    ASSERT_GT(memory().on_disk, 5 * budget);
+    file->reads = 0;
+    pass(70s, 200ms);
+    request(request::List{.order = ProcessOrder::busiest, .limit = 5});
+    request(request::ListProducers{});
+    request(request::ForgetProducer{producer_id("another")});
+    request(request::Read{name_on(0, 0, "job")});
+    cold.divide();
+    cold.inherit();
+    EXPECT_LE(file->reads, 5);
+    EXPECT_GT(cold.child.processes.size(), count / 3);
+}
+
+TEST_F(ColdShard, FetchesTheProcessesOfATickTogetherAndFiresEachOnce) {
+    std::mt19937 random(1);
+    for (const std::string& name : names)
+        run(name, {{grow, ballast}, {after, static_cast<std::int64_t>(1000 + random() % 9000)}, {add, 1}});
+    file->reads = file->unannounced = 0;
+    pass(2s, 100ms);
+    EXPECT_GT(file->reads, count / 20);
+    EXPECT_LT(file->unannounced, file->reads / 10);
+    pass(9s, 100ms);
+    EXPECT_EQ(count_of([](const runtime::Process& process) { return process.events == 2; }), count);
+    expect_copies_alike();
+}
+
+TEST_F(ColdShard, LosesItsOldRepliesAFewWithEachEntry) {
+    const auto with_replies = [&] {
+        return count_of([](const runtime::Process& process) { return process.producers.has_replies(); });
+    };
+    for (const std::string& name : names) run(name, {{grow, ballast}, {reply, 10}});
+    file->reads = 0;
+    pass(runtime::limits::latest_reply_age - 10s, 1s);
+    EXPECT_EQ(file->reads, 0);
+    EXPECT_EQ(with_replies(), count);
+    for (int second = 0; second < 70; ++second) {
+        warm.parent.processes.take_changes();
+        pass(1s, 1s);
+        const runtime::PlaceSet changed = warm.parent.processes.take_changes();
+        EXPECT_FALSE(changed.contains(0) && changed.contains(count / 2));
+        if (second % 10 == 5) expect_copies_alike();
+    }
+    EXPECT_EQ(with_replies(), 0);
+}
+
+using ColdStory = Story;
+
+TEST_F(ColdStory, AnErasedProcessLeavesNothingInTheFile) {
+    const auto snapshot_both = [&] {
+        rig.finish_snapshots();
+        for (const bool primary : {true, false}) rig.snapshot_of(0, primary);
+    };
+    for (int round = 0; round < 3; ++round) {
+        rig.run(a, {{emit, 20, "secret"}});
+        rig.run(beside_a, {{add, 1}});
+    }
+    ASSERT_THAT(rig.cold_file->contents, HasSubstr("secret"));
+    rig.ask(0, request::Erase{a});
+    snapshot_both();
+    EXPECT_THAT(rig.cold_file->contents, testing::Not(HasSubstr("secret")));
+    EXPECT_EQ(rig.state(beside_a).total, 3);
+}
+
+TEST_F(ColdShard, MovesOthersOutOfTheRunsThatHeldAnErasedProcess) {
+    const std::string& erased = names[count / 2];
+    for (const std::string& name : names) run(name, {{grow, ballast}, {emit, 1, name == erased ? "secret" : ""}});
+    request(request::Erase{erased});
+    cold.workspace.records.wipe_free_pages();
+    ASSERT_NE(file->contents.find("secret"), std::string::npos);
+    cold.parent.residency.begin_purge();
+    while (!cold.parent.residency.purge_piece(runtime::limits::mib)) continue;
+    cold.workspace.records.wipe_free_pages();
+    EXPECT_EQ(file->contents.find("secret"), std::string::npos);
+    expect_copies_alike();
+}
+
+TEST(ColdFile, ThatIsDamagedStopsOnlyItsCopy) {
+    Rig rig;
+    const std::string name = name_on(0);
+    rig.run(name, {{grow, 500}, {add, 1}});
+    rig.finish_snapshots();
+    for (char& byte : rig.cold_file->contents) byte ^= 1;
+    rig.run(name, {{add, 1}});
+    EXPECT_THAT(rig.divergences, ElementsAre(HasSubstr("fails its checksum")));
+    EXPECT_EQ(rig.state(name).total, 2);
+}
+
+}  // namespace
+}  // namespace tandem::rig
