@@ -231,6 +231,9 @@ private:
         }
     }
     void on(BoxId from, const agent_frame::Report& report, Instant now) { coordinator_.on_report(from, report, now); }
+    void on(BoxId from, const BoxUsage& usage, Instant /*now*/) {
+        if (maps_.newest()) coordinator_.on_usage(from, usage, *maps_.newest());
+    }
     void on(BoxId from, agent_frame::RollCall /*call*/, Instant /*now*/) {
         if (own_entry() != nullptr) reporter_.on_roll_call(from);
     }
@@ -290,6 +293,13 @@ void Agent::on_link_broke(BoxId box, Instant /*now*/) {
 
 void Agent::on_lane_report(LaneId lane, LaneReport report, Instant now) {
     parts_->reporter_.on_lane_report(lane, std::move(report), now);
+}
+
+void Agent::on_usage(const BoxUsage& usage) {
+    const MapPtr& map = newest();
+    if (!map || map->protocol < protocol_of_0_6 || std::ranges::count(map->boxes, BoxState::down, &Box::state) == 0)
+        return;
+    for (const BoxId box : parts_->coordinators_) parts_->post_.send(box, usage);
 }
 
 bool Agent::on_map(ByteView bytes, Instant now) {

@@ -12,6 +12,7 @@
 #include "base/buffer.hpp"
 #include "cluster/coordinator/changes.hpp"
 #include "cluster/lane_report.hpp"
+#include "cluster/load.hpp"
 #include "cluster/map/map.hpp"
 #include "cluster/tuning.hpp"
 
@@ -62,6 +63,8 @@ public:
     // The link was reset, closed or refused.
     void on_link_broke(BoxId box, Instant now);
     void on_lane_report(LaneId lane, LaneReport report, Instant now);
+    // About once a second.
+    void on_usage(const BoxUsage& usage);
     // A map that the store holds or once held: from this box's disk at start, a swap, a read or a founding.
     // The agent never founds the store. False if the bytes are damaged.
     bool on_map(ByteView bytes, Instant now);

@@ -8,6 +8,7 @@
 
 #include "base/wire.hpp"
 #include "cluster/lane_report.hpp"
+#include "cluster/load.hpp"
 #include "cluster/map/map.hpp"
 
 namespace tandem::agent_frame {
@@ -93,6 +94,7 @@ struct RefuseChange {
     ByteView reason;
 };
 
-using Any = std::variant<Heartbeat, Report, RollCall, FetchMap, PushMap, RequestChange, RefuseChange, Ping, Pong>;
+using Any =
+    std::variant<Heartbeat, Report, RollCall, FetchMap, PushMap, RequestChange, RefuseChange, Ping, Pong, BoxUsage>;
 
 }  // namespace tandem::agent_frame

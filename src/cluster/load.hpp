@@ -1,4 +1,4 @@
-// How busy a box and its shards are. It is only shown, and decides nothing.
+// How busy a box and its shards are.
 #pragma once
 
 #include <optional>
@@ -29,6 +29,16 @@ struct ShardLoad {
 struct LoadFigures {
     std::uint32_t percent = 0;  // How near the busiest part is to its limit.
     std::vector<ShardLoad> shards;
+};
+
+// What the coordinator needs in order to share out the work of boxes that are down.
+struct BoxUsage {
+    struct Rate {
+        ShardId shard = 0;
+        std::uint64_t events_per_second = 0;
+    };
+    bool lacks_room = false;  // For copies beyond its own share.
+    std::vector<Rate> rates;  // Of the shards that it leads.
 };
 
 }  // namespace tandem

@@ -187,6 +187,16 @@ LoadFigures Errands::own_load() {
     return whole;
 }
 
+BoxUsage Errands::usage() {
+    BoxUsage usage;
+    for (const ShardLoad& shard : own_load().shards) {
+        if (shard.is_led) usage.rates.push_back({shard.shard, shard.events_per_second});
+    }
+    const std::lock_guard lock(own_mutex_);
+    usage.lacks_room = own_.machine.lacks_room();
+    return usage;
+}
+
 void Errands::answer_figures(BoxId asker, std::uint64_t round) {
     watched_until_ = steady_now() + watched_after_a_status;
     if (protocol_ >= protocol_of_0_6) links_.send(asker, errand::Load{round, own_load()});

@@ -42,6 +42,7 @@ public:
     // The status shows it until this box has a map.
     void alert_until_founded(std::string text);
     [[nodiscard]] bool is_watched() const { return steady_now() < watched_until_.load(); }
+    [[nodiscard]] BoxUsage usage();
     void upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
     void status(ClusterView view, std::function<void(std::string)> done);
     void record(OperatorAction action, std::function<void()> done);

@@ -19,6 +19,12 @@ struct MachineFigures {
     std::uint64_t memory_available_bytes = 0;
     std::uint64_t disk_bytes = 0;
     std::uint64_t disk_available_bytes = 0;
+
+    // For copies in place of boxes that are down. The last fifth is left to its own journals and snapshots.
+    [[nodiscard]] bool lacks_room() const {
+        constexpr std::uint64_t ample = std::uint64_t{16} << 30U;
+        return disk_available_bytes < std::min(disk_bytes / 5, ample);
+    }
 };
 
 class MachineGauge {

@@ -297,6 +297,10 @@ void Control::Plane::turn() {
     links_.poll(*this);
     const Instant now = steady_now();
     take_lane_reports(now);
+    if (now >= usage_due_) {
+        usage_due_ = now + std::chrono::seconds(1);
+        agent_.on_usage(errands_.usage());
+    }
     depart(now);
     const Instant due = std::min(agent_.tick(now, own_clock()), store_.tick(now));
     clock_offset_ = agent_.clock_offset();

@@ -93,6 +93,7 @@ private:
     Errands errands_;
     boost::asio::steady_timer timer_{loop_.context()};
     Instant timer_due_ = Instant::max();
+    Instant usage_due_;
 
     std::function<void(MapPtr)> on_map_;  // Empty until the start.
     MapPtr noticed_;

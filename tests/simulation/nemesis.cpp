@@ -27,6 +27,7 @@ void Nemesis::play_round() {
     if (random_.chance(0.06)) stop_map_store();
     if (random_.chance(0.06)) split();
     if (cluster_.options().zones > 0 && random_.chance(0.15)) lose_zone();
+    if (cluster_.options().zones > 2 && for_zones_.chance(0.2)) cut_two_zones_apart();
     if (random_.chance(0.1)) undo_after(random_.between(0ms, 600ms), [this] { black_out(); });
     Duration delay{};
     for (int strikes = random_.one_of({1, 1, 1, 2, 2, 2, 2, 3, 4}); strikes > 0; --strikes) {
@@ -338,6 +339,20 @@ void Nemesis::lose_zone() {
         if (listed.zone != zone || listed.state == BoxState::removed) continue;
         affect(box);
         kill(box, length);
+    }
+}
+
+void Nemesis::cut_two_zones_apart() {
+    const Options& options = cluster_.options();
+    const std::uint64_t one = for_zones_.below(options.zones);
+    const Duration length = for_zones_.one_of<Duration>({250ms, 400ms, 1200ms, 6s});
+    const bool both_ways = for_zones_.chance(0.7);
+    for (BoxId from = 0; from < options.boxes; ++from) {
+        if (options.zone_of(from) != one) continue;
+        affect(from);
+        for (BoxId to = 0; to < options.boxes; ++to) {
+            if (options.zone_of(to) == (one + 1) % options.zones) cut_between(from, to, length, both_ways);
+        }
     }
 }
 

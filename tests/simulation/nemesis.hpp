@@ -62,6 +62,7 @@ private:
     void black_out();
     void split();
     void lose_zone();
+    void cut_two_zones_apart();
     void stop_map_store();
     void change_boxes();
     void split_shards();
@@ -80,6 +81,7 @@ private:
     Random for_splits_{cluster_.options().seed};
     Random for_upgrades_{cluster_.options().seed + 1};
     Random for_spares_{cluster_.options().seed + 2};
+    Random for_zones_{cluster_.options().seed + 37};
     std::set<BoxId> affected_;  // Since the cluster was last healthy.
     std::set<BoxId> ever_affected_;
     std::set<BoxId> spoilt_;  // Boxes whose disks have ever lost something synced.

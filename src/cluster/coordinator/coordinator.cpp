@@ -10,6 +10,7 @@
 #include "cluster/placement/box_planner.hpp"
 #include "cluster/placement/shard_planner.hpp"
 #include "cluster/placement/split_planner.hpp"
+#include "cluster/placement/stand_ins.hpp"
 
 namespace tandem {
 namespace {
@@ -28,12 +29,19 @@ std::vector<BoxId> coordinators_of(const Map& map, const Roster& roster, Instant
     // A box that has failed lately comes after those that have not.
     std::vector<BoxId> boxes = roster.boxes();
     std::ranges::stable_sort(boxes, {}, [&](BoxId box) { return map.boxes[box].strikes; });
-    for (const bool serving : {true, false}) {
+    const auto add = [&](const auto& suits) {
         for (const BoxId box : boxes) {
-            if (coordinators.size() == coordinator_count) return coordinators;
-            if (map.boxes[box].serves() == serving && roster.hears_of(box, now)) coordinators.push_back(box);
+            if (coordinators.size() == coordinator_count) return;
+            if (suits(map.boxes[box]) && roster.hears_of(box, now) && std::ranges::count(coordinators, box) == 0)
+                coordinators.push_back(box);
         }
-    }
+    };
+    // If they were all lost with one zone, nobody would judge it for a second.
+    const auto zone_of = [&](BoxId box) -> const std::string& { return map.boxes[box].zone; };
+    if (map.protocol >= protocol_of_0_6 && !boxes.empty() && !zone_of(boxes.front()).empty())
+        add([&](const Box& box) { return box.serves() && std::ranges::count(coordinators, box.zone, zone_of) == 0; });
+    add([](const Box& box) { return box.serves(); });
+    add([](const Box& /*any*/) { return true; });
     return coordinators;
 }
 
@@ -71,6 +79,10 @@ void Coordinator::on_new_map(const Map* before, const Map& map, Instant now) {
     if (!requests_.empty()) swapped_ = now;
     work_since_ = far_ahead;
     diagnosis_.on_new_map(before, map, now);
+    const auto lead_of = [](const ShardPlan& plan) { return std::pair(plan.home, plan.primary()); };
+    if (before == nullptr || before->failovers != map.failovers ||
+        !std::ranges::equal(before->shards, map.shards, {}, lead_of, lead_of))
+        usage_.doubt_rates();
     due_ = now;
 }
 
@@ -160,6 +172,9 @@ void Coordinator::plan_shards(Draft& draft, const std::vector<Condition>& condit
     const bool has_homes = placement_.follow(draft.map());
     if (!has_homes) due_ = now + plan_gap;
     ShardPlanner planner(draft, placement_, fit, config_.tuning, time);
+    for (const BoxId box : roster_.boxes()) {
+        if (usage_.lacks_room(box)) planner.note_lack_of_room(box);
+    }
     planner.mend_all(has_homes && (all_here || now - in_touch_since_ > 2 * config_.tuning.out_of_touch));
     for (const BoxId box : roster_.boxes()) {
         const agent_frame::Report* report = conditions[box].report;
@@ -167,7 +182,12 @@ void Coordinator::plan_shards(Draft& draft, const std::vector<Condition>& condit
         for (const Petition& petition : report->petitions) planner.grant(petition);
     }
     const bool may_move = leads && has_homes && now - moved_ >= config_.tuning.move_gap;
-    if (may_move && draft.map().failovers == draft.base().failovers) planner.move_some();
+    if (may_move && draft.map().failovers == draft.base().failovers) {
+        planner.move_some();
+        const bool one_is_down = std::ranges::count(draft.map().boxes, BoxState::down, &Box::state) > 0;
+        if (one_is_down && usage_.has_sound_rates(draft.map()))
+            choose_stand_ins(draft, planner, usage_.rates(), config_.tuning);
+    }
     if (leads && has_homes) plan_splits(draft);
 }
 

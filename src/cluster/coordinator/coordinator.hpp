@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "cluster/coordinator/usage_book.hpp"
 #include "cluster/liveness/diagnosis.hpp"
 #include "cluster/map/draft.hpp"
 #include "cluster/placement/placement.hpp"
@@ -19,6 +20,7 @@ public:
     Coordinator(const AgentConfig& config, const Roster& roster, Post& post, AgentShell& shell, Instant now);
 
     void on_report(BoxId from, agent_frame::Report report, Instant now);
+    void on_usage(BoxId from, const BoxUsage& usage, const Map& map) { usage_.take(from, usage, map); }
     void on_request(BoxId from, const agent_frame::RequestChange& request, Instant now);
     void on_new_map(const Map* before, const Map& map, Instant now);
     void on_own_stall(Instant now);
@@ -56,6 +58,7 @@ private:
     AgentShell& shell_;
     Diagnosis diagnosis_;
     Placement placement_;
+    UsageBook usage_;
     std::map<std::uint64_t, Request> requests_;
     std::optional<Attempt> attempt_;
     std::uint64_t proposals_ = 0;

@@ -49,6 +49,13 @@ std::string evidence_of(const Trouble& trouble, const Map& map) {
     return fmt::format(" ({}for {} ms)", trouble.is_own() ? "" : pair, trouble.length / std::chrono::milliseconds(1));
 }
 
+Accusations accusations_in(const std::vector<Condition>& conditions) {
+    return [&conditions](BoxId witness) {
+        const agent_frame::Report* const report = conditions[witness].report;
+        return report != nullptr && report->in_touch ? &report->accused : nullptr;
+    };
+}
+
 bool has_returned(const Box& before, const Box& after) {
     const bool restarted = before.incarnation != 0 && before.incarnation != after.incarnation;
     return restarted || (after.serves() && !before.serves() && after.strikes > 0);
@@ -130,8 +137,14 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
     // Boxes that are short of processor time pause too, and such a pause explains none of their stalls.
     const bool is_slow = is_overloaded(map, now);
     const bool many_return = map.spares > 0 && is_noisy(map);
+    zone_verdict_ = zone_cuts_.judge(map, roster_, accusations_in(conditions),
+                                     is_slow ? tuning_.silence_if_noisy - tuning_.silence : 3 * tuning_.heartbeat, now);
     for (const BoxId box : roster_.boxes()) {
         Witness& witness = witnesses_[box];
+        if (zone_verdict_.finds(map.boxes[box], BoxFault::unreachable)) {
+            conditions[box].fault = BoxFault::unreachable;
+            conditions[box].evidence = fmt::format(" (its zone is cut off from {})", zone_verdict_.accuser);
+        }
         witness.silent_since = is_silent(box, map, conditions, now) ? std::min(witness.silent_since, now) : far_ahead;
         if (witness.silent_since == far_ahead) continue;
         // Nothing waits for the verdict on a box that every shard can do without.
@@ -175,6 +188,7 @@ bool Diagnosis::is_silent(BoxId box, const Map& map, const std::vector<Condition
     const Duration calm_for = now - std::max(calm_since_, boxes_changed_at_);
     if (!roster_.hears_of(box, now) && !takes_part(box) && calm_for > tuning_.out_of_touch) return true;
     if (now - witnesses_[box].returned < tuning_.silence) return false;
+    if (map.boxes[box].serves() && zone_verdict_.finds(map.boxes[box], BoxFault::silent)) return true;
     std::size_t observers = 0;
     std::size_t accusers = 0;
     for (const BoxId neighbour : roster_.neighbours(box)) {
@@ -183,7 +197,8 @@ bool Diagnosis::is_silent(BoxId box, const Map& map, const std::vector<Condition
         ++observers;
         if (takes_part(neighbour) && std::ranges::count(conditions[neighbour].report->accused, box) > 0) ++accusers;
     }
-    return accusers >= std::clamp(observers / 2 + 1, fewest_accusers, enough_accusers);
+    return accusers >= std::clamp(observers / 2 + 1, fewest_accusers, enough_accusers) &&
+           !is_missed_by_one_zone_only(box, map, roster_, accusations_in(conditions));
 }
 
 std::vector<Trouble> Diagnosis::find_troubles(const Map& map, const std::vector<Condition>& conditions,

@@ -12,6 +12,7 @@
 #include "cluster/frames.hpp"
 #include "cluster/liveness/roster.hpp"
 #include "cluster/liveness/troubles.hpp"
+#include "cluster/liveness/zone_cuts.hpp"
 #include "cluster/post.hpp"
 
 namespace tandem {
@@ -89,6 +90,8 @@ private:
     ClusterTuning tuning_;
     const Roster& roster_;
     std::vector<Witness> witnesses_;
+    ZoneCuts zone_cuts_;
+    ZoneVerdict zone_verdict_;
     std::deque<std::pair<Instant, Duration>> recent_limits_;  // Ever newer and ever shorter.
     Duration stall_limit_ = tuning_.stall;
     Instant calm_since_ = long_ago;

@@ -63,6 +63,8 @@ void Roster::find_neighbours(std::size_t size) {
     heard_.resize(std::max({size, heard_.size(), std::size_t{self_} + 1}), long_ago);
     neighbours_.assign(heard_.size(), {});
     link_in_rings(boxes_);
+    lasting_counts_.clear();
+    for (const std::vector<BoxId>& watched : neighbours_) lasting_counts_.push_back(watched.size());
     // The same rings again, closed over their gaps, so that no box is left with only dead observers.
     link_in_rings(serving_);
     count_hops();

@@ -29,6 +29,10 @@ public:
     [[nodiscard]] bool is_majority(std::size_t count) const { return 2 * count > counted_.size(); }
     // Neighbours watch each other. A box has about six that serve, however large the cluster or its losses.
     [[nodiscard]] const std::vector<BoxId>& neighbours(BoxId box) const { return neighbours_[box]; }
+    // Those that it watches whichever boxes serve. A new neighbour that is dead already is never accused.
+    [[nodiscard]] std::span<const BoxId> lasting_neighbours(BoxId box) const {
+        return std::span(neighbours_[box]).first(lasting_counts_[box]);
+    }
 
     // Draws the conclusions from all that has been merged. The result has no `ages`.
     agent_frame::News digest(Instant now);
@@ -53,6 +57,7 @@ private:
     std::vector<BoxId> counted_;
     std::vector<BoxId> serving_;
     std::vector<std::vector<BoxId>> neighbours_;
+    std::vector<std::size_t> lasting_counts_;
     std::vector<Instant> heard_;
     std::vector<std::size_t> hops_;  // From this box, through serving ones. Beyond the ripples' reach for the rest.
     wire::Fixed64 graph_{};

@@ -51,6 +51,7 @@ Placement::Unfinished Placement::begin(std::vector<Slot> slots, const Map& map) 
     Unfinished next{.load = std::vector<std::size_t>(slots.size())};
     next.group_loads.assign(ring_count_ * map.lanes, next.load);
     for (std::size_t ring = 0; ring < ring_count_; ++ring) next.homes.rings.push_back(ring_of(slots, ring));
+    next.homes.columns = ZoneColumns(map, slots);
     next.homes.slots = std::move(slots);
     return next;
 }
@@ -75,7 +76,7 @@ void Placement::assign_next_home(Unfinished& next, const Map& map) {
     ++group_load[home];
     const std::vector<Slot>& ring = homes.rings[group / map.lanes];
     const auto place = static_cast<std::size_t>(std::ranges::find(ring, homes.slots[home]) - ring.begin());
-    homes.starts.push_back({group / map.lanes, place, (group_load[home] + group) % 4});
+    homes.starts.push_back({group / map.lanes, place, group_load[home] + group});
 }
 
 }  // namespace tandem

@@ -4,13 +4,13 @@
 // With two spares, the four boxes after a home take turns as its shards' first and second backups. So each takes over a
 // quarter of them if it dies.
 // A box with several times the nodes of the smallest has as many *slots* in each ring, and so that many times its
-// share.
+// share. With two spares and every box in a zone, the homes stay, but columns take the rings' place (zone_columns.hpp).
 #pragma once
 
 #include <optional>
 #include <vector>
 
-#include "cluster/map/map.hpp"
+#include "cluster/placement/zone_columns.hpp"
 
 namespace tandem {
 
@@ -29,11 +29,13 @@ public:
         if (shard >= homes_.starts.size()) return;
         const Start start = homes_.starts[shard];
         const std::vector<Slot>& ring = homes_.rings[start.ring];
+        if (members_ == most_members && !homes_.columns.empty())
+            return homes_.columns.walk(ring[start.place], start.turn, take);
         const bool is_shuffled = members_ == most_members && ring.size() >= most_members;
         for (std::size_t step = 0; step < ring.size(); ++step) {
             std::size_t ahead = step;
-            if (step >= members_ && start.pattern % 2 == 0) ahead = ring.size() - (step - members_ + 1);
-            if (step < members_ && step > 0 && is_shuffled) ahead = 1 + ((step - 1) ^ start.pattern);
+            if (step >= members_ && start.turn % 2 == 0) ahead = ring.size() - (step - members_ + 1);
+            if (step < members_ && step > 0 && is_shuffled) ahead = 1 + ((step - 1) ^ (start.turn % 4));
             if (!take(box_in(ring[(start.place + ahead) % ring.size()]))) return;
         }
     }
@@ -42,19 +44,19 @@ public:
     }
 
 private:
-    using Slot = std::uint32_t;  // A box, and above its bits which of that box's slots this is.
-    static BoxId box_in(Slot slot) { return static_cast<BoxId>(slot); }
+    using Slot = BoxSlot;
     static std::vector<Slot> slots_in(const Map& map);
 
     struct Start {
         std::size_t ring = 0;
         std::size_t place = 0;
-        std::size_t pattern = 0;  // From 0 to 3, in turn among the shards of one home.
+        std::size_t turn = 0;  // Counts the shards of one home, on one ring and lane.
     };
 
     struct Homes {
         std::vector<Slot> slots;
         std::vector<std::vector<Slot>> rings;
+        ZoneColumns columns;
         std::vector<Start> starts;  // By shard.
     };
     struct Unfinished {

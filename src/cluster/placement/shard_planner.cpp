@@ -1,5 +1,6 @@
 #include "cluster/placement/shard_planner.hpp"
 
+#include <ranges>
 #include <utility>
 
 #include "base/rare.hpp"
@@ -25,12 +26,19 @@ ShardPlanner::ShardPlanner(Draft& draft, const Placement& placement, std::vector
                            WallTime time)
     : draft_(draft), placement_(placement), fit_(std::move(fit)), tuning_(tuning), time_(time) {
     fit_.resize(draft.map().boxes.size());
+    lacks_room_.resize(fit_.size());
 }
 
 void ShardPlanner::store(ShardId shard, ShardPlan plan) {
     if (plan == draft_.map().shards[shard]) return;
     if (plan.epoch != draft_.map().shards[shard].epoch) std::erase(draft_.edit().lost, shard);
     draft_.edit().shards[shard] = std::move(plan);
+}
+
+std::size_t ShardPlanner::in_zone_of(BoxId id, const Members& members) const {
+    if (box(id).zone.empty()) return 0;
+    return static_cast<std::size_t>(
+        std::ranges::count_if(members, [&](Member other) { return box(other.box).zone == box(id).zone; }));
 }
 
 // Takes boxes in the shard's order of preference: first one for each zone, then two, and then any. Until a child is
@@ -46,11 +54,8 @@ void ShardPlanner::fill(ShardId shard, Members& members, std::size_t wanted, Sui
     for (const std::size_t most_in_zone : {std::size_t{1}, faulty_at_once, most_members}) {
         placement_.walk(shard, [&](BoxId id) {
             if (members.size() >= wanted) return false;
-            const auto shares_zone = [&](Member other) {
-                return !box(id).zone.empty() && box(other.box).zone == box(id).zone;
-            };
-            const bool has_room = std::cmp_less(std::ranges::count_if(members, shares_zone), most_in_zone);
-            if (has_room && suits(id) && !has(members, id)) members.push_back({.box = id});
+            if (in_zone_of(id, members) < most_in_zone && !has(members, id) && suits(id))
+                members.push_back({.box = id});
             return true;
         });
     }
@@ -61,10 +66,37 @@ BoxId ShardPlanner::home_of(ShardId shard) const {
     return map.is_being_born(shard) ? map.shards[map.parent_of(shard)].home : placement_.home(shard);
 }
 
+// Whether that box may hold a spare for one that is down. `usual` is the target with no box down. A third member in one
+// zone would cost a copy now and another on the return, and the shard could not lose that zone until the second is
+// done.
+bool ShardPlanner::may_stand_by(ShardId shard, BoxId id, const Members& target, const Members& usual) const {
+    if (target.size() < copies_per_shard || draft_.map().is_being_born(shard)) return true;
+    const bool has_room = !lacks_room_[id] || has(usual, id) || draft_.map().shards[shard].names(id);
+    return has_room && in_zone_of(id, target) < std::max(faulty_at_once, in_zone_of(id, usual));
+}
+
 Members ShardPlanner::target_of(ShardId shard) const {
+    const auto is_up = [&](BoxId id) { return box(id).state == BoxState::up; };
+    const std::size_t wanted = draft_.map().members_per_shard();
+    Members usual;
+    fill(shard, usual, wanted, [&](BoxId id) { return is_up(id) || box(id).state == BoxState::down; });
+    if (std::ranges::all_of(usual, is_up, &Member::box)) return usual;
     Members target;
-    fill(shard, target, draft_.map().members_per_shard(), [&](BoxId id) { return box(id).state == BoxState::up; });
+    fill(shard, target, wanted, [&](BoxId id) { return is_up(id) && may_stand_by(shard, id, target, usual); });
     return target;
+}
+
+std::vector<BoxId> ShardPlanner::possible_stand_ins(ShardId shard) const {
+    const Map& map = draft_.map();
+    std::vector<BoxId> boxes;
+    if (!map.shards[shard].is_placed() || map.is_being_born(shard) || box(home_of(shard)).state != BoxState::down)
+        return boxes;
+    for (const Member& wanted : target_of(shard) | std::views::take(map.executing_per_shard())) {
+        const Member* const member = map.shards[shard].find(wanted.box);
+        if (member != nullptr && member->complete && fit_[wanted.box] && map.executes(shard, wanted.box))
+            boxes.push_back(wanted.box);
+    }
+    return boxes;
 }
 
 // A draining box is taken only if there is no other.
@@ -128,18 +160,30 @@ void ShardPlanner::mend(ShardId shard) {
     store(shard, std::move(plan));
 }
 
+// A former member lacks only what it missed, so it is better than any joiner.
+void ShardPlanner::take_back(ShardId shard, BoxId id, Members& members) const {
+    const Members target = target_of(shard);
+    if (holders_among(members) >= copies_per_shard && !has(target, id)) return;
+    auto leaving = std::ranges::find(members, false, &Member::has_held);
+    if (leaving == members.end() &&
+        std::cmp_greater(std::ranges::count(members, true, &Member::complete), copies_per_shard)) {
+        // Two return with their zone, and one other has stood in for them.
+        leaving = std::ranges::find_if(members, [&](Member member) {
+            return !has(target, member.box) && member.box != draft_.map().shards[shard].primary();
+        });
+    }
+    if (members.size() >= member_limit() && leaving != members.end()) members.erase(leaving);
+    if (members.size() < member_limit()) members.push_back({.box = id, .has_held = true});
+}
+
 Members ShardPlanner::mended(ShardId shard, const ShardPlan& plan) const {
     Members members;
     if (!plan.is_placed()) add_joiners(shard, members, draft_.map().members_per_shard());
     std::ranges::copy_if(plan.members(), std::back_inserter(members),
                          [&](Member old) { return box(old.box).serves(); });
 
-    // A former member lacks only what it missed, so it is better than any joiner.
     for (const BoxId id : plan.former) {
-        if (!fit_[id] || (holders_among(members) >= copies_per_shard && !has(target_of(shard), id))) continue;
-        const auto joiner = std::ranges::find(members, false, &Member::has_held);
-        if (members.size() >= member_limit() && joiner != members.end()) members.erase(joiner);
-        if (members.size() < member_limit()) members.push_back({.box = id, .has_held = true});
+        if (fit_[id]) take_back(shard, id, members);
     }
     const auto is_removed = [&](Member old) { return box(old.box).state == BoxState::removed; };
     if (holders_among(members) == 0 && plan.led != Term{} && std::ranges::none_of(plan.members(), is_removed)) {
@@ -207,9 +251,17 @@ void ShardPlanner::move_some() {
     }
 }
 
+// The boxes of a zone come back one by one, within seconds.
+bool ShardPlanner::is_its_zone_returning(BoxId id) const {
+    return !box(id).zone.empty() && std::ranges::any_of(draft_.map().boxes, [&](const Box& other) {
+        return other.serves() && age_of(other.since) < tuning_.grace && other.zone == box(id).zone;
+    });
+}
+
 bool ShardPlanner::awaits_a_return(const ShardPlan& plan) const {
     return plan.members().size() < draft_.map().members_per_shard() && std::ranges::any_of(plan.former, [&](BoxId id) {
-               return box(id).state == BoxState::down && age_of(box(id).since) < tuning_.grace;
+               return box(id).state == BoxState::down &&
+                      (age_of(box(id).since) < tuning_.grace || is_its_zone_returning(id));
            });
 }
 
@@ -217,9 +269,12 @@ void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
     ShardPlan plan = draft_.map().shards[shard];
     const Members target = target_of(shard);
     if (target.size() < copies_per_shard) return;
-    plan.home = home_of(shard);
+    const bool keeps_stand_in =
+        plan.home != home_of(shard) && std::ranges::count(possible_stand_ins(shard), plan.home) > 0;
+    if (!keeps_stand_in) plan.home = home_of(shard);
     const bool is_full = plan.members().size() >= draft_.map().members_per_shard();
-    std::erase_if(plan.former, [&](BoxId id) { return is_full || box(id).state != BoxState::down; });
+    std::erase_if(plan.former,
+                  [&](BoxId id) { return box(id).state != BoxState::down || (is_full && !is_its_zone_returning(id)); });
 
     Members members = plan.members();
     const BoxId source = *plan.primary();

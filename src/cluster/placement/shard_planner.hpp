@@ -15,6 +15,8 @@ public:
     ShardPlanner(Draft& draft, const Placement& placement, std::vector<bool> fit, const ClusterTuning& tuning,
                  WallTime time);
 
+    // That box is to get no copy in place of one that is down, unless a shard would have fewer than three without it.
+    void note_lack_of_room(BoxId id) { lacks_room_[id] = true; }
     // All that is urgent: opens an epoch for each restart, drops boxes that are down, takes back those that have
     // returned, and adds joiners where fewer than three are left. Shards that have never been placed are left alone
     // unless `place_new`.
@@ -22,6 +24,8 @@ public:
     void grant(const Petition& petition);
     // One paced round of moves towards the placement. Three complete copies stay throughout each.
     void move_some();
+    // The members that execute the shard and will go on doing so. None unless its home is down.
+    [[nodiscard]] std::vector<BoxId> possible_stand_ins(ShardId shard) const;
 
 private:
     [[nodiscard]] const Box& box(BoxId id) const { return draft_.map().boxes[id]; }
@@ -31,11 +35,15 @@ private:
     [[nodiscard]] BoxId home_of(ShardId shard) const;
     [[nodiscard]] Members target_of(ShardId shard) const;
     [[nodiscard]] Members mended(ShardId shard, const ShardPlan& plan) const;
+    [[nodiscard]] bool is_its_zone_returning(BoxId id) const;
     [[nodiscard]] bool awaits_a_return(const ShardPlan& plan) const;
     [[nodiscard]] bool is_slow_to_repair(const ShardPlan& plan) const;
     [[nodiscard]] bool slow_repairs_share_a_box() const;
     template <class Suits>
     void fill(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const;
+    [[nodiscard]] std::size_t in_zone_of(BoxId id, const Members& members) const;
+    [[nodiscard]] bool may_stand_by(ShardId shard, BoxId id, const Members& target, const Members& usual) const;
+    void take_back(ShardId shard, BoxId id, Members& members) const;
 
     void add_joiners(ShardId shard, Members& members, std::size_t wanted) const;
     void rank_members(ShardId shard, ShardPlan& plan) const;
@@ -46,6 +54,7 @@ private:
     Draft& draft_;
     const Placement& placement_;
     std::vector<bool> fit_;
+    std::vector<bool> lacks_room_;
     const ClusterTuning& tuning_;
     WallTime time_;
     bool has_bottleneck_ = false;

@@ -56,8 +56,12 @@ void Replicator::choose_batched() {
         return keeps_up && follower.unbroken && follower.held >= first_of_term_ &&
                !lane_.peers.misses(follower.box, lane_.now);
     };
+    // Among zones the spare may be nearer than the members that would have to stand in for it.
+    const auto is_near = [&](const Follower& follower) {
+        return lane_.map->boxes[follower.box].zone == lane_.map->boxes[lane_.self.box].zone;
+    };
     const bool can_spare_one = followers_.size() > copies_per_shard && followers_.back().only_logs() &&
-                               std::ranges::all_of(followers_, is_prompt);
+                               std::ranges::all_of(followers_, is_near) && std::ranges::all_of(followers_, is_prompt);
     batched_ = can_spare_one ? std::optional(followers_.back().box) : std::nullopt;
 }
 

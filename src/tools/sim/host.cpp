@@ -89,7 +89,17 @@ Instant Host::disk_slow_until() const {
     return end;
 }
 
+void Host::tell_usage() {
+    usage_due_ = world().now() + std::chrono::seconds(1);
+    BoxUsage usage{.lacks_room = site_.machine.lacks_room};
+    for (const auto& lane : lanes_) {
+        for (const LedShard& led : lane->look_at_led_shards()) usage.rates.push_back({led.shard, led.events});
+    }
+    agent_.on_usage(usage);
+}
+
 Instant Host::end_turn() {
+    if (world().now() >= usage_due_) tell_usage();
     const WallTime wall = world().true_time() + site_.machine.clock_error;
     return site_.world_time(agent_.tick(site_.steady(), wall));
 }

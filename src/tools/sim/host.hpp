@@ -40,6 +40,7 @@ public:
 private:
     Instant end_turn() override;
     void finish_journal();
+    void tell_usage();
 
     void send(BoxId to, ByteView frame) override;
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob bytes) override;
@@ -60,6 +61,7 @@ private:
     Instant journal_slow_until_;
     bool disk_stuck_ = false;
     Instant frozen_until_;
+    Instant usage_due_;
 };
 
 }  // namespace tandem::sim

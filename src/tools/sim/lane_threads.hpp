@@ -16,6 +16,7 @@ namespace tandem::sim {
 struct Machine {
     Disk disk;
     Duration clock_error{};
+    bool lacks_room = false;
     std::optional<Protocol> protocol;  // What its next host claims as its newest, in place of `Options::program`.
 };
 
@@ -104,6 +105,7 @@ public:
     HeapShelf& shelf() override { return shelf_; }
     SimStore& store() { return store_; }
     [[nodiscard]] std::optional<Term> term_led(ShardId shard) const { return lane_.term_led(shard); }
+    std::vector<LedShard> look_at_led_shards() { return lane_.look_at_led_shards(); }
     LaneFigures figures() { return lane_.take_figures(); }
 
 private:

@@ -18,8 +18,9 @@ Map new_cluster(const Options& options) {
     std::vector<Box> founders;
     for (BoxId box = 0; box < options.boxes; ++box)
         founders.push_back({.name = fmt::format("b{}", box), .address = fmt::format("b{}", box)});
-    for (BoxId box = 0; box < options.boxes && options.zones > 0; ++box)
-        founders[box].zone = fmt::format("z{}", box % options.zones);
+    for (BoxId box = 0; box < options.boxes; ++box) {
+        if (const auto zone = options.zone_of(box)) founders[box].zone = fmt::format("z{}", *zone);
+    }
     const std::string module = fmt::format("{:016x}", static_cast<std::uint64_t>(Options::first_module));
     Map map = first_map(std::move(founders), options.shards, options.lanes, module);
     map.spares = options.spares;
@@ -116,7 +117,19 @@ void MapStore::replace_seats() {
     const auto boxes = box_ids(hosts_.size());
     if (absent != seats_.end() && std::ranges::any_of(boxes, [&](BoxId box) { return can_be_seated(box); }))
         seats_.erase(absent);
+    const auto crowded = std::ranges::find_if(
+        seats_, [&](const Seat& seat) { return seat.box != leader_ && seats_in_zone_of(seat.box) > faulty_at_once; });
+    const auto relieves = [&](BoxId box) { return can_be_seated(box) && seats_in_zone_of(box) < faulty_at_once; };
+    if (crowded != seats_.end() && std::ranges::any_of(boxes, relieves)) seats_.erase(crowded);
     seat_running_boxes();
+}
+
+// Zero unless there are enough zones to spread the seats over.
+std::size_t MapStore::seats_in_zone_of(BoxId box) const {
+    const std::optional<BoxId> zone = options_.zone_of(box);
+    if (!zone || options_.zones < 3) return 0;
+    return static_cast<std::size_t>(
+        std::ranges::count(seats_, zone, [&](const Seat& seat) { return options_.zone_of(seat.box); }));
 }
 
 bool MapStore::can_be_seated(BoxId box) const {
@@ -125,8 +138,11 @@ bool MapStore::can_be_seated(BoxId box) const {
 }
 
 void MapStore::seat_running_boxes() {
-    for (BoxId box = 0; box < static_cast<BoxId>(hosts_.size()) && seats_.size() < seat_count; ++box) {
-        if (can_be_seated(box)) seats_.push_back({box, hosts_[box], world_.now()});
+    for (const std::size_t most_in_zone : {faulty_at_once, seat_count}) {
+        for (BoxId box = 0; box < static_cast<BoxId>(hosts_.size()) && seats_.size() < seat_count; ++box) {
+            if (can_be_seated(box) && seats_in_zone_of(box) < most_in_zone)
+                seats_.push_back({box, hosts_[box], world_.now()});
+        }
     }
 }
 

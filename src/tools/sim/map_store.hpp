@@ -44,6 +44,7 @@ private:
     void store(MapPtr map, Blob bytes);
     [[nodiscard]] bool reaches(BoxId from, const Seat& seat) const;
     [[nodiscard]] std::size_t live_seats() const;
+    [[nodiscard]] std::size_t seats_in_zone_of(BoxId box) const;
     [[nodiscard]] bool can_be_seated(BoxId box) const;
     [[nodiscard]] bool can_lead(BoxId box) const;
 

@@ -32,6 +32,10 @@ void Network::send(Packet packet) {
 
 Weather Network::weather_between(BoxId one, BoxId other) const {
     Weather sum;
+    const std::optional<BoxId> here = options_.zone_of(one);
+    const std::optional<BoxId> there = options_.zone_of(other);
+    if (here && there && here != there && !options_.zone_distances.empty())
+        sum.delay = options_.zone_distances.at(*here) + options_.zone_distances.at(*there);
     for (const auto& [box, weather] : weather_) {
         if (one == other || (box != one && box != other)) continue;
         sum = {sum.loss + weather.loss,

@@ -28,9 +28,11 @@ struct Options {
     NodeId nodes_per_lane = 2;
     std::uint32_t shards = 10;
     std::uint8_t spares = 1;
-    Protocol protocol = newest_protocol;   // That the cluster is founded with.
-    Protocol program = newest_protocol;    // The newest that the boxes' programs run at first.
-    BoxId zones = 0;                       // The founders are dealt out among so many, in turn.
+    Protocol protocol = newest_protocol;  // That the cluster is founded with.
+    Protocol program = newest_protocol;   // The newest that the boxes' programs run at first.
+    BoxId zones = 0;                      // The founders are dealt out among so many, in turn.
+    BoxId boxes_dealt_at_once = 1;
+    std::vector<Duration> zone_distances;  // A packet between two zones is delayed by the sum of theirs.
     std::shared_ptr<const Module> module;  // What every shard starts with.
     std::map<ModuleHash, std::shared_ptr<const Module>> modules_to_deploy;  // Under hashes other than `first_module`.
     WallTime start = World::first_day;                                      // What the clocks show at first.
@@ -53,6 +55,11 @@ struct Options {
     SplitOptions splits;
     Tuning lane_tuning;
     ClusterTuning cluster_tuning;
+
+    // Of a founder, if there are zones.
+    [[nodiscard]] std::optional<BoxId> zone_of(BoxId box) const {
+        return zones == 0 || box >= boxes ? std::nullopt : std::optional<BoxId>(box / boxes_dealt_at_once % zones);
+    }
 
     static constexpr ModuleHash first_module{1};
 };

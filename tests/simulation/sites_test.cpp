@@ -1,0 +1,193 @@
+// Clusters in three sites that lie far apart: the loss of one, its return, and cuts between two.
+#include "base/box_ids.hpp"
+#include "cluster/health.hpp"
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+constexpr BoxId site_count = 3;
+
+Options in_three_sites(BoxId boxes, std::uint64_t seed, Duration round_trip = 10ms) {
+    Options options = with_spares(2, with_boxes(boxes, seed));
+    options.zones = site_count;
+    options.zone_distances.assign(site_count, round_trip / 4);
+    // An operator may as well number the boxes site by site.
+    options.boxes_dealt_at_once = seed % 2 == 0 ? (boxes + site_count - 1) / site_count : 1;
+    return options;
+}
+
+std::vector<BoxId> boxes_of_site(const Story& story, BoxId site) {
+    std::vector<BoxId> boxes;
+    for (const BoxId box : box_ids(story.cluster.box_count())) {
+        if (story.cluster.options().zone_of(box) == site % site_count) boxes.push_back(box);
+    }
+    return boxes;
+}
+
+void start_site_load(Story& story) {
+    story.workload.start();
+    story.cluster.run_for(story.cluster.world().random().between(300ms, 400ms));
+}
+
+std::ptrdiff_t boxes_serving(const Story& story) {
+    return std::ranges::count_if(story.cluster.map().boxes, &Box::serves);
+}
+
+std::vector<std::vector<BoxId>> members_in_order(const Map& map) {
+    std::vector<std::vector<BoxId>> all(map.shards.size());
+    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+        for (const Member& member : map.shards[shard].members()) all[shard].push_back(member.box);
+    }
+    return all;
+}
+
+class Sites : public testing::TestWithParam<BoxId> {};
+
+TEST_P(Sites, TheLossOfOneCostsAQuarterOfASecondAndCopiesNothing) {
+    for (BoxId seed = 0; seed < 6; ++seed) {
+        SCOPED_TRACE(seed);
+        Story story(in_three_sites(GetParam(), seed), busy);
+        start_site_load(story);
+        const std::vector<BoxId> lost = boxes_of_site(story, seed);
+        for (const BoxId box : lost) story.cluster.power_off(box);
+        story.cluster.run_for(700ms);
+        EXPECT_EQ(story.boxes_ever_down(), lost);
+        EXPECT_LT(story.finish(), 250ms);
+        EXPECT_EQ(story.cluster.bytes_copied(), 0);
+    }
+}
+
+TEST_P(Sites, ACutBetweenTwoTakesOneOfThemOutUntilItHeals) {
+    for (BoxId seed = 0; seed < 6; ++seed) {
+        SCOPED_TRACE(seed);
+        Story story(in_three_sites(GetParam(), seed), {.cells = 40, .gap = 20ms});
+        start_site_load(story);
+        const std::vector<BoxId> one = boxes_of_site(story, seed);
+        const std::vector<BoxId> other = boxes_of_site(story, seed + 1);
+        for (const BoxId from : one) {
+            for (const BoxId to : other) {
+                story.cluster.network().cut(from, to);
+                if (seed < 4) story.cluster.network().cut(to, from);
+            }
+        }
+        story.cluster.run_for(4s);
+        EXPECT_THAT(story.boxes_ever_down(), testing::AnyOf(one, other));
+        EXPECT_EQ(story.cluster.map().failovers, story.boxes_ever_down().size());
+        story.cluster.network().heal_all();
+        EXPECT_TRUE(story.cluster.run_until([&] { return boxes_serving(story) == GetParam(); }, 5s));
+        // A site of one box is judged as any single box is.
+        EXPECT_LT(story.finish(), std::min(one.size(), other.size()) > 1 ? 1s : 2s);
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(Boxes, Sites, testing::Values(5, 9, 24), testing::PrintToStringParamName());
+
+TEST(ALostSite, LeavesNoThirdMemberInAnotherAndGetsItsOwnBackWithAnyDisks) {
+    for (BoxId seed = 0; seed < 3; ++seed) {
+        SCOPED_TRACE(seed);
+        Story story(in_three_sites(9, seed), {.cells = 40, .gap = 20ms, .ballast = 1000});
+        Cluster& cluster = story.cluster;
+        const auto before = members_in_order(cluster.map());
+        std::map<BoxId, Disk> old_disks;
+        for (const BoxId box : boxes_of_site(story, seed)) old_disks[box] = cluster.machine(box).disk;
+        start_site_load(story);
+        for (const BoxId box : boxes_of_site(story, seed)) cluster.power_off(box);
+        cluster.run_for(14s);
+        for (const ShardPlan& plan : cluster.map().shards) EXPECT_EQ(plan.complete_count(), 4);
+
+        for (const auto& [box, old_disk] : old_disks) {
+            if (seed > 0) cluster.machine(box).disk = seed == 1 ? old_disk : Disk{};
+            cluster.start(box);
+        }
+        EXPECT_TRUE(cluster.run_until([&] { return members_in_order(cluster.map()) == before && cluster.at_rest(); }));
+        EXPECT_TRUE(health_of(cluster.map()).can_lose_zone);
+        EXPECT_LT(story.finish(), 500ms);
+    }
+}
+
+TEST(ALostSite, IsNotCopiedToBoxesThatLackRoom) {
+    Story story(in_three_sites(9, 1), {.cells = 40, .ballast = 1000});
+    Cluster& cluster = story.cluster;
+    for (const BoxId box : box_ids(9)) cluster.machine(box).lacks_room = true;
+    start_site_load(story);
+    for (const BoxId box : boxes_of_site(story, 0)) cluster.power_off(box);
+    cluster.run_for(14s);
+    EXPECT_EQ(cluster.bytes_copied(), 0);
+    EXPECT_TRUE(cluster.healthy());
+
+    // Acknowledgements wait for a third copy, so that is made whatever the room.
+    cluster.power_off(1);
+    cluster.run_for(2s);
+    EXPECT_TRUE(cluster.healthy());
+}
+
+TEST(FarSites, DoNotTakeABusyLaneForADeadOne) {
+    for (const Duration round_trip : {10ms, 30ms}) {
+        Story story(in_three_sites(9, 1, round_trip), busy);
+        start_site_load(story);
+        const std::uint32_t before = story.cluster.map().takeovers;
+        for (const BoxId box : box_ids(9)) {
+            story.cluster.host(box)->lane(0).pause_until(story.cluster.world().now() + 150ms);
+            story.cluster.run_for(500ms);
+        }
+        EXPECT_EQ(story.cluster.map().takeovers, before) << seconds(round_trip);
+    }
+}
+
+TEST(FarSites, ACommitWaitsOnlyForTheNearerOfTheOtherTwo) {
+    Options options = in_three_sites(5, 1);
+    options.zone_distances = {1ms, 1ms, 20ms};
+    options.sync_delay = 1ms;
+    Story story(options, {.cells = 40});
+    Cluster& cluster = story.cluster;
+    // With one near member slow, every commit needs both spares.
+    constexpr BoxId slow = 1;
+    cluster.network().set_weather(slow, {.delay = 10ms});
+    Client& client = story.client_at(0);
+    for (std::size_t cell = 0; cell < 40; ++cell) {
+        if (cluster.primary_of(cell_name(cell)) != 0) continue;
+        for (int input = 0; input < 10; ++input) {
+            const std::size_t before = story.workload.acknowledged(client);
+            story.workload.send(client, cell_name(cell));
+            cluster.run_for(12ms);
+            EXPECT_GT(story.workload.acknowledged(client), before);
+            cluster.run_for(20ms);
+        }
+    }
+}
+
+TEST(StandIns, ShareADeadBoxsBusyPrimariesByLoadUntilItReturns) {
+    const ExpectRarePath rare_path("map: a shard gets a stand-in for its home");
+    Options options = with_spares(2, with_boxes(5));
+    options.shards = 40;
+    options.cluster_tuning.rate_worth_a_hand_over = 10;
+    Story story(options, {.cells = 400});
+    Cluster& cluster = story.cluster;
+    // Two busy shards of the first box have the same successor.
+    std::map<ShardId, std::string> cells;
+    for (std::size_t cell = 0; cell < 400; ++cell) {
+        const ShardPlan& plan = cluster.plan_of(cell_name(cell));
+        if (plan.home == 0 && plan.members()[1].box == 1) cells[cluster.shard_of(cell_name(cell))] = cell_name(cell);
+    }
+    ASSERT_EQ(cells.size(), 2);
+    const auto primaries_after = [&](Duration length) {
+        for (; length > 0ms; length -= 20ms) {
+            for (const auto& [shard, cell] : cells) story.workload.send(story.workload.client(1), cell);
+            cluster.run_for(20ms);
+        }
+        return std::set{cluster.primary_of(cells.begin()->second), cluster.primary_of(cells.rbegin()->second)};
+    };
+    primaries_after(500ms);
+    cluster.power_off(0);
+    EXPECT_THAT(primaries_after(1s), testing::ElementsAre(1));
+    const auto shared_out = primaries_after(4s);
+    EXPECT_EQ(shared_out.size(), 2);
+    EXPECT_EQ(primaries_after(4s), shared_out);
+    cluster.start(0);
+    EXPECT_THAT(primaries_after(5s), testing::ElementsAre(0));
+    EXPECT_LT(story.finish(), 150ms);
+}
+
+}  // namespace
+}  // namespace tandem::sim
