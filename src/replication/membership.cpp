@@ -11,7 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr unsigned most_claim_doublings = 5;
+constexpr unsigned most_claim_doublings = 9;
+constexpr Duration longest_claim_wait = 240ms;
 constexpr Duration hand_home_gap = 20ms;
 
 }  // namespace
@@ -116,7 +117,7 @@ void Membership::on(BoxId from, const peer::Claim& claim) {
         lane_.has_election = true;
         return refuse(voter_.promised());
     }
-    end_claim();
+    if (claim_) give_up_claim(false);
     if (!TANDEM_PLANTED("promise-does-not-bind")) voter_.on_claim(claim.term);
     lane_.send(from, peer::Promise{claim.shard, claim.term, voter_.first_epoch(), *reach, replica.has_lost_entries(),
                                    can_send_the_rest && !TANDEM_PLANTED("promise-omits-unsynced")
@@ -141,10 +142,7 @@ void Membership::on(BoxId /*from*/, const peer::Refusal& refusal) {
     if (primary && TANDEM_PLANTED("refused-primary-waits")) return;
     if (claim_ && refusal.refused == claim_->term()) {
         const bool for_its_log = refusal.term < refusal.refused;
-        failed_claims_ = std::min(failed_claims_ + 1, most_claim_doublings);
-        const Duration wait = lane_.tuning.claim_stagger * (1U << failed_claims_) / 2;
-        claim_again_at_ = lane_.now + (for_its_log ? 4 * wait : Duration(lane_.ports.random_seed() % wait.count()));
-        end_claim();
+        give_up_claim(for_its_log);
         if (primary && for_its_log) resign(std::nullopt);
         was_refused_ = primary != nullptr;
     } else if (primary && refusal.refused == primary->term() && !(claim_ && claim_->term() >= refusal.term)) {
@@ -297,6 +295,15 @@ void Membership::advance_claim() {
 void Membership::end_claim() {
     if (claim_ && !primary) claim_->withdraw();
     claim_.reset();
+}
+
+// Also when it gives way to a rival. Boxes that are further apart than their turns would otherwise outbid each other
+// for ever.
+void Membership::give_up_claim(bool for_its_log) {
+    failed_claims_ = std::min(failed_claims_ + 1, most_claim_doublings);
+    const Duration wait = std::min(lane_.tuning.claim_stagger * (1U << failed_claims_) / 2, longest_claim_wait);
+    claim_again_at_ = lane_.now + (for_its_log ? 4 * wait : Duration(lane_.ports.random_seed() % wait.count()));
+    end_claim();
 }
 
 void Membership::resign(std::optional<BoxId> successor) {

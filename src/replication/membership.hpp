@@ -79,6 +79,7 @@ private:
     void start_claim();
     void advance_claim();
     void end_claim();
+    void give_up_claim(bool for_its_log);
     void resign(std::optional<BoxId> successor);
     void step_down();
 

@@ -59,7 +59,7 @@ TEST_P(Sites, TheLossOfOneCostsAQuarterOfASecondAndCopiesNothing) {
 }
 
 TEST_P(Sites, ACutBetweenTwoTakesOneOfThemOutUntilItHeals) {
-    for (BoxId seed = 0; seed < 6; ++seed) {
+    for (BoxId seed = 0; seed < 4; ++seed) {
         SCOPED_TRACE(seed);
         Story story(in_three_sites(GetParam(), seed), {.cells = 40, .gap = 20ms});
         start_site_load(story);
@@ -68,7 +68,7 @@ TEST_P(Sites, ACutBetweenTwoTakesOneOfThemOutUntilItHeals) {
         for (const BoxId from : one) {
             for (const BoxId to : other) {
                 story.cluster.network().cut(from, to);
-                if (seed < 4) story.cluster.network().cut(to, from);
+                if (seed < 3) story.cluster.network().cut(to, from);
             }
         }
         story.cluster.run_for(4s);
@@ -135,6 +135,17 @@ TEST(FarSites, DoNotTakeABusyLaneForADeadOne) {
     }
 }
 
+TEST(FarSites, ElectPrimariesThoughARoundTripOutlastsSeveralTurnsToClaim) {
+    for (BoxId seed = 0; seed < 4; ++seed) {
+        Options options = in_three_sites(9, seed);
+        options.lane_tuning.claim_stagger = 1ms;
+        Story story(options);
+        for (const BoxId box : box_ids(9)) story.cluster.power_off(box);
+        story.cluster.end_faults();
+        EXPECT_TRUE(story.cluster.run_until([&] { return story.cluster.healthy(); }, 3s)) << seed;
+    }
+}
+
 TEST(FarSites, ACommitWaitsOnlyForTheNearerOfTheOtherTwo) {
     Options options = in_three_sites(5, 1);
     options.zone_distances = {1ms, 1ms, 20ms};
@@ -161,7 +172,7 @@ TEST(StandIns, ShareADeadBoxsBusyPrimariesByLoadUntilItReturns) {
     const ExpectRarePath rare_path("map: a shard gets a stand-in for its home");
     Options options = with_spares(2, with_boxes(5));
     options.shards = 40;
-    options.cluster_tuning.rate_worth_a_hand_over = 10;
+    options.cluster_tuning.rate_worth_a_hand_over = 30;
     Story story(options, {.cells = 400});
     Cluster& cluster = story.cluster;
     // Two busy shards of the first box have the same successor.

@@ -7,6 +7,18 @@
 #include "gateway/dispatch/table_setter.hpp"
 
 namespace tandem::sim {
+namespace {
+
+// While a box is down, no zone takes a third member in its place.
+std::size_t places_for_members(const Map& map) {
+    const bool one_is_down = std::ranges::count(map.boxes, BoxState::down, &Box::state) > 0;
+    std::map<std::string_view, std::size_t> taken;
+    return static_cast<std::size_t>(std::ranges::count_if(map.boxes, [&](const Box& box) {
+        return box.state == BoxState::up && (!one_is_down || box.zone.empty() || taken[box.zone]++ < faulty_at_once);
+    }));
+}
+
+}  // namespace
 
 using namespace std::chrono_literals;
 
@@ -39,11 +51,13 @@ bool Cluster::healthy() const {
 
 bool Cluster::at_rest() const {
     const auto up = static_cast<std::size_t>(std::ranges::count(map().boxes, BoxState::up, &Box::state));
+    const std::size_t most = std::min(up, map().members_per_shard());
+    const std::size_t fewest = std::min(most, std::max(places_for_members(map()), copies_per_shard));
     return healthy() && map().shard_count() >= map().shards_wanted &&
            std::ranges::all_of(map().shards, [&](const ShardPlan& plan) {
                if (plan.birth != Birth::whole) return false;
                const bool home_is_up = map().boxes[plan.home].state == BoxState::up;
-               return plan.members().size() == std::min(up, map().members_per_shard()) &&
+               return plan.members().size() >= fewest && plan.members().size() <= most &&
                       plan.complete_count() == plan.members().size() && epoch_of(plan.led) == plan.epoch &&
                       (!home_is_up || plan.primary() == plan.home);
            });
