@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 
 #include "bench/promotion_probe.hpp"
+#include "cluster/tuning.hpp"
 
 namespace tandem::bench {
 namespace {
@@ -160,8 +161,19 @@ void Striker::recover(Episode& episode, const std::vector<BoxId>& victims) {
     // Killing a box that holds next to nothing, or whose partners hold little, would be too easy.
     const auto have_shares = [&] { return std::ranges::all_of(victims, [&](BoxId box) { return has_share(box); }); };
     if (restart) await("the box's share of the shards", 500ms, have_shares);
-    if (comes_back || options_.fault == Fault::zone) await_quiet_map();
+    if (options_.fault == Fault::zone) await_spares(episode);
+    if (comes_back) await_quiet_map();
     settle(episode);
+}
+
+// The copies that replace a zone's spares begin only once the cluster has waited for its return.
+void Striker::await_spares(const Episode& episode) {
+    if (!episode.rejoin_began) stage_.pass_until(episode.began + ClusterTuning().grace + time_to_settle);
+    const auto is_done = [&] {
+        return steady_now() - watch_.last_change() >= time_to_settle &&
+               fetch_status(http_).at("shards").at("moving") == 0;
+    };
+    if (!stage_.pass_until(is_done, 500ms, 10 * options_.patience)) stage_.say(">>> Spares are still being copied");
 }
 
 void Striker::settle(Episode& episode) {

@@ -29,6 +29,7 @@ private:
     void note_moves(Episode& episode);
     [[nodiscard]] bool is_repaired(const Episode& episode) const;
     void recover(Episode& episode, const std::vector<BoxId>& victims);
+    void await_spares(const Episode& episode);
     void settle(Episode& episode);
     void await_quiet_map();
     bool is_healthy(bool with_all_boxes);

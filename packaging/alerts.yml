@@ -36,6 +36,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Losing one more box would stop processes. Start the boxes that are down, or add one.
+      - alert: TandemCannotLoseZone
+        expr: max by (job, cluster) (tandem_can_lose_zone) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Losing a zone may stop processes. Start the boxes that are down, or even out the zones.
       - alert: TandemBoxDown
         expr: min by (job, cluster, box) (tandem_box_state{state="down"} and on (job, instance) tandem_in_touch == 1) == 1
         for: 5m

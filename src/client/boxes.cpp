@@ -11,6 +11,7 @@ constexpr Duration pause_between_attempts = std::chrono::milliseconds(50);  // O
 constexpr Duration pause_between_standbys = std::chrono::milliseconds(500);
 constexpr Duration time_for_names = std::chrono::milliseconds(250);
 constexpr Duration look_interval_in_doubt = std::chrono::milliseconds(5);
+constexpr std::size_t most_attempts_at_once = 8;
 
 // Keeps the old address if the name server has none. With neither, the connection reports the cause.
 void find_address(Target& target) {
@@ -118,7 +119,9 @@ void Boxes::search(Instant now, Change& change) {
     const auto answered = std::ranges::find_if(attempts_, &Attempt::has_answered);
     if (answered == attempts_.end()) {
         const bool is_slow = attempts_.empty() || attempts_.back().connection->silence() >= patience_.at(now);
-        if (is_slow) start_attempt(now, change);
+        // All that are silent may lie in one lost zone, so twice as many more are tried.
+        const std::size_t more = is_slow ? std::clamp<std::size_t>(2 * attempts_.size(), 1, most_attempts_at_once) : 0;
+        for (std::size_t started = 0; started < more; ++started) start_attempt(now, change);
         return;
     }
     if (current() != nullptr) leave(now, change);

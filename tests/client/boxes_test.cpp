@@ -28,6 +28,10 @@ public:
         socket_ = acceptor_.accept();
         say(to_client::Welcome{});
     }
+    bool is_called() {
+        pollfd state{.fd = acceptor_.native_handle(), .events = POLLIN};
+        return ::poll(&state, 1, 1000) == 1;
+    }
     void stop_listening() { acceptor_.close(); }
     template <class Frame>
     void await() {
@@ -178,6 +182,18 @@ TEST_F(TwoBoxes, PatienceFollowsTheSilencesThatWereSurvivedAndThenReturns) {
     hear_first();
     for (const Instant end = now + 5 * Patience::half_life; now < end; hear_first()) pass(40ms);
     EXPECT_EQ(time_to_suspicion(), usual + step);
+}
+
+TEST(ManyBoxes, TheOneThatAnswersIsFoundAmongEightSilentOnesInThreeRounds) {
+    for (int trial = 0; trial < 10; ++trial) {
+        std::array<ScriptedBox, 9> all;
+        Access access;
+        for (const ScriptedBox& box : all) access.endpoints.push_back(box.endpoint());
+        Boxes boxes(access, {.first_endpoint = 0}, "p");
+        Instant now = Instant{} + 1h;
+        for (const Instant end = now + 3 * usual; now < end; now += step) boxes.tend(now, true);
+        ASSERT_TRUE(all.back().is_called());
+    }
 }
 
 TEST(Patience, NoSilenceTeachesItToWaitBeyondThePromise) {

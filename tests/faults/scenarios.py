@@ -423,7 +423,7 @@ SHAPES: dict[Scenario, Shape] = {
     shapes.one_then_two: Shape(boxes=7), shapes.lost_zone: Shape(boxes=9, zones=shapes.ZONES),
     changes.guild_faults: Shape(guild=True), changes.growing: Shape(backups=True), changes.upgrading: Shape(guild=True),
     changes.growing_zones: Shape(boxes=9, zones=shapes.ZONES, guild=True), changes.erasing: Shape(guild=True),
-    changes.interrupted_loading: Shape(guild=True),
+    changes.interrupted_loading: Shape(guild=True), shapes.three_sites: Shape(boxes=9, zones=shapes.ZONES, shards=18),
     workloads.large_state: Shape(spares=0),
     workloads.long_computation: Shape(journal_mb=128)}  # Frequent snapshots would leave nothing to replay.
 

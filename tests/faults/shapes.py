@@ -80,6 +80,28 @@ def lagging_member(stage: Stage) -> None:
         lose_two_more(stage, members.pop(place), gap, *members[:2])
 
 
+def three_sites(stage: Stage) -> None:
+    """Of three sites, one dies and returns with an old and an empty disk. Two are cut apart, and then the third is cut
+    off. Nothing is excused."""
+    def await_margin() -> None:
+        stage.await_spares()
+        stage.until("the status to say that a zone may be lost", lambda: stage.ask("/v1/status")["can_lose_zone"])
+
+    await_margin()
+    first = stage.named(stage.ask("/v1/status")["coordinator"]).index
+    lost, other, third = (stage.boxes[(first + step) % ZONES::ZONES] for step in range(ZONES))
+    with dead(stage, *lost):
+        time.sleep(LONG_ENOUGH)
+        for box, damage in zip(lost, (disks.old, disks.empty)):
+            faults.harm_disk(stage, box, damage)
+    await_margin()
+    with stage.network.dropping(both_ways([box.index for box in lost], [box.index for box in other])):
+        stage.note(f"cut {faults.names(*lost)} off from {faults.names(*other)}")
+        time.sleep(LONG_ENOUGH)
+    await_margin()
+    faults.isolate(stage, *third, seconds=LONG_ENOUGH)
+
+
 def lost_zone(stage: Stage) -> None:
     """Of nine boxes in three zones, one zone dies with its disks, and another is cut off. Nothing is excused."""
     def zone_of(box: Box) -> list[Box]:

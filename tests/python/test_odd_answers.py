@@ -20,7 +20,7 @@ def answer(body: bytes, status: int = 200, headers: bytes = b"") -> bytes:
 
 
 class OddAnswers(unittest.TestCase):
-    def connect(self, serve: Callable[[bytes], bytes], patience: float = 30) -> tandem.Client:
+    def listen(self, serve: Callable[[bytes], bytes]) -> str:
         histories: list[str | None] = []
         self.histories = histories
         accepted: list[str] = []
@@ -33,7 +33,7 @@ class OddAnswers(unittest.TestCase):
                 histories.append(self.headers["Tandem-History"])
                 accepted.append(self.headers["Accept"])
                 versions.append(self.headers["If-Match"])
-                self.wfile.write(serve(self.rfile.read(int(self.headers["Content-Length"]))))
+                self.wfile.write(serve(self.rfile.read(int(self.headers["Content-Length"] or 0))))
 
             do_GET = do_PUT = do_POST
 
@@ -41,10 +41,35 @@ class OddAnswers(unittest.TestCase):
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
-        client = tandem.Client({"endpoints": [f"http://127.0.0.1:{server.server_port}"], "token": "t"},
+        return f"http://127.0.0.1:{server.server_port}"
+
+    def connect(self, serve: Callable[[bytes], bytes], patience: float = 30) -> tandem.Client:
+        client = tandem.Client({"endpoints": [self.listen(serve)], "token": "t"},
                                patience=patience, heartbeat=60, silence=600)
         self.addCleanup(client.close)
         return client
+
+    def test_leaves_a_silent_zone_in_one_move(self) -> None:
+        """The first four boxes that are called on are the zone."""
+        zone: list[int] = []
+        inputs: list[int] = []
+        is_over = threading.Event()
+
+        def serve(box: int, body: bytes) -> bytes:
+            if body:
+                inputs.append(box)
+            zone.append(box)
+            if box in list(dict.fromkeys(zone))[:4]:
+                is_over.wait()
+                return b""
+            return answer(b'{"status":"saved"}\n' if body else b"")
+
+        client = tandem.Client({"endpoints": [self.listen(partial(serve, box)) for box in range(9)], "token": "t"},
+                               silence=5)
+        self.addCleanup(client.close)
+        self.addCleanup(is_over.set)
+        client.send("a/b", "A", {})
+        self.assertEqual(len(inputs), 2)
 
     def test_shrinks_its_batches_for_a_proxy(self) -> None:
         seen: list[int] = []

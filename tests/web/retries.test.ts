@@ -220,6 +220,18 @@ test("inputs and streams leave a silent box for one that answers, with no deadli
     });
 });
 
+test("an input leaves a silent zone in one move", async () => {
+    for (let trial = 0; trial < 5; ++trial) {
+        let inputs = 0;
+        const silent: RequestListener = (request) => void (inputs += Number(request.url === "/v1/inputs"));
+        const boxes = Array.from({ length: 9 }, (_, place) => (place < 4 ? silent : liveBox("elsewhere")));
+        await withBoxes(boxes, async (client) => assert.equal(await client.ask("tally/a", "Add", {}), "elsewhere"), {
+            silenceMs: 5000,
+        });
+        assert.equal(inputs, 1);
+    }
+});
+
 test("a box is not left for a slow shard, nor for a network that is slow to all", async () => {
     for (const pingMs of [0, 200]) {
         await withBoxes([liveBox("first", { pingMs, otherMs: 600 }), liveBox("second", { pingMs })], async (client) => {

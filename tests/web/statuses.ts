@@ -25,6 +25,7 @@ export function box(id: number, changes: Partial<BoxStatus> = {}): BoxStatus {
         name: `b${id}`,
         address: "127.0.0.1",
         port: 0,
+        zone: null,
         state: "up",
         since_ms: 0,
         reachable: true,
@@ -38,6 +39,7 @@ export function status(changes: Partial<Status>): Status {
     return {
         healthy: true,
         can_lose: 2,
+        can_lose_zone: false,
         longest_wait_ms: 9,
         advice: [],
         alerts: [],

@@ -13,7 +13,8 @@ LONGEST_GRACE = 2.0
 _HALF_LIFE = 5.0
 _STEP = 0.005
 _LONGEST_STEP = 0.1  # So that a wait notices soon that its client was closed.
-_WITNESSES = 2  # At most two boxes die at once, so one of these answers.
+_FIRST_WITNESSES = 2  # One of these answers, unless a whole zone is lost.
+_MOST_WITNESSES = 12
 
 
 class Ping:
@@ -90,10 +91,15 @@ class Pulse:
 
     def _judge(self, unanswered: float) -> None:
         # The grace can grow meanwhile, since a slow witness shows a slow link.
-        if unanswered < max(self._heartbeat * 2 / 3, min(1.5 * self._pings.slowest(), LONGEST_GRACE)):
+        grace = max(self._heartbeat * 2 / 3, min(1.5 * self._pings.slowest(), LONGEST_GRACE))
+        if unanswered < grace:
             return
-        if not self._witnesses:
-            self._witnesses = {other: self._pings.ping(other) for other in self._others()[:_WITNESSES]}
+        others = self._others()
+        # A zone that the cluster can lose has under half of the boxes.
+        further = min(len(others) // 2, _MOST_WITNESSES) if unanswered >= 3 * grace else 0
+        for other in others[:max(_FIRST_WITNESSES, further)]:
+            if other not in self._witnesses:
+                self._witnesses[other] = self._pings.ping(other)
         for other, ping in self._witnesses.items():
             if ping.is_answered:
                 self.witness = other

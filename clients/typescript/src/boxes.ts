@@ -54,6 +54,8 @@ export class Boxes {
         const bad = endpoints.find((endpoint) => !/^https?:\/\/[^/]/.test(endpoint));
         if (bad !== undefined) throw new TandemError("refused", `endpoints: expected an http or https URL, got ${bad}`);
         this.endpoints = endpoints.map((endpoint) => endpoint.replace(/\/$/, ""));
+        // In random order, since neighbours in the list tend to fail together.
+        for (const box of this.endpoints) this.leftAt.set(box, this.leftAt.get(box) ?? -Math.random());
     }
 
     /** Moves to the box that was left longest ago, unless another request has moved on already. */

@@ -10,8 +10,9 @@ export interface Watched {
     onDead(alternative: string): void;
 }
 
-// At most two boxes die at once, so one of these answers.
-const witnesses = 2;
+// One of these answers, unless a whole zone is lost.
+const firstWitnesses = 2;
+const mostWitnesses = 12;
 const longestGraceMs = 2000;
 // Node closes a connection that has been idle for 4 s.
 const standbyRefreshMs = 3000;
@@ -74,7 +75,7 @@ export class Pulse {
     }
 
     private async examine(): Promise<void> {
-        const others = this.watched.alternatives().slice(0, witnesses);
+        const others = this.watched.alternatives();
         if (others.length === 0) {
             this.hear();
             return;
@@ -95,11 +96,19 @@ export class Pulse {
 
         const answer = this.timePing(this.endpoint, pings.signal).then(() => this.hear(), ignore);
         await allowGrace();
-        if (isQuiet()) {
-            void Promise.any(others.map((other) => this.timePing(other, pings.signal))).then(async (witness) => {
+        const callOn = (witnesses: string[]): void => {
+            if (!isQuiet()) return;
+            void Promise.any(witnesses.map((other) => this.timePing(other, pings.signal))).then(async (witness) => {
                 await allowGrace();
                 if (isQuiet()) this.watched.onDead(witness);
             }, ignore);
+        };
+        callOn(others.slice(0, firstWitnesses));
+        // A zone that the cluster can lose has under half of the boxes.
+        const further = others.slice(firstWitnesses, Math.min(Math.floor(others.length / 2), mostWitnesses));
+        if (further.length > 0 && isQuiet()) {
+            await this.sleep(2 * this.graceMs());
+            callOn(further);
         }
         while (isQuiet()) await this.sleep(this.heartbeatMs);
         // A box that lives will answer its ping. That measures the link, and saves the connection for the next one.

@@ -121,6 +121,7 @@ export interface BoxStatus {
     name: string;
     address: string;
     port: number;
+    zone: string | null;
     state: "up" | "down" | "draining" | "drained" | "removed";
     since_ms: number;
     fault?: string;
@@ -198,6 +199,7 @@ export interface ShardsStatus {
 export interface Status {
     healthy: boolean;
     can_lose: number;
+    can_lose_zone: boolean;
     longest_wait_ms: number;
     advice: string[];
     alerts: { box: string; text: string }[];

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
 #include <thread>
 
 namespace tandem::rest {
@@ -66,7 +67,11 @@ Response Client::command(Request request, Duration expected) {
 
 void Client::move_on() {
     connection_.reset();
-    endpoint_ = (endpoint_ + 1) % cluster_.endpoints.size();
+    const std::size_t count = cluster_.endpoints.size();
+    // Neighbours in a long list tend to share a zone, so it goes a third of the way round. It still comes to every box.
+    std::size_t step = count <= 5 ? 1 : (count + 2) / 3;
+    while (std::gcd(step, count) != 1) ++step;
+    endpoint_ = (endpoint_ + step) % count;
 }
 
 boost::json::value Client::ask(const Request& request, Duration expected) {

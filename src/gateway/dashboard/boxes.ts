@@ -62,7 +62,7 @@ function card(
     mostPrimaries: number,
 ): Element {
     const roles = [box.name === status.coordinator && "coordinator", status.etcd.seats.includes(box.name) && "etcd"];
-    const note = box.state === "up" ? roles.filter(Boolean).join(" · ") : "";
+    const note = [box.zone, ...(box.state === "up" ? roles : [])].filter(Boolean).join(" · ");
     const load =
         box.state === "down"
             ? `since ${clock(box.since_ms)}`

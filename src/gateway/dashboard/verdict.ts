@@ -11,7 +11,13 @@ interface Verdict {
     detail: string;
 }
 
-export function verdictOf({ healthy, in_touch, can_lose, shards, parked, restore, answered_by }: Status): Verdict {
+function zoneMargin({ boxes, can_lose_zone }: Status): string {
+    if (!boxes.some((box) => box.zone && box.state !== "removed")) return "";
+    return can_lose_zone ? " It can lose any one zone." : " Losing a zone may stop it.";
+}
+
+export function verdictOf(status: Status): Verdict {
+    const { healthy, in_touch, can_lose, shards, parked, restore, answered_by } = status;
     if (!in_touch) {
         const detail = `${answered_by} cannot hear most boxes, and serves nothing.`;
         return { tone: "bad", title: "Stopped, or cut off", detail };
@@ -27,7 +33,9 @@ export function verdictOf({ healthy, in_touch, can_lose, shards, parked, restore
         return { tone: "bad", title: halted === shards.total ? "Stopped" : "Partly stopped", detail };
     }
     const margin =
-        can_lose === 0 ? "No more boxes can be lost." : `It can lose ${countOf(can_lose, "more box", "more boxes")}.`;
+        (can_lose === 0
+            ? "No more boxes can be lost."
+            : `It can lose ${countOf(can_lose, "more box", "more boxes")}.`) + zoneMargin(status);
     if (!healthy) return { tone: "warn", title: "At risk", detail: margin };
     const detail = `Every shard has three copies. ${margin}`;
     if (restore) return { tone: "warn", title: restore === "held" ? "Restored, and held" : "Being restored", detail };

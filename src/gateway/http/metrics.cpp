@@ -163,6 +163,13 @@ void add_cluster_figures(Exposition& out, const json::value& status) {
         out.begin(metric.name, metric.help);
         add_if_present(out, metric, status);
     }
+    // It is left out where no box names a zone, so that its alert needs no condition.
+    out.begin("can_lose_zone", "1 if the cluster would go on without any one of its zones.");
+    const auto names_a_zone = [](const json::value& box) {
+        return box.at("zone").is_string() && box.at("state") != "removed";
+    };
+    if (std::ranges::any_of(status.at("boxes").as_array(), names_a_zone))
+        out.add(status.at("can_lose_zone") == true ? 1 : 0);
     // A counter that is not known yet is left out, since Prometheus would take too low a value for a reset.
     out.begin("failovers_total", "Times that a box has been taken down.");
     if (status.at("map_version") != 0) out.add(status.at("failovers").to_number<double>());

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <map>
 #include <thread>
 
 #include "tools/cli/moment.hpp"
@@ -55,6 +56,20 @@ std::string code_in_words(const json::value& status) {
            (deploying.empty() ? "" : ", deploying " + deploying);
 }
 
+// Empty if no box names one.
+std::string zones_in_words(const json::value& status) {
+    std::map<std::string, std::vector<std::string>> zones;
+    for (const json::value& box : list_at(status, "boxes")) {
+        if (!text_at(box, "zone").empty() && text_at(box, "state") != "removed")
+            zones[text_at(box, "zone")].push_back(text_at(box, "state"));
+    }
+    if (zones.empty()) return {};
+    std::string words;
+    for (const auto& [zone, states] : zones)
+        words += fmt::format("{} has {} of {} up; ", zone, std::ranges::count(states, "up"), states.size());
+    return words + (field(status, "can_lose_zone") == true ? "any one can be lost" : "losing one may STOP processes");
+}
+
 void print_summary(const json::value& status) {
     Table table;
     table.add({"Shards", shards_in_words(field(status, "shards"))});
@@ -62,6 +77,7 @@ void print_summary(const json::value& status) {
     table.add({"Processes", processes_in_words(status)});
     table.add({"Module", code_in_words(status)});
     table.add({"etcd", etcd_in_words(field(status, "etcd"))});
+    if (const std::string zones = zones_in_words(status); !zones.empty()) table.add({"Zones", zones});
     if (const std::uint64_t since = count_at(status, "replay_since_ms"); since != 0) {
         table.add({"Replay", "reaches back to " + moment_text(since + 999)});
     }
