@@ -231,8 +231,8 @@ private:
         }
     }
     void on(BoxId from, const agent_frame::Report& report, Instant now) { coordinator_.on_report(from, report, now); }
-    void on(BoxId from, const BoxUsage& usage, Instant /*now*/) {
-        if (maps_.newest()) coordinator_.on_usage(from, usage, *maps_.newest());
+    void on(BoxId from, const BoxUsage& usage, Instant now) {
+        if (maps_.newest()) coordinator_.on_usage(from, usage, *maps_.newest(), now);
     }
     void on(BoxId from, agent_frame::RollCall /*call*/, Instant /*now*/) {
         if (own_entry() != nullptr) reporter_.on_roll_call(from);
@@ -276,6 +276,7 @@ private:
     Instant next_beat_;
     Instant wake_;  // When the shell was asked to call again. A much later call shows that this box was stalled.
     std::size_t scout_;
+    std::uint64_t usages_in_outage_ = 0;
 };
 
 Agent::Agent(const AgentConfig& config, AgentShell& shell, Instant now)
@@ -297,8 +298,10 @@ void Agent::on_lane_report(LaneId lane, LaneReport report, Instant now) {
 
 void Agent::on_usage(const BoxUsage& usage) {
     const MapPtr& map = newest();
-    if (!map || map->protocol < protocol_of_0_6 || std::ranges::count(map->boxes, BoxState::down, &Box::state) == 0)
-        return;
+    if (!map || map->protocol < protocol_of_0_6) return;
+    const bool one_is_down = std::ranges::count(map->boxes, BoxState::down, &Box::state) > 0;
+    parts_->usages_in_outage_ = one_is_down ? parts_->usages_in_outage_ + 1 : 0;
+    if (parts_->usages_in_outage_ <= 2) return;  // These may count from before the take-overs.
     for (const BoxId box : parts_->coordinators_) parts_->post_.send(box, usage);
 }
 

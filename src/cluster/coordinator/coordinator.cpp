@@ -82,7 +82,7 @@ void Coordinator::on_new_map(const Map* before, const Map& map, Instant now) {
     const auto lead_of = [](const ShardPlan& plan) { return std::pair(plan.home, plan.primary()); };
     if (before == nullptr || before->failovers != map.failovers ||
         !std::ranges::equal(before->shards, map.shards, {}, lead_of, lead_of))
-        usage_.doubt_rates();
+        usage_.doubt_rates(now);
     due_ = now;
 }
 

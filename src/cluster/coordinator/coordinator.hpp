@@ -20,7 +20,9 @@ public:
     Coordinator(const AgentConfig& config, const Roster& roster, Post& post, AgentShell& shell, Instant now);
 
     void on_report(BoxId from, agent_frame::Report report, Instant now);
-    void on_usage(BoxId from, const BoxUsage& usage, const Map& map) { usage_.take(from, usage, map); }
+    void on_usage(BoxId from, const BoxUsage& usage, const Map& map, Instant now) {
+        usage_.take(from, usage, map, now);
+    }
     void on_request(BoxId from, const agent_frame::RequestChange& request, Instant now);
     void on_new_map(const Map* before, const Map& map, Instant now);
     void on_own_stall(Instant now);

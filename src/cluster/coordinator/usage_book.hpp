@@ -10,9 +10,9 @@ namespace tandem {
 
 class UsageBook {
 public:
-    void take(BoxId from, const BoxUsage& usage, const Map& map) {
+    void take(BoxId from, const BoxUsage& usage, const Map& map, Instant now) {
         boxes_.resize(std::max({boxes_.size(), map.boxes.size(), std::size_t{from} + 1}));
-        boxes_[from] = {boxes_[from].times_told + 1, usage.lacks_room};
+        boxes_[from] = {now, usage.lacks_room};
         rates_.resize(map.shards.size());
         for (const auto& [shard, rate] : usage.rates) {
             if (shard < rates_.size()) rates_[shard] = rate;
@@ -24,23 +24,22 @@ public:
     [[nodiscard]] const std::vector<std::uint64_t>& rates() const { return rates_; }
 
     // After a take-over or a hand-over, a box's next figures may be older than that, or cover only a part of a second.
-    void doubt_rates() {
-        for (OfBox& box : boxes_) box.times_told = 0;
-    }
+    void doubt_rates(Instant now) { sound_from_ = now + std::chrono::seconds(2); }
     [[nodiscard]] bool has_sound_rates(const Map& map) const {
         return std::ranges::all_of(box_ids(map.boxes.size()), [&](BoxId box) {
-            return !map.boxes[box].serves() || (box < boxes_.size() && boxes_[box].times_told > 2);
+            return !map.boxes[box].serves() || (box < boxes_.size() && boxes_[box].told >= sound_from_);
         });
     }
 
 private:
     struct OfBox {
-        std::uint64_t times_told = 0;
+        Instant told = long_ago;
         bool lacks_room = false;
     };
 
     std::vector<OfBox> boxes_;
     std::vector<std::uint64_t> rates_;
+    Instant sound_from_ = far_ahead;
 };
 
 }  // namespace tandem
