@@ -23,7 +23,7 @@ To keep a cluster running, and give it a reading:
 endef
 export NEXT_STEPS
 
-.PHONY: all engine typescript demo simulate check test test-release test-sanitize soak lint install package clean
+.PHONY: all engine s3-server typescript demo simulate check test test-release test-sanitize soak lint install package clean
 .NOTPARALLEL:
 
 all:
@@ -36,6 +36,9 @@ all:
 engine:
 	scripts/install-packages typescript
 	scripts/fetch-quickjs
+
+s3-server:
+	scripts/fetch-s3-server
 
 typescript: engine all
 
@@ -53,15 +56,15 @@ check: engine
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) plain --no-clusters
 
-test: engine
+test: engine s3-server
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) plain sanitized
 
-test-release: engine
+test-release: engine s3-server
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) plain
 
-test-sanitize:
+test-sanitize: s3-server
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) sanitized
 

@@ -66,6 +66,19 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Consumer {{ $labels.consumer }} is at its quota, so the processes that feed it are pushed back.
+      - alert: TandemBackupNotFollowing
+        expr: |
+          min by (job, cluster) (tandem_backup_age_seconds)
+            > 2 * max by (job, cluster) (tandem_backup_interval_seconds) + 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No cut has been stored lately. See whether `tandem backup --follow` runs, and what it prints.
+      - alert: TandemBackupOld
+        expr: min by (job, cluster) (tandem_backup_age_seconds) > 26 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: The last backup is more than a day old. Run `tandem backup`.
       - alert: TandemBoxClockWrong
         expr: max by (job, cluster, box) (abs(tandem_box_clock_error_seconds)) > 2
         for: 5m

@@ -93,6 +93,10 @@ void Control::record(OperatorAction action, std::function<void()> done) {
     plane_->errands().record(std::move(action), std::move(done));
 }
 
+void Control::note_backup(LastBackup backup) {
+    plane_->errands().note_backup(backup);
+}
+
 void Control::history(WallTime since, std::function<void(std::string)> done) {
     plane_->errands().history(since, std::move(done));
 }

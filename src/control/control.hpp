@@ -94,6 +94,8 @@ public:
 
     // Adds to the cluster's history. Calls `done` once this box's disk has it, or has failed or proved stuck.
     void record(OperatorAction action, std::function<void()> done);
+    // The status of every box shows it within a few seconds.
+    void note_backup(LastBackup backup);
     // A JSON object, described in docs/history.md. It is read from this box's own copy, so it needs no other box.
     void history(WallTime since, std::function<void(std::string json)> done);
 

@@ -106,6 +106,10 @@ void Errands::record(OperatorAction action, std::function<void()> done) {
     });
 }
 
+void Errands::note_backup(LastBackup backup) {
+    loop_.post([this, backup] { history_.symptoms().on_backup(backup); });
+}
+
 void Errands::history(WallTime since, std::function<void(std::string)> done) {
     loop_.post([this, since, done = std::move(done)] {
         done(history_json(history_.historian().history(), since, clock_(), history_.symptoms().all()));
@@ -221,6 +225,7 @@ void Errands::answer_status(StatusRounds::Round round) {
         }
     }
     for (const auto& [box, load] : round.view.loads) census_.add_ended_names(load.shards);
+    round.view.last_backup = history_.symptoms().all().last_backup;
     const std::string json = status_json(round.view, round.figures, census_, history_.historian().history().milestones);
     for (const auto& done : round.askers) done(json);
 }

@@ -46,6 +46,7 @@ public:
     void upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
     void status(ClusterView view, std::function<void(std::string)> done);
     void record(OperatorAction action, std::function<void()> done);
+    void note_backup(LastBackup backup);
     void history(WallTime since, std::function<void(std::string)> done);
 
 private:

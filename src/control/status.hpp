@@ -58,6 +58,7 @@ struct ClusterView {
     // These two are added as the boxes answer.
     std::set<BoxId> answered_only_ping;
     std::map<BoxId, LoadFigures> loads;
+    std::optional<LastBackup> last_backup;
 };
 
 // `figures` has those of the boxes that answered.

@@ -33,7 +33,8 @@ TEST(Arguments, AnAddressIsNotTakenForALocalPath) {
                                                          {"host", "--config", "b0.toml", "--data"},
                                                          {"init", "--box", "b0=127.0.0.1:7400", "--dir"}};
     for (std::vector<std::string> words : commands) {
-        words.emplace_back("s3://plant/grid");
+        const bool takes_a_bucket = words.front() == "backup" || words.front() == "restore";
+        words.emplace_back(takes_a_bucket ? "gs://plant/grid" : "s3://plant/grid");
         EXPECT_THAT(run_tandem(words), fails_with("looks like an address")) << words.front();
     }
     const auto restore_from = [](const char* path) {

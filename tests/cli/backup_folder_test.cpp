@@ -42,7 +42,7 @@ TEST_F(BackupFolder, KeepsItsBackupIfAPackOfTheNextHasBeenDeleted) {
     const os::File lock = archive.open_for_writing();
     const cli::Manifest next{.origin = 2, .shards = {{cli::Extent{wire::Fixed64{7}}}}, .ranges = {Range{}}};
     EXPECT_THROW(archive.commit(next), std::runtime_error);
-    EXPECT_EQ(archive.manifest().origin, 1);
+    EXPECT_EQ(archive.manifest().value_or(cli::Manifest{}).origin, 1);
 }
 
 }  // namespace

@@ -37,6 +37,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="TandemBacklogGrowing", consumer="half"}', value: 1}
           - {labels: '{alertname="TandemBacklogFull", consumer="full"}', value: 1}
+  - name: One backup that follows has stopped, one goes on though a box has not heard, and of two nightly ones one is missed
+    interval: 1m
+    input_series:
+      - {series: 'tandem_in_touch{job="north", instance="a"}', values: 1+0x9}
+      - {series: 'tandem_backup_age_seconds{job="stopped"}', values: 3+60x9}
+      - {series: 'tandem_backup_interval_seconds{job="stopped"}', values: 5+0x9}
+      - {series: 'tandem_backup_age_seconds{job="following", instance="a"}', values: 3+0x9}
+      - {series: 'tandem_backup_age_seconds{job="following", instance="b"}', values: 3+60x9}
+      - {series: 'tandem_backup_interval_seconds{job="following", instance="a"}', values: 5+0x9}
+      - {series: 'tandem_backup_age_seconds{job="nightly"}', values: 86000+60x9}
+      - {series: 'tandem_backup_age_seconds{job="missed"}', values: 100000+60x9}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="TandemBackupNotFollowing", job="stopped"}', value: 1}
+          - {labels: '{alertname="TandemBackupOld", job="missed"}', value: 1}
   - name: Nothing is scraped at all
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

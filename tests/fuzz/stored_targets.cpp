@@ -154,9 +154,10 @@ bool backup_folder(ByteView input) try {
     write_file(folder / "manifest", input);
     static_cast<void>(archive.earlier_manifest());
     write_file(folder / "manifest", '\1' + wire::encode(input) + wire::encode(wire::Fixed64{hash64(input, 1)}));
-    const cli::Manifest manifest = archive.manifest();
-    TANDEM_CHECK(manifest.ranges.size() == manifest.shards.size());
-    for (const cli::Extents& extents : manifest.shards) {
+    const std::optional<cli::Manifest> manifest = archive.manifest();
+    if (!manifest) return false;
+    TANDEM_CHECK(manifest->ranges.size() == manifest->shards.size());
+    for (const cli::Extents& extents : manifest->shards) {
         const cli::ShardWriter later(archive, extents);
         archive.read(extents, [](ByteView item) { TANDEM_CHECK(item == backed_up_item()); });
     }

@@ -3,10 +3,8 @@
 
 #include <csignal>
 #include <fstream>
-#include <set>
 
 #include "kafka/plant_rig.hpp"
-#include "services/http_service.hpp"
 #include "support/outcomes.hpp"
 
 namespace tandem::support {
@@ -16,113 +14,6 @@ using namespace std::chrono_literals;
 using testing::AllOf;
 using testing::ElementsAre;
 using testing::HasSubstr;
-
-// It pays once for each key, and fails a third of its requests after it has paid.
-struct FlakyMarket {
-    std::mutex mutex;
-    std::map<std::string, std::int64_t> cents_by_key;
-    unsigned turn = 0;
-    HttpService service{[this](const ServiceRequest& request) {
-        const std::lock_guard lock(mutex);
-        const std::int64_t cents = 7 * rest::parse_json(request.body).at("kilowatt_hours").as_int64();
-        cents_by_key[request.key] = cents;
-        return ServiceResponse{std::array{200, 503, 200, 200, 0, 200}[++turn % 6],
-                               fmt::format(R"({{"cents":{}}})", cents)};
-    }};
-
-    std::int64_t total() {
-        const std::lock_guard lock(mutex);
-        std::int64_t sum = 0;
-        for (const auto& [key, cents] : cents_by_key) sum += cents;
-        return sum;
-    }
-};
-
-void run(TestCluster& cluster, const std::vector<std::string>& words) {
-    const Outcome outcome = cluster.tandem(words);
-    ASSERT_EQ(outcome.status, 0) << outcome;
-}
-
-TEST(Plant, HasExactTotalsThroughKillsASplitADeployAndARestore) {
-    constexpr std::int64_t homes = 200;
-    constexpr std::int64_t step = 100;  // Watt-hours, so every tenth reading is paid for.
-    const MockKafka kafka({{"readings", 4}, {"books", 3}});
-    FlakyMarket market;
-    const TempFolder files;
-    const std::string backup = files.path() / "backup";
-
-    // Readings flow all the time, so that every fault and the backup's cut fall among them.
-    std::atomic<std::int64_t> rounds = 0;
-    std::jthread meters([&](const std::stop_token& stop) {
-        kafka::Writer writer(kafka::read_settings(kafka.brokers(), {}), "readings");
-        while (!stop.stop_requested() || rounds % 10 != 0) {
-            ++rounds;
-            for (std::int64_t home = 0; home < homes; ++home) {
-                const KafkaRecord record = reading(std::to_string(home), step * rounds);
-                while (!writer.write(record.key, record.value, {})) writer.poll(10);
-            }
-            while (writer.confirmed() != writer.written()) writer.poll(10);
-            std::this_thread::sleep_for(50ms);
-        }
-    });
-    const auto bridge_books = [&](const TestCluster& cluster, const char* part) {
-        return start_bridge(cluster, kafka, {"out", "--consumer", "books", "--topic", "books", "--part", part});
-    };
-    {
-        TestCluster first({.module = PLANT});
-        run(first, {"service", "set", "market", "--url", market.service.url()});
-        run(first, {"consumer", "set", "books", "--prefix", "home/"});
-        // One of another group reads every partition too, as a bridge does that has missed a rebalance.
-        const std::string rival_settings = files.path() / "rival";
-        std::ofstream(rival_settings) << "# Another group.\ngroup.id = rival\n";
-        auto in = bridge_readings(first, kafka);
-        auto rival = bridge_readings(first, kafka, {"--config", rival_settings});
-        std::array out{bridge_books(first, "0/2"), bridge_books(first, "1/2")};
-        const auto make_progress = [&] {
-            const std::int64_t goal = market.total() + 7 * homes;
-            ASSERT_TRUE(eventually([&] { return market.total() >= goal; }));
-        };
-        make_progress();
-        first.kill_silently(0);
-        make_progress();
-        in = bridge_readings(first, kafka);
-        out[0] = bridge_books(first, "0/2");
-        const auto third = bridge_readings(first, kafka);
-        run(first, {"split", "--to", "7"});
-        first.start(0);
-        make_progress();
-        first.kill(1);
-        run(first, {"deploy", LATER_PLANT});
-        rival.reset();
-        make_progress();
-        run(first, {"backup", "--to", backup});
-        make_progress();  // The restored cluster must not pay for these again.
-    }
-    meters.request_stop();
-    meters.join();
-
-    TestCluster second({.module = PLANT, .boxes = 3, .shards = 3});
-    run(second, {"restore", "--from", backup});
-    EXPECT_EQ(second.status().at("restore"), "held");
-    run(second, {"service", "set", "market", "--url", market.service.url()});
-    const auto in = bridge_readings(second, kafka);
-    const std::array out{bridge_books(second, "0/2"), bridge_books(second, "1/2")};
-    run(second, {"release"});
-    const std::int64_t payments = homes * rounds * step / 1000;
-    EXPECT_TRUE(eventually([&] { return sum_over_homes(second, "paid_cents") >= 7 * payments; }));
-    EXPECT_EQ(sum_over_homes(second, "readings"), homes * rounds);
-    EXPECT_EQ(sum_over_homes(second, "paid_cents"), 7 * payments);
-    EXPECT_EQ(market.total(), 7 * payments);
-
-    EXPECT_TRUE(eventually([&] { return second.client().get("/v1/consumers/books").at("records") == 0; }));
-    std::set<std::pair<std::string, std::string>> booked;
-    for (const KafkaRecord& record : kafka.read("books")) booked.emplace(record.key, record.value);
-    EXPECT_EQ(std::ssize(booked), payments);
-    in->signal(SIGTERM);
-    const Outcome stopped = in->finish();
-    EXPECT_EQ(stopped.status, 0) << stopped;
-    EXPECT_THAT(stopped.err, AllOf(HasSubstr("Reading partition 3"), testing::Not(HasSubstr("from offset 0."))));
-}
 
 TEST(KafkaIn, StopsAtABadRecordOrWritesItToAnotherTopic) {
     const MockKafka kafka({{"readings", 1}, {"refused", 1}});

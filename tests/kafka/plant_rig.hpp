@@ -2,11 +2,17 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <gtest/gtest.h>
 
 #include "kafka/mock_kafka.hpp"
 #include "support/test_cluster.hpp"
 
 namespace tandem::support {
+
+inline void run(TestCluster& cluster, const std::vector<std::string>& words) {
+    const Outcome outcome = cluster.tandem(words);
+    ASSERT_EQ(outcome.status, 0) << outcome;
+}
 
 // Of one field of all homes.
 inline std::int64_t sum_over_homes(TestCluster& cluster, const std::string& field) {
@@ -19,7 +25,7 @@ inline std::int64_t sum_over_homes(TestCluster& cluster, const std::string& fiel
 inline std::unique_ptr<Program> start_bridge(const TestCluster& cluster, const MockKafka& kafka,
                                              std::vector<std::string> words) {
     words.insert(words.begin(),
-                 {tandem_program(), "--cluster", cluster.folder().path() / "cluster.json", "bridge", "kafka"});
+                 {cluster.command(), "--cluster", cluster.folder().path() / "cluster.json", "bridge", "kafka"});
     words.insert(words.end(), {"--brokers", kafka.brokers()});
     return std::make_unique<Program>(words);
 }

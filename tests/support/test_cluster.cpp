@@ -20,7 +20,7 @@ LocalCluster::Options options_for(const ClusterShape& shape, const ClusterGround
                                            .module = shape.module,
                                            .journal_bytes = shape.journal_bytes},
                                   .program = shape.program};
-    if (shape.program != tandem_program()) options.spec.spares = 1;  // The most that 0.5.1 allows.
+    if (shape.program != shape.command) options.spec.spares = 1;  // The most that 0.5.1 allows.
     return options;
 }
 
@@ -46,6 +46,7 @@ std::string describe_health(const LocalCluster& cluster) {
 TestCluster::TestCluster(const ClusterShape& shape)
     : ClusterGround(shape.boxes + shape.more_boxes),
       LocalCluster(options_for(shape, *this)),
+      command_(shape.command),
       client_(cluster_file(), patience) {
     start_all();
     wait_healthy(patience);
@@ -107,7 +108,8 @@ rest::Response TestCluster::call(BoxId box, const rest::Request& request, Durati
 
 Outcome TestCluster::tandem(std::vector<std::string> arguments, const std::string& input) const {
     arguments.insert(arguments.end(), {"--cluster", folder().cluster_file()});
-    return run_tandem(std::move(arguments), input);
+    arguments.insert(arguments.begin(), command_);
+    return Program(arguments, input).finish();
 }
 
 }  // namespace tandem::support

@@ -25,8 +25,9 @@ struct ClusterShape {
     LaneId lanes = 1;
     std::uint32_t shards = 0;  // Zero: four for each node.
     std::uint64_t journal_bytes = BoxConfig{}.journal_bytes;
-    std::size_t more_boxes = 2;  // For which ports are kept free.
-    std::filesystem::path program = tandem_program();
+    std::size_t more_boxes = 2;                        // For which ports are kept free.
+    std::filesystem::path program = tandem_program();  // The boxes'. If it is not `command`, it is 0.5.1.
+    std::filesystem::path command = tandem_program();
 };
 
 // A base class, so that these exist before the cluster and outlast it.
@@ -66,8 +67,10 @@ public:
 
     // Runs the real command against this cluster.
     [[nodiscard]] Outcome tandem(std::vector<std::string> arguments, const std::string& input = "") const;
+    [[nodiscard]] const std::filesystem::path& command() const { return command_; }
 
 private:
+    std::filesystem::path command_;
     rest::Client client_;
     std::uint64_t inputs_sent_ = 0;
 };

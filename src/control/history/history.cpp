@@ -70,6 +70,8 @@ void ClusterHistory::merge(const ClusterHistory& other) {
 void Symptoms::merge(const Symptoms& other) {
     merge_lists(turned_away, other.turned_away, ClusterHistory::most_entries, absorb_period);
     merge_lists(absences, other.absences, most_absences, absorb_equal<Absence>);
+    if (other.last_backup && other.last_backup->taken == bounded(other.last_backup->taken))
+        last_backup = std::max(last_backup, other.last_backup);
 }
 
 }  // namespace tandem

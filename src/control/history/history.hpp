@@ -86,12 +86,20 @@ struct Absence {
     friend auto operator<=>(const Absence&, const Absence&) = default;
 };
 
+// The last cut that a backup has stored.
+struct LastBackup {
+    WallTime taken;
+    Duration every{};  // Zero unless that backup follows the cluster.
+    friend auto operator<=>(const LastBackup&, const LastBackup&) = default;
+};
+
 // Each list is in the order of time.
 struct Symptoms {
     static constexpr std::size_t most_absences = 100;
 
     std::vector<Period> turned_away;  // When a box that served refused inputs as busy, or let them run out of time.
     std::vector<Absence> absences;
+    std::optional<LastBackup> last_backup;
 
     void merge(const Symptoms& other);
     friend bool operator==(const Symptoms&, const Symptoms&) = default;

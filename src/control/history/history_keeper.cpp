@@ -48,7 +48,9 @@ void HistoryKeeper::tell() {
 }
 
 void HistoryKeeper::save_at_stop() {
-    if (std::exchange(map_, nullptr)) file_.save(historian_.history());
+    if (!std::exchange(map_, nullptr)) return;
+    file_.save(historian_.history());
+    file_.save_symptoms(symptoms_.all());
 }
 
 void HistoryKeeper::save() {

@@ -14,6 +14,11 @@ void SymptomBook::on_turned_away(WallTime now) {
     has_news_ = true;
 }
 
+void SymptomBook::on_backup(LastBackup backup) {
+    all_.merge({.last_backup = backup});
+    has_news_ = true;
+}
+
 void SymptomBook::on_unheard(const std::vector<std::string>& boxes, Moment now) {
     // A box that was frozen itself hears nobody for a moment after it wakes.
     constexpr Duration patience = std::chrono::milliseconds(500);

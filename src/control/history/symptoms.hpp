@@ -1,4 +1,4 @@
-// What boxes noticed during incidents, beyond how long requests waited. No I/O.
+// What boxes noticed during incidents, beyond how long requests waited, and the time of the last backup. No I/O.
 //
 // It merges as ClusterHistory does, but is kept and passed on beside that, since no frame may gain a field. It is small
 // and seldom changes. So a box tells the coordinator a digest once a second, and if that differs they exchange all.
@@ -29,6 +29,7 @@ public:
     [[nodiscard]] const Symptoms& all() const { return all_; }
 
     void on_turned_away(WallTime now);
+    void on_backup(LastBackup backup);
     // Many times a second, for as long as this box is out of touch.
     void on_unheard(const std::vector<std::string>& boxes, Moment now);
 

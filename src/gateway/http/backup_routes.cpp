@@ -100,12 +100,15 @@ void post_cut(Exchange& exchange) {
                  }
                  json::array modules;
                  for (const ModuleHash module : cut.modules) modules.emplace_back(name_of_module(module));
-                 reply.json(json::serialize(json::object{{"cut", static_cast<std::uint64_t>(cut.id)},
-                                                         {"splits", rest::splits_json(cut.layout)},
-                                                         {"origin", origin},
-                                                         {"erasures", json::value_from(erasures)},
-                                                         {"units", json::value_from(cut.units)},
-                                                         {"modules", std::move(modules)}}));
+                 reply.json(json::serialize(json::object{
+                     {"cut", static_cast<std::uint64_t>(cut.id)},
+                     {"splits", rest::splits_json(cut.layout)},
+                     {"origin", origin},
+                     {"taken_ms",
+                      std::chrono::ceil<std::chrono::milliseconds>(services.control.now()).time_since_epoch().count()},
+                     {"erasures", json::value_from(erasures)},
+                     {"units", json::value_from(cut.units)},
+                     {"modules", std::move(modules)}}));
              });
 }
 
@@ -117,6 +120,16 @@ void keep_cut(Exchange& exchange) {
 void drop_cut(Exchange& exchange) {
     tell_every_shard(exchange.services.calls(), id_in(exchange), CutStep::drop);
     exchange.reply.done("dropped");
+}
+
+void note_stored_cut(Exchange& exchange) {
+    const auto span = [&](const char* name) {
+        constexpr std::uint64_t longest_ms = std::uint64_t{1} << 50U;
+        return std::chrono::milliseconds(std::min(exchange.target.count(name).value_or(0), longest_ms));
+    };
+    Control& control = exchange.services.control;
+    control.note_backup({std::min(WallTime(span("taken_ms")), control.now()), span("every_ms")});
+    exchange.reply.done("noted");
 }
 
 void get_cut_page(Exchange& exchange) {

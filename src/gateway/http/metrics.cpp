@@ -98,6 +98,8 @@ constexpr auto cluster_metrics = std::to_array<Metric>({
     {"longest_wait_seconds", "/longest_wait_ms", "The longest that a request or a commit is being kept waiting."},
     {"map_version", "/map_version", "The version of the scraped box's map."},
     {"clock_seconds", "/now_ms", "The cluster's clock, as Unix time."},
+    {"backup_age_seconds", "/backup/age_ms", "The age of the last cut that a backup has stored."},
+    {"backup_interval_seconds", "/backup/every_ms", "The time between cuts, if that backup follows the cluster."},
     {"etcd_quorum", "/etcd/quorum", "1 if etcd has a quorum."},
     {"shards_unanswered", "/shards/unanswered", "Shards that have answered nothing for three seconds."},
     {"shards_overloaded", "/shards/overloaded", "Shards that get more work than they can do."},

@@ -92,6 +92,7 @@ void remove_service(Exchange& exchange);
 void post_cut(Exchange& exchange);
 void keep_cut(Exchange& exchange);
 void drop_cut(Exchange& exchange);
+void note_stored_cut(Exchange& exchange);
 void get_cut_page(Exchange& exchange);
 void get_module_file(Exchange& exchange);
 void begin_restore(Exchange& exchange);

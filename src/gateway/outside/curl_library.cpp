@@ -16,13 +16,16 @@ void find_curl_function(void* library, const char* name, Function& function) {
 
 CurlLibrary load_curl() {
     void* const library = ::dlopen("libcurl.so.4", RTLD_NOW | RTLD_LOCAL);
-    if (library == nullptr) throw std::runtime_error("cannot load libcurl.so.4: install libcurl4 on every box");
+    if (library == nullptr)
+        throw std::runtime_error("cannot load libcurl.so.4: install libcurl4 on every box, and where backups run");
     decltype(&curl_global_init) global_init = nullptr;
     find_curl_function(library, "curl_global_init", global_init);
     if (global_init(CURL_GLOBAL_DEFAULT) != CURLE_OK) throw std::runtime_error("libcurl cannot start");
     CurlLibrary curl{};
     find_curl_function(library, "curl_easy_init", curl.easy_init);
     find_curl_function(library, "curl_easy_cleanup", curl.easy_cleanup);
+    find_curl_function(library, "curl_easy_reset", curl.easy_reset);
+    find_curl_function(library, "curl_easy_perform", curl.easy_perform);
     find_curl_function(library, "curl_easy_setopt", curl.easy_setopt);
     find_curl_function(library, "curl_easy_getinfo", curl.easy_getinfo);
     find_curl_function(library, "curl_easy_strerror", curl.easy_strerror);

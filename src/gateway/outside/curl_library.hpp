@@ -1,4 +1,4 @@
-// libcurl, loaded when a box first calls a service. Nodes run the same program as hosts, and linking it would make each
+// libcurl, loaded when it is first needed. Nodes run the same program as hosts, and linking it would make each
 // of them map and relocate some thirty more libraries.
 #pragma once
 
@@ -12,6 +12,8 @@ struct CurlLibrary {
 
     decltype(&curl_easy_init) easy_init;
     decltype(&curl_easy_cleanup) easy_cleanup;
+    decltype(&curl_easy_reset) easy_reset;
+    decltype(&curl_easy_perform) easy_perform;
     decltype(&curl_easy_setopt) easy_setopt;
     decltype(&curl_easy_getinfo) easy_getinfo;
     decltype(&curl_easy_strerror) easy_strerror;

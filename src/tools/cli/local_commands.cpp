@@ -152,7 +152,7 @@ int new_project(const std::filesystem::path& folder, Language language, bool jso
 }
 
 int list_inputs(const std::vector<std::filesystem::path>& data, const std::string& since) {
-    const WallTime from = parse_moment(since, std::chrono::floor<Duration>(std::chrono::system_clock::now()));
+    const WallTime from = parse_moment(since, local_now());
     if (const WallTime complete = list_logged_inputs(data, from, say_line); complete > from) {
         complain(fmt::format("the journals may lack inputs from before {}", time_text(complete)));
     }
@@ -174,7 +174,7 @@ int replay(const ReplayArguments& arguments, const std::filesystem::path& cluste
     forget_environment();  // As a node does.
     ReplayOptions options{
         .process = arguments.process, .json = json, .run_faults = arguments.run_faults, .say = say_line};
-    const WallTime now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+    const WallTime now = local_now();
     if (arguments.at) options.at = parse_moment(*arguments.at, now);
     if (arguments.since) options.since = parse_moment(*arguments.since, now);
     if (options.at && options.since > options.at) throw std::runtime_error("--since must not be later than --at");

@@ -11,12 +11,14 @@ WallTime parse_moment(const std::string& text, WallTime now) {
     using namespace std::chrono;
     std::smatch parts;
     const auto number = [&](std::size_t part) { return parts[part].length() == 0 ? 0 : std::stoi(parts[part]); };
-    if (std::regex_match(text, parts, std::regex(R"((\d{1,6})([smhd]))"))) {
+    static const std::regex ago(R"((\d{1,6})([smhd]))");
+    if (std::regex_match(text, parts, ago)) {
         const std::array<Duration, 4> units{1s, 1min, 1h, 24h};
         return now - number(1) * units.at(std::string_view("smhd").find(parts.str(2)));
     }
-    const std::regex full(R"((\d{4})-(\d\d)-(\d\d)[T ]([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d)(?:[.,](\d{1,9}))?)?)"
-                          R"((?:Z|([+-])([01]\d):?([0-5]\d)))");
+    static const std::regex full(
+        R"((\d{4})-(\d\d)-(\d\d)[T ]([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d)(?:[.,](\d{1,9}))?)?)"
+        R"((?:Z|([+-])([01]\d):?([0-5]\d)))");
     if (std::regex_match(text, parts, full)) {
         const year_month_day date = year(number(1)) / number(2) / number(3);
         const microseconds fraction(std::stoi((parts.str(7) + "000000").substr(0, 6)));
@@ -32,6 +34,11 @@ WallTime parse_moment(const std::string& text, WallTime now) {
 
 std::string moment_text(std::uint64_t milliseconds) {
     return fmt::format("{:%FT%T}Z", fmt::gmtime(static_cast<std::time_t>(milliseconds / 1000)));
+}
+
+std::string exact_moment_text(WallTime time) {
+    std::string text = moment_text(milliseconds_of(time));
+    return text.insert(text.size() - 1, fmt::format(".{:03}", milliseconds_of(time) % 1000));
 }
 
 }  // namespace tandem::cli

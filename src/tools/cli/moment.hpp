@@ -12,5 +12,20 @@ namespace tandem::cli {
 WallTime parse_moment(const std::string& text, WallTime now);
 
 std::string moment_text(std::uint64_t milliseconds);
+// To the millisecond.
+std::string exact_moment_text(WallTime time);
+
+// By this machine's clock.
+inline WallTime local_now() {
+    return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+}
+
+inline WallTime moment_at(std::uint64_t milliseconds) {
+    return WallTime(std::chrono::milliseconds(std::min(milliseconds, std::uint64_t{1} << 50U)));
+}
+
+inline std::uint64_t milliseconds_of(WallTime time) {
+    return static_cast<std::uint64_t>(time.time_since_epoch() / std::chrono::milliseconds(1));
+}
 
 }  // namespace tandem::cli

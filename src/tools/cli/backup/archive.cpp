@@ -7,12 +7,11 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
-#include <random>
 #include <set>
 
 #include "base/os/error.hpp"
 #include "module/stored_file.hpp"
-#include "protocol/cut_items.hpp"
+#include "tools/cli/stores/object_store.hpp"
 
 namespace tandem::cli {
 namespace {
@@ -26,7 +25,6 @@ constexpr std::size_t write_bytes = std::size_t{1} << 20U;
 // A pack of which a backup uses less than this share is not used again, so the folder cannot fill with dead items.
 constexpr std::uint64_t least_live_percent = 50;
 
-constexpr std::string_view marker_name = "tandem-backup";
 constexpr std::string_view manifest_name = "manifest";
 constexpr std::string_view packs_name = "packs";
 constexpr std::string_view modules_name = "modules";
@@ -36,11 +34,6 @@ struct ManifestFile {
     ByteView manifest;
     wire::Fixed64 checksum{};
 };
-
-wire::Fixed64 random_bits() {
-    std::random_device random;
-    return wire::Fixed64{std::uniform_int_distribution<std::uint64_t>()(random)};
-}
 
 }  // namespace
 
@@ -75,11 +68,20 @@ std::optional<Manifest> Archive::earlier_manifest() const {
     return manifest && manifest->ranges.size() == manifest->shards.size() ? manifest : std::nullopt;
 }
 
-Manifest Archive::manifest() const {
-    if (std::optional<Manifest> manifest = earlier_manifest()) return std::move(*manifest);
-    if (fs::exists(folder_ / manifest_name)) fail(folder_ / manifest_name);
-    const char* const problem = fs::exists(folder_ / marker_name) ? "an unfinished backup" : "no backup";
-    throw std::runtime_error(fmt::format("{} holds {}", folder_.string(), problem));
+std::optional<Manifest> Archive::manifest() const {
+    std::optional<Manifest> manifest = earlier_manifest();
+    if (!manifest && fs::exists(folder_ / manifest_name)) fail(folder_ / manifest_name);
+    return manifest;
+}
+
+Cut Archive::cut_of(const Manifest& manifest) const {
+    return {.id = hash64(wire::encode(manifest)),
+            .origin = manifest.origin,
+            .taken = manifest.taken,
+            .modules = manifest.modules,
+            .ranges = manifest.ranges,
+            .read_shard = [&](ShardId shard, const Cut::UseItem& use) { read(manifest.shards.at(shard), use); },
+            .read_module = std::bind_front(&Archive::module, this)};
 }
 
 bool Archive::read_extent(const Extent& extent, std::optional<os::File>& pack, std::string& bytes) const {
@@ -137,16 +139,7 @@ os::File Archive::open_for_reading() const {
 os::File Archive::open_for_writing() const {
     os::create_folder(folder_);
     os::File locked = lock(LOCK_EX, "a restore or another backup");
-    if (!fs::exists(folder_ / marker_name)) {
-        // A backup deletes files, so the folder must be Tandem's own. A disk's root has lost+found.
-        const auto is_foreign = [](const fs::directory_entry& entry) {
-            return entry.path().filename() != "lost+found";
-        };
-        if (std::any_of(fs::directory_iterator(folder_), fs::directory_iterator(), is_foreign)) {
-            throw std::runtime_error(fmt::format("{} is neither empty nor a backup", folder_.string()));
-        }
-        os::File(folder_ / marker_name, O_WRONLY | O_CREAT).sync();
-    }
+    claim_for_backups(*open_folder(folder_));
     os::create_folder(folder_ / packs_name);
     os::create_folder(folder_ / modules_name);
     // What unfinished backups have left would otherwise fill the disk, if that is why they failed.
@@ -191,7 +184,7 @@ void Archive::keep_only(const Manifest& manifest) const {
 }
 
 // It reads all that it may use again, so damage to the earlier backup is not passed on.
-ShardWriter::ShardWriter(const Archive& archive, const Extents& earlier) : archive_(archive), pack_(random_bits()) {
+ShardWriter::ShardWriter(const Archive& archive, const Extents& earlier) : archive_(archive), pack_{random_bits()} {
     constexpr std::size_t most_packs = 32;  // Reading keeps a shard's packs open.
     std::map<wire::Fixed64, std::uint64_t> live;
     for (const Extent& extent : earlier) live[extent.pack] += extent.size;

@@ -1,5 +1,7 @@
-// A backup's folder. Its manifest lists, for each shard, the runs of items that make up its stream, with the checksum
-// of each. The runs lie in *packs*, which never change once they are written. A later backup writes new packs for the
+// A folder's single backup. A bucket, and a backup that follows, have series instead (series/series.hpp).
+//
+// The manifest lists, for each shard, the runs of items that make up its stream, with the checksum of
+// each. The runs lie in *packs*, which never change once they are written. A later backup writes new packs for the
 // items that the earlier one lacks, and then replaces the manifest, so the folder always holds one whole backup.
 // Every function throws std::runtime_error, saying what is wrong.
 #pragma once
@@ -15,6 +17,7 @@
 #include "base/os/file.hpp"
 #include "base/running_hash.hpp"
 #include "base/wire.hpp"
+#include "tools/cli/backup/cut.hpp"
 
 namespace tandem::cli {
 
@@ -46,7 +49,10 @@ public:
     // Keeps backups out for as long as the result lasts, since they delete files. It writes nothing, and other readers
     // may share the folder.
     [[nodiscard]] os::File open_for_reading() const;
-    [[nodiscard]] Manifest manifest() const;
+    // Empty if there is none.
+    [[nodiscard]] std::optional<Manifest> manifest() const;
+    // It refers to this archive and to the manifest.
+    [[nodiscard]] Cut cut_of(const Manifest& manifest) const;
     // Calls `use` with each of the items, which it has checked.
     void read(const Extents& extents, const std::function<void(ByteView item)>& use) const;
     [[nodiscard]] std::string module(const std::string& name) const;

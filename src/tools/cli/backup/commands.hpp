@@ -11,8 +11,17 @@ struct ExportOptions {
     bool csv = false;
 };
 
-void backup(Session& session, const std::filesystem::path& folder);
-void restore(Session& session, const std::filesystem::path& folder);
+struct BackupOptions {
+    std::string place;  // A folder, or s3://BUCKET/PATH.
+    std::string endpoint;
+    bool follow = false;
+    std::uint64_t every_seconds = 5;
+    std::uint64_t keep_seconds = 0;  // Zero keeps every cut.
+    std::optional<std::string> at;   // For a restore.
+};
+
+void backup(Session& session, const BackupOptions& options);
+void restore(Session& session, const BackupOptions& options);
 void release(Session& session);
 void export_states(Session& session, const ExportOptions& options);
 

@@ -30,8 +30,9 @@ void Progress::advance(std::uint64_t by) {
     const std::lock_guard lock(mutex_);
     done_ += by;
     const Instant now = steady_now();
-    if (now - drawn_ < drawing_gap || !is_shown()) return;
+    if (now - drawn_ < drawing_gap) return;
     drawn_ = now;
+    if (!is_shown()) return;
     const double share =
         std::min(1.0, static_cast<double>(done_) / static_cast<double>(std::max<std::uint64_t>(total_, 1)));
     const double seconds = std::chrono::duration<double>(now - began_).count();

@@ -104,10 +104,8 @@ void add_token_commands(CommandLine& line, AdminArguments& given) {
                     "Each includes those before it. By default read, or send with --messages or --consumer")
         ->check(CLI::IsMember({"read", "send", "admin"}));
     create.add_option("--prefix", given.token.prefix, "Only processes whose names start so");
-    const std::map<std::string, std::uint64_t> seconds{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
-    create.add_option("--expires", given.token.expires_in_seconds, "How long it lasts, such as 90d, 12h, 30m or 45s")
-        ->transform(CLI::AsNumberWithUnit(seconds, CLI::AsNumberWithUnit::UNIT_REQUIRED).description(""))
-        ->type_name("TIME");
+    in_seconds(create.add_option("--expires", given.token.expires_in_seconds,
+                                 "How long it lasts, such as 90d, 12h, 30m or 45s"));
     create.add_option("--messages", given.token.messages, "It may send only these")
         ->type_name("NAME,...")
         ->allow_extra_args(false)

@@ -40,6 +40,12 @@ std::string check_fits_header(const std::string& name) {
     return "must not be empty, have a control character, or begin or end with a space";
 }
 
+CLI::Option* in_seconds(CLI::Option* option) {
+    const std::map<std::string, std::uint64_t> units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
+    return option->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description(""))
+        ->type_name("TIME");
+}
+
 CommandLine::CommandLine() {
     app_.set_version_flag("--version", "tandem " + std::string(program_version()));
     app_.require_subcommand(0, 1);

@@ -14,6 +14,8 @@ inline constexpr double most_seconds = 1e6;
 
 // A header loses the spaces around it and ends with its line, so two such names could pass for one.
 std::string check_fits_header(const std::string& name);
+// Has the option take a length of time, such as 90d or 45s.
+CLI::Option* in_seconds(CLI::Option* option);
 void add_process_name(CLI::App& command, std::string& name);
 
 class CommandLine {

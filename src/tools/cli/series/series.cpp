@@ -1,0 +1,127 @@
+#include "tools/cli/series/series.hpp"
+
+#include <fmt/format.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <set>
+
+#include "tools/cli/backup/cut.hpp"
+#include "tools/cli/moment.hpp"
+
+namespace tandem::cli {
+namespace {
+
+constexpr std::uint32_t series_format = 2;  // A folder's single backup has 1.
+constexpr int packing_level = 1;
+
+struct SealedObject {
+    std::uint32_t format = series_format;
+    wire::Fixed64 checksum{};
+    ByteView packed;
+};
+
+// Removes the digits and the letter after them. A name is checked by writing it again.
+std::uint64_t take_number(std::string_view& text, int base) {
+    std::uint64_t number = 0;
+    const char* const end = std::from_chars(text.begin(), text.end(), number, base).ptr;
+    text.remove_prefix(std::min(text.size(), static_cast<std::size_t>(end - text.begin()) + 1));
+    return number;
+}
+
+}  // namespace
+
+std::string Series::name() const {
+    return fmt::format("{}-{:016x}-{:016x}-{}", milliseconds_of(begun), origin, writer,
+                       kind == BackupKind::single ? "single" : "following");
+}
+
+std::string Series::cut_key(WallTime taken) const {
+    return fmt::format("{}cut-{}", data_folder_of(name()), milliseconds_of(taken));
+}
+
+std::string Series::pack_key(WallTime taken, std::uint64_t number) const {
+    return fmt::format("{}pack-{}-{}", data_folder_of(name()), milliseconds_of(taken), number);
+}
+
+std::string Series::module_key(const std::string& module) const {
+    return fmt::format("{}module-{}", data_folder_of(name()), module);
+}
+
+std::vector<Series> list_series(ObjectStore& store) {
+    std::vector<Series> all;
+    for (const ObjectStore::Entry& entry : store.list("series/", "")) {
+        std::string_view rest = entry.name;
+        const Series series{moment_at(take_number(rest, 10)), take_number(rest, 16), take_number(rest, 16),
+                            rest == "single" ? BackupKind::single : BackupKind::following};
+        if (series.name() == entry.name) all.push_back(series);
+    }
+    std::ranges::sort(all, {}, [](const Series& series) { return std::pair(series.begun, series.writer); });
+    return all;
+}
+
+std::vector<Series> list_series_of(ObjectStore& store, std::uint64_t origin) {
+    std::vector<Series> all = list_series(store);
+    if (std::ranges::count(all, origin, &Series::origin) != std::ssize(all)) throw AnotherClustersBackup(store.name());
+    return all;
+}
+
+std::vector<WallTime> list_cuts(ObjectStore& store, const Series& series) {
+    constexpr std::string_view start = "cut-";
+    const std::string folder = data_folder_of(series.name());
+    std::vector<WallTime> times;
+    for (const ObjectStore::Entry& entry : store.list(folder, start)) {
+        std::string_view rest = std::string_view(entry.name).substr(start.size());
+        const WallTime taken = moment_at(take_number(rest, 10));
+        if (series.cut_key(taken) == folder + entry.name) times.push_back(taken);
+    }
+    std::ranges::sort(times);
+    return times;
+}
+
+// The series of two writers can overlap, so the one that began last may not have the last cut.
+std::optional<CutInSeries> find_cut(ObjectStore& store, const std::vector<Series>& all, WallTime at) {
+    std::optional<CutInSeries> best;
+    std::set<std::uint64_t> searched_writers;
+    for (auto series = all.rbegin(); series != all.rend(); ++series) {
+        if (best && series->begun + longest_series < best->taken) break;
+        if (series->begun > at || searched_writers.contains(series->writer)) continue;
+        const std::vector<WallTime> times = list_cuts(store, *series);
+        const auto later = std::ranges::upper_bound(times, at);
+        if (later == times.begin()) continue;
+        searched_writers.insert(series->writer);
+        if (!best || *std::prev(later) > best->taken) best = {*series, *std::prev(later)};
+    }
+    return best;
+}
+
+std::uint64_t put_sealed(ObjectStore& store, const std::string& key, ByteView content) {
+    Buffer packed;
+    const std::size_t room = ZSTD_compressBound(content.size());
+    const std::size_t size = ZSTD_compress(packed.reserve(room), room, content.data(), content.size(), packing_level);
+    if (ZSTD_isError(size) != 0) throw std::runtime_error(ZSTD_getErrorName(size));
+    packed.grow(size);
+    const std::string object =
+        wire::encode(SealedObject{series_format, wire::Fixed64{hash64(packed.view(), hash64(key))}, packed.view()});
+    store.put(key, object);
+    return object.size();
+}
+
+std::optional<std::string> get_sealed(ObjectStore& store, const std::string& key) {
+    const std::string object = store.get(key).value_or("");
+    const auto sealed = wire::decode<SealedObject>(object);
+    if (!sealed || sealed->checksum != wire::Fixed64{hash64(sealed->packed, hash64(key))}) return std::nullopt;
+    if (sealed->format != series_format) {
+        throw std::runtime_error(fmt::format("the backup in {} is of format {}, and this version reads format {}",
+                                             store.name(), sealed->format, series_format));
+    }
+    const ByteView packed = sealed->packed;
+    const std::uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
+    if (size / ZSTD_BLOCKSIZE_MAX > packed.size()) return std::nullopt;  // Each block takes some bytes.
+    std::string content(size, '\0');
+    if (ZSTD_decompress(content.data(), size, packed.data(), packed.size()) != size) return std::nullopt;
+    return content;
+}
+
+}  // namespace tandem::cli

@@ -1,0 +1,71 @@
+// How cuts lie in a store. A *series* is a whole cut, and then cuts that each hold only what differs from the one
+// before. A series has one writer and shares nothing with another, so writers need no lock, and a series is deleted as
+// a whole. journal/following-backups.md has the reasons.
+//
+//   series/NAME            Empty. The series may be used only while this is there.
+//   data/NAME/cut-TIME     A StoredCut. It is written last, and so makes its cut exist.
+//   data/NAME/pack-TIME-N  The bytes that a cut adds, in runs of `pack_bytes`.
+//   data/NAME/module-HASH
+//   pins/NAME+...          See pruning.hpp.
+//
+// Every function throws std::runtime_error, saying what is wrong.
+#pragma once
+
+#include "base/layout.hpp"
+#include "tools/cli/series/difference.hpp"
+#include "tools/cli/stores/object_store.hpp"
+
+namespace tandem::cli {
+
+inline constexpr std::size_t pack_bytes = std::size_t{8} << 20U;
+// No cut is later than this after its series began, which bounds a restore's work and the search for a cut.
+inline constexpr Duration longest_series = std::chrono::hours(24);
+
+// Each kind of backup deletes only its own kind.
+enum class BackupKind : std::uint8_t { single, following };
+
+struct Series {
+    WallTime begun;
+    std::uint64_t origin = 0;  // The cluster's.
+    std::uint64_t writer = 0;  // Drawn by the command, which writes one series after another.
+    BackupKind kind = BackupKind::single;
+
+    [[nodiscard]] std::string name() const;
+    [[nodiscard]] std::string key() const { return "series/" + name(); }
+    [[nodiscard]] std::string cut_key(WallTime taken) const;
+    [[nodiscard]] std::string pack_key(WallTime taken, std::uint64_t number) const;
+    [[nodiscard]] std::string module_key(const std::string& module) const;
+};
+
+inline std::string data_folder_of(const std::string& series_name) {
+    return "data/" + series_name + '/';
+}
+
+struct StoredCut {
+    std::optional<WallTime> earlier;  // The cut that it builds on. One whose writing seemed to fail may lie between.
+    std::vector<std::string> modules;
+    std::vector<Range> ranges;
+    std::vector<StreamRecipe> shards;
+    std::uint64_t packs = 0;
+    std::string last_pack;  // A small one lies here, so that most cuts take one request.
+};
+
+struct CutInSeries {
+    Series series;
+    WallTime taken;  // In whole milliseconds.
+};
+
+// These three give the oldest first.
+std::vector<Series> list_series(ObjectStore& store);
+// Throws AnotherClustersBackup unless all are of that cluster.
+std::vector<Series> list_series_of(ObjectStore& store, std::uint64_t origin);
+std::vector<WallTime> list_cuts(ObjectStore& store, const Series& series);
+// The last that was taken at or before that time.
+std::optional<CutInSeries> find_cut(ObjectStore& store, const std::vector<Series>& all, WallTime at);
+
+// An object in `data` is compressed, and has a checksum that covers its key too. Returns the bytes that were stored.
+std::uint64_t put_sealed(ObjectStore& store, const std::string& key, ByteView content);
+// Empty if it is missing or damaged.
+std::optional<std::string> get_sealed(ObjectStore& store, const std::string& key);
+
+}  // namespace tandem::cli

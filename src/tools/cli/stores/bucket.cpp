@@ -1,0 +1,248 @@
+#include "tools/cli/stores/bucket.hpp"
+
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
+#include <boost/property_tree/xml_parser.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <csignal>
+#include <sstream>
+
+#include "gateway/outside/curl_library.hpp"
+#include "tools/cli/backup/threads.hpp"
+#include "tools/cli/moment.hpp"
+
+namespace tandem::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using Xml = boost::property_tree::ptree;
+
+// Empty if it is malformed.
+Xml parse_xml(const std::string& text) {
+    try {
+        Xml xml;
+        std::istringstream stream(text);
+        boost::property_tree::read_xml(stream, xml);
+        return xml;
+    } catch (const boost::property_tree::ptree_error&) {
+        return {};
+    }
+}
+
+std::string sha256_text(ByteView bytes) {
+    std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+    ::SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
+    return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+// It becomes part of a host's name, and must not be able to end that.
+bool is_plain_word(std::string_view word) {
+    return !word.empty() && std::ranges::all_of(word, boost::urls::unreserved_chars);
+}
+
+struct BucketAnswer {
+    CURLcode code = CURLE_OK;
+    long status = 0;
+    std::string body;
+
+    [[nodiscard]] bool is_ok() const { return code == CURLE_OK && status / 100 == 2; }
+    [[nodiscard]] std::string error(const char* part) const {
+        return parse_xml(body).get(std::string("Error.") + part, "");
+    }
+    [[nodiscard]] bool lacks_the_key() const {
+        return code == CURLE_OK && status == 404 && error("Code") == "NoSuchKey";
+    }
+    [[nodiscard]] bool is_worth_repeating() const {
+        if (code == CURLE_OK)
+            return status == 408 || status == 429 || status >= 500 ||
+                   (status == 400 && error("Code") == "RequestTimeout");
+        return code != CURLE_PEER_FAILED_VERIFICATION && code != CURLE_SSL_CACERT_BADFILE &&
+               code != CURLE_URL_MALFORMAT;
+    }
+};
+
+class Bucket final : public ObjectStore {
+public:
+    Bucket(BucketAccess access, Duration patience) : access_(std::move(access)), patience_(patience) {}
+
+    [[nodiscard]] std::string name() const override { return access_.place; }
+
+    void put(const std::string& key, ByteView bytes) override {
+        require_ok(ask("PUT", path_of(key), bytes), "write to");
+    }
+
+    std::optional<std::string> get(const std::string& key) override {
+        BucketAnswer answer = ask("GET", path_of(key));
+        if (answer.lacks_the_key()) return std::nullopt;
+        require_ok(answer, "read from");
+        return std::move(answer.body);
+    }
+
+    std::vector<Entry> list(const std::string& folder, std::string_view start) override {
+        const std::string above = access_.prefix + folder;
+        const auto encoded = [](const std::string& text) { return encode(text, boost::urls::unreserved_chars); };
+        std::vector<Entry> entries;
+        for (std::string page;;) {
+            // Before its version 8.3, libcurl signs a query as it is, so this one is in the order that S3 signs.
+            const BucketAnswer answer = ask("GET", fmt::format("/?{}delimiter=%2F&list-type=2&prefix={}", page,
+                                                               encoded(above + std::string(start))));
+            require_ok(answer, "list");
+            const Xml listing = parse_xml(answer.body).get_child("ListBucketResult", {});
+            if (listing.empty()) throw std::runtime_error(access_.url + " does not answer as a bucket does");
+            add_entries(listing, above, entries);
+            if (listing.get("IsTruncated", "") != "true") return entries;
+            page = "continuation-token=" + encoded(listing.get<std::string>("NextContinuationToken")) + "&";
+        }
+    }
+
+    void remove(const std::string& key) override {
+        if (const BucketAnswer answer = ask("DELETE", path_of(key)); !answer.lacks_the_key())
+            require_ok(answer, "delete from");
+    }
+
+private:
+    static std::string encode(const std::string& text, const auto& letters) {
+        return boost::urls::encode(text, letters);
+    }
+
+    static void add_entries(const Xml& listing, const std::string& above, std::vector<Entry>& entries) {
+        for (const auto& [tag, part] : listing) {
+            const bool is_object = tag == "Contents";
+            if (!is_object && tag != "CommonPrefixes") continue;
+            auto key = part.get<std::string>(is_object ? "Key" : "Prefix");
+            if (key.ends_with('/')) key.pop_back();
+            if (!key.starts_with(above)) continue;  // A console makes an empty object for the folder itself.
+            entries.push_back({key.substr(above.size()),
+                               is_object ? parse_moment(part.get<std::string>("LastModified"), {}) : WallTime{}});
+        }
+    }
+
+    static std::size_t take_body(char* bytes, std::size_t /*one*/, std::size_t count, void* body) {
+        static_cast<std::string*>(body)->append(bytes, count);
+        return count;
+    }
+
+    [[nodiscard]] std::string path_of(const std::string& key) const {
+        return '/' + encode(access_.prefix + key, boost::urls::unreserved_chars + '/');
+    }
+
+    void require_ok(const BucketAnswer& answer, std::string_view deed) const {
+        if (answer.is_ok()) return;
+        std::string why = answer.code != CURLE_OK ? fmt::format("{}: {}", access_.url, curl_.easy_strerror(answer.code))
+                                                  : fmt::format("the store answered {} {}: {}", answer.status,
+                                                                answer.error("Code"), answer.error("Message"));
+        if (answer.status / 100 == 3)
+            why += fmt::format(" Is the bucket in {}? If not, set AWS_REGION", access_.region);
+        throw std::runtime_error(fmt::format("cannot {} {}: {}", deed, name(), why));
+    }
+
+    BucketAnswer ask(const char* method, const std::string& target, std::optional<ByteView> body = std::nullopt) {
+        const Instant deadline = steady_now() + patience_;
+        for (Duration pause = 50ms;; pause = std::min<Duration>(2 * pause, 1s)) {
+            BucketAnswer answer = ask_once(method, target, body);
+            if (!answer.is_worth_repeating() || steady_now() + pause > deadline) return answer;
+            std::this_thread::sleep_for(pause);
+        }
+    }
+
+    BucketAnswer ask_once(const char* method, const std::string& target, std::optional<ByteView> body) {
+        // The store checks this hash, so it takes no object that was changed or cut short on its way.
+        std::vector<std::string> lines{"x-amz-content-sha256: " + sha256_text(body.value_or(""))};
+        if (body) lines.emplace_back("Content-Type: application/octet-stream");
+        if (!access_.session_token.empty()) lines.push_back("x-amz-security-token: " + access_.session_token);
+        std::vector<curl_slist> headers(lines.size());
+        for (std::size_t place = 0; place < lines.size(); ++place)
+            headers[place] = {lines[place].data(), place + 1 < lines.size() ? &headers[place + 1] : nullptr};
+
+        BucketAnswer answer;
+        const std::shared_ptr<CURL> handle = handles_.borrow();
+        const auto set = [&](CURLoption option, auto value) { curl_.easy_setopt(handle.get(), option, value); };
+        curl_.easy_reset(handle.get());  // It keeps its connection.
+        set(CURLOPT_URL, (access_.url + target).c_str());
+        set(CURLOPT_CUSTOMREQUEST, method);
+        set(CURLOPT_HTTPHEADER, headers.data());
+        set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", access_.region).c_str());
+        set(CURLOPT_USERNAME, access_.key_id.c_str());
+        set(CURLOPT_PASSWORD, access_.secret.c_str());
+        set(CURLOPT_USERAGENT, "tandem");
+        set(CURLOPT_NOSIGNAL, 1L);
+        set(CURLOPT_CONNECTTIMEOUT, 5L);
+        set(CURLOPT_LOW_SPEED_LIMIT, 1L);  // A request that moves nothing for 10 s is made again.
+        set(CURLOPT_LOW_SPEED_TIME, 10L);
+        set(CURLOPT_WRITEFUNCTION, &take_body);
+        set(CURLOPT_WRITEDATA, &answer.body);
+        if (!access_.ca_file.empty()) set(CURLOPT_CAINFO, access_.ca_file.c_str());
+        if (body) {
+            set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body->size()));
+            set(CURLOPT_POSTFIELDS, body->empty() ? "" : body->data());
+        }
+        answer.code = curl_.easy_perform(handle.get());
+        curl_.easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &answer.status);
+        return answer;
+    }
+
+    const BucketAccess access_;
+    const Duration patience_;
+    const gateway::CurlLibrary& curl_ = gateway::CurlLibrary::get();
+    ConnectionPool<CURL> handles_{[this] { return std::shared_ptr<CURL>(curl_.easy_init(), curl_.easy_cleanup); }};
+};
+
+}  // namespace
+
+BucketAccess bucket_access(const std::string& place, std::string endpoint,
+                           const std::function<std::string(const char*)>& variable) {
+    const auto either = [&](const char* first, const char* second) {
+        return variable(variable(first).empty() ? second : first);
+    };
+    std::string path = place.substr(std::string_view("s3://").size());
+    if (!path.ends_with('/')) path += '/';
+    const std::string bucket = path.substr(0, path.find('/'));
+    const auto has = [&](const char* part) { return ('/' + path).find(part) != std::string::npos; };
+    if (!is_plain_word(bucket) || has("//") || has("/./") || has("/../"))
+        throw std::runtime_error(place + " is not of the form s3://BUCKET/PATH");
+
+    BucketAccess access{.place = place,
+                        .prefix = path.substr(bucket.size() + 1),
+                        .region = either("AWS_REGION", "AWS_DEFAULT_REGION"),
+                        .key_id = variable("AWS_ACCESS_KEY_ID"),
+                        .secret = variable("AWS_SECRET_ACCESS_KEY"),
+                        .session_token = variable("AWS_SESSION_TOKEN"),
+                        .ca_file = variable("AWS_CA_BUNDLE")};
+    if (access.key_id.empty() || access.secret.empty())
+        throw std::runtime_error("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to reach " + place);
+    if (access.region.empty()) access.region = "us-east-1";
+    if (!is_plain_word(access.region)) throw std::runtime_error(access.region + " is no region");
+
+    if (endpoint.empty()) endpoint = either("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");
+    while (endpoint.ends_with('/')) endpoint.pop_back();
+    if (endpoint.starts_with("https://") || endpoint.starts_with("http://")) {
+        access.url = endpoint + '/' + bucket;
+    } else if (!endpoint.empty()) {
+        throw std::runtime_error("the endpoint " + endpoint + " must begin with https:// or http://");
+    } else if (bucket.find('.') != std::string::npos) {  // Amazon's certificate does not cover such a host.
+        access.url = fmt::format("https://s3.{}.amazonaws.com/{}", access.region, bucket);
+    } else {
+        access.url = fmt::format("https://{}.s3.{}.amazonaws.com", bucket, access.region);
+    }
+    return access;
+}
+
+std::unique_ptr<ObjectStore> open_bucket(BucketAccess access, Duration patience) {
+    std::signal(SIGPIPE, SIG_IGN);  // OpenSSL raises it if the store hangs up.
+    return std::make_unique<Bucket>(std::move(access), patience);
+}
+
+std::unique_ptr<ObjectStore> open_place(const std::string& place, const std::string& endpoint, Duration patience) {
+    const auto variable = [](const char* name) -> std::string {
+        const char* const value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets one.
+        return value != nullptr ? value : "";
+    };
+    if (names_a_bucket(place)) return open_bucket(bucket_access(place, endpoint, variable), patience);
+    if (!endpoint.empty())
+        throw std::runtime_error("--endpoint is for s3://BUCKET/PATH, but " + place + " is a folder");
+    return open_folder(place);
+}
+
+}  // namespace tandem::cli

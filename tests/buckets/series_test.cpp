@@ -1,0 +1,313 @@
+// Series of cuts in a store that fails, and in which other commands are at work.
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "module/module_file.hpp"
+#include "tools/cli/series/fetch.hpp"
+#include "tools/cli/series/series_writer.hpp"
+
+namespace tandem::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using enum BackupKind;
+
+class MemoryStore final : public ObjectStore {
+public:
+    [[nodiscard]] std::string name() const override { return "the store"; }
+
+    void put(const std::string& key, ByteView bytes) override {
+        step("put " + key, [&] { objects[key] = {std::string(bytes), now}; });
+    }
+    std::optional<std::string> get(const std::string& key) override {
+        std::optional<std::string> bytes;
+        step("get " + key, [&] { bytes = objects.contains(key) ? std::optional(objects[key].first) : std::nullopt; });
+        return bytes;
+    }
+    std::vector<Entry> list(const std::string& folder, std::string_view start) override {
+        std::vector<Entry> entries;
+        step("list " + folder, [&] {
+            for (const auto& [key, object] : objects) {
+                if (!key.starts_with(folder + std::string(start))) continue;
+                const std::string name = key.substr(0, key.find('/', folder.size())).substr(folder.size());
+                if (entries.empty() || entries.back().name != name) entries.push_back({name, object.second});
+            }
+        });
+        return entries;
+    }
+    void remove(const std::string& key) override {
+        step("remove " + key, [&] { objects.erase(key); });
+    }
+
+    std::map<std::string, std::pair<std::string, WallTime>> objects;
+    WallTime now = WallTime(500'000h);
+    // It is called before each request with "put KEY" or the like, and afterwards with "after put KEY".
+    std::function<void(const std::string&)> meddle = [](const std::string& /*step*/) {};
+
+private:
+    void step(const std::string& what, const std::function<void()>& work) {
+        meddle(what);
+        {
+            const std::lock_guard lock(mutex_);
+            work();
+        }
+        meddle("after " + what);
+    }
+
+    std::mutex mutex_;
+};
+
+class SeriesOfCuts : public testing::Test {
+protected:
+    using State = std::vector<std::vector<std::string>>;  // The contents of each shard's items.
+
+    SeriesOfCuts() {
+        for (auto& shard : state) {
+            for (int item = 0; item < 100; ++item) shard.push_back(noise(random() % 2000));
+        }
+    }
+
+    std::string noise(std::size_t size) {
+        std::string bytes(size, '\0');
+        std::ranges::generate(bytes, [&] { return static_cast<char>(random()); });
+        return bytes;
+    }
+
+    void change_a_little() {
+        for (auto& shard : state) {
+            const auto any = [&] { return shard.begin() + static_cast<std::ptrdiff_t>(random() % shard.size()); };
+            shard.insert(any(), noise(random() % 2000));
+            shard.erase(any());
+            std::iter_swap(any(), any());
+            std::string& item = *any();
+            item.insert(item.size() / 2, noise(3));
+        }
+    }
+
+    // Five seconds later. `offered` has it, whether or not this throws.
+    AddedCut add(SeriesWriter& writer, std::uint64_t origin = 1) {
+        offered[store.now += 5s] = state;
+        const auto read_shard = [&](ShardId shard, const Cut::UseItem& use) {
+            for (const std::string& item : state[shard]) use(wire::encode(item));
+        };
+        return writer.add({.origin = origin,
+                           .taken = store.now - clock_error,
+                           .modules = {module_hash("code")},
+                           .ranges = std::vector<Range>(state.size()),
+                           .read_shard = read_shard,
+                           .read_module = [](const std::string& /*name*/) { return "code"; }});
+    }
+
+    std::optional<CutInSeries> find(WallTime at) { return find_cut(store, list_series(store), at); }
+
+    // Empty if there is no such cut.
+    State restored(WallTime at = WallTime::max()) {
+        const std::optional<CutInSeries> found = find(at);
+        if (!found) return {};
+        const Cut cut = fetch_cut(store, *found);
+        EXPECT_EQ(cut.read_module(cut.modules.at(0)), "code");
+        State got(cut.ranges.size());
+        for (ShardId shard = 0; shard < got.size(); ++shard)
+            cut.read_shard(shard, [&](ByteView item) { got[shard].push_back(wire::Reader(item).get<std::string>()); });
+        return got;
+    }
+
+    // Runs `deed` at the first step that begins so.
+    void at_step(const std::string& start, const std::function<void()>& deed) {
+        has_meddled = false;
+        store.meddle = [this, start, deed](const std::string& step) {
+            if (step.starts_with(start) && !has_meddled.exchange(true)) deed();
+        };
+    }
+
+    std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+    MemoryStore store;
+    State state = State(3);
+    std::map<WallTime, State> offered;
+    Duration clock_error{};
+    std::atomic<bool> has_meddled = false;
+};
+
+TEST_F(SeriesOfCuts, GivesBackEachCutThroughChangesAndSplits) {
+    SeriesWriter writer(store, following, 400s);
+    for (int cut = 0; cut < 100; ++cut) {
+        if (cut % 30 == 29) state.push_back(state.front());
+        change_a_little();
+        add(writer);
+    }
+    EXPECT_EQ(list_series(store).size(), 2);
+    for (const auto& [taken, then] : offered) ASSERT_TRUE(restored(taken + 4999ms) == then);
+    EXPECT_TRUE(restored(offered.begin()->first) == offered.begin()->second);
+    EXPECT_FALSE(find(offered.begin()->first - 1ms));
+}
+
+TEST_F(SeriesOfCuts, AddsLittleForAChangeInALargeStateAndNothingForOneThatRepeatsItself) {
+    state[0][0] = noise(2 * pack_bytes + 2'000'000);
+    for (std::string& item : state[1]) item += std::string(100'000, '\0');
+    SeriesWriter writer(store, following);
+    EXPECT_GT(add(writer).added_bytes, 2 * pack_bytes);
+    EXPECT_LT(add(writer).added_bytes, 200);
+    state[0][0].erase(0, 100).insert(pack_bytes, "new").append("newer");
+    EXPECT_LT(add(writer).added_bytes, 10'000);
+    EXPECT_TRUE(restored() == state);
+}
+
+// A request may take effect though it seems to fail. Later ones fail too if the command has died.
+TEST_F(SeriesOfCuts, HasOnlyWholeCutsAndEveryConfirmedOneWhicheverRequestFails) {
+    for (const bool dies : {false, true}) {
+        std::atomic<int> steps = 1;
+        for (int failing = 0; failing < steps; ++failing) {
+            store.objects.clear();
+            steps = 0;
+            store.meddle = [&](const std::string& /*step*/) {
+                if (const int step = steps++; dies ? step >= failing : step == failing)
+                    throw std::runtime_error("lost");
+            };
+            std::optional<SeriesWriter> writer(std::in_place, store, following, 15s);
+            WallTime confirmed;
+            for (int cut = 0; cut < 6; ++cut) try {
+                    change_a_little();
+                    confirmed = add(*writer).taken;
+                    prune(store, following, confirmed - 5s);
+                } catch (const std::runtime_error& error) {
+                    ASSERT_STREQ(error.what(), "lost");
+                }
+            writer.reset();
+            store.meddle = [](const std::string& /*step*/) {};
+            ASSERT_GE(find(WallTime::max()).value_or(CutInSeries{}).taken, confirmed);
+            for (const Series& series : list_series(store)) {
+                for (const WallTime taken : list_cuts(store, series)) ASSERT_TRUE(restored(taken) == offered.at(taken));
+            }
+            offered.clear();
+        }
+    }
+}
+
+TEST_F(SeriesOfCuts, IsRefusedIfAnObjectThatItNeedsIsMissingDamagedOrMisplaced) {
+    state[0][0] = noise(2'000'000);
+    SeriesWriter writer(store, following);
+    for (int cut = 0; cut < 3; ++cut) {
+        state[1].push_back(noise(10));
+        add(writer);
+    }
+    const auto sound = store.objects;
+    const auto is_refused = testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("missing or damaged"));
+    std::string another;
+    for (const auto& [key, object] : sound) {
+        if (!key.starts_with("data/")) continue;
+        std::string flipped = object.first;
+        flipped[flipped.size() / 2] ^= 1;
+        for (const std::string& bytes : {flipped, object.first.substr(0, flipped.size() / 2), another}) {
+            store.objects[key].first = bytes;
+            EXPECT_THAT([&] { restored(); }, is_refused) << key;
+        }
+        store.objects.erase(key);
+        if (key != list_series(store).front().cut_key(store.now)) {
+            EXPECT_THAT([&] { restored(); }, is_refused) << key;
+        }
+        store.objects[key] = object;
+        another = object.first;
+    }
+    EXPECT_TRUE(restored() == state);
+}
+
+TEST_F(SeriesOfCuts, IsPrunedOnlyWhenNoTimeThatIsKeptNeedsIt) {
+    {
+        SeriesWriter nightly(store, single);
+        add(nightly);
+    }
+    SeriesWriter writer(store, following, 20s);
+    for (int cut = 0; cut < 40; ++cut) {
+        change_a_little();
+        add(writer);
+        prune(store, following, store.now - 22s);
+        ASSERT_TRUE(cut < 5 || restored(store.now - 22s) == offered.at(store.now - 25s));
+        ASSERT_LE(store.list("data/", "").size(), 4);
+    }
+    EXPECT_TRUE(restored(offered.begin()->first) == offered.begin()->second);
+}
+
+TEST_F(SeriesOfCuts, IsNotPrunedWhileARestoreReadsIt) {
+    SeriesWriter writer(store, following, 5s);
+    const WallTime first = add(writer).taken;
+    change_a_little();
+    add(writer);
+    at_step("get data/", [&] { prune(store, following, store.now); });
+    EXPECT_TRUE(restored(first) == offered.at(first));
+    EXPECT_TRUE(has_meddled);
+
+    // This restore pins the series after the pruning has first looked for pins.
+    const Series old = list_series(store).front();
+    std::optional<Pin> pin;
+    at_step("remove series/", [&] { pin.emplace(store, old, 1h); });
+    prune(store, following, store.now);
+    EXPECT_TRUE(pin && restored(first) == offered.at(first));
+
+    store.now += 1h;  // As if that restore had died.
+    add(writer);
+    prune(store, following, store.now);
+    EXPECT_EQ(store.list("data/", "").size(), 1);
+    EXPECT_EQ(store.list("pins/", "").size(), 1);
+}
+
+TEST_F(SeriesOfCuts, LeavesNothingOfAFirstCutOrOfADeletionThatBrokeOff) {
+    state[0][0] = noise(2'000'000);
+    {
+        SeriesWriter dying(store, single);
+        store.meddle = [](const std::string& step) {
+            if (step.starts_with("put") && step.find("/cut-") != std::string::npos) throw std::runtime_error("lost");
+        };
+        EXPECT_THROW(add(dying), std::runtime_error);
+    }
+    at_step("none", {});
+    SeriesWriter writer(store, following, 5s);
+    add(writer);
+    EXPECT_EQ(store.list("data/", "").size(), 1);
+    add(writer);
+    at_step("remove data/", [] { throw std::runtime_error("lost"); });
+    EXPECT_THROW(prune(store, following, store.now), std::runtime_error);
+    prune(store, following, store.now);
+    EXPECT_EQ(store.list("data/", "").size(), 1);
+}
+
+TEST_F(SeriesOfCuts, MayHaveASecondWriterButOnlyOfTheSameCluster) {
+    SeriesWriter first(store, following);
+    SeriesWriter second(store, following);
+    for (SeriesWriter* writer : {&first, &second, &first, &second, &first}) {
+        change_a_little();
+        add(*writer);
+        prune(store, following, store.now);
+        EXPECT_TRUE(restored() == state);
+    }
+    SeriesWriter stranger(store, following);
+    EXPECT_THROW(add(stranger, 2), AnotherClustersBackup);
+    EXPECT_EQ(list_series(store).size(), 2);
+}
+
+TEST_F(SeriesOfCuts, ThatWasPrunedWhileItsWriterWasPausedTakesNoMoreCuts) {
+    SeriesWriter paused(store, following);
+    add(paused);
+    store.now += 10min;
+    SeriesWriter other(store, following);
+    add(other);
+    prune(store, following, store.now);
+    change_a_little();
+    EXPECT_THROW(add(paused), std::runtime_error);
+    add(paused);
+    EXPECT_TRUE(restored() == state);
+}
+
+TEST_F(SeriesOfCuts, EndsWithItsNewestCutThoughTheClockGoesBack) {
+    SeriesWriter first(store, following);
+    SeriesWriter restarted(store, following);
+    for (SeriesWriter* writer : {&first, &first, &restarted}) {
+        change_a_little();
+        add(*writer);
+        EXPECT_TRUE(restored() == state);
+        clock_error += 100h;
+    }
+}
+
+}  // namespace
+}  // namespace tandem::cli
