@@ -59,7 +59,7 @@ struct Process {
     TypeId state = 0;
     std::vector<Message> accepts;
     std::vector<TypeId> upgrades_from;  // Earlier states that the process has a hook for.
-    // The output keeps at least this much. Zero leaves it to the cluster's default.
+    // The output keeps at least this much. So it does the cluster's default, but for remark::counts_records.
     std::uint64_t keep_output_seconds = 0;
     std::uint64_t keep_output_records = 0;
 };
@@ -121,6 +121,8 @@ inline constexpr std::string_view service_reply = "service reply";
 // The process `initial` has a handler for tandem::Undelivered together with this purpose.
 inline constexpr std::string_view refusal_ends_ask = "refusal ends ask";
 inline constexpr std::string_view reads_caller = "reads caller";  // Some handler does. The type means nothing.
+// The process `initial` keeps just its `keep_output_records`. Before 0.6.0, a number under the default meant nothing.
+inline constexpr std::string_view counts_records = "counts records";
 }  // namespace remark
 
 struct Module {

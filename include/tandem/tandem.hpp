@@ -35,9 +35,10 @@ public:
         return *this;
     }
 
-    // Keeps more than the default 1,000 latest records, whatever their age.
+    // Keeps so many of the latest records whatever their age, in place of the default 1,000. It may be zero.
     ProcessOptions& keep_output_records(std::uint64_t count) {
         process_.description.keep_output_records = count;
+        describer_.remark(description::remark::counts_records, process_.description.state, process_.description.name);
         return *this;
     }
 

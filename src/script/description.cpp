@@ -180,6 +180,7 @@ private:
         const ProcessPlan& plan = *its_class.plan;
         description::Process process{plan.name, first_ + plan.state, {}, {}, plan.keep_output_seconds};
         process.keep_output_records = plan.keep_output_records.value_or(0);
+        if (plan.keep_output_records) note(remark::counts_records, plan.state, plan.name);
         description::Rules rules;
         const auto accept = [&](TypeId type) {
             process.accepts.push_back(message(type));

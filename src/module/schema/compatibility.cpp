@@ -245,7 +245,7 @@ std::vector<std::string> list_changes(const Schema& running, const Schema& next)
             list_differences(differences(running, earlier.state, next, process.state, {}, Edition::current), lines);
         }
         if (process.keep_output_seconds < earlier.keep_output_seconds ||
-            process.keep_output_records < earlier.keep_output_records) {
+            next.kept_records(process) < running.kept_records(earlier)) {
             lines.push_back(fmt::format("\"{}\" keeps less of its output", process.name));
         }
         list_message_changes(running, earlier, next, process, lines);

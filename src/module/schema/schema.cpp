@@ -242,6 +242,13 @@ const Service* Schema::find_service(std::string_view name, std::string_view requ
     return found == services_.end() ? nullptr : &*found;
 }
 
+std::uint64_t Schema::kept_records(const Process& process) const {
+    const bool is_exact = std::ranges::any_of(remarks(), [&](const description::Part& remark) {
+        return remark.name == description::remark::counts_records && remark.initial == process.name;
+    });
+    return is_exact ? process.keep_output_records : std::max(process.keep_output_records, usual_kept_records);
+}
+
 bool Schema::may_fail_to_load(const Process& process) const {
     return std::ranges::none_of(remarks(), [&](const description::Part& remark) {
         return remark.type == process.state && remark.name == description::remark::always_loads;

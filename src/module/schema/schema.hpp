@@ -87,6 +87,10 @@ public:
     // Whether a service's refusal ends an ask of the process that has the purpose of this name.
     [[nodiscard]] bool refusal_ends_ask(const Process& process, std::string_view purpose) const;
 
+    // How many of its latest records the process keeps, whatever their age.
+    [[nodiscard]] std::uint64_t kept_records(const Process& process) const;
+    static constexpr std::uint64_t usual_kept_records = 1000;
+
     // Whether loading the process's state may run its author's code. Of a module from before 0.6.0, any may.
     [[nodiscard]] bool may_fail_to_load(const Process& process) const;
 

@@ -11,10 +11,12 @@
 namespace tandem::runtime {
 namespace {
 
-Retention retention_of(const schema::Process& process) {
+static_assert(limits::output_records == schema::Schema::usual_kept_records);
+
+Retention retention_of(const schema::Schema& schema, const schema::Process& process) {
     constexpr std::uint64_t century_seconds = 100ULL * 365 * 24 * 3600;  // Keeps the arithmetic on times in range.
     const Duration age = std::chrono::seconds(std::min(process.keep_output_seconds, century_seconds));
-    return {std::max(age, limits::output_age), std::max(process.keep_output_records, limits::output_records)};
+    return {std::max(age, limits::output_age), schema.kept_records(process)};
 }
 
 bool always_converts(const ProcessType& earlier, const ProcessType& later) {
@@ -52,7 +54,7 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
                                     module_->may_arrive_changed(message.type), message.name});
         }
         type.accepts_before = starts_in(type.accepts, [](const auto& accepted) { return accepted.fingerprint; });
-        type.retention = retention_of(process);
+        type.retention = retention_of(schema(), process);
         type.program = this;
         type.description = &process;
         type.rules = &schema().rules(process);

@@ -56,7 +56,7 @@ void expire(ShardState& shard, const Process& process) {
     }
     if (process.has_log() && !process.is_alive()) return expire_ended_log(shard, process);
     if (!process.output) return;
-    const Retention retention = shard.retention_of(process.name);
+    const Retention retention = shard.retention_of(process.name).under(shard.protocol);
     if (process.output->log.has_expired(shard.served(), retention)) {
         shard.processes.at(process.place).output->log.trim(shard.served(), retention);
     }

@@ -40,11 +40,18 @@ std::uint64_t OutputLog::end_offset() const {
     return blocks_.empty() ? 0 : blocks_.front().offset + records_.size();
 }
 
-bool OutputLog::needs_new_block() const {
+bool OutputLog::needs_new_block(WallTime now, const Retention& retention) const {
     constexpr std::uint64_t block_records = 64;
     constexpr std::uint64_t block_bytes = 256 * limits::kib;
     if (blocks_.empty()) return true;
-    return latest_ + 1 - blocks_.back().first >= block_records || end_offset() - blocks_.back().offset >= block_bytes;
+    const Block& last = blocks_.back();
+    const std::uint64_t records = latest_ + 1 - last.first;
+    // A block is as young as its last record, so a slow writer's would keep its first ones from ever expiring.
+    if (retention.keeps_few() && 2 * records >= retention.records &&
+        now.time_since_epoch() / limits::sweep_interval !=
+            last.last_written.time_since_epoch() / limits::sweep_interval)
+        return true;
+    return records >= block_records || end_offset() - last.offset >= block_bytes;
 }
 
 // Adds a jump at the next record, unless the ids have that offset already.
@@ -67,7 +74,7 @@ void OutputLog::begin(Era era, IdOffset id_offset) {
 }
 
 ByteView OutputLog::append(ByteView message, WallTime now, const Retention& retention) {
-    if (needs_new_block()) {
+    if (needs_new_block(now, retention)) {
         blocks_.push_back({latest_ + 1, end_offset(), now});
         trim(now, retention);
     }
@@ -89,16 +96,28 @@ WallTime OutputLog::next_expiry(const Retention& retention) const {
     return has_expiring(retention) ? blocks_[0].last_written + std::min(retention.age, far_enough) : WallTime::max();
 }
 
-void OutputLog::trim(WallTime now, const Retention& retention) {
-    std::size_t dropped = 0;
-    while (has_expired(now, retention)) {
-        const Block& oldest = blocks_[0];
-        const Block& next = blocks_[1];
-        dropped += next.offset - oldest.offset;
+// Of the first block.
+void OutputLog::drop_oldest(std::uint64_t most) {
+    Block& oldest = blocks_[0];
+    const Block next = blocks_.size() > 1 ? blocks_[1] : Block{latest_ + 1, end_offset()};
+    if (most >= next.first - oldest.first) {
         records_.consume(next.offset - oldest.offset);
-        blocks_.pop_front();
+        return blocks_.pop_front();
     }
-    if (dropped > records_.size() + 64 * limits::kib) {  // A burst has expired: give its memory back.
+    wire::Reader records(records_.view());
+    for (std::uint64_t skipped = 0; skipped < most; ++skipped) records.get<ByteView>();
+    const std::size_t bytes = records_.size() - records.rest().size();
+    records_.consume(bytes);
+    oldest.first += most;
+    oldest.offset += bytes;
+}
+
+void OutputLog::trim(WallTime now, const Retention& retention) {
+    const std::size_t before = records_.size();
+    while (has_expired(now, retention))
+        drop_oldest(records_.size() > limits::output_bytes ? kept() : kept() - retention.records);
+    const std::size_t slack = retention.keeps_few() ? 0 : 64 * limits::kib;
+    if (before > 2 * records_.size() + slack) {  // A burst has expired: give its memory back.
         Buffer smaller;
         smaller.append(records_.view());
         records_.swap(smaller);

@@ -1,5 +1,6 @@
 // A process's numbered output. It keeps at least what its retention asks for, in the very encoding that readers get,
-// and drops old records a block at a time. Times here are served times: see ShardState::served.
+// and drops old records a block at a time, or one by one if it keeps only few. Times here are served times: see
+// ShardState::served.
 #pragma once
 
 #include <vector>
@@ -13,6 +14,12 @@ namespace tandem::runtime {
 struct Retention {
     Duration age = limits::output_age;
     std::uint64_t records = limits::output_records;
+
+    [[nodiscard]] bool keeps_few() const { return records < limits::output_records; }
+    // A box of 0.5.1 keeps the default at least, and every copy must keep the same.
+    [[nodiscard]] Retention under(Protocol protocol) const {
+        return keeps_few() && protocol < protocol_of_0_6 ? Retention{age} : *this;
+    }
 };
 
 // Records that follow each other, up to `last`, with one era and one offset of their ids.
@@ -51,6 +58,7 @@ public:
     [[nodiscard]] bool has_expired(WallTime now, const Retention& retention) const;
     // Whether time alone will let `trim` drop something.
     [[nodiscard]] bool has_expiring(const Retention& retention) const {
+        if (retention.keeps_few()) return kept() > retention.records;
         return blocks_.size() > 1 && latest_ + 1 - blocks_[1].first >= retention.records;
     }
     // Before this time, `trim` drops nothing.
@@ -75,7 +83,9 @@ private:
     void list_jump(IdOffset id_offset, std::vector<EraStart>& listed) const;
     [[nodiscard]] answer::Subscribed read_records(RecordNumber after) const;
     [[nodiscard]] std::uint64_t end_offset() const;
-    [[nodiscard]] bool needs_new_block() const;
+    [[nodiscard]] std::uint64_t kept() const { return blocks_.empty() ? 0 : latest_ + 1 - blocks_.front().first; }
+    [[nodiscard]] bool needs_new_block(WallTime now, const Retention& retention) const;
+    void drop_oldest(std::uint64_t most);
 
     RecordNumber latest_ = 0;
     EraStart era_;

@@ -154,6 +154,7 @@ struct ShardState {
     [[nodiscard, gnu::always_inline]] const ProcessType* type_of(std::string_view process) const {
         return program == nullptr ? nullptr : program->type_of(process);
     }
+    // As the newest protocol has it, which lets the most expire.
     [[nodiscard]] Retention retention_of(std::string_view process) const {
         const ProcessType* const type = type_of(process);
         return type == nullptr ? Retention{} : type->retention;
