@@ -62,8 +62,19 @@ void catch_up(Turn& turn, ByteView from, ByteView to, const Pending* later) {
     }
 }
 
+// Many at once, so that those on disk cost only one wait. Returns the place after the last.
+std::size_t fetch_next_receivers(const ProcessTable& processes, const Pending& broadcast, std::size_t count) {
+    std::array<std::uint64_t, 256> hashes{};
+    const std::size_t fetched = std::min(hashes.size(), count - broadcast.passed);
+    for (std::size_t each = 0; each < fetched; ++each)
+        hashes[each] = hash64(broadcast.receivers.name_at(broadcast.passed + each));
+    processes.prefetch_all(std::span(hashes).first(fetched));
+    return broadcast.passed + fetched;
+}
+
 void hand_out(Turn& turn, Pending& broadcast, std::size_t count) {
-    for (; broadcast.passed < count; ++broadcast.passed) {
+    for (std::size_t fetched = 0; broadcast.passed < count; ++broadcast.passed) {
+        if (broadcast.passed >= fetched) fetched = fetch_next_receivers(turn.shard.processes, broadcast, count);
         catch_up(turn, broadcast.from, broadcast.receivers.name_at(broadcast.passed), &broadcast);
         hand_to(turn, broadcast, broadcast.passed);
     }
