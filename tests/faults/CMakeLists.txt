@@ -26,7 +26,7 @@ endfunction()
 
 # The short set. `run.py play --help` lists the longer scenarios too.
 foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks first_message heal_then_two drain_then_two
-                 bad_boots three_boxes lagging_member live_copies throws guild_faults clock_glitch)
+                 bad_boots three_boxes one_spare lagging_member live_copies throws guild_faults clock_glitch)
     add_scenario(${scenario})
 endforeach()
 

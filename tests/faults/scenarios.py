@@ -420,6 +420,7 @@ def rebuild(stage: Stage) -> None:
 
 SHAPES: dict[Scenario, Shape] = {
     shapes.three_boxes: Shape(boxes=3), shapes.four_boxes: Shape(boxes=4), shapes.no_spares: Shape(spares=0),
+    shapes.one_spare: Shape(spares=1),
     shapes.one_then_two: Shape(boxes=7), shapes.lost_zone: Shape(boxes=9, zones=shapes.ZONES),
     changes.guild_faults: Shape(guild=True), changes.growing: Shape(backups=True), changes.upgrading: Shape(guild=True),
     changes.growing_zones: Shape(boxes=9, zones=shapes.ZONES, guild=True), changes.erasing: Shape(guild=True),

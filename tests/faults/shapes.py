@@ -59,6 +59,14 @@ def no_spares(stage: Stage) -> None:
             lambda: faults.blackout(stage, harmed=2))
 
 
+def one_spare(stage: Stage) -> None:
+    """As after an upgrade. The spare is lost with the primary; then two that execute; then every box dies."""
+    stage.await_spares()
+    members = stage.members("walker/0")
+    in_turn(stage, lambda: lose_with_disks(stage, members[0], members[-1]), stage.await_spares,
+            lambda: lose_with_disks(stage, *stage.holders("walker/0")[:2]), lambda: faults.blackout(stage, harmed=2))
+
+
 def one_then_two(stage: Stage) -> None:
     """Of seven boxes a primary dies, and 3 s later two more of that shard. All lose their disks. Nothing is excused."""
     Pressure(stage).add_ballast()
