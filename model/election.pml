@@ -102,7 +102,7 @@ inline win_with_own_log() {
     END
 }
 
-/* quorum_for_log_to: sets `is_whole` if the log in `result` may leave out what some boxes hold beyond a hole. */
+/* has_no_commit_beyond: sets `is_whole` if the log in `result` may leave out what lies beyond a hole. */
 inline judge_hole() {
     entries = result;
     further = (REACH(b) > entries -> BIT(b) : 0);

@@ -77,12 +77,8 @@ void Membership::doubt_disk() {
 
 // Whether this disk may be the third bad one of a line-up, and has yet to hear if it is.
 bool Membership::awaits_witnesses() const {
-    const auto may_be_bad = [&](const Member& member) {
-        return (member.has_held && !member.complete) || lane_.map->boxes[member.box].state == BoxState::removed;
-    };
     return std::ranges::any_of(plan().line_ups, [&](const LineUp& line_up) {
-        return line_up.since < voter_.first_epoch() &&
-               std::cmp_greater_equal(std::ranges::count_if(line_up.members, may_be_bad), copies_per_shard) &&
+        return line_up.since < voter_.first_epoch() && may_have_three_bad_disks(*lane_.map, line_up) &&
                !lane_.own_disk.may_vote_in(line_up);
     });
 }

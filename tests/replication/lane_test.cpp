@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "replication/election/quorum.hpp"
 #include "replication/stepped_shard.hpp"
 
 namespace tandem::stepped {
@@ -332,6 +333,9 @@ TEST(Repair, OneOfFourIsTooFewToGoOnButOneOfThreeIsNot) {
 
 void black_out(Shard& shard, const std::vector<BoxId>& members) {
     for (Box& box : shard.boxes) box.restart();
+    for (LineUp& line_up : shard.plan().line_ups) {  // As the coordinator does when it records a restart.
+        for (Member& member : line_up.members) member.complete = false;
+    }
     shard.line_up(members);
     shard.run(1500);
 }
@@ -484,6 +488,18 @@ TEST(Blackout, AHoleStopsTheShardIfThreeDisksMayHaveHeldWhatIsMissing) {
         EXPECT_TRUE(is_lost(shard)) << emptied;
         EXPECT_THAT(answers_to(shard, "d"), IsEmpty());
     }
+}
+
+// Two boxes that restart beside a running one vote before they know whether their disks are old.
+TEST(Quorum, AHoleIsPassedOnlyOnTheWordOfBoxesThatHaveAskedTheirWitnesses) {
+    Map map;
+    map.boxes.assign(3, {.state = BoxState::up});
+    ShardPlan plan{.epoch = Epoch{2}, .line_ups = {{Epoch{1}, {{0, true, true}, {1, false, true}, {2, false, true}}}}};
+    const Position end{term_of(Epoch{1}, 1), LogIndex{5}};
+    const std::vector<Vote> votes{{0, Epoch{1}, {end.term, LogIndex{9}}}, {1, Epoch{2}, end}, {2, Epoch{2}, end}};
+    EXPECT_FALSE(has_no_commit_beyond(end, map, plan, Epoch{1}, votes));
+    plan.line_ups[0].members[0].complete = false;
+    EXPECT_TRUE(has_no_commit_beyond(end, map, plan, Epoch{1}, votes));
 }
 
 TEST(Frames, RandomBytesFromAStrangerChangeNothing) {

@@ -85,6 +85,62 @@ TEST(OldDisks, OneBesideTwoEmptyOnesWaitsForWitnessesThatStartLate) {
     EXPECT_THAT(cluster.map().lost, testing::Contains(cluster.shard_of(story.cell)));
 }
 
+TEST_P(EitherWay, AHoleAmongEntriesThatOnlyTwoDisksHadStopsNothing) {
+    Story story(boxes(5));
+    Cluster& cluster = story.cluster;
+    const ExpectRarePath rare_path("entries beyond a hole are left out");
+    story.promise_no_pause();
+    save_one_input(story);
+    const std::set<BoxId> damaged{story.member(0), story.member(1)};
+    const auto entries_of = [&](BoxId box) -> auto& {
+        return cluster.machine(box).disk.shards[cluster.shard_of(story.cell)].entries;
+    };
+    const LogIndex hole = entries_of(story.member(0)).back().position.index + 1;
+    for (const BoxId box : box_ids(5)) cluster.set_disk_stuck(box, !damaged.contains(box));
+    for (int input = 0; input < 3; ++input) {
+        story.workload.send(story.workload.client(0), story.cell);
+        cluster.run_for(30ms);
+    }
+    std::map<BoxId, Disk> put_back;
+    for (const BoxId box : box_ids(5)) {
+        std::erase_if(entries_of(box),
+                      [&](const auto& entry) { return entry.position.index == hole && damaged.contains(box); });
+        put_back[box] = cluster.machine(box).disk;  // So that no torn write brings the entry back.
+    }
+    black_out(cluster, put_back);
+    story.settle();
+}
+
+// The hole is among committed entries, though only one disk reaches beyond it.
+TEST(OldDisks, TwoBesideADamagedOneStopTheShard) {
+    for (const bool is_blackout : {true, false}) {
+        Options options = with_spares(0, with_boxes(3));
+        options.lanes = 1;
+        options.nodes_per_lane = 1;
+        Story story(options);
+        Cluster& cluster = story.cluster;
+        story.expect_loss();
+        save_one_input(story);
+        const ShardId shard = cluster.shard_of(story.cell);
+        const BoxId damaged = story.member(0);
+        std::map<BoxId, Disk> put_back;
+        for (const BoxId box : {story.member(1), story.member(2)}) put_back[box] = cluster.machine(box).disk;
+        auto& entries = cluster.machine(damaged).disk.shards[shard].entries;
+        const std::ptrdiff_t before = std::ssize(entries);
+        save_one_input(story);
+        save_one_input(story);
+        const Term led = cluster.plan_of(story.cell).led;
+        for (const auto& [box, disk] : put_back) cluster.power_off(box);
+        entries.erase(entries.begin() + before);
+        is_blackout ? cluster.power_off(damaged) : cluster.host(damaged)->lane(0).kill_node(0);
+        for (const auto& [box, disk] : put_back) cluster.machine(box).disk = disk;
+        cluster.end_faults();
+        cluster.run_for(10s);
+        EXPECT_EQ(cluster.plan_of(story.cell).led, led);
+        EXPECT_THAT(cluster.map().lost, testing::Contains(shard)) << is_blackout;
+    }
+}
+
 TEST(OldDisks, CopiesOfEveryDiskFromDifferentMomentsStopTheShards) {
     Story story(with_boxes(5), {.cells = 40, .gap = 20ms});
     story.workload.start();

@@ -82,7 +82,7 @@ bool Claim::has_every_commit(const Recovery::Result& spliced, Epoch from) const 
     if (end >= spliced.furthest) return quorum_of(*lane_.map, plan, from, votes_) == Quorum::reached;
     std::vector<Vote> votes = votes_;
     votes.front().reach = replica_.reach().value();
-    if (quorum_for_log_to(end, *lane_.map, plan, from, std::move(votes)) != Quorum::reached) return false;
+    if (!has_no_commit_beyond(end, *lane_.map, plan, from, std::move(votes))) return false;
     TANDEM_RARE("entries beyond a hole are left out");
     return true;
 }

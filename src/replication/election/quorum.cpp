@@ -9,6 +9,10 @@ struct Count {
     std::size_t vouching = 0;
     std::size_t silent = 0;
     std::size_t bad_disks = 0;
+
+    [[nodiscard]] bool is_vouched_for(const LineUp& line_up) const {
+        return vouching > 0 && vouching + copies_per_shard > line_up.members.size();
+    }
 };
 
 bool lacks_what_it_held(const Member& member, const Vote& vote) {
@@ -43,20 +47,33 @@ Quorum quorum_of(const Map& map, const ShardPlan& plan, Epoch from, std::span<co
     if (TANDEM_PLANTED("any-two-answers-do") && votes.size() >= 2) return Quorum::reached;
     Quorum quorum = Quorum::reached;
     for (const LineUp& line_up : line_ups_from(plan, from)) {
-        const auto [vouching, silent, bad_disks] = count(map, line_up, from, votes);
-        if (vouching > 0 && vouching + copies_per_shard > line_up.members.size()) continue;
-        if (TANDEM_PLANTED("two-vouchers-of-five") && vouching >= 2) continue;
-        if (silent > 0) return Quorum::lacking;
-        if (bad_disks >= copies_per_shard) quorum = Quorum::unsound;
+        const Count counted = count(map, line_up, from, votes);
+        if (counted.is_vouched_for(line_up)) continue;
+        if (TANDEM_PLANTED("two-vouchers-of-five") && counted.vouching >= 2) continue;
+        if (counted.silent > 0) return Quorum::lacking;
+        if (counted.bad_disks >= copies_per_shard) quorum = Quorum::unsound;
     }
     return quorum;
 }
 
-Quorum quorum_for_log_to(Position end, const Map& map, const ShardPlan& plan, Epoch from, std::vector<Vote> votes) {
+bool may_have_three_bad_disks(const Map& map, const LineUp& line_up) {
+    const auto may_be_bad = [&](const Member& member) {
+        return !member.complete || map.boxes[member.box].state == BoxState::removed;
+    };
+    return std::cmp_greater_equal(std::ranges::count_if(line_up.members, may_be_bad), copies_per_shard);
+}
+
+bool has_no_commit_beyond(Position end, const Map& map, const ShardPlan& plan, Epoch from, std::vector<Vote> votes) {
     for (Vote& vote : votes) {
         if (vote.reach > end) vote = {.box = vote.box, .first_epoch = next(plan.epoch), .has_lost_entries = true};
     }
-    return quorum_of(map, plan, std::min(from, epoch_of(end.term)), votes);
+    from = std::min(from, epoch_of(end.term));
+    return std::ranges::all_of(line_ups_from(plan, from), [&](const LineUp& line_up) {
+        const Count counted = count(map, line_up, from, votes);
+        // Only there has each box asked its witnesses whether its disk is old.
+        const bool are_bad_disks_known = counted.silent == 0 && may_have_three_bad_disks(map, line_up);
+        return counted.is_vouched_for(line_up) || (are_bad_disks_known && counted.bad_disks < copies_per_shard);
+    });
 }
 
 bool has_bad_disk(const ShardPlan& plan, const Vote& vote) {

@@ -27,9 +27,12 @@ enum class Quorum : std::uint8_t {
 // an unbroken log up to an entry of that epoch, whose primary asked those.
 Quorum quorum_of(const Map& map, const ShardPlan& plan, Epoch from, std::span<const Vote> votes);
 
-// The same for a log that stops short of what some voters hold. Those cannot vouch for it, and count as bad disks: each
-// of the three that took part in a later commit would either reach further, or have lost something.
-Quorum quorum_for_log_to(Position end, const Map& map, const ShardPlan& plan, Epoch from, std::vector<Vote> votes);
+// A box that has restarted votes in such a line-up only once its witnesses have answered (repair/own_disk.hpp).
+bool may_have_three_bad_disks(const Map& map, const LineUp& line_up);
+
+// For a log that stops short of what some voters hold. Those cannot vouch for it, and count as bad disks: each of the
+// three that took part in a later commit would either reach further, or have lost something.
+bool has_no_commit_beyond(Position end, const Map& map, const ShardPlan& plan, Epoch from, std::vector<Vote> votes);
 
 // Whether that box is known to have lost entries which some line-up may have committed.
 bool has_bad_disk(const ShardPlan& plan, const Vote& vote);
