@@ -59,8 +59,8 @@ MapJournal::MapJournal(const std::filesystem::path& data, const BoxConfig& confi
       self_(config.self),
       files_{open_in(data, file_names[0]), open_in(data, file_names[1])} {
     // A host that was killed may have left its last write unsynced, and the next goes over the only other copy.
-    for (const os::File& file : files_) file.sync();
-    os::sync_folder(data);
+    const os::File folder(data, O_RDONLY | O_DIRECTORY);
+    os::sync_together(std::array<const os::File*, 3>{&files_.front(), &files_.back(), &folder});
     if (const auto record = newest_record(data)) {
         if (record->cluster_id != cluster_id_ || record->box != self_) {
             const bool is_kin = record->cluster_id == cluster_id_;

@@ -59,6 +59,9 @@ public:
     virtual void note_committed(ShardId /*shard*/, Position /*position*/) {}
     // Finds a snapshot and at least every entry after it that was synced before this call.
     virtual void read(ShardId shard, std::uint64_t ticket) = 0;
+    // The furthest position that earlier runs left of the shard, which is known long before a slow disk has been read.
+    // Empty until then, and if the disk has reported anything further as synced or saved.
+    [[nodiscard]] virtual std::optional<Position> inherited_reach(ShardId /*shard*/) const { return std::nullopt; }
     // While nobody waits for the reads that are under way, they may go slowly and leave the disk to the commits.
     // Each new read ends that.
     virtual void read_at_leisure(bool /*at_leisure*/) {}

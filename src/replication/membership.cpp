@@ -87,8 +87,18 @@ bool Membership::could_lead() const {
     return is_member() && replica.has_state() && replica.reach() == replica.log().last_position();
 }
 
+// After a blackout every claim waits for this box, even if it has been dropped for a slow disk. It need not read the
+// shard's files to say that it has nothing which the claimant lacks.
+std::optional<Position> Membership::reach_to_tell(const peer::Claim& claim) const {
+    if (replica.state() != Replica::State::opening) return replica.reach();
+    const std::optional<Position> reach = lane_.store.inherited_reach(replica.shard());
+    if (is_member() || !claim.has_state || !reach || *reach > claim.last) return std::nullopt;
+    TANDEM_RARE("a box votes before it has read its copy");
+    return reach;
+}
+
 void Membership::on(BoxId from, const peer::Claim& claim) {
-    std::optional<Position> reach = replica.reach();
+    std::optional<Position> reach = reach_to_tell(claim);
     if (from != box_of(claim.term) || !reach || awaits_witnesses()) return;
     if (TANDEM_PLANTED("promise-omits-unsynced")) reach = replica.log().position_at(replica.log().durable());
     voter_.note(claim.term);

@@ -68,6 +68,7 @@ private:
     [[nodiscard]] bool is_to_execute(BoxId box) const { return lane_.map->executes(replica.shard(), box); }
     [[nodiscard]] bool awaits_witnesses() const;
     [[nodiscard]] bool could_lead() const;
+    [[nodiscard]] std::optional<Position> reach_to_tell(const peer::Claim& claim) const;
     [[nodiscard]] Duration wait_before_claiming() const;
     [[nodiscard]] bool members_have_the_map() const;
 

@@ -143,7 +143,10 @@ def slow_recovery(stage: Stage) -> None:
                 stage.until(f"{slow.name} to be taken out", lambda: not stage.is_up(slow))
             with dead(stage, *stage.boxes, silently=False):
                 pass
+            began = time.monotonic()
             stage.settle(all_in=False)
+            stage.note(outcome := f"the cluster resumed after {(took := time.monotonic() - began):.1f} s")
+            stage.expect(took < 20 * 0.7, outcome)  # A few syncs, however many files that disk has.
             sender = stage.load.run_beside(partial(stage.load.producer().send_batch, WALKERS))
             stage.until("every walker to take an input", lambda: not sender.is_alive())
 

@@ -204,6 +204,19 @@ TEST(Detection, ASlowDiskThatIsOutStillGivesItsFilesToARecovery) {
     story.finish();
 }
 
+TEST(Detection, OneSlowDiskDoesNotProlongABlackout) {
+    Options options = with_boxes(5);
+    options.shards = 200;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    const ExpectRarePath rare_path("a box votes before it has read its copy");
+    for (BoxId box = 0; box < 5; ++box) cluster.power_off(box);
+    cluster.end_faults();
+    cluster.host(3)->slow_disk_down(800ms);
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.healthy(); }, 5s));
+}
+
 TEST(Detection, ASlowDiskIsReadOnceForEachShardAndRecoveriesTakeTurns) {
     Options options = with_boxes(5);
     options.shards = 200;

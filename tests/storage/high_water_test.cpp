@@ -46,6 +46,23 @@ TEST_F(HighWaterTest, ADamagedLastBlockIsOwnedUpToUntilItIsWrittenAgain) {
     EXPECT_FALSE(may_lack_after_restart(1));
 }
 
+TEST_F(HighWaterTest, AShardsReachIsToldWithoutReadingItUnlessSomethingIsLost) {
+    save(3, 7, "state");
+    settle();
+    append(2);
+    append(2);
+    flip(write_three_blocks(), 5 * page_bytes);
+    reopen();
+    EXPECT_EQ(store->inherited_reach(2), std::nullopt) << "before the survey";
+    ASSERT_TRUE(read(1).may_lack_entries);
+    EXPECT_EQ(store->inherited_reach(1), std::nullopt);
+    EXPECT_EQ(store->inherited_reach(2), at(2));
+    EXPECT_EQ(store->inherited_reach(3), at(7));
+    EXPECT_EQ(store->inherited_reach(4), Position{});
+    store->doubt(2, at(3));
+    EXPECT_EQ(store->inherited_reach(2), std::nullopt);
+}
+
 TEST_F(HighWaterTest, ALossInTheMiddleIsOnlyAHole) {
     flip(write_three_blocks(), 3 * page_bytes);
     EXPECT_FALSE(may_lack_after_restart(1));

@@ -247,6 +247,7 @@ private:
         purge_.save_stored_shards();
         retention_.inherit(survey, snapshots);
         tips_.inherit(snapshots);
+        for (const SnapshotOutline& snapshot : snapshots) high_water_.note_found(snapshot.shard, snapshot.position);
         high_water_.settle(survey);
         surveyed_ = true;
         scrub_next();
@@ -490,6 +491,10 @@ void DiskStore::read_at_leisure(bool at_leisure) {
 void DiskStore::read(ShardId shard, std::uint64_t ticket) {
     read_at_leisure(false);  // Until the lane has considered this one too.
     parts_->read(shard, ticket);
+}
+
+std::optional<Position> DiskStore::inherited_reach(ShardId shard) const {
+    return parts_->high_water().inherited_reach(shard);
 }
 
 void DiskStore::drop(ShardId shard) {

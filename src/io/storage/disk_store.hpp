@@ -53,6 +53,7 @@ public:
     void note_snapshot_due(ShardId shard) override;
     void note_committed(ShardId shard, Position position) override;
     void read(ShardId shard, std::uint64_t ticket) override;
+    [[nodiscard]] std::optional<Position> inherited_reach(ShardId shard) const override;
     void read_at_leisure(bool at_leisure) override;
     void drop(ShardId shard) override;
     void follow_protocol(Protocol protocol) override;

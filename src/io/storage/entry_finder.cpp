@@ -33,10 +33,14 @@ Survey EntryFinder::inherit(std::span<const Extent> extents, const std::vector<S
     unsaved.with_entries = std::filesystem::space(folder_.path).available > 2 * bytes;
 
     Survey survey;
+    std::vector<std::filesystem::path> paths;
     for (const Extent& extent : extents) {
         survey.try_emplace(extent.serial);
         inherited_.try_emplace(extent.serial);
+        paths.push_back(folder_.segment(extent.serial));
     }
+    // A host that was killed may have left a write that can be read but is not synced. Readers will rely on it.
+    sync_stored(paths);
     read_each(extents.size(),
               [&](std::size_t place) { survey.at(extents[place].serial) = inherit_segment(extents[place], unsaved); });
     return survey;
@@ -44,8 +48,6 @@ Survey EntryFinder::inherit(std::span<const Extent> extents, const std::vector<S
 
 // On several threads at once, each with another extent.
 SurveyedSegment EntryFinder::inherit_segment(Extent extent, const Selection& unsaved) {
-    // A host that was killed may have left a write that can be read but is not synced. Readers will rely on it.
-    if (const auto file = open_stored(folder_.segment(extent.serial))) file->sync();
     const Scan scan = scan_segment(folder_, extent, unsaved);
     auto& [highest, sorted] = inherited_.at(extent.serial);
     for (const auto& [shard, found] : scan.found) highest[shard] = found.highest;

@@ -107,10 +107,25 @@ bool HighWater::has_lost_a_tail(const Survey& survey) const {
     });
 }
 
+std::optional<Position> HighWater::inherited_reach(ShardId shard) const {
+    const Position reported = of(shard);
+    const std::lock_guard lock(mutex_);
+    return is_settled_ && found_.of(shard) >= reported ? std::optional(found_.of(shard)) : std::nullopt;
+}
+
+void HighWater::note_found(ShardId shard, Position position) {
+    const std::lock_guard lock(mutex_);
+    found_.raise(shard, position);
+}
+
 void HighWater::settle(const Survey& survey) {
     const std::lock_guard lock(mutex_);
+    is_settled_ = true;
     for (const auto& [serial, segment] : survey) {
-        for (const auto& [shard, position] : segment.highest) inherited_.raise(shard, position);
+        for (const auto& [shard, position] : segment.highest) {
+            inherited_.raise(shard, position);
+            found_.raise(shard, position);
+        }
     }
     if (has_lost_a_tail(survey)) {
         spdlog::warn("the newest journal files in {} are missing, cut short or damaged", folder_.path.native());

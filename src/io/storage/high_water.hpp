@@ -38,8 +38,11 @@ public:
     [[nodiscard]] Position of(ShardId shard) const;
     // The same, for earlier runs alone. Exact once `settle` has been called.
     [[nodiscard]] Position inherited(ShardId shard) const;
-    // Compares what earlier runs left with their mark.
+    // Compares what earlier runs left with their mark: first each snapshot, and then the journal.
+    void note_found(ShardId shard, Position position);
     void settle(const Survey& survey);
+    // As in Store.
+    [[nodiscard]] std::optional<Position> inherited_reach(ShardId shard) const;
 
     // For each write of the journal. The first takes its entries' positions, and leaves other memory in their place.
     void note_started(std::vector<ShardPosition>& entries);
@@ -101,6 +104,8 @@ private:
     mutable std::mutex mutex_;
     std::condition_variable_any on_change_;
     Positions inherited_;
+    Positions found_;  // In the files of earlier runs.
+    bool is_settled_ = false;
     Positions own_;
     std::vector<ShardPosition> in_flight_;  // Of the journal's latest write, which may not be synced yet.
     Positions committed_;

@@ -1,6 +1,8 @@
 #include "io/storage/pages.hpp"
 
 #include <fcntl.h>
+#include <deque>
+#include <vector>
 
 #include <algorithm>
 
@@ -63,6 +65,18 @@ std::optional<os::File> open_stored(const std::filesystem::path& path) {
     } catch (const std::system_error& error) {
         if (error.code().value() != ENOENT && !means_damage(error.code().value())) throw;
         return std::nullopt;
+    }
+}
+
+void sync_stored(std::span<const std::filesystem::path> paths) {
+    constexpr std::size_t at_once = 128;
+    for (std::size_t first = 0; first < paths.size(); first += at_once) {
+        std::deque<os::File> files;
+        std::vector<const os::File*> opened;
+        for (const std::filesystem::path& path : paths.subspan(first, std::min(at_once, paths.size() - first))) {
+            if (auto file = open_stored(path)) opened.push_back(&files.emplace_back(std::move(*file)));
+        }
+        os::sync_together(opened);
     }
 }
 

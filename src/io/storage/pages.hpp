@@ -61,6 +61,9 @@ os::File direct(os::File file);
 // sound and must not be given up: it may only have the wrong owner, or descriptors may have run out.
 std::optional<os::File> open_stored(const std::filesystem::path& path);
 
+// Those that can be opened, many at a time, since one after another they would take a slow disk minutes.
+void sync_stored(std::span<const std::filesystem::path> paths);
+
 // Zero if the file cannot be examined.
 std::uint64_t size_if_any(const std::filesystem::path& path);
 

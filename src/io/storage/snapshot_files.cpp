@@ -128,15 +128,17 @@ SnapshotFiles::SnapshotFiles(Folder folder, const Listing& listing, PastFiles& p
 
 std::vector<SnapshotOutline> SnapshotFiles::survey() {
     std::vector<SnapshotOutline> outlines;
+    std::vector<fs::path> with_increments;
     for (auto& [shard, current] : current_) {
         const auto file = open_stored(folder_.snapshot(shard, current.serial));
         const auto parts = file ? list_parts(*file, folder_, current) : std::vector<Part>();
         if (parts.empty()) continue;
-        if (parts.size() > 1) file->sync();  // A host that was killed may have left the last summary unsynced.
+        if (parts.size() > 1) with_increments.push_back(file->path());
         current = extended(parts.back().before, parts.back().summary);
         SnapshotOutline& outline = outlines.emplace_back(shard, parts[0].summary.position, parts[0].summary.bytes);
         for (const Part& part : std::span(parts).subspan(1)) outline.add(part.summary.position, part.summary.bytes);
     }
+    sync_stored(with_increments);  // A host that was killed may have left the last summary unsynced.
     return outlines;
 }
 

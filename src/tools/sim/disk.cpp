@@ -11,6 +11,12 @@ void Disk::damage(Random& random) {
     }
 }
 
+Position Disk::Files::furthest() const {
+    Position furthest = snapshot ? snapshot_position : Position{};
+    for (const StoredEntry& entry : entries) furthest = std::max(furthest, entry.position);
+    return furthest;
+}
+
 WriteNumber SimStore::append(ShardId shard, Position position, ByteView entry) {
     open_.push_back({shard, {position, std::string(entry)}});
     return open_number_;
@@ -60,17 +66,19 @@ void SimStore::read(ShardId shard, std::uint64_t ticket) {
     operations_.emplace_back([this, shard, ticket] {
         --reads_waiting_;
         const Disk::Files& files = disk_.shards[shard];
-        Position furthest = files.snapshot ? files.snapshot_position : Position{};
+        const Position saved = files.snapshot ? files.snapshot_position : Position{};
         const BinPtr bin = shelf_.shelve(files.snapshot ? ByteView(*files.snapshot) : ByteView{});
-        Holdings holdings{.snapshot_position = furthest, .snapshot = bin->view(), .bin = bin};
-        for (const Disk::StoredEntry& entry : files.entries) {
-            holdings.entries += entry.bytes;
-            furthest = std::max(furthest, entry.position);
-        }
-        holdings.may_lack_entries = furthest < files.high_water;
+        Holdings holdings{.snapshot_position = saved, .snapshot = bin->view(), .bin = bin};
+        for (const Disk::StoredEntry& entry : files.entries) holdings.entries += entry.bytes;
+        holdings.may_lack_entries = files.furthest() < files.high_water;
         holdings.committed = files.committed;
         listener_.on_read(shard, ticket, std::move(holdings));
     });
+}
+
+std::optional<Position> SimStore::inherited_reach(ShardId shard) const {
+    const Disk::Files& files = disk_.shards[shard];
+    return is_surveyed_ && files.furthest() >= files.high_water ? std::optional(files.furthest()) : std::nullopt;
 }
 
 void SimStore::drop(ShardId shard) {
@@ -156,6 +164,7 @@ void SimStore::finish_write() {
 
 void SimStore::finish_operation() {
     operation_posted_ = false;
+    is_surveyed_ = is_surveyed_ || !stuck_;
     // Reads and saves are quick beside a sync, so a few go together.
     for (int done = 0; done < 8 && !stuck_ && !operations_.empty(); ++done) {
         const Job operation = std::move(operations_.front());

@@ -23,6 +23,8 @@ struct Disk {
         std::vector<StoredEntry> entries;
         Position high_water;  // The furthest that was reported as synced or saved. Damage spares it.
         Position committed;
+
+        [[nodiscard]] Position furthest() const;
     };
     struct Ages {
         std::uint64_t own = 0;
@@ -60,6 +62,7 @@ public:
     void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
     void note_committed(ShardId shard, Position position) override;
     void read(ShardId shard, std::uint64_t ticket) override;
+    [[nodiscard]] std::optional<Position> inherited_reach(ShardId shard) const override;
     void drop(ShardId shard) override;
     void follow_protocol(Protocol protocol) override { protocol_ = protocol; }
     [[nodiscard]] DiskAge age() const override { return {age_at_start_, disk_.ages[lane_].own}; }
@@ -117,6 +120,7 @@ private:
     std::size_t reads_waiting_ = 0;
     bool write_posted_ = false;
     bool operation_posted_ = false;
+    bool is_surveyed_ = false;  // That takes as long as a file operation, and goes with the first.
     bool stuck_ = false;
     bool is_purging_ = false;
 };
