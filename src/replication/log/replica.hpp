@@ -204,6 +204,8 @@ private:
     // False if it is too late, and the node must be loaded again.
     bool give_to_node(Parks::Pending& pending);
     void open(Holdings holdings);
+    // Returns how many of the chain's entries lie before the log in memory.
+    std::size_t begin_log(const Chain& chain, Position committed);
     void finish_opening();
     // Loads the node with the chain's snapshot, and has it replay the chain, which must lead to the log's base or
     // beyond.
