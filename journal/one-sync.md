@@ -101,5 +101,5 @@ Both ways ran in turn, three times, on one EPYC machine whose disk all boxes sha
 
 ## The hole that stays
 
-[A hole among entries that never committed](bugs/hole-among-uncommitted-entries.md) still stops a shard. The mark, or an end page, shows that the other disks lost nothing by damage. It cannot show that two of them
+This does not cure [a hole among entries that never committed](bugs/hole-among-uncommitted-entries.md), which was later cured in another way. The mark, or an end page, shows that the other disks lost nothing by damage. It cannot show that two of them
 were not put back from copies, since a copy is sound in itself.
