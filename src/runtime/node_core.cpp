@@ -42,6 +42,7 @@ public:
         ++round_;
         prefetch_bytes(this, sizeof *this);
         workspace_.worklist.on_waking();
+        if (records().has_any_on_disk()) prefetch_from_disk(frames);
         if (slots_.size() > 1) prefetch_short_entries(frames);
         const ByteView rest =
             wire::for_each_frame<to_node::Any>(frames, [&](const auto& order) { this->obey_or_queue(order, out); });
@@ -110,6 +111,18 @@ private:
         bool is_snapshot_postponed = false;                 // Until a split's event::Release.
         runtime::SplitAdvisor split_advisor;
     };
+
+    void prefetch_from_disk(ByteView frames) {
+        constexpr std::size_t most_bytes = 128 * runtime::limits::kib;  // A few thousand events.
+        const auto aim = [&](const to_node::Execute& execute) {
+            const auto entry = wire::Reader(execute.entry).get<Entry>();
+            const auto slot = slots_.find(entry.shard);
+            if (slot == slots_.end() || !slot->second.copy || !slot->second.backlog.empty()) return;
+            if (const std::optional<ByteView> events = unpack_events(entry.events, workspace_.events))
+                workspace_.worklist.fetch_from_disk(slot->second.copy->state(), *events);
+        };
+        wire::for_each_frame<to_node::Any>(frames.substr(0, most_bytes), wire::Overloaded{aim, [](const auto&) {}});
+    }
 
     void prefetch_short_entries(ByteView frames) {
         constexpr std::size_t most_bytes = 2048;

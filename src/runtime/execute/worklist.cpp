@@ -138,6 +138,15 @@ void Worklist::fetch_slots(const ShardState& shard, ByteView events) {
     prefetch_ends(shard, events.size());
 }
 
+void Worklist::fetch_from_disk(const ShardState& shard, ByteView events) {
+    for (wire::Reader reader(events); !reader.done() && reader.ok();) {
+        const std::size_t unread = reader.rest().size();
+        read(reader, [](const event::Message& /*parcel*/) {});
+        fetch_those_at_rest(shard.processes);
+        if (reader.rest().size() == unread) wire::read_frame<event::Any>(reader, [](const auto& /*other*/) {});
+    }
+}
+
 void Worklist::fetch_states() {
     for (Target& target : targets_) target.slot = target.table->awake().prefetch_process(target.hash);
     for (const Target& target : targets_) prefetch_parts(target.table->awake().in(target.slot));

@@ -48,6 +48,8 @@ public:
     // for are first all given to the one call, and then all to the other.
     void fetch_slots(const ShardState& shard, ByteView events);
     void fetch_states();
+    // The same for a node that has processes on disk, so that all its entries wait for that only once.
+    void fetch_from_disk(const ShardState& shard, ByteView events);
 
 private:
     // How many items ahead each link is asked for.

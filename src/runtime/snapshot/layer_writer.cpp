@@ -86,8 +86,7 @@ void LayerWriter::save_piece() {
         if (next_key_ < end_key_) {
             save_keys_through(next_key_);
         } else if (!on_disk_.empty()) {
-            save_process(on_disk_.back());
-            on_disk_.pop_back();
+            save_process(shard_.processes.take_as_stored(on_disk_));
         } else if (const std::optional<std::size_t> place = unsaved_.first_from(next_place_)) {
             save_process(next_place_ = *place);
         } else if (!blocks_.empty()) {

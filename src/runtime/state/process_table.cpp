@@ -136,10 +136,25 @@ void ProcessTable::sort_as_stored(std::vector<std::uint32_t>& places) const {
     for (const std::uint32_t place : std::vector(places)) places[starts[run_of(place)]++] = place;
 }
 
+std::size_t ProcessTable::take_as_stored(std::vector<std::uint32_t>& places) const {
+    constexpr std::size_t look_ahead = 128;
+    const std::size_t later = places.rbegin()[static_cast<std::ptrdiff_t>(std::min(look_ahead, places.size() - 1))];
+    if (later < size() && rests(later)) records_.store()->prefetch_run(homes_[later].packed().address);
+    const std::size_t place = places.back();
+    places.pop_back();
+    return place;
+}
+
+// A cut knows processes by their places.
+void ProcessTable::tell_cut_of_all() {
+    std::vector<std::uint32_t> places(size());
+    std::iota(places.begin(), places.end(), 0U);
+    for (sort_as_stored(places); !places.empty();) cut_watcher_->before_process_changes(take_as_stored(places));
+}
+
 void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_moved) {
     constexpr std::size_t look_ahead = 16;
-    for (std::size_t place = 0; cut_watcher_ != nullptr && place < size(); ++place)
-        cut_watcher_->before_process_changes(place);
+    if (cut_watcher_ != nullptr) tell_cut_of_all();
     other.records_.share(records_);
     const std::vector<Home> homes = std::exchange(homes_, {});
     const Directory names = std::exchange(names_, {});

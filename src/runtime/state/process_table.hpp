@@ -139,6 +139,8 @@ public:
     void prefetch_all(std::span<const std::uint64_t> hashes) const;
     // Or it takes them in the order in which they lie, if any order will do.
     void sort_as_stored(std::vector<std::uint32_t>& places) const;
+    // Takes the last of such a list, and starts to fetch the runs of those that follow.
+    std::size_t take_as_stored(std::vector<std::uint32_t>& places) const;
 
     // The same for the memory of processes that are awake.
     [[nodiscard]] const AwakeIndex& awake() const { return awake_; }
@@ -218,6 +220,7 @@ private:
             note_first_change(place);
     }
     void note_first_change(std::size_t place);
+    void tell_cut_of_all();
     Process& add(std::string_view name);
     Process* wake_by_name(std::string_view name, std::uint64_t hash);
     Process& wake(std::size_t place);

@@ -144,11 +144,24 @@ void RecordStore::move_to_file(Run& run) {
     line_.erase(run.in_line);
 }
 
+std::uint64_t& RecordStore::lately_prefetched(Address address) {
+    constexpr unsigned bits = 12;
+    lately_prefetched_.resize(1U << bits);
+    return lately_prefetched_[std::bit_cast<std::uint64_t>(address) * 0x9E3779B97F4A7C15U >> (64 - bits)];
+}
+
 void RecordStore::prefetch(Address address) {
     const Run& run = runs_[address.run];
-    if (run.pages.empty()) prefetch_lines<5>(&run.bytes[address.offset]);
-    for (const std::uint64_t page : run.pages)
-        file_.prefetch(page + address.offset, address.size != 0 ? address.size : file_.page_bytes());
+    if (run.pages.empty()) return prefetch_lines<5>(&run.bytes[address.offset]);
+    const auto bits = std::bit_cast<std::uint64_t>(address);
+    if (std::exchange(lately_prefetched(address), bits) == bits) return;
+    address.size == 0 ? prefetch_run(address) : file_.prefetch(run.pages[0] + address.offset, address.size);
+}
+
+void RecordStore::prefetch_run(Address address) {
+    const RunNumber number = address.run;
+    if (std::exchange(last_prefetched_, number) == number) return;
+    for (const std::uint64_t page : runs_[number].pages) file_.prefetch(page, file_.page_bytes());
 }
 
 void RecordStore::read_from_file(const Run& run, std::size_t offset, std::span<char> into) {
@@ -178,6 +191,7 @@ void RecordStore::read(Address address, Buffer& out) {
     const std::size_t size = size_of(address);
     const std::size_t record_size = size - sizeof(RecordChecksum);
     if (run.pages.empty()) return out.append({&run.bytes[address.offset], record_size});
+    lately_prefetched(address) = 0;
     char* const room = out.reserve(size);
     if (fetches_whole(address.run)) {
         whole_.view().copy(room, size, address.offset);

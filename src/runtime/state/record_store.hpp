@@ -52,6 +52,8 @@ public:
     [[nodiscard]] bool is_on_disk(Address address) const { return !runs_[address.run].pages.empty(); }
     // Starts to fetch it, from the disk or into the processor's cache. Many reads at once take little longer than one.
     void prefetch(Address address);
+    // The same for its whole run.
+    void prefetch_run(Address address);
 
     // Whether its owner should add the record again, so that its run can go.
     [[nodiscard]] bool should_move(Address address) const;
@@ -82,6 +84,7 @@ private:
 
     RunNumber open_run();
     void free_run(RunNumber number);
+    std::uint64_t& lately_prefetched(Address address);
     void move_to_file(Run& run);
     void read_from_file(const Run& run, std::size_t offset, std::span<char> into);
     [[nodiscard]] bool fetches_whole(RunNumber number);
@@ -94,6 +97,10 @@ private:
     std::list<RunNumber> line_;  // The closed runs in memory, oldest first.
     std::uint32_t runs_opened_ = 0;
     std::uint32_t writes_to_skip_ = 0;
+
+    // Several callers may ask for one record in turn, and each request is a system call.
+    std::vector<std::uint64_t> lately_prefetched_;
+    RunNumber last_prefetched_ = 0;
 
     // A run that is read several times in a row is fetched whole.
     RunNumber last_read_ = 0;

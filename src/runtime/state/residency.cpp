@@ -126,6 +126,8 @@ void Residency::tend(RecordStore& store) {
     if (table.woken_.capacity() > 16 * limits::kib) table.woken_.shrink_to_fit();
     if (is_time_to_look || is_out_of_memory(store)) look_at_awake(store, shard_.now);
 
+    if (is_time_to_look && table.any_is_on_disk()) shard_.timers.prefetch_until(shard_.now + 3 * between_looks);
+
     // Runs also empty when a shard that shared them since a split has left the node.
     constexpr Duration longest_between_plans = 20s;
     if (to_move_.empty() && table.any_rests() &&
@@ -177,12 +179,9 @@ void Residency::plan_moves(bool only_condemned) {
 }
 
 void Residency::move_records(std::size_t bytes) {
-    constexpr std::size_t look_ahead = 8;
     ProcessTable& table = shard_.processes;
-    for (std::size_t moved = 0; moved < bytes && !to_move_.empty(); to_move_.pop_back()) {
-        if (to_move_.size() > look_ahead && to_move_.rbegin()[look_ahead] < table.size())
-            prefetch_lines<1>(&table.homes_[to_move_.rbegin()[look_ahead]]);
-        const std::size_t place = to_move_.back();
+    for (std::size_t moved = 0; moved < bytes && !to_move_.empty();) {
+        const std::size_t place = table.take_as_stored(to_move_);
         if (place >= table.size() || !table.rests(place)) continue;
         RestingRecords::Packed packed = table.homes_[place].packed();
         if (!table.records_.store()->should_move(packed.address)) continue;

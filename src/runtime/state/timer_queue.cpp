@@ -93,6 +93,16 @@ std::vector<Process*> TimerQueue::take_due(TimerKey last) {
     return {processes.begin(), processes.end()};
 }
 
+void TimerQueue::prefetch_until(WallTime time) {
+    std::uint64_t bound = rank_of(TimerKey::last_at(time));
+    const std::uint64_t done = std::exchange(prefetched_rank_, bound);
+    std::size_t left = limits::timer_runs_per_tick;
+    processes_.timer_ranks_.for_each_up_to(bound, [&](std::size_t place, std::uint64_t rank) {
+        if (rank > done) processes_.prefetch(place);
+        if (--left == 0) bound = 0;
+    });
+}
+
 std::optional<TimerKey> TimerQueue::cut(std::size_t most, WallTime horizon) const {
     const LeastTree& ranks = processes_.timer_ranks_;
     if (ranks.count() <= most) return std::nullopt;

@@ -22,6 +22,8 @@ public:
     // A `last` that lets at most that many processes through. Empty if the queue has no more. To be quick, it may
     // leave out timers that are due after `horizon`.
     [[nodiscard]] std::optional<TimerKey> cut(std::size_t most, WallTime horizon) const;
+    // Starts to read the processes whose timers are due by then, unless they are very many.
+    void prefetch_until(WallTime time);
     [[nodiscard]] std::uint64_t insertions() const { return insertions_; }
     // No timer is due before this.
     [[nodiscard]] WallTime next_due() const;
@@ -33,6 +35,7 @@ private:
 
     ProcessTable& processes_;
     std::uint64_t insertions_ = 0;
+    std::uint64_t prefetched_rank_ = 0;
 };
 
 }  // namespace tandem::runtime
