@@ -25,10 +25,18 @@ struct ShardLoad {
     std::optional<std::uint64_t> ended_names_bytes;
 };
 
+// Where the processes lie.
+struct StateFigures {
+    std::uint64_t budget_bytes = 0;
+    std::uint64_t memory_bytes = 0;
+    std::uint64_t cold_bytes = 0;
+};
+
 // Of a lane, or of a whole box.
 struct LoadFigures {
     std::uint32_t percent = 0;  // How near the busiest part is to its limit.
     std::vector<ShardLoad> shards;
+    StateFigures state;
 };
 
 // What the coordinator needs in order to share out the work of boxes that are down.

@@ -186,6 +186,9 @@ LoadFigures Errands::own_load() {
     LoadFigures whole{busiest_thread_percent_};
     for (const LaneLoad& lane : loads_) {
         whole.percent = std::max(whole.percent, lane.load.percent);
+        whole.state.budget_bytes += lane.load.state.budget_bytes;
+        whole.state.memory_bytes += lane.load.state.memory_bytes;
+        whole.state.cold_bytes += lane.load.state.cold_bytes;
         std::ranges::copy(lane.load.shards, std::back_inserter(whole.shards));
     }
     return whole;

@@ -412,7 +412,12 @@ private:
                               {"primaries", mapped_.boxes[id].primaries},
                               {"backups", mapped_.boxes[id].backups}};
             if (box.state == BoxState::down && box.fault != BoxFault::none) item["fault"] = word_for(box.fault);
-            if (view_.loads.contains(id)) item["load_percent"] = view_.loads.at(id).percent;
+            if (const auto load = view_.loads.find(id); load != view_.loads.end()) {
+                item["load_percent"] = load->second.percent;
+                item["state_budget_bytes"] = load->second.state.budget_bytes;
+                item["state_memory_bytes"] = load->second.state.memory_bytes;
+                item["state_cold_bytes"] = load->second.state.cold_bytes;
+            }
             if (const auto answer = figures_.find(id); answer != figures_.end()) {
                 item["figures"] = figures_json(answer->second);
                 item["nodes"] = nodes_json(answer->second);

@@ -325,7 +325,9 @@ void LaneThread::report() {
     control_.report(id_, std::move(figures));
     std::vector<pid_t> threads = nodes_.pids();
     threads.insert(threads.end(), {::gettid(), gateway_.thread_id()});
-    control_.report(id_, load_meter_.take(now_), std::move(threads));
+    LoadFigures load = load_meter_.take(now_);
+    load.state = nodes_.state_figures();
+    control_.report(id_, std::move(load), std::move(threads));
     control_.note_shards_time(lane_.latest_time());
 }
 

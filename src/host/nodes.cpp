@@ -86,6 +86,15 @@ void Nodes::share_out_memory() {
         (*node++)->pipe().allow_bytes(share);
 }
 
+StateFigures Nodes::state_figures() const {
+    StateFigures figures{memory_bytes_};
+    for (NodeId node = 0; node < launched_; ++node) {
+        figures.memory_bytes += nodes_[node]->pipe().resident_bytes();
+        figures.cold_bytes += nodes_[node]->pipe().cold_bytes();
+    }
+    return figures;
+}
+
 void Nodes::kill_stuck(const Lane& lane) {
     constexpr Duration suspicious_lag{100'000};
     constexpr unsigned idle_checks_that_mean_stuck = 4;

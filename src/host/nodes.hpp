@@ -39,6 +39,7 @@ public:
     void kill_stuck(const Lane& lane);
     // Several times a second.
     void share_out_memory();
+    [[nodiscard]] StateFigures state_figures() const;
     [[nodiscard]] std::vector<pid_t> pids() const;
 
 private:
