@@ -21,6 +21,12 @@ void PagedFile::release(std::uint64_t offset) {
     file_->clear();
 }
 
+bool PagedFile::wipe_a_free_page() {
+    if (wiped_ == free_offsets_.size()) return false;
+    file_->wipe(free_offsets_[wiped_++], page_bytes());
+    return true;
+}
+
 void PagedFile::wipe_free_pages() {
     std::sort(free_offsets_.begin() + static_cast<std::ptrdiff_t>(wiped_), free_offsets_.end());
     while (wiped_ < free_offsets_.size()) {

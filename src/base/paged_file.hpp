@@ -50,6 +50,8 @@ public:
     void release(std::uint64_t offset);
     // Leaves nothing in the file of the pages that are gone.
     void wipe_free_pages();
+    // The same for one of them, since each may wait for the disk. False if none was left.
+    bool wipe_a_free_page();
 
 private:
     std::shared_ptr<SpillFile> file_;

@@ -53,6 +53,7 @@ public:
     void work(Buffer& out) {
         ++round_;
         if (!loading_.empty()) load_next_piece(out);
+        is_wiping_ = is_wiping_ && records().wipe_a_free_page();
         std::erase_if(waiting_, [&](ShardId shard) {
             Slot& slot = slots_[shard];
             const auto obey_order = [&](const auto& order) { this->obey(slot, order, out); };
@@ -67,7 +68,9 @@ public:
         reports_.flush(out);
     }
 
-    [[nodiscard]] bool has_backlog() const { return !waiting_.empty() || !loading_.empty() || !snapshotting_.empty(); }
+    [[nodiscard]] bool has_backlog() const {
+        return !waiting_.empty() || !loading_.empty() || !snapshotting_.empty() || is_wiping_;
+    }
     [[nodiscard]] bool leads_any() const {
         return std::ranges::any_of(slots_,
                                    [](const auto& each) { return each.second.copy && each.second.copy->is_leading(); });
@@ -278,7 +281,8 @@ private:
         if (!taken) return;
         taken->generation = slot.copy->generation();
         workspace_.has_freed_much |= slot.snapshotter->had_large_tables();
-        if (taken->extends == Position{}) wipe_free_pages();
+        if (taken->extends == Position{})
+            workspace_.spill.wipe_free_pages();  // An erasure ends with a base, or a drop.
         reports_.put(out, *taken);
         return_bin(slot, out);
     }
@@ -311,14 +315,9 @@ private:
     void drop(Slot& slot, Buffer& out) {
         stop_snapshots(slot, out);
         slot.copy.reset();
-        wipe_free_pages();
-        slot.unsaved_work = {};
-    }
-
-    // An erasure ends with a base, or a drop.
-    void wipe_free_pages() {
         workspace_.spill.wipe_free_pages();
-        workspace_.records.wipe_free_pages();
+        is_wiping_ = records().has_any_on_disk();
+        slot.unsaved_work = {};
     }
 
     runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.
@@ -331,6 +330,7 @@ private:
     std::vector<ShardId> waiting_;  // Those with a backlog, in the order that they got it.
     std::deque<ShardId> loading_;
     std::set<ShardId> snapshotting_;
+    bool is_wiping_ = false;  // The pages of a dropped shard, whose processes may be erased elsewhere.
     ShardId last_pressed_ = 0;
     std::uint64_t most_resident_ = 0;  // Since memory was last given back.
 };

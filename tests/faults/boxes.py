@@ -21,6 +21,7 @@ class Shape(NamedTuple):
     shards: int = 0  # The default number.
     guild: bool = False  # Whether the clients of guild.py run too.
     backups: bool = False  # Whether the guild's run is backed up throughout, and restored afterwards.
+    cold: bool = False  # Whether all boxes but the first have no memory for processes.
 
 
 def kind_of(process: Path) -> str:
@@ -154,7 +155,8 @@ def found_cluster(build: Path, folder: Path, shape: Shape, lanes: int, previous:
                    check=True, stdout=subprocess.DEVNULL)
     for config in folder.glob("b*.toml"):
         others = re.sub(r"(?m)^journal_bytes\b.*\n", "", config.read_text())
-        config.write_text(f"journal_bytes = {shape.journal_mb << 20}\n{others}")
+        memory = "memory_bytes = 1\n" if shape.cold and config.stem != "b0" else ""
+        config.write_text(f"journal_bytes = {shape.journal_mb << 20}\n{memory}{others}")
     boxes = [Box(box, build, folder) for box in range(shape.boxes)]
     for box in boxes:
         box.program = program

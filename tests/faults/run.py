@@ -60,6 +60,8 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--spares", type=int, choices=[0, 1, 2], help="2, unless the scenario has its own number")
         command.add_argument("--previous", type=Path, metavar="PROGRAM",
                              help="for `upgrading`: begin with that earlier version, and the walk.so beside it")
+        command.add_argument("--cold", action="store_const", const=True,
+                             help="give all boxes but one no memory for processes")
         command.add_argument("--lanes", type=int, choices=[1, 2], default=1)
     soak.add_argument("--faults", choices=faults.SOAKS, default="spaced",
                       help="a spaced fault waits until every box is back in, and a hurried one only until the status "
@@ -84,7 +86,7 @@ def start_guild(stage: Stage, folder: Path, wanted: bool, backups: bool) -> Guil
 
 
 def play(scenario: Scenario, options: argparse.Namespace, folder: Path) -> None:
-    chosen = {name: value for name in ("boxes", "spares", "guild", "backups")
+    chosen = {name: value for name in ("boxes", "spares", "guild", "backups", "cold")
               if (value := getattr(options, name)) is not None}
     shape = SHAPES.get(scenario, Shape())._replace(**chosen)
     boxes = found_cluster(options.build.resolve(), folder / "cluster", shape, options.lanes, options.previous)

@@ -173,11 +173,10 @@ TEST_F(ColdShard, MovesOthersOutOfTheRunsThatHeldAnErasedProcess) {
     const std::string& erased = names[count / 2];
     for (const std::string& name : names) run(name, {{grow, ballast}, {emit, 1, name == erased ? "secret" : ""}});
     request(request::Erase{erased});
-    cold.workspace.records.wipe_free_pages();
+    while (cold.workspace.records.wipe_a_free_page()) continue;
     ASSERT_NE(file->contents.find("secret"), std::string::npos);
     cold.parent.residency.begin_purge();
     while (!cold.parent.residency.purge_piece(runtime::limits::mib)) continue;
-    cold.workspace.records.wipe_free_pages();
     EXPECT_EQ(file->contents.find("secret"), std::string::npos);
     expect_copies_alike();
 }

@@ -96,8 +96,8 @@ bool RecordStore::should_move(Address address) const {
     const Run& run = runs_[address.run];
     if (run.is_condemned) return true;
     // Memory is dearer than disk, and cheaper to copy.
-    const std::uint64_t least_live_percent = run.pages.empty() ? 75 : 50;
-    return !run.is_open && std::uint64_t{100} * run.live < least_live_percent * run.size;
+    if (run.pages.empty()) return !run.is_open && std::uint64_t{4} * run.live < std::uint64_t{3} * run.size;
+    return run.live < run.size && std::uint64_t{2} * run.live < run.pages.size() * file_.page_bytes();
 }
 
 void RecordStore::recount(ProcessMemory& counted, std::uint64_t awake, std::uint64_t directory) {

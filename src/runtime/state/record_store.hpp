@@ -60,10 +60,12 @@ public:
     // Makes that true of the record's whole run, which may hold what has been erased.
     void condemn(Address address) { runs_[address.run].is_condemned = true; }
     [[nodiscard]] bool is_condemned(Address address) const { return runs_[address.run].is_condemned; }
-    void wipe_free_pages() { file_.wipe_free_pages(); }
+    // False once the file has nothing of the runs that have gone.
+    bool wipe_a_free_page() { return file_.wipe_a_free_page(); }
 
     [[nodiscard]] const ProcessMemory& memory() const { return memory_; }
     [[nodiscard]] std::uint64_t budget() const { return budget_; }
+    [[nodiscard]] bool is_over_budget_by_open_runs() const { return line_.empty() && memory_.packed > budget_; }
     void set_budget(std::uint64_t bytes) { budget_ = bytes; }
     // For the memory that an owner holds itself. `counted` is what it said last time.
     void recount(ProcessMemory& counted, std::uint64_t awake, std::uint64_t directory);

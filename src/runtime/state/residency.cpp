@@ -135,6 +135,12 @@ void Residency::tend(RecordStore& store) {
         plan_moves(/*only_condemned=*/false);
     // Each record that is replaced leaves at most three to be moved.
     move_records(4 * rested_bytes + (is_time_to_look ? 256 * limits::kib : 0));
+    // Many shards' open runs may be more than a small budget allows. The file takes whole pages, so this is done
+    // seldom.
+    if (store.is_over_budget_by_open_runs() && shard_.now - run_closed_at_ >= 1s) {
+        run_closed_at_ = shard_.now;
+        table.records_.begin_new_run();
+    }
     store.write_out();
 }
 
@@ -205,7 +211,7 @@ void Residency::begin_purge() {
 bool Residency::purge_piece(std::size_t bytes) {
     if (!is_purging_) return true;
     if (to_move_.empty()) plan_moves(/*only_condemned=*/true);
-    is_purging_ = !to_move_.empty();
+    is_purging_ = !to_move_.empty() || shard_.processes.records_.store()->wipe_a_free_page();
     move_records(bytes);
     return !is_purging_;
 }

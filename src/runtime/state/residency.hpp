@@ -29,7 +29,7 @@ public:
     [[nodiscard]] bool must_purge() const { return has_erased_ || is_purging_; }
     // With each snapshot, since an erasure ends with one.
     void begin_purge();
-    // Moves about so many bytes out of those runs. True once none is left in them.
+    // Moves about so many bytes out of those runs. True once the file has nothing of them.
     bool purge_piece(std::size_t bytes);
 
 private:
@@ -43,6 +43,7 @@ private:
 
     ShardState& shard_;
     WallTime tended_at_;
+    WallTime run_closed_at_;
     WallTime looked_at_;
     std::size_t next_slot_ = 0;           // In the index of those that are awake.
     std::vector<std::uint32_t> to_move_;  // Places. A removal may have given one to another process.

@@ -51,7 +51,9 @@ public:
     void release(Address address);
     // To the newest run.
     [[nodiscard]] Address move(Address address);
-    void begin_new_run() { store_->close(open_); }
+    void begin_new_run() {
+        if (store_ != nullptr) store_->close(open_);
+    }
     // Whether so many records have been released since it last said so.
     bool take_releases(std::size_t enough) { return released_ >= enough && std::exchange(released_, 0) != 0; }
 
