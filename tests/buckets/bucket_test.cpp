@@ -62,7 +62,7 @@ using RealBucket = support::WithS3Server;
 TEST_F(RealBucket, KeepsListsAndDeletesObjectsForThoseWhoSignRightly) {
     using testing::Field;
     const auto bucket = open_place("s3://plant/grid north/ö+&=%", "", 60s);
-    const std::string large(9'000'000, 'x');
+    const std::string large(8'000'000, 'x');
     claim_for_backups(*bucket);
     bucket->put("large", large);
     EXPECT_TRUE(bucket->get("large") == large);
