@@ -81,14 +81,18 @@ void Backlog::append(BlockPtr block) {
 
 std::optional<StreamPosition> Backlog::read(StreamPosition after, std::size_t page_bytes, Buffer& page) const {
     std::optional<StreamPosition> stop;
-    const auto take = [&](const KeptRecord& record, ByteView bytes) {
-        if (stop || !follows(record, after)) return;
-        page.append(bytes);
-        if (page.size() >= page_bytes) stop = record.position();
+    const auto take = [&](ByteView records) {
+        for (wire::Reader in(records); !stop && !in.done(); records = in.rest()) {
+            const auto record = in.get<KeptRecord>();
+            if (!in.ok()) return;
+            if (!follows(record, after)) continue;
+            page.append(records.substr(0, records.size() - in.rest().size()));
+            if (page.size() >= page_bytes) stop = record.position();
+        }
     };
     auto block = std::ranges::upper_bound(blocks_, after, {}, [](const BlockPtr& each) { return each->last; });
-    for (; block != blocks_.end() && !stop; ++block) for_each_kept((*block)->read().view(), take);
-    if (!stop) for_each_kept(tail_.view(), take);
+    for (; block != blocks_.end() && !stop; ++block) take((*block)->read().view());
+    take(tail_.view());
     return stop;
 }
 

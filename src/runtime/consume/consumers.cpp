@@ -50,11 +50,12 @@ const AcknowledgedParts* find_parts(const ShardState& shard, const Consumer& con
 
 // It goes by the records, since a part that has none never acknowledges anything.
 void drop_what_parts_have_acknowledged(Turn& turn, Consumer& consumer) {
-    constexpr std::size_t page_bytes = 64 * limits::kib;
     const AcknowledgedParts* const parts = find_parts(turn.shard, consumer);
     if (parts == nullptr) return;
     StreamPosition through;
-    for (bool goes_on = true; goes_on;) {
+    // Every shard gets each part's acknowledgements, and most of them free not even its first record.
+    std::size_t page_bytes = 1;
+    for (bool goes_on = true; goes_on; page_bytes = 16 * limits::kib) {
         Buffer page;
         goes_on = consumer.backlog.read(through, page_bytes, page).has_value();
         for (wire::Reader in(page.view()); !in.done();) {
