@@ -41,6 +41,16 @@ TEST(Bench, TheNationalLoadIsRightThroughStormsAndAKill) {
         EXPECT_GT(storm.at("own_p50_ms").to_number<double>(), 0) << storm;
 }
 
+// Each box holds about 64 MB of meters.
+TEST(Bench, TheNationalLoadIsRightInATenthOfItsMemoryThroughAKill) {
+    const Outcome run =
+        support::run_tandem({"bench", "--json", "--load=national", "--nodes=1", "--shards=10", "--processes=51300",
+                             "--state-bytes=2048", "--memory=6MB", "--warm-up=0", "--seconds=3", "--storms=1",
+                             "--storms-by=broadcast", "--fault=kill", "--seed=1", "--max-wait=60"});
+    ASSERT_EQ(run.status, 0) << run;
+    EXPECT_GT(run.json().at("repair_ms").to_number<double>(), 0);
+}
+
 TEST(Bench, AConsumerGetsEveryRecordOverBothInterfaces) {
     const Outcome run = bench({"--load=consumer", "--boxes=3", "--nodes=1", "--processes=1000", "--rate=5000"});
     ASSERT_EQ(run.status, 0) << run;

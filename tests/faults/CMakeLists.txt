@@ -18,10 +18,14 @@ if(TANDEM_SANITIZE)
     set(processors 8)
 endif()
 
+function(add_named_scenario name scenario)
+    add_test(NAME faults.${name} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py play ${scenario}
+                                         --build ${PROJECT_BINARY_DIR} --seed 1 ${ARGN})
+    set_tests_properties(faults.${name} PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS ${processors})
+endfunction()
+
 function(add_scenario scenario)
-    add_test(NAME faults.${scenario} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py play ${scenario}
-                                             --build ${PROJECT_BINARY_DIR} --seed 1 ${ARGN})
-    set_tests_properties(faults.${scenario} PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS ${processors})
+    add_named_scenario(${scenario} ${scenario} ${ARGN})
 endfunction()
 
 # The short set. `run.py play --help` lists the longer scenarios too.
@@ -33,6 +37,7 @@ endforeach()
 # These change what is stored. They take minutes each, so they run only in the plain build.
 if(NOT TANDEM_SANITIZE)
     add_scenario(interrupted_splits)
+    add_named_scenario(cold_guild_faults guild_faults --backups --cold)
     set(processors 6)
     add_scenario(three_sites)
     add_scenario(erasing)

@@ -8,6 +8,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::chrono::seconds quiet_while = 3s;
+// For one that has been busy, while there is memory to spare. Or a stall of a few seconds would put all such to rest,
+// and the backlog would cost several times as much to work off.
+constexpr std::chrono::seconds quiet_while_after_work = 10s;
 
 // The runs are going to disk, or soon will.
 bool is_short_of_memory(const RecordStore& store) {
@@ -131,7 +134,7 @@ void Residency::tend(RecordStore& store) {
     // Runs also empty when a shard that shared them since a split has left the node.
     constexpr Duration longest_between_plans = 20s;
     if (to_move_.empty() && table.any_rests() &&
-        (table.records_.take_releases(table.size() / 32) || shard_.now - moves_planned_at_ >= longest_between_plans))
+        (table.records_.take_releases(table.size() / 16) || shard_.now - moves_planned_at_ >= longest_between_plans))
         plan_moves(/*only_condemned=*/false);
     // Each record that is replaced leaves at most three to be moved.
     move_records(4 * rested_bytes + (is_time_to_look ? 256 * limits::kib : 0));
@@ -157,12 +160,13 @@ void Residency::look_at_awake(RecordStore& store, WallTime now) {
     const Duration passed = std::clamp(now - std::exchange(looked_at_, now), Duration{}, lap);
     const std::size_t slots = table.awake().slots();
     const std::size_t share = fewest_slots + slots * passed.count() / lap.count();
+    const std::chrono::seconds enough = is_short_of_memory(store) ? quiet_while : quiet_while_after_work;
     std::size_t rested_bytes = 0;
     for (std::size_t left = std::min(share, most_slots); left != 0 && rested_bytes < most_bytes;) {
         const Process* const process = table.awake().in(next_slot_);
         const std::size_t place = process == nullptr ? 0 : process->place;
         // Another may take the slot of one that rests.
-        if (process != nullptr && settle(place, process->rate.quiet_for(now) >= quiet_while, store)) {
+        if (process != nullptr && settle(place, process->rate.quiet_for(now) >= enough, store)) {
             rested_bytes += table.record_size_at(place) + limits::kib / 4;
         } else {
             prefetch_lines<3>(table.awake().in(++next_slot_ + 16));

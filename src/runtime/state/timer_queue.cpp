@@ -66,11 +66,18 @@ std::vector<Process*> TimerQueue::take_due(TimerKey last) {
     std::vector<std::size_t> places;
     processes_.timer_ranks_.for_each_up_to(rank_of(last), [&](std::size_t place, std::uint64_t /*rank*/) {
         prefetch_lines<1>(&processes_.homes_[place]);
+        processes_.names_.prefetch_start(place);
         places.push_back(place);
     });
     for (const std::size_t place : places) {
         const Process* const awake = processes_.awake_at(place);
         awake != nullptr ? prefetch_lines<2>(awake) : processes_.prefetch(place);
+        if (awake == nullptr) processes_.names_.prefetch_name(place);
+    }
+    for (const std::size_t place : places) {
+        const Process* const awake = processes_.awake_at(place);
+        awake != nullptr ? prefetch_lines<2>(awake->timers.get())
+                         : processes_.awake().prefetch_slot(hash64(processes_.name_at(place)));
     }
 
     std::vector<std::pair<TimerKey, Process*>> due;

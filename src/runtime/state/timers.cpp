@@ -8,6 +8,15 @@ struct SavedTimer {
     ByteView message;
 };
 
+// Without the list that a plain decoding would allocate, since every waking process comes here.
+void read_saved_timers(wire::Reader& in, const auto& take) {
+    for (auto left = in.varint(); left != 0; --left) {
+        const auto timer = in.get<SavedTimer>();
+        if (!in.ok()) return;
+        take(timer.key, timer.message);
+    }
+}
+
 }  // namespace
 
 void TimerSet::add(TimerKey key, ByteView message) {
@@ -88,7 +97,7 @@ void TimerSet::save_deadlines(Buffer& out) const {
 }
 
 void TimerSet::load_deadlines(wire::Reader& in) {
-    for (const SavedTimer& timer : in.get<std::vector<SavedTimer>>()) add_deadline(timer.key, timer.message);
+    read_saved_timers(in, [this](TimerKey key, ByteView message) { add_deadline(key, message); });
 }
 
 void TimerSet::save(Buffer& out) const {
@@ -97,7 +106,7 @@ void TimerSet::save(Buffer& out) const {
 }
 
 void TimerSet::load(wire::Reader& in) {
-    for (const SavedTimer& timer : in.get<std::vector<SavedTimer>>()) add(timer.key, timer.message);
+    read_saved_timers(in, [this](TimerKey key, ByteView message) { add(key, message); });
 }
 
 }  // namespace tandem::runtime
