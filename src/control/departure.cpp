@@ -29,7 +29,9 @@ std::vector<BoxId> Departure::begin(const MapPtr& map, Instant now, Duration lim
 
 Departure::Next Departure::next(const Facts& facts, Instant now) {
     if (facts.map_can_change) needs_map_by_ = now + map_patience;
-    if (now >= std::min(deadline_, needs_map_by_) || !drain_can_help(facts)) return Next::leave;
+    if (now >= std::min(deadline_, needs_map_by_)) return Next::leave;
+    if (!drain_can_help(facts))
+        return facts.is_needed_beside_silent_seats && now < ask_at_ + seat_patience ? Next::wait : Next::leave;
     const Box& self = facts.map->boxes[self_];
     if (self.state == BoxState::drained) {
         deadline_ = std::min(deadline_, now + seat_patience);

@@ -16,7 +16,8 @@ public:
         MapPtr map;
         std::uint64_t incarnation = 0;
         bool map_can_change = false;
-        bool can_pass_seat_on = false;  // As in etcd::Seats.
+        bool can_pass_seat_on = false;  // These two are as in etcd::Seats.
+        bool is_needed_beside_silent_seats = false;
     };
 
     explicit Departure(BoxId self) : self_(self) {}

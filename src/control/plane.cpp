@@ -373,12 +373,15 @@ void Control::Plane::hand_over_map() {
 
 void Control::Plane::depart(Instant now) {
     if (on_drained_.empty()) return;
+    store_.seats().on_departure();
     const etcd::Seats& seats = store_.seats();
-    const Departure::Next next = departure_.next({.map = agent_.newest(),
-                                                  .incarnation = incarnation_,
-                                                  .map_can_change = agent_.in_touch(now) && seats.has_quorum(now),
-                                                  .can_pass_seat_on = seats.can_pass_seat_on()},
-                                                 now);
+    const Departure::Next next =
+        departure_.next({.map = agent_.newest(),
+                         .incarnation = incarnation_,
+                         .map_can_change = agent_.in_touch(now) && seats.has_quorum(now),
+                         .can_pass_seat_on = seats.can_pass_seat_on(),
+                         .is_needed_beside_silent_seats = seats.is_needed_beside_silent_seats()},
+                        now);
     if (next == Departure::Next::ask_for_drain) {
         const auto on_answer = [this](const ChangeResult& result) {
             if (result.kind != ChangeResult::Kind::made) departure_.on_drain_refused();

@@ -25,6 +25,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="TandemUnreachable", cluster="south"}', value: 1}
           - {labels: '{alertname="TandemUnreachable", cluster="west"}', value: 1}
+  - name: One cluster cannot lose a zone, and another can though one of its boxes is cut off
+    interval: 1m
+    input_series:
+      - {series: 'tandem_can_lose_zone{job="north", instance="a"}', values: 0+0x30}
+      - {series: 'tandem_can_lose_zone{job="south", instance="b"}', values: 1+0x30}
+      - {series: 'tandem_can_lose_zone{job="south", instance="c"}', values: 0+0x30}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="TandemCannotLoseZone", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{job="north"}', value: 1}]
   - name: One consumer fills half of its quota, and another all of it now and then
     interval: 30s
     input_series:

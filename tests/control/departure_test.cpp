@@ -20,6 +20,13 @@ protected:
     Instant now{1h};
 };
 
+TEST_F(DepartureTest, WaitsAWhileForSilentSeatsToGoIfTheQuorumNeedsItsOwn) {
+    for (const BoxId box : {0, 1, 2, 6}) map->boxes[box].state = BoxState::down;
+    facts.is_needed_beside_silent_seats = true;
+    EXPECT_EQ(after(1s), Next::wait);
+    EXPECT_EQ(after(5s), Next::leave);
+}
+
 TEST_F(DepartureTest, AsksOnceAndLeavesWhenItHoldsNoShardAndNoSeat) {
     EXPECT_EQ(after(0s), Next::wait);
     EXPECT_EQ(after(1s), Next::ask_for_drain);

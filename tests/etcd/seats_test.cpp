@@ -84,6 +84,34 @@ TEST(Seats, TwoBoxesCanDieTheMomentThatOthersAreBackFromACutOfAnyLength) {
     }
 }
 
+TEST(Seats, ABoxThatIsStoppedBesideTwoSilentOnesOfFiveFirstHasTheirSeatsGivenUp) {
+    for (const BoxId stopped : box_ids(3)) {
+        SeatWorld world(5);
+        world.run_for(3s);
+        for (const BoxId box : {3, 4}) world.kill(box);
+        world.run_for(5s);
+        ASSERT_TRUE(world.host(stopped).seats.is_needed_beside_silent_seats());
+        world.host(stopped).seats.on_departure();
+        world.run_for(1s);
+        ASSERT_FALSE(world.host(stopped).seats.is_needed_beside_silent_seats());
+        world.kill(stopped);
+        world.start(stopped);
+        world.run_for(5s);
+        EXPECT_THAT(world.voters(), ElementsAre(0, 1, 2));
+    }
+}
+
+TEST(Seats, ACrashBesideTwoSilentBoxesOfSixKeepsTheQuorum) {
+    SeatWorld world(6);
+    world.run_for(3s);
+    for (const BoxId box : {3, 4}) world.kill(box);
+    world.run_for(3s);
+    world.kill(2);
+    world.start(2);
+    world.run_for(5s);
+    EXPECT_THAT(world.voters(), Contains(2));
+}
+
 TEST(Seats, TwoBoxesCanDieAtAnyMomentOfADrainOrOfSettingABoxAside) {
     for (std::uint64_t seed = 1; seed <= 120; ++seed) {
         SCOPED_TRACE(seed);

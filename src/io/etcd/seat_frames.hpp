@@ -110,7 +110,10 @@ struct Deputize {
     Gone gone;
 };
 
-using Any = std::variant<Announce, Present, Hello, News, MapCopy, Poll, Vote, Gone, Deputize>;
+// To the steward, from a box that is about to stop: the seats that answer would be no quorum without its own.
+struct Stopping {};
+
+using Any = std::variant<Announce, Present, Hello, News, MapCopy, Poll, Vote, Gone, Deputize, Stopping>;
 
 }  // namespace frame
 }  // namespace tandem::etcd

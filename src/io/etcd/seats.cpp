@@ -29,6 +29,9 @@ void Seats::on_frame(BoxId from, ByteView frame, Instant now) {
     const auto on_present = [&](const frame::Present& present) {
         if (steward_) steward_->on_present(from, present.standing);
     };
+    const auto on_stopping = [&](frame::Stopping /*stopping*/) {
+        if (steward_) steward_->on_stopping();
+    };
     wire::for_each_frame<frame::Any>(
         frame, wire::Overloaded{[&](const frame::Announce& announce) { on_announce(from, announce.roster, now); },
                                 [&](const frame::Hello& hello) { on_hello(from, hello.standing, now); },
@@ -37,7 +40,8 @@ void Seats::on_frame(BoxId from, ByteView frame, Instant now) {
                                 [&](const frame::Poll& poll) { on_poll(from, poll, now); },
                                 [&](const frame::Vote& vote) { founder_.on_vote(from, vote); },
                                 [&](const frame::Gone& gone) { on_gone(gone, now); },
-                                [&](const frame::Deputize& deputize) { on_deputize(deputize, now); }, on_present});
+                                [&](const frame::Deputize& deputize) { on_deputize(deputize, now); }, on_present,
+                                on_stopping});
 }
 
 void Seats::on_seat_status(const SeatStatus& status, Instant now) {
@@ -103,6 +107,12 @@ bool Seats::can_pass_seat_on() const {
     return is_seated() && (steward_ || has_successor || roster_.seats.size() > most_seats);
 }
 
+bool Seats::is_needed_beside_silent_seats() const {
+    const auto voters = std::ranges::count(roster_.seats, false, &Seat::learner);
+    const auto heard = voters - std::ssize(roster_.unheard);
+    return is_seated() && heard > 2 && 2 * (heard - 1) <= voters;
+}
+
 // After an outage a seat can go on answering its host, even as the leader, while it hears no other seat.
 MemberId Seats::live_member() const {
     const bool is_behind = seat_.state == SeatState::serving && seat_.term < roster_.term;
@@ -130,6 +140,8 @@ void Seats::on_announce(BoxId from, const Roster& roster, Instant now) {
         shell_.send(from, frame::News{roster_});
     }
     shell_.send(from, frame::Present{standing(now)});
+    if (departs_ && is_needed_beside_silent_seats() && newest() && newest()->protocol >= protocol_of_0_6)
+        shell_.send(from, frame::Stopping{});
 }
 
 void Seats::on_hello(BoxId from, const Standing& other, Instant now) {

@@ -35,6 +35,8 @@ public:
     void name_gone(const std::vector<BoxId>& boxes, Instant now);
     // A box that was added has been heard, so this cluster has run before and must not be founded from nothing.
     void on_added_box_heard() { config_.had_map = true; }
+    // This host has been told to stop.
+    void on_departure() { departs_ = true; }
     // Call after any of the above, and again no later than the time that it returns.
     Instant tick(Instant now);
 
@@ -49,6 +51,8 @@ public:
     [[nodiscard]] bool is_seated() const { return seat_.state != SeatState::none; }
     // Whether this box's seat leads, or another box could take it over. Either is worth a wait before a stop.
     [[nodiscard]] bool can_pass_seat_on() const;
+    // Whether the quorum would end with this box's seat, but not once the silent seats had been given up.
+    [[nodiscard]] bool is_needed_beside_silent_seats() const;
     // Why this box's seat failed to start just now. Empty if it did not.
     [[nodiscard]] std::string trouble(Instant now) const { return now < unfit_until_ ? trouble_ : ""; }
     // Zero unless this box has a seat that is alive, and has not missed an election.
@@ -99,6 +103,7 @@ private:
     SeatStatus seat_;
     Founding seat_founding_ = 0;
     bool stopping_ = false;
+    bool departs_ = false;
     Instant led_until_;
     Instant founding_until_;
     std::string trouble_;

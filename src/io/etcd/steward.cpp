@@ -144,7 +144,8 @@ std::optional<Step> Steward::retire() const {
     const std::vector<Seat>& seats = roster_.seats;
     const Seat& worst = worst_seat();
     const auto is_long_gone = [&](const Seat& seat) { return peer(seat.box).unanswered > rounds_until_shrinking; };
-    const bool shrinks = seats.size() % 2 == 0 || std::ranges::count_if(seats, is_long_gone) > 1;
+    const bool shrinks =
+        seats.size() % 2 == 0 || round_ < hurries_until_round_ || std::ranges::count_if(seats, is_long_gone) > 1;
     const bool goes = seats.size() > most_seats || (shrinks && is_silent(worst));
     if (!goes || worst.box == roster_.steward || !can_spare(worst)) return std::nullopt;
     return Step{.kind = Step::Kind::remove, .seat = worst};

@@ -17,6 +17,8 @@ public:
     Steward(Roster office, SeatShell& shell) : shell_(shell), roster_(std::move(office)) {}
 
     void on_present(BoxId from, const Standing& standing);
+    // Silent seats are given up without the usual wait, for as long as this is repeated.
+    void on_stopping() { hurries_until_round_ = round_ + 2; }
     // Empty if the list could not be had.
     void on_members(const std::optional<std::vector<ListedMember>>& members, Instant now);
     Instant tick(Instant now);
@@ -75,6 +77,7 @@ private:
     Seat invitation_;
     std::uint64_t round_ = 0;
     std::uint64_t invited_in_round_ = 0;
+    std::uint64_t hurries_until_round_ = 0;
     bool listed_ = false;  // The roster is what etcd said after the last step.
     bool stepping_ = false;
     Instant next_round_;
