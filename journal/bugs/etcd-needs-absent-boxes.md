@@ -6,6 +6,6 @@ disks can found etcd without a box that was drained in their time and has the la
 **Cause.** Seats never restart from their disks, and a founding must choose between waiting for absent boxes and trusting those present. See
 [etcd-over-the-links.md](../etcd-over-the-links.md) and [refounding-etcd.md](../refounding-etcd.md).
 
-**Fix.** A founding now waits for a drained box as for one that is down ([old-disks.md](../old-disks.md)). None was tried for the restart, which takes three faults.
+**Fix.** A founding now waits for a drained box as for one that is down ([old-disks.md](../old-disks.md)). A planned restart now keeps the quorum. A crash [cannot](../sites.md#etcds-quorum-among-five-boxes), unless another promise goes.
 
 **Test.** `OldDisks.FoundNoEtcdWithoutABoxThatWasDrainedThen`, and `KnownBugSeats.ARestartBesideTwoSilentBoxesKeepsTheQuorum`, which is expected to fail.

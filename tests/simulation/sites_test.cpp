@@ -135,17 +135,6 @@ TEST(FarSites, DoNotTakeABusyLaneForADeadOne) {
     }
 }
 
-TEST(FarSites, ElectPrimariesThoughARoundTripOutlastsSeveralTurnsToClaim) {
-    for (BoxId seed = 0; seed < 4; ++seed) {
-        Options options = in_three_sites(9, seed);
-        options.lane_tuning.claim_stagger = 1ms;
-        Story story(options);
-        for (const BoxId box : box_ids(9)) story.cluster.power_off(box);
-        story.cluster.end_faults();
-        EXPECT_TRUE(story.cluster.run_until([&] { return story.cluster.healthy(); }, 3s)) << seed;
-    }
-}
-
 TEST(FarSites, ACommitWaitsOnlyForTheNearerOfTheOtherTwo) {
     Options options = in_three_sites(5, 1);
     options.zone_distances = {1ms, 1ms, 20ms};

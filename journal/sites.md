@@ -1,0 +1,89 @@
+# Three sites
+
+**Problem.** A utility must be able to lose a control centre. Zones and five members existed, so the first step was to see what they did not yet do.
+The kernel had no `netem`, so the benchmark got a delay of its own: a TUN device for each zone, which costs about a core among nine boxes. The simulator got distances between zones.
+
+**The loss itself was already quick.** Before any change to the product, nine boxes at 20,000 messages a second waited 73 ms when a zone froze, and 155 ms with a round trip of 10 ms, in one run each.
+The faults were elsewhere. Each row below was measured by switching that one change off, in the simulator with a round trip of 10 ms unless it says otherwise.
+
+| Change | Without it | With it |
+|---|---|---|
+| Columns in place of a ring, for 24 boxes and 768 shards | A box executes 40 to 192 shards, and stores 88 to 224 | 96 and 160 on every box |
+| A cut between two zones is judged as one fault, among 24 boxes | Waits of 3.9 to 4.7 s in a cut of 4 s | 0.36 to 0.44 s |
+| The same among nine | 0.23 to 0.29 s, but the boxes that were taken down were not just one zone's | 0.37 to 0.41 s |
+| The same among five, between the two zones of two | 1.1 to 1.2 s | 0.39 and 0.46 s. A zone of one box still takes 1.2 s |
+| The council has a box of each zone | With boxes numbered site by site, the lost zone was not down after 0.7 s | It is. The waits are 0.09 to 0.12 s either way, since a take-over needs no map |
+| A claimant that gives way to a rival backs off | Two of 1,000 seeds fail. One shard took 9,701 rounds and 80 s to elect a primary | None fails |
+| No batches for a spare across zones | With one near member slow, a commit waits for it | It waits for the near spare |
+
+## Placement
+
+The planner walked a ring in hashed order, and took the first box of each zone. A box that followed a long run of other zones' boxes was the first for all of them.
+
+| Option | Verdict |
+|---|---|
+| A ring that alternates the zones, or a position in each zone's own ring | Reasoned. It is balanced, but one new box shifts half of its zone against the others, however large the cluster |
+| Rendezvous hashing in each zone | Reasoned. It is balanced and moves little, but a box gets about 30 partners in place of 8 |
+| **The nth box of each zone forms a column, and a shard uses its home's column and the next** | Chosen. The last box of a zone takes the place of one that is removed |
+
+At 24 boxes, one more box moves 16% of the copies, three more 30%, and a replacement 20%. The ring moved 16, 31 and 22%. The least possible is 4, 11 and 4%.
+Columns apply only with two spares, so `tandem upgrade` alone moves nothing.
+
+## A cut between two sites
+
+The rules for stalls take a trouble that more than two boxes share to be common to all, and wait up to 15 s. The rule for silence counts accusers, and so condemned boxes at both ends.
+
+| Option | Verdict |
+|---|---|
+| Relay through the third site | Reasoned. No box would be lost, but logs, copies, heartbeats and etcd would each need a second route |
+| **Take one of the two zones down as a whole** | Chosen. The cluster is sized to lose a site anyway, and such boxes already stay out until they reach every serving box |
+
+Two coordinators may choose different zones. Only one swap wins, and a zone that is down no longer counts as an accuser of zones.
+
+**Wrong guess: that all watched links could be counted.** Once some of a dead zone's boxes were down, the rings closed, and a new neighbour that has never been heard is never accused.
+Up to five of eight dead boxes were still up after 0.7 s. Only the links that do not depend on who serves count now.
+
+## What is copied while a site is away
+
+The planner used to restore all five members, three of them in one zone. That stores half as much again on each survivor, and must be undone on the return.
+Now a zone takes no third member in place of a box that is down, so a shard has four, and a survivor stores a fifth more. A box whose disk is nearly full takes none.
+Copying nothing at all was rejected, since one more death would then make acknowledgements wait for a whole copy (reasoned).
+
+Memory is not part of that rule. Three members still execute, and a box that is short of memory puts cold processes on disk.
+
+When the first box of a zone returned, its shards had five members again, and the map forgot the copies on the second. They are now kept for 10 s after a box of that zone has come up.
+
+## A dead box's primaries
+
+A take-over goes by the members' order, which gives each of four boxes a quarter by number. With uneven traffic one of them can get all the busy shards.
+
+| Option | Verdict |
+|---|---|
+| Keep the members ordered by load beforehand | Reasoned. It needs no second hand-over, but makes maps whenever the load shifts, and plans only for single deaths |
+| **Afterwards, name another executing member as the shard's home for the time being** | Chosen. The hand-over to a home exists, and nothing is sent or planned while no box is down |
+
+In the story, two busy shards that fell to one box are apart within five seconds. With a threshold of a fifth of one shard's rate, one seed moved a shard a second time, so small differences are left alone.
+Only the dead box's shards move, and only among the members that execute them. A box that shares no shard with it still gets none.
+
+## Clients
+
+Each client asked one or two other boxes whether the fault was its own link's. All of those can lie in the lost site, and the TypeScript client took the first two of its list.
+
+| Option | Verdict |
+|---|---|
+| Tell clients each box's zone, and keep the standby in another | Reasoned. It saves a handshake in a third of the moves, but needs a new field in two protocols, and does nothing for boxes that fail together without a name |
+| **Ask more boxes at once when the first stay silent** | Chosen. A zone that can be lost has under half of the boxes, so asking half finds one outside it |
+
+**Wrong guess: that a round trip of 30 ms would make a busy lane look dead,** since a ping is given 21 ms. It does not: the claim also takes half a round trip, and by then the voters have had their answers. Nothing was changed.
+
+## etcd's quorum among five boxes
+
+Two of five boxes are silent, and a third restarts. Its seat has forgotten all, so the first two must be a quorum by themselves.
+Or the silent two return, and the first two die. Then the other three must be a quorum. These two sets share no box, and until the third fault the cases look the same, so **no rule bears both**.
+One test demands the second for cuts of up to 48 s, and the known issue's test demands the first after 5 s.
+
+| Option | Verdict |
+|---|---|
+| Give the silent seats up after 4 s | It passes one test by failing the other |
+| Found a new etcd from the three, trusting the restarted box's disk | Reasoned. If that disk is old, the map can fork |
+| **A host that is told to stop first has the silent seats given up** | Chosen, since a planned restart is known beforehand. A crash in the first minute still ends the quorum. Six boxes bear it |
