@@ -64,7 +64,7 @@ std::vector<Failover> MapWatch::failovers() const {
 
 void MapWatch::run(const std::stop_token& stop) {
     constexpr Duration timeout = 300ms;
-    for (std::size_t box = 0; !stop.stop_requested(); box = (box + 1) % cluster_.endpoints.size()) {
+    for (std::size_t box = 0; !stop.stop_requested(); box = rest::endpoint_after(box, cluster_.endpoints.size())) {
         if (is_avoided(box)) continue;
         try {
             rest::Connection connection(cluster_, cluster_.endpoints[box], timeout);

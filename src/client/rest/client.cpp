@@ -14,6 +14,12 @@ constexpr Duration pause_between_rounds = 100ms;
 
 }  // namespace
 
+std::size_t endpoint_after(std::size_t place, std::size_t count) {
+    std::size_t step = count <= 5 ? 1 : (count + 2) / 3;
+    while (std::gcd(step, count) != 1) ++step;
+    return (place + step) % count;
+}
+
 Client::Client(ClusterFile cluster, Duration patience) : cluster_(std::move(cluster)), patience_(patience) {}
 
 Response Client::call(const Request& request, Duration expected) {
@@ -67,11 +73,7 @@ Response Client::command(Request request, Duration expected) {
 
 void Client::move_on() {
     connection_.reset();
-    const std::size_t count = cluster_.endpoints.size();
-    // Neighbours in a long list tend to share a zone, so it goes a third of the way round. It still comes to every box.
-    std::size_t step = count <= 5 ? 1 : (count + 2) / 3;
-    while (std::gcd(step, count) != 1) ++step;
-    endpoint_ = (endpoint_ + step) % count;
+    endpoint_ = endpoint_after(endpoint_, cluster_.endpoints.size());
 }
 
 boost::json::value Client::ask(const Request& request, Duration expected) {

@@ -8,6 +8,10 @@
 
 namespace tandem::rest {
 
+// The box to try next. Neighbours in a long list tend to share a zone, so this goes about a third of the way round.
+// It comes to every box in turn.
+std::size_t endpoint_after(std::size_t place, std::size_t count);
+
 class Client {
 public:
     explicit Client(ClusterFile cluster, Duration patience = std::chrono::seconds(30));
