@@ -92,7 +92,8 @@ TEST(Seats, ABoxThatIsStoppedBesideTwoSilentOnesOfFiveFirstHasTheirSeatsGivenUp)
         world.run_for(5s);
         ASSERT_TRUE(world.host(stopped).seats.is_needed_beside_silent_seats());
         world.host(stopped).seats.on_departure();
-        world.run_for(1s);
+        for (int ms = 0; ms < 1000 && world.host(stopped).seats.is_needed_beside_silent_seats(); ++ms)
+            world.run_for(1ms);
         ASSERT_FALSE(world.host(stopped).seats.is_needed_beside_silent_seats());
         world.kill(stopped);
         world.start(stopped);

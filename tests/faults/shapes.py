@@ -96,7 +96,7 @@ def three_sites(stage: Stage) -> None:
         stage.until("the status to say that a zone may be lost", lambda: stage.ask("/v1/status")["can_lose_zone"])
 
     await_margin()
-    stage.until("the metric to say so too", lambda: stage.metric("tandem_can_lose_zone") > 0)
+    stage.until("the metric to say so too", lambda: stage.metric("can_lose_zone") > 0)
     first = stage.named(stage.ask("/v1/status")["coordinator"]).index
     lost, other, third = (stage.boxes[(first + step) % ZONES::ZONES] for step in range(ZONES))
     with dead(stage, *lost):

@@ -109,7 +109,9 @@ bool Seats::can_pass_seat_on() const {
 
 bool Seats::is_needed_beside_silent_seats() const {
     const auto voters = std::ranges::count(roster_.seats, false, &Seat::learner);
-    const auto heard = voters - std::ssize(roster_.unheard);
+    const auto heard = std::ranges::count_if(roster_.seats, [&](const Seat& seat) {
+        return !seat.learner && std::ranges::count(roster_.unheard, seat.box) == 0;
+    });
     return is_seated() && heard > 2 && 2 * (heard - 1) <= voters;
 }
 
