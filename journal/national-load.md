@@ -1,0 +1,54 @@
+# The national load
+
+**Problem.** The targets for 0.6.0 are set on one country's meters: 41 million processes with two timers each, and storms. The grid's generator could not drive that. It keeps a name and
+accounts for each process, and a table of weights for all meters in every thread. The figures for 0.5.1 came from other loads of this kind, so no ratio to them would have meant much.
+
+## Choices in the generator
+
+| Question | Chosen | Rejected, and why (all reasoned) |
+|---|---|---|
+| How 3.3 million readings make 4 million messages | Each reading is reported, and one report in five is passed on | |
+| Which readings yield a decision | Those where the meter's number and the reading's add up to a multiple of 40, so the client can await each | Counting at the feeder, as the relay does. The client then knows only how many are due |
+| How to check 80 million timers | Each process compares `now()` with what it had set, and keeps counts that the audit reads | A record for each firing gives every meter an output, which is another load |
+| How to make watchdogs fire in a short run | A lively meter's waits 5 s, so it fires when the meter stops being lively | With 15 minutes for all, no run would test one |
+| The audit | An input to every process | A scan comes through one connection, and every part would read all of it |
+| Who sends a storm's inputs | The connections that send the readings | A connection of their own would get only its fair share, which flatters the readings, and would add a producer to each meter |
+| Measuring 0.5.1 | `--program`. The module asks nothing new of a node, so the same file runs on both | |
+
+The generator took 200 MiB and 0.23 cores for a million meters. Nearly all of that memory is the C++ client's entry for each process that it has sent to. It has run with 8 million meters, and with three `--parts` on one machine.
+Killing one meter during a run ended it with "has lost or changed its history", as it should.
+
+## What it showed
+
+All of this ran on a 32-core machine that other work kept at a load of 20 to 110. Processor time is comparable within a table. Waits are mostly the machine's.
+
+A million meters on five boxes, with three storms in 12 s, three times in turn:
+
+| | 0.5.1, one spare | With cold processes and paced storms, two spares |
+|---|---|---|
+| Events for each core-second | 52,700; 61,100; 59,400 | 100,800; 102,300; 95,200 |
+| Bytes for each meter, the empty cluster's 400 or so included | 6,298; 6,391; 6,496 | 1,932; 2,008; 2,032 |
+| Steady p50, ms | 19; 53; 68 | 33; 37; 45 |
+| Longest ordinary wait in a storm, ms | 75; 1,079; 1,610 | 75; 314; 2,043 |
+| The audit, which wakes every meter, s | 0.9; 1.9; 1.4 | 3.3; 2.8; 5.9 |
+
+That is 1.6 to 1.9 times the events, and the target was twice. No function has over 4% of the steady profile. Nodes take half of it, and their largest items are loads that miss the cache.
+
+**The number of shards is the limit to watch.** With the same 550,000 events a second on five boxes, in one run each, 40 shards took 3.2 cores and 256 took 4.1. With 1,024 the cluster took 6.6 and fell behind.
+The likely cause is that nearly every message is then a parcel of its own. The size at which a shard splits now grows with their number.
+
+While 8 million meters were filled on about five cores, 10 shards became 26 in four rounds, which were 8 to 33 s apart. So splits lag behind a fill, and go on into the load: give a large cluster its shards when it is founded.
+That cluster did not keep up with 83,000 readings a second, and the run was given up in its audit. `tandem status` took 14 to 64 ms throughout the fill.
+
+## Waking a meter at rest
+
+Four storms of timers among 500,000 meters, with the three variants running side by side, three times:
+
+| | Nodes' cores |
+|---|---|
+| As first built | 0.89, 0.90, 0.99 |
+| Due processes' names and index slots are prefetched, timers load without two lists, moves are planned half as often, and busy processes stay awake for 10 s | 0.68, 0.72, 0.76 |
+| The same, with glibc's thread cache raised from 7 blocks to 1,024 | 0.68, 0.69, 0.74 |
+
+The four changes were not measured apart. The last also keeps this load's transformers awake between storms. Its purpose is that a stall of 3 s should not put every lively meter to rest just before the backlog arrives.
+The allocator had 15% of the nodes' profile, so a larger cache looked like a sure gain. It gave 3%, and was left out.
