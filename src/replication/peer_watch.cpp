@@ -17,6 +17,7 @@ constexpr Duration patience_with_a_live_box = 1s;
 constexpr Duration quiet_ping_interval = 5s;  // Keeps the link open, so that a ping that matters needs no handshake.
 constexpr int lateness_fade = 128;            // By this fraction in each sweep, so that it halves in two seconds.
 constexpr Duration stall_memory = 4s;
+constexpr Duration greatest_distance = 100ms;
 
 }  // namespace
 
@@ -32,6 +33,8 @@ void PeerWatch::follow(const Map& map, std::vector<Endpoint> partners, Instant n
     relays_need_heartbeats_ = map.protocol < protocol_of_0_6;
     peers_.resize(std::max(peers_.size(), map.boxes.size() * lanes_));
     watch(partners_, std::move(partners), &Peer::is_partner, now);
+    for (const Endpoint endpoint : partners_)
+        of(endpoint).is_in_another_zone = map.boxes[endpoint.box].zone != map.boxes[self_.box].zone;
     // A primary waits to hear that its members have this map.
     for (const Endpoint endpoint : partners_) of(endpoint).sent_at = of(endpoint).heartbeat_at = {};
 }
@@ -102,6 +105,8 @@ std::optional<peer::Heartbeat> PeerWatch::on(Endpoint from, const peer::Heartbea
 void PeerWatch::take_echo(Peer& peer, Instant echo, Instant now) {
     const bool is_news = echo > peer.echoed;
     peer.echoed = std::max(peer.echoed, echo);
+    if (is_news && peer.is_in_another_zone)
+        peer.quickest_echo = std::min(peer.quickest_echo.value_or(greatest_distance), now - echo);
     if (peer.is_partner) {
         // An echo waits for a heartbeat at each end. What it takes beyond that is the link's delay.
         const Duration waits =
@@ -191,7 +196,7 @@ std::vector<Endpoint> PeerWatch::owed_a_packet(Instant now) {
 }
 
 Instant PeerWatch::deadline(const Peer& peer, Duration patience) const {
-    const Duration echo_waits = 2 * tuning_.heartbeat + peer.gap + peer.told_gap;
+    const Duration echo_waits = 2 * tuning_.heartbeat + peer.gap + peer.told_gap + peer.distance();
     if (!peer.is_only_a_relay())
         return std::min(peer.heard_at + peer.gap + patience, peer.echoed + echo_waits + 2 * patience);
     if (!peer.owes) return Instant::max();

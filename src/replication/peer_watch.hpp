@@ -60,6 +60,9 @@ public:
     void sweep(const Map& map, Instant now);
     void add_to(LaneReport& report, Instant now) const;
 
+    // The round trip to a partner in another zone, at its best. A partner is not late for being far away.
+    [[nodiscard]] Duration distance_to(BoxId box) const { return of(box).distance(); }
+
 private:
     struct Peer {
         Endpoint endpoint;
@@ -81,7 +84,10 @@ private:
         Duration lateness{};        // The worst of late, fading.
         Duration stalled_lately{};  // The sum of its stalls, fading.
         std::uint64_t map_version = 0;
+        bool is_in_another_zone = false;
+        std::optional<Duration> quickest_echo;
 
+        [[nodiscard]] Duration distance() const { return quickest_echo.value_or(Duration{}); }
         [[nodiscard]] bool is_watched() const { return is_partner || is_relay; }
         [[nodiscard]] bool is_only_a_relay() const { return is_relay && !is_partner; }
     };

@@ -42,6 +42,22 @@ std::vector<std::vector<BoxId>> members_in_order(const Map& map) {
     return all;
 }
 
+// The three near members commit before the far one has heard of an entry, and they also set each other's patience.
+TEST(FarBox, IsHandedItsShardsBackUnderLoad) {
+    for (const Duration round_trip : {70ms, 95ms}) {
+        Options options = with_spares(1, with_boxes(4));
+        options.zones = 4;
+        options.zone_distances = {{}, {}, {}, round_trip / 2};
+        Story story(options, {.cells = 40, .gap = 20ms});
+        start_site_load(story);
+        story.cluster.crash(3);
+        story.cluster.run_for(1s);
+        story.cluster.start(3);
+        EXPECT_TRUE(story.cluster.run_until([&] { return boxes_serving(story) == 4 && story.cluster.at_rest(); }, 15s))
+            << seconds(round_trip);
+    }
+}
+
 class Sites : public testing::TestWithParam<BoxId> {};
 
 TEST_P(Sites, TheLossOfOneCostsAQuarterOfASecondAndCopiesNothing) {

@@ -239,7 +239,10 @@ void Replicator::sweep() {
         const LogIndex due = waits_for_its_batch(follower) ? follower.sent : log.last();
         const bool quiet = !std::exchange(follower.appended_since_sweep, false) && due == log.last();
         const bool owes = follower.held < due && lane_.now - follower.waiting_since >= tuning.probe_after;
-        const bool is_late = owes && follower.held < log.committed();
+        follower.behind_since =
+            follower.held < log.committed() ? std::min(follower.behind_since, lane_.now) : Instant::max();
+        const bool is_late = owes && std::max(follower.behind_since, follower.waiting_since) <=
+                                         lane_.now - lane_.peers.distance_to(follower.box);
         if (is_missed || is_late || follower.differs || follower.readiness != peer::Readiness::ready)
             follower.steady_since = lane_.now;
         behind += !is_missed && follower.readiness == peer::Readiness::behind ? 1 : 0;

@@ -20,7 +20,8 @@ public:
         bool has_matched = false;
         bool unbroken = false;
         bool appended_since_sweep = false;
-        Instant waiting_since;  // For `held` to move, while it is behind `sent`.
+        Instant waiting_since;                  // For `held` to move, while it is behind `sent`.
+        Instant behind_since = Instant::max();  // The commit point, as the sweeps have seen it.
         Instant probed_at;
         Instant resent_at;
         Instant steady_since;  // It has been ready, in touch and prompt from then on.
