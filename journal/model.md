@@ -16,7 +16,7 @@ a restart loses unsynced writes and may bring back an old or empty disk. In ever
 | `saved_inputs_are_unbroken_on_three_disks` | Each of those three could rebuild an acknowledged input alone |
 | `one_primary_for_each_term` | A box that restarts can never draw a term that it has already led |
 | `logs_are_chains` | Each entry of a log in memory follows the one that it names |
-| `shard_is_not_lost` | No claim gives up, and the next would meet no hole if all boxes answered, even after a blackout |
+| `shard_is_not_lost` | No claim gives up, and the next would miss no commit if all boxes answered, even after a blackout. Only a damaged disk reaches beyond a hole |
 
 There are no queues. A box may take any part of any term's log whenever its promises allow, even after that primary has
 gone, and may claim or erase on any map that it could still hold. An entry counts as committed as soon as three boxes have

@@ -44,6 +44,8 @@ so the count of every later call had shifted. The first test had made the same c
 | A waiting handler's id and the number of its call | Only for TypeScript, and only for handlers that began before the cut |
 | **A field `idempotency_key` in the request, which takes the place of the count, the request and the salt** | Chosen. Only the author knows whether two equal requests are one payment. Requests without it keep the count. With it, a shorter run of the trial had no second key in 1,860 calls |
 
+No rule can do without the name, not even a count for each distinct request. [The promises](../docs/promises.md#calls-without-a-name-after-a-restore) have the argument.
+
 **A wrong guess.** The manual first said that an erasure removes the count. It does not, since it keeps producers' numbers: a name that paid the same sum after exits, kills and erasures got seven keys in seven lives.
 What did remove it was `DELETE /v1/producers/~HASH`, the form in which a shard with 100,000 producers' names lists the count. The next two lives then repeated keys. A shard now refuses that.
 

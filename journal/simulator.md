@@ -12,7 +12,7 @@ restate the rules that it is meant to test (reasoned). Only the map's changes ar
 | 07f5a76 | 100,000 from 4,000,000 | One failed: a sound box was taken down for half a second |
 | **be6a056**, which cures that | The same 100,000 | Clean: 559,530 simulated seconds in 247 s on 10 threads. The longest promised wait is 4.3 s, up from 3.3 s |
 
-Most new batches have found something. In [the largest](#millions-of-seeds), about one seed in 500,000 failed. **[With spares](#with-spares-and-the-lean-path), one in 1,450 does.**
+Most new batches have found something. In [the largest](#millions-of-seeds), about one seed in 500,000 failed. [Credits then raised that to one in 1,450](#with-spares-and-the-lean-path), by one bug.
 
 ## Findings
 
@@ -111,14 +111,26 @@ to another. It now uses the name.
 
 ### With spares and the lean path
 
-At 1f23d70, 11 of 15,916 seeds from 500,000 failed. At cc7fa42, before those changes, one of 8,214 did, with a wait of 6.5 s. So most of these are new. None has been diagnosed, and the gate's seeds find none of them.
+At 1f23d70, 11 of 15,916 seeds from 500,000 failed, and 29 of the next 43,241. At cc7fa42, before those changes, one of 8,214 did. The gate's seeds found none of them. **None was a loss or a wrong answer,** and they had three causes.
 
-| Seeds | What the checker says | What the trace shows |
+| Seeds | What the checker said | Cause | Cure |
+|---|---|---|---|
+| 501036, 503724, 504360; 505392, 507552, 507996, 508548, 509340; and 27 later ones | Inputs were never applied, or waited up to 24 s | A paced process turns inputs away until its next tick. A primary logged a tick only if its tail had room when the alarm rang, but held inputs took that room after every commit. They were turned away, and came again | An owed tick gets the first room. This alone cured all 35. Story: `HeldInputs.LeaveRoomForTheTickThatTheirProcessAwaits` |
+| 510923, 500791, 507001, 548717 | A consumer's stream was reset, or the cluster never became healthy | A damaged disk had a hole among entries that never committed, so the test's operator ran `recover`. That lost nothing, and the reset was the one that follows any recovery. In 500791 and 507001 the test gave up after one refused `recover` | [The shard goes on by itself](bugs/hole-among-uncommitted-entries.md), which alone cured all four. The seeds have no operator any more |
+| 526622, and later 607030 | A message waited 6 and 13 s | A box with a stuck disk was excused as harmless, since it was taking a split's copy and no shard relied on it. But it led shards, and could save no map | None yet |
+
+**Wrong guesses.** Spares were the suspect, and 501036 seemed to stop at a change from four members to three. Neither had a part. All 35 seeds of the first row divide by twelve, which draws a contest, a slow process and an allowance of one input.
+
+### With sites
+
+| Code | Seeds, and from | Failed |
 |---|---|---|
-| 510923 | A consumer's stream was reset | In that seed one box has an old disk and later flipped bits. The reset comes 0.1 s after an operator recovers the lost shards. Whether the recovery lost anything is not known |
-| 501036, 503724, 504360 | Inputs that were never acknowledged are never applied | In the first, the only shard stops for good after a change from four members to three, while the cluster counts as healthy |
-| 505392, 507552, 507996, 508548, 509340 | A promised wait of 6.5 to 11 s | Not read |
-| 500791, 507001 | The cluster never became healthy again | In the first, the verdict comes 5 ms after an operator's recovery, and the cluster is healthy in the same instant. It may be the checker's fault |
+| The first two cures above | 22,488 from 600,000 | 607030 |
+| Those, and the cure for [a slow disk in a blackout](bugs/slow-disk-prolongs-a-blackout.md) | 8,035 from 700,000 | None |
+| With cold processes, and 10 to 25 ms between zones | 21,990 from 800,000 | In 15 a shard never went back to its home. In 820888 the sound end of a lossy link was replaced |
+
+In those 15 the home box was further away than the three members that commit, and a consumer kept polling. The home then always looked late, since the seeds had shrunk a timeout below its round trip.
+The default timeouts do the same at 70 ms, so the product was changed and the seeds were not. A partner's best round trip to another zone no longer counts as lateness. Story: `FarBox.IsHandedItsShardsBackUnderLoad`.
 
 ## Checks that had been loosened
 
@@ -169,8 +181,8 @@ measured 44 MiB over its last three. After delivery the boxes held 1.6 to 2.5 GB
 - One seed stopped messages at a lower bound than inputs, which no real setting does, and inputs crowded them out for
   good. Bounds now shrink together. It shows a real weakness, though: after one input is turned away, those behind it
   are still logged, only to be answered "gap", so overload wastes much of what capacity there is.
-- A damaged disk can show a hole among entries that never committed. The shard rightly stops, and the test now plays the
-  operator.
+- A damaged disk can show a hole among entries that never committed. The shard stopped, and the test played the
+  operator. That was the system's fault after all, and [is cured](bugs/hole-among-uncommitted-entries.md).
 - A `resume` that was refused because nothing was parked yet could be repeated by the gateway and take effect later. The
   test was made to look first, but the fault was the system's: a refusal is now remembered.
 - The story of twenty first messages demanded "saved" of every client. Three left a box that was still joining and sent again,
