@@ -110,3 +110,37 @@ A third run passed all 747, in 16 minutes. Three clean runs in a row have thus n
 
 `.ci/run` passed in a fresh clone of 1f23d70 in 32:08, with a partly warm cache: 3,969 tests passed and 10 were skipped. The pool took 15:21 and 361 core-minutes, and the 789 cluster tests 16:46.
 That is further from the aim of 20 minutes. The plain tests took 9:42 for 40 core-minutes, and `scripts/gate/long-tests.tsv` lacks the new long stories, so they do not start first.
+
+## Where the 32 minutes go, and what is safe to cut
+
+The pool's 361 core-minutes would fit in 11:17, so four minutes were idle. The last test to end was a story of 248 s that was not on the list.
+The cluster tests have no such slack. Eight run alone for 3:05, and the cores that the others reserve add up to 13:24 of the whole machine, of the 13:41 that they took.
+
+The machine was busy, so each change was measured by itself in processor time. **The whole gate was not run for this entry.**
+
+| Change | Measured | Expected gain on 32 cores |
+|---|---|---|
+| The list of long tests is written from a run | | Up to 3:30 |
+| The linters let other jobs go first, and so fill the ends of the builds | In a pool of two, one job in six was a yielding one while others waited | The rest of the idle time |
+| A plugin keeps clang-tidy out of system headers | Two groups: 39 to 15 s, and 33 to 13 s. All of clang-tidy: 62 core-minutes, where the linters had taken 118 | 1:40 |
+| `job.py` starts the system's Python, with no site packages | 174 to 34 ms a job. Most of that was a version manager's shim, so other machines gain less | 0:35 |
+
+That predicts about 26 minutes for the same tests and cache, and 29 with an empty cache. **The aim of 20 is still missed.**
+
+clang-tidy 16 spent two thirds of its time matching inside libraries, and then dropped those findings. A newer clang-tidy was not tried, since each version judges differently.
+With and without the plugin, our checks gave the same 2,030 findings on two of GoogleTest's own tests. With nearly all checks on, one of our groups gave 1,160 findings without it and 1,154 with it.
+The six lost ones were of `misc-no-recursion`, which follows calls through libraries and which we do not use. Those runs provoked only about 13 of our checks each. A planted null dereference, a use after a move and a bad name were each found.
+
+### Tried or weighed, and not done
+
+| Idea | Gain | Why not |
+|---|---|---|
+| ASan's `malloc_context_size=0`, or a small quarantine | 37.5 to 35.4 s for a story; nothing | 70% of a sanitized story is in our own instrumented code. Reports would lose their stacks |
+| No check of use after scope | The hottest function shrinks to a fifth, and a group compiles in 23 s and not 30 | It is a check, and would be dropped |
+| `-O2` under sanitizers | That function shrinks by a fifth | The group compiles in 45 s and not 30 |
+| `-g0`, `-fPIE`, no tracking of variables | Within the noise | |
+| `--param ggc-min-heapsize=1500000` | 45 to 41 s for a group, or about 30 s of a cold gate | A compiler then takes 1.6 GB and not 1.2, and the pool allows 2 |
+| Fewer cores for the tests that use under a third of theirs | 40 s | Their peaks are not known |
+| The linters and stories at idle priority, beneath the cluster tests | Up to 7 minutes, since those use 11 of 32 cores | The tests would share caches and sibling threads with a full machine, and some use 70% of their cores already. About fifteen failed on a loaded machine (above) |
+
+Only the last comes near 20 minutes. It needs many clean runs on an idle machine before it can be trusted.

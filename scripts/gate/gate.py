@@ -19,7 +19,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from job import STARTING, create_pool
-from schedule import JOB, Test, list_tests, read_usage, write_schedule
+from schedule import JOB, Test, list_tests, read_usage, write_long_tests, write_schedule
 
 ROOT = Path(__file__).resolve().parents[2]
 RESULTS = ROOT / "build-gate"
@@ -104,7 +104,8 @@ class Gate:
             if clusters and (ROOT / ".git").exists():
                 built.append(threads.submit(self.run_phase, "previous release", "tests/upgrade/build-previous"))
             if lint:
-                self.run_phase("lint", "scripts/lint")
+                # No test waits for the linters, so they fill the slots that the end of a build leaves free.
+                self.run_phase("lint", "TANDEM_YIELDS=1", "scripts/lint")
         if all([each.result() for each in built]) and clusters:
             # A cluster's own syncs would wait for all that the compilers have written.
             self.run_phase("sync", "sync", "--file-system", ROOT, pooled=False)
@@ -151,6 +152,8 @@ def main() -> int:
 
     gate = Gate(options.jobs or int(subprocess.check_output(ROOT / "scripts/count-jobs")), options.only)
     gate.run(options.builds, clusters=not options.no_clusters, lint=options.lint)
+    if TEST_USAGE.exists():
+        write_long_tests(RESULTS / "long-tests.tsv", read_usage(TEST_USAGE))
     gate.print_usage_of_tests()
     gate.print_phases()
     return 0 if gate.print_verdict() else 1

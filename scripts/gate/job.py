@@ -1,11 +1,13 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3 -S
 """Usage: job.py [--record FILE NAME] COMMAND...
 
 Runs one job of the gate: a compiler, a linter or a test. It ends as the command ends.
 
 If TANDEM_POOL names a pool, the job first waits for a free slot in it. A slot is a locked file, so it comes free
 however the job ends. With --record, the job adds a line to FILE: NAME, its seconds, and its processor seconds.
-If CTest has given the job cores, it runs only on those.
+If CTest has given the job cores, it runs only on those. With TANDEM_YIELDS set, it lets other jobs go first.
+
+The gate starts over 5,000 of these. That is why the first line names the system's Python, and loads no site packages.
 """
 
 import contextlib
@@ -16,29 +18,40 @@ import resource
 import signal
 import sys
 import time
+from collections.abc import Iterator
 
 PR_SET_CHILD_SUBREAPER = 36
 STARTING = "The job is starting."
 
 
 def create_pool(folder: str, size: int) -> None:
-    os.makedirs(folder)
+    os.makedirs(f"{folder}/slots")
     for slot in range(size):
-        open(f"{folder}/{slot}", "x").close()
+        open(f"{folder}/slots/{slot}", "x").close()
 
 
-def take_slot(pool: str) -> None:
-    """Keeps the slot until this process ends. Jobs queue at the folder's lock, so only the first in line polls."""
-    queue = os.open(pool, os.O_RDONLY)
-    fcntl.flock(queue, fcntl.LOCK_EX)
-    slots = [os.open(entry.path, os.O_RDONLY) for entry in os.scandir(pool)]
-    while True:
-        for slot in slots:
-            with contextlib.suppress(BlockingIOError):
-                fcntl.flock(slot, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                os.close(queue)
-                return
-        time.sleep(0.005)
+@contextlib.contextmanager
+def first_in_line(folder: str) -> Iterator[None]:
+    line = os.open(folder, os.O_RDONLY)
+    fcntl.flock(line, fcntl.LOCK_EX)
+    yield
+    os.close(line)
+
+
+def take_slot(pool: str, yields: bool) -> None:
+    """Keeps the slot until this process ends.
+
+    Jobs queue at a lock, so only the first in line polls. Those that yield have a line of their own to pass before
+    that, so only one of them at a time stands among all the others.
+    """
+    with first_in_line(pool) if yields else contextlib.nullcontext(), first_in_line(f"{pool}/slots"):
+        slots = [os.open(entry.path, os.O_RDONLY) for entry in os.scandir(f"{pool}/slots")]
+        while True:
+            for slot in slots:
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(slot, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    return
+            time.sleep(0.005)
 
 
 def keep_to_given_cores() -> None:
@@ -85,7 +98,7 @@ def main(words: list[str]) -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     # What the job starts shares its slot. If that waited for another, a full pool would never move again.
     if pool := os.environ.pop("TANDEM_POOL", None):
-        take_slot(pool)
+        take_slot(pool, yields="TANDEM_YIELDS" in os.environ)
     keep_to_given_cores()
     end_with(run_and_record(words[3:], file=words[1], name=words[2]) if words[0] == "--record" else run(words))
 

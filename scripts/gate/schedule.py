@@ -13,6 +13,7 @@ from job import STARTING
 JOB = Path(__file__).resolve().with_name("job.py")
 LONG_TESTS = JOB.with_name("long-tests.tsv")  # It decides only the order, so it may be out of date.
 USUAL_SECONDS = 5
+LONG_SECONDS = 20
 URGENT_SECONDS = 100
 
 
@@ -52,6 +53,21 @@ def read_usage(file: Path) -> dict[str, Usage]:
     return {name: Usage(float(seconds), float(processor_seconds)) for name, seconds, processor_seconds in rows}
 
 
+def read_long_tests() -> dict[str, float]:
+    rows = (line.split("\t") for line in LONG_TESTS.read_text().splitlines())
+    return {name: float(seconds) for name, seconds in rows}
+
+
+def write_long_tests(file: Path, usage: dict[str, Usage]) -> None:
+    """Writes the list as this run has found it. A test that did not run keeps its line."""
+    measured: dict[str, float] = defaultdict(float)
+    for name, used in usage.items():
+        in_any_build = name.partition(":")[2]
+        measured[in_any_build] = max(measured[in_any_build], used.seconds)
+    rows = sorted((read_long_tests() | measured).items())
+    file.write_text("".join(f"{name}\t{seconds:.0f}\n" for name, seconds in rows if seconds >= LONG_SECONDS))
+
+
 def list_tests(build: Path, prefix: str) -> list[Test]:
     """Leaves out the one that only builds the previous release, which the gate does beside its other builds."""
     listing = json.loads(subprocess.check_output(["ctest", "--show-only=json-v1"], cwd=build))
@@ -69,10 +85,10 @@ def cmake_call(function: str, *arguments: Any) -> str:
 
 def in_starting_order(tests: list[Test]) -> list[Test]:
     """CTest starts the first waiting test that fits on the free cores."""
-    known = dict(line.split("\t") for line in LONG_TESTS.read_text().splitlines())
+    known = read_long_tests()
     seconds_of_queue: dict[str, float] = defaultdict(float)
     for test in tests:
-        seconds_of_queue[test.queue] += float(known.get(test.name.partition(":")[2], USUAL_SECONDS))
+        seconds_of_queue[test.queue] += known.get(test.name.partition(":")[2], USUAL_SECONDS)
 
     # What could outlast all the rest goes first. Then width counts, since narrow tests take each core as it comes free.
     def urgency(test: Test) -> tuple[bool, float, int, float]:
