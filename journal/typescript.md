@@ -47,7 +47,7 @@ The remark `always vetted` exists because the node skipped vetting whenever a st
 **String unions are strings.** As enums they would be numbers in JSON, which no TypeScript user expects. Vetting refuses other strings from clients, and a deploy that removes one that is held.
 
 **Module variables.** An assignment is a build error. What the variables hold is frozen. Typed arrays and captured variables cannot be, so their bytes are compared with the image after each event if their cards are dirty.
-Comparing all memory was no option, since reference counts change everywhere, and packages fill caches of their own.
+Comparing all memory was no option, since reference counts change everywhere, and packages fill caches of their own. That left losses, and [a walk of the heap](typescript-forgetting.md) has replaced it.
 
 ## What went wrong
 
@@ -74,6 +74,34 @@ Three boxes, 30,000 processes, 60,000 messages a second offered. Cores are the b
 
 That is 25,000 to 34,000 for each core-second, or 60 to 190 times Restate's figures, which are from another machine and 300,000 processes. **Three of the four runs broke the benchmark's limit of 5 s.**
 In the fourth, each node had waited for a core 2.5 to 3 times as long as it had run, so the busy machine is the likely cause. It has not been run on an idle one.
+
+## The aims, measured again
+
+The load average was 50 to 110. Each version ran three times or more, in turn. `tandem-event-costs` timed the events.
+
+| | Aim | Before the walk of the heap | With it |
+|---|---|---|---|
+| Two fields and a small message | 10 µs | 2.6 to 3.1 µs | 2.6 to 3.3 µs |
+| With a timer and six fields; with the ring too | | 4.3 to 5.4 µs; 8.4 to 10.0 µs | 4.6 to 6.5 µs; 7.6 to 10.4 µs |
+| A user's build, from the package | 15 s | | 1.3 to 1.8 s, and 3.3 to 3.6 s with six npm packages |
+| Cores for the relay load above | 2.96, for 50 times Restate's better figure | 1.97, 2.20, 2.19 | 2.21, 2.17, 2.00 |
+| Its longest wait | 5 s | 2.0, 1.1, 1.1 s | 0.8, 1.3, 1.5 s |
+
+So the walk costs up to 1 µs an event, and the relay load runs at 27,000 to 29,000 messages for each core-second, which is 67 to 72 times Restate's 405. The last run carried 58,500 a second, and the others all 60,000.
+
+The worst gap was the smallest *async* handler, at nine times the aim. It is still five times.
+
+| Change | That handler, µs |
+|---|---|
+| None | 89 to 99 |
+| Its context is made once, in the image. Each event had made over a dozen closures for it | 60 to 69 |
+| Packing a value copies the object, and makes no list of its entries. An empty list of enumerators is skipped | 54 to 55 |
+| Not kept: each translated function holds the memory's size in a local variable | 50 to 58, which is noise |
+
+What is left is spread over the interpreter. The next step would be to keep the journal in C++.
+
+From the unpacked package, the new project then ran on five boxes with `--memory 1`, so that every event loads its process. Through two deaths, a split to 50 shards and a deploy,
+all 345 waiting surveys ended once, the totals were exact, and no input waited longer than 0.32 s. The manual's page now also restores a backup that holds a waiting handler.
 
 ## Open
 

@@ -6,6 +6,8 @@ elseif(NOT TARGET typescript)
 endif()
 
 tandem_test(script tandem_script)
+add_executable(tandem-event-costs event_costs.cpp)
+target_link_libraries(tandem-event-costs PRIVATE tandem_sdk)
 
 # Node runs each *.test.ts. They build modules with the oldest TypeScript that is supported, which is Debian's.
 file(GLOB tests CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.test.ts)

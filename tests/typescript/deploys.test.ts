@@ -63,3 +63,29 @@ test("both languages share a module, and a deploy moves a type from C++ to TypeS
     );
     await assert.rejects(unlike, /Sum differs between C\+\+ and TypeScript/);
 });
+
+test("a deploy moves a type from TypeScript to C++, and drops its waiting handlers only if told to", async () => {
+    const waits = "export class Meter { static async onSum(ctx: Flow<Meter>, _: Sum) { await ctx.sleep(20_000); }";
+    write("feeder.cpp", read("native.cpp").replace(/.*"meter".*/, ""));
+    const alike = read("native.cpp")
+        .replace("int32_t total", "int64_t total")
+        .replace("tandem::TimerId", "std::optional<tandem::TimerId>")
+        .replace("ctx.cancel(watchdog)", "if (watchdog) ctx.cancel(*watchdog)");
+    write("alike.cpp", alike);
+    const [before, after] = await Promise.all([
+        buildText(read("mixed.ts").replace("class Meter {", waits), "--with", "feeder.cpp"),
+        buildFile("mixed.ts", "--with", "alike.cpp"),
+    ]);
+    const cluster = await TestCluster.start(before);
+    await cluster.submit("meter/1", "Reading", { watts: 5 });
+    await cluster.submit("meter/1", "Sum", { watts: 0 });
+    await cluster.runUntilSaved();
+    await assert.rejects(cluster.deploy(after, ["Sum", "AwaitEnded"]), /Meter\.flows/);
+    await cluster.skip(30_000);
+
+    await cluster.deploy(after, ["Sum", "AwaitEnded", "Meter.flows"]);
+    await cluster.skip(40_000);
+    assert.equal((await cluster.state<{ total: number }>("meter/1")).total, 5);
+    assert.deepEqual(await cluster.output("meter/1", "Silence"), [{}]);
+    await cluster.close();
+});

@@ -1,6 +1,7 @@
 // What a program gets when it imports "tandem". This runs in the engine, before the program's own files.
 import { context, type TableHandle } from "./context.js";
-import { Flows, running } from "./flow.js";
+import { flow, isInFlow } from "./flow.js";
+import { Flows } from "./flows.js";
 import { host, type Outline, type TypeMark } from "./host.js";
 import { Store } from "./store.js";
 import { freezeVariables, keepVariables } from "./variables.js";
@@ -29,9 +30,9 @@ export function upgradeMessage(place: number, hook: unknown): void {
     messageHooks[place] = hook;
 }
 
-const log = (...parts: unknown[]): void => (running ?? context).log(...parts);
+const log = (...parts: unknown[]): void => (isInFlow ? flow : context).log(...parts);
 // The engine's own generator would begin again in every event.
-Math.random = (): number => (running ?? context).random();
+Math.random = (): number => (isInFlow ? flow : context).random();
 Object.assign(globalThis, {
     console: { log, info: log, warn: log, error: log, debug: log },
     __tandemKeep: keepVariables,

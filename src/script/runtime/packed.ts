@@ -9,7 +9,10 @@ const typedArrays = {
 } as unknown as Record<string, new (items: unknown[]) => unknown>;
 
 function mapFields<From, To>(object: Record<string, From>, convert: (value: From) => To): Record<string, To> {
-    return Object.fromEntries(Object.entries(object).map(([field, value]) => [field, convert(value)]));
+    // The copy has each field already, so even one that is named "__proto__" is assigned as a field.
+    const copy: Record<string, unknown> = { ...object };
+    for (const field of Object.keys(object)) copy[field] = convert(object[field] as From);
+    return copy as Record<string, To>;
 }
 
 /** The value has come from the host, so it is one that Tandem can store. */

@@ -101,7 +101,8 @@ export class Replay {
     /** The value has come from the host. */
     record(type: TypeMark, value: unknown): Packed {
         const known = this.journal.enumerators;
-        known.push(...(this.outline.recorded[type]?.enumerators.filter((each) => !known.includes(each)) ?? []));
+        const held = this.outline.recorded[type]?.enumerators;
+        if (held?.length) known.push(...held.filter((each) => !known.includes(each)));
         return pack(value);
     }
 
