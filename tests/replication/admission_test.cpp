@@ -1,6 +1,7 @@
 // Inputs that come faster than a primary's node runs them.
 #include <gmock/gmock.h>
 
+#include "protocol/requests.hpp"
 #include "replication/stepped_shard.hpp"
 
 namespace tandem {
@@ -59,6 +60,43 @@ TEST_F(AdmissionTest, InputsWaitForALateNodeGatewayByGatewayAndALightOnePassesTh
     shard.boxes[gateway].inbox.clear();
     shard.run();
     EXPECT_THAT(heard<peer::Credit>(), IsEmpty());
+}
+
+TEST_F(AdmissionTest, ABacklogFarBeyondItsCreditGoesBackToItsGateway) {
+    shard.boxes[0].node_stuck = true;
+    send(allowance + 5000, "a");
+    shard.run(300);
+    EXPECT_THAT(heard<peer::Busy>(), IsEmpty()) << "a short stall has nothing sent twice";
+    shard.run(500);
+    EXPECT_EQ(heard<peer::Busy>().size(), 5000);
+
+    send(1, "b");
+    shard.boxes[0].node_stuck = false;
+    shard.run(100);
+    EXPECT_EQ(run_so_far(), std::string(allowance, 'a') + "b");
+}
+
+TEST_F(AdmissionTest, AfterALongTranscriptTheOtherProcessesHaveAnEntryToThemselves) {
+    const auto input_to = [](ByteView process) {
+        Buffer input;
+        wire::put_frame<request::Any>(input, request::Input{process});
+        return std::string(input.view());
+    };
+    const std::string loud = input_to("cell/loud");
+    const std::string quiet = input_to("cell/quiet");
+    shard.boxes[0].transcribes = true;
+    shard.boxes[0].next_transcript.assign(Tuning().tail_that_stops + 1, 'x');
+    send(1, loud);
+    while (run_so_far().empty()) shard.run(5);
+    send(1, loud);
+    send(1, quiet);
+    shard.run(500);
+    EXPECT_EQ(run_so_far(), loud + quiet);
+    EXPECT_EQ(heard<peer::Busy>().size(), 1);
+
+    send(1, loud);
+    shard.run(100);
+    EXPECT_EQ(run_so_far(), loud + quiet + loud);
 }
 
 TEST_F(AdmissionTest, ALightInputGetsThroughThoughEveryBackupIsFarBehind) {

@@ -75,8 +75,8 @@ public:
     bool disk_stuck = false;
     bool saves_stuck = false;
     bool node_stuck = false;
-    bool transcribes =
-        false;  // The node reports an empty transcript of each request, and also sends its shard a parcel.
+    bool transcribes = false;     // The node reports a transcript of each request, and also sends its shard a parcel.
+    std::string next_transcript;  // Those after it are empty.
     bool congested = false;
     Lane::Entries entries = Lane::Entries::close;
     std::map<BoxId, Buffer> outboxes;
@@ -122,7 +122,7 @@ private:
                     Buffer made;
                     const Buffer outputs = run(wire::Reader(execute.entry).get<Entry>());
                     if (transcribes && !outputs.empty() && !execute.transcript)
-                        wire::put(made, Transcript{position_.index, {}});
+                        wire::put(made, Transcript{position_.index, std::exchange(next_transcript, {})});
                     report(from_node::Executed{0, generation_, position_.index, outputs.view(), made.view()});
                 },
                 [&](const to_node::TakeSnapshot& take) {

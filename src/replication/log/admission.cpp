@@ -13,6 +13,7 @@ constexpr Duration credit_period = std::chrono::milliseconds(100);
 constexpr Duration wary_for = std::chrono::seconds(1);  // After the node was late.
 constexpr Duration starving_lingers = std::chrono::milliseconds(500);
 constexpr std::uint32_t largest_allowance = 1U << 20U;
+constexpr std::uint32_t always_held = 256;  // So many inputs of a gateway may wait, however little credit it has.
 
 }  // namespace
 
@@ -21,10 +22,12 @@ bool Admission::hold(Endpoint from, const peer::Request& input) {
     if (lane_.map->protocol < protocol_of_0_6 || held_bytes_ > lane_.tuning.tail_that_stops) return false;
     TANDEM_RARE("an input waits at its primary");
     Line& line = lines_[place_of(input.kind)];
-    Buffer& held = line.accounts[from].held;
+    Account& account = line.accounts[from];
+    Buffer& held = account.held;
     if (held.empty()) line.turns.push_back(from);
     held_bytes_ -= held.size();
     wire::put(held, input);
+    ++account.held_count;
     held_bytes_ += held.size();
     return true;
 }
@@ -40,6 +43,7 @@ void Admission::admit(const std::function<Door()>& door, const Take& take) {
             take(from, reader.get<peer::Request>());
             const std::size_t size = account.held.size() - reader.rest().size();
             account.held.consume(size);
+            --account.held_count;
             held_bytes_ -= size;
             if (!account.held.empty()) {
                 ++line.next_turn;
@@ -105,8 +109,20 @@ void Admission::sweep(bool holds_acknowledgements, bool do_messages_wait) {
     for (const RequestKind kind : kinds_of_input) grant(kind, holds_acknowledgements, ends_period);
 }
 
+// If a busy process turns one input away, those behind it can only meet a gap, and its repeat would wait behind them
+// all. In the gateway they wait at no cost (journal/held-backlogs.md). All go, since credit returns in the order sent.
+void Admission::hand_back(Line& line, Endpoint gateway, Account& account) {
+    for (wire::Reader held(account.held.view()); !held.done();)
+        lane_.send(gateway, peer::Busy{held.get<peer::Request>().id});
+    lane_.figures.requests_refused += std::exchange(account.held_count, 0);
+    held_bytes_ -= account.held.size();
+    account.held.clear_after_burst();
+    std::erase(line.turns, gateway);
+}
+
 void Admission::grant(RequestKind kind, bool holds_acknowledgements, bool ends_period) {
-    auto& accounts = lines_[place_of(kind)].accounts;
+    Line& line = lines_[place_of(kind)];
+    auto& accounts = line.accounts;
     for (auto each = accounts.begin(); each != accounts.end();) {
         auto& [gateway, account] = *each;
         const bool is_waiting = !account.held.empty();
@@ -116,6 +132,7 @@ void Admission::grant(RequestKind kind, bool holds_acknowledgements, bool ends_p
             account.credit = std::clamp(std::max(scaled, std::exchange(account.taken_in_period, 0)),
                                         lane_.tuning.least_inputs, full_credit);
             account.ran_dry = !is_waiting;
+            if (account.held_count > std::max(always_held, 3 * account.credit)) hand_back(line, gateway, account);
         }
         if (ends_period || account.taken) {
             lane_.send(gateway, peer::Credit{shard_, kind, std::exchange(account.taken, std::nullopt), account.credit,

@@ -1,7 +1,8 @@
 // Decides when a primary logs an input. Messages and timers finish work that the cluster has already taken on, so they
 // go first, and inputs get what the node has left: only so many may be logged and not yet run, and that allowance
 // follows the node's delay. The others wait here, gateway by gateway in turn. A gateway whose inputs keep waiting is
-// granted less credit, so that its backlog stays with it and its clients. Nothing here affects an answer.
+// granted less credit, so that its backlog stays with it and its clients. A backlog that it had sent before it heard of
+// that is handed back. Nothing here affects an answer.
 #pragma once
 
 #include <array>
@@ -48,6 +49,7 @@ private:
     // A gateway has one only while its inputs wait or their acknowledgements do, and until it has full credit again.
     struct Account {
         Buffer held;  // Requests.
+        std::uint32_t held_count = 0;
         std::uint32_t credit = full_credit;
         std::uint32_t taken_in_period = 0;
         bool ran_dry = true;                 // In this period.
@@ -76,6 +78,7 @@ private:
         return door == Door::open && !lane_.headroom.is_overworked();
     }
     void slow_down();
+    void hand_back(Line& line, Endpoint gateway, Account& account);
     void grant(RequestKind kind, bool holds_acknowledgements, bool ends_period);
 
     LaneContext& lane_;

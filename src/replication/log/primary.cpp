@@ -306,7 +306,7 @@ void Primary::refuse(Endpoint from, const peer::Request& request) {
 void Primary::take(Service& service, Endpoint from, const peer::Request& request) {
     if (request.edition != service.ownership.edition) return TANDEM_RARE("request for another edition dropped");
     const std::optional<ByteView> payload = admitted_part(*lane_.map, replica_.shard(), request);
-    if (!payload) return refuse(from, request);
+    if (!payload || service.large_emitters.turns_away(*payload)) return refuse(from, request);
     if (lane_.map->is_held() && request::awaits_release(*payload)) {
         Buffer held;
         wire::put_frame<answer::Any>(held, answer::Held{});
@@ -322,6 +322,15 @@ void Primary::take(Service& service, Endpoint from, const peer::Request& request
     uncommitted_requests_.push_back({entry, replica_.time()});
 }
 
+void Primary::note_long_transcripts(Service& service, ByteView transcripts) {
+    const Log& log = replica_.log();
+    for (wire::Reader reader(transcripts); reader.rest().size() > lane_.tuning.tail_that_stops;) {
+        const auto [of, lines] = reader.get<Transcript>();
+        if (lines.size() > lane_.tuning.tail_that_stops && of > log.base().index)
+            service.large_emitters.on_long_transcript(wire::Reader(log.between(of - 1, of)).get<Entry>());
+    }
+}
+
 void Primary::on(const from_node::Executed& executed) {
     if (executed.index > replica_.log().last()) log_draft();
     Service* serving = service();
@@ -329,6 +338,7 @@ void Primary::on(const from_node::Executed& executed) {
     serving->gate.hold(executed.index, executed.outputs);
     serving->window.on_executed(executed.index, lane_.now);
     serving->admission.on_executed(executed.index);
+    note_long_transcripts(*serving, executed.transcripts);
     while (!deferred_.empty() && serving->window.has_room(lane_.tuning.window_letters, lane_.now)) {
         TANDEM_RARE("a message waited for the node");
         wire::Reader reader(deferred_.view());
@@ -445,7 +455,10 @@ void Primary::sweep() {
     if (replica_.time() > lane_.wall) aim_alarm();
     judge_own_fault();
     judge_differences();
-    if (Service* serving = service()) serving->admission.sweep(holds_acknowledgements(), !deferred_.empty());
+    if (Service* serving = service()) {
+        serving->admission.sweep(holds_acknowledgements(), !deferred_.empty());
+        serving->large_emitters.note_transcripts_committed(replica_.transcripts().committed_through(), lane_.now);
+    }
     if (lane_.now < trim_at_) return;
     trim_at_ = lane_.now + lane_.tuning.confirmed_interval;
     const bool is_quiet = std::exchange(last_at_trim_, replica_.log().last()) == replica_.log().last();

@@ -5,6 +5,7 @@
 #include "replication/channels/channels.hpp"
 #include "replication/log/admission.hpp"
 #include "replication/log/gate.hpp"
+#include "replication/log/large_emitters.hpp"
 #include "replication/log/letter_window.hpp"
 #include "replication/log/replicator.hpp"
 
@@ -89,6 +90,7 @@ private:
         Admission admission;
         Gate gate;
         LetterWindow window;
+        LargeEmitters large_emitters;
         ByShard<SendNumber> highest_taken;
         Ownership ownership;  // As of the last entry.
         LogIndex inherited_by{};
@@ -110,6 +112,7 @@ private:
     void refuse(Endpoint from, const peer::Request& request);
     void admit_inputs();
     void log_owed_tick(const Service& service);
+    void note_long_transcripts(Service& service, ByteView transcripts);
     void answer(Service& service, Endpoint from, const peer::ChannelProbe& probe);
     void seal();
     // Logs what the node has run, without waiting for an event that it could go with.
