@@ -1,13 +1,13 @@
 #include "io/net/packet.hpp"
 
-#include "base/hash.hpp"
+#include "base/os/checksum.hpp"
 #include "io/net/links.hpp"
 
 namespace tandem::net {
 namespace {
 
 std::uint32_t checksum_of(ByteView packet) {
-    return static_cast<std::uint32_t>(hash64(packet));
+    return static_cast<std::uint32_t>(os::checksum(packet));
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 #include <bit>
 #include <type_traits>
 
-#include "base/hash.hpp"
+#include "base/os/checksum.hpp"
 
 namespace tandem::storage {
 namespace {
@@ -18,7 +18,7 @@ constexpr std::size_t largest_compressed = std::size_t{64} << 20U;
 using PlainLength = std::uint32_t;
 
 std::uint64_t checksum_of(ByteView block) {
-    return hash64(block.substr(sizeof BlockHeader::checksum));
+    return os::checksum(block.substr(sizeof BlockHeader::checksum));
 }
 
 BlockHeader header_of(ByteView bytes) {
