@@ -91,6 +91,7 @@ void ClientPort::accept() {
 }
 
 void ClientPort::admit(tcp::socket socket) {
+    hurry();
     if (size() >= most_connections_) close_an_idle_connection();
     if (size() >= most_connections_ + connections_to_refuse_politely) return;
     const bool over_limit = size() >= most_connections_;

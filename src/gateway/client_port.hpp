@@ -29,9 +29,12 @@ public:
     void flush();
     void on_cluster_change();
     void on_cut_off();
+    // Handshakes and large transfers take many steps, so the gateway must not rest between those.
+    [[nodiscard]] bool is_in_a_hurry() const { return services_.now() < hurry_until_; }
 
     // For connections.
     Services& services() { return services_; }
+    void hurry() { hurry_until_ = steady_now() + std::chrono::milliseconds(100); }
     void flush_later(std::shared_ptr<SocketConnection> connection) { to_flush_.push_back(std::move(connection)); }
     void forget(Connections::iterator place) { connections_.erase(place); }
 
@@ -47,6 +50,7 @@ private:
     boost::asio::steady_timer pause_;
     Connections connections_;
     std::vector<std::shared_ptr<SocketConnection>> to_flush_;
+    Instant hurry_until_;
 };
 
 }  // namespace tandem::gateway

@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <condition_variable>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -81,6 +82,16 @@ public:
             if (map) inbox_.maps.emplace_back(inbox_.frames.size(), std::move(map));
         }
         if (was_empty) post([this] { take_inbox(); });
+        on_delivery_.notify_one();
+    }
+
+    void keep_beat(Instant rest_ends) {
+        rest_ends_ = rest_ends;
+        lane_keeps_beat_ = true;
+    }
+
+    void leave_beat() {
+        if (lane_keeps_beat_ && lane_keeps_beat_.exchange(false)) wake_lane_();
     }
 
     void take_requests(Buffer& frames) {
@@ -115,12 +126,23 @@ private:
     void run() {
         ::pthread_setname_np(::pthread_self(), "gateway");
         id_ = ::gettid();
-        while (io_.run_one() > 0) {
+        while (run_one()) {
             port_.flush();
             pass_on_requests();
             schedule_tick();
             publish_figures();
         }
+    }
+
+    // A wake-up costs as much as twenty inputs, and those would only wait for the beat (journal/the-wait.md).
+    bool run_one() {
+        constexpr Duration shortest_rest{500};
+        if (const Instant end = rest_ends_; services_.now() + shortest_rest < end && !port_.is_in_a_hurry()) {
+            if (io_.poll_one() > 0) return true;
+            std::unique_lock lock(inbox_mutex_);
+            on_delivery_.wait_until(lock, end, [&] { return !inbox_.frames.empty() || !inbox_.maps.empty(); });
+        }
+        return io_.run_one() > 0;
     }
 
     void take_inbox() {
@@ -164,7 +186,7 @@ private:
             move_to_end(outbox, requests_);
             had_requests = has_requests_.exchange(true);
         }
-        if (!had_requests) wake_lane_();
+        if (!had_requests && !lane_keeps_beat_) wake_lane_();
     }
 
     void schedule_tick() {
@@ -232,6 +254,9 @@ private:
 
     std::mutex inbox_mutex_;
     Inbox inbox_;
+    std::condition_variable on_delivery_;
+    std::atomic<Instant> rest_ends_ = Instant{};
+    std::atomic<bool> lane_keeps_beat_ = false;
     std::mutex requests_mutex_;
     Buffer requests_;
     std::atomic<bool> has_requests_ = false;
@@ -265,6 +290,14 @@ void Gateway::deliver(ByteView frames) {
 
 void Gateway::set_map(MapPtr map) {
     thread_->deliver({}, std::move(map));
+}
+
+void Gateway::keep_beat(Instant rest_ends) {
+    thread_->keep_beat(rest_ends);
+}
+
+void Gateway::leave_beat() {
+    thread_->leave_beat();
 }
 
 pid_t Gateway::thread_id() const {

@@ -30,6 +30,10 @@ public:
     // Whole frames of to_gateway::Any. Each call may wake the gateway, so make at most one a turn.
     void deliver(ByteView frames);
     void set_map(MapPtr map);
+    // From this call until `leave_beat`, the lane takes the requests once a beat, and is not woken for them. Until
+    // `rest_ends` the gateway wakes only for what it is delivered, and its clients' bytes gather in their sockets.
+    void keep_beat(Instant rest_ends);
+    void leave_beat();
     // Appends whole frames of from_gateway::Any. Takes no lock when there are none.
     void take_requests(Buffer& frames);
     // The kernel's. Zero until the thread has started.

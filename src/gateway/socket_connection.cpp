@@ -77,6 +77,7 @@ void SocketConnection::on_read(error_code error, std::size_t count) {
     if (error && (error != asio::error::eof || stage_ == Stage::lingering)) return close();
     if (stage_ != Stage::open) return read();
     input_.append({chunk_.data(), count});
+    if (input_.size() >= largest_chunk_bytes) port_.hurry();
     if (count == chunk_.size() && count < largest_chunk_bytes) chunk_.resize(4 * count);
     if (!session_ && !input_.empty()) {
         const bool is_binary = input_.view().front() == client_preamble.front();
@@ -113,6 +114,7 @@ void SocketConnection::flush() {
     }
     if (write_at_once()) return on_written({}, 0);
     sending_.swap(output_);
+    if (sending_.size() >= largest_chunk_bytes) port_.hurry();
     bytes_with_key_ += sending_.size();
     renew_spent_key();
     const auto bytes = asio::buffer(sending_.view());

@@ -46,10 +46,13 @@ private:
     void cycle_freely();
     void cycle_on_the_beat();
     void close_entries(const Pace::Beat& beat);
-    void write_entries(const Pace::Beat& beat);
+    void write_entries(const Pace::Beat& beat, bool has_closed);
     void acknowledge_writes_until(Instant deadline);
     void answer_own_clients(const Pace::Beat& beat);
+    void release_outputs(const Pace::Beat& beat);
     void take_entries();
+    void write_what_is_awaited();
+    void await_entries(Instant deadline);
     void copy_state_until(Instant deadline);
     void copy_a_piece();
     unsigned ready_sources(Duration longest_wait);

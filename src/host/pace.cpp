@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "base/x.hpp"
 
 namespace tandem {
 namespace {
@@ -112,9 +113,10 @@ Pace::Beat Pace::next_beat(Instant now, WallTime wall) {
     const std::int64_t number = wall.time_since_epoch() / beat_ + (is_over ? 1 : 0);
     const bool ends_cycle = number % beats_in_cycle_ == 0 || start > cycle_ended_ + cycle_length();
     if (ends_cycle) cycle_ended_ = start;
+    const Instant released = start + release;
     if (is_stretched)
-        return {start, start + beat_ / 4, start + release, start + release, ends_cycle, start + beat_ * 13 / 16};
-    return {start, start + beat_ / 3, start + beat_ * 2 / 3, start + release, ends_cycle};
+        return {start, start + beat_ / 4, released, released, released, ends_cycle, start + beat_ * 13 / 16};
+    return {start, start + beat_ * 5 / 12, start + beat_ * 2 / 3, released, released + XS(LAST, 1) * beat_ / 16, ends_cycle};
 }
 
 }  // namespace tandem

@@ -20,9 +20,10 @@ class Pace {
 public:
     struct Beat {
         Instant start;
-        Instant journal_step;
+        Instant journal_step;  // At the latest. The write begins as soon as the entries are there.
         Instant answer_step;
         Instant release_step;
+        Instant last_call;  // A lane whose commits are late holds its packets until then.
         bool ends_cycle = true;
         // A stretched beat has time for a relay to pass on what it was given, which halves the wait for a message.
         std::optional<Instant> relay_step;

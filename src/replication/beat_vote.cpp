@@ -5,12 +5,12 @@
 namespace tandem {
 namespace {
 
-// A reading crosses about three shards. With fewer late commits than the first of these, hardly any meets two.
-constexpr std::uint64_t tolerable_percent = 6;
-constexpr std::uint64_t calm_percent = 2;
-constexpr std::uint64_t far_too_many_percent = 40;
+// A longer beat delays every message, and has more to run and to write, so it saves few commits from being late.
+// It shortens the wait only where many are (journal/the-wait.md).
+constexpr std::uint64_t tolerable_percent = 30;
+constexpr std::uint64_t calm_percent = 22;
+constexpr std::uint64_t far_too_many_percent = 60;
 constexpr std::uint64_t hopeless_percent = 80;
-constexpr std::uint64_t rounds_for_each_shortening = 2;
 constexpr std::uint64_t rounds_between_hopeless_tries = 240;
 
 // Beyond this, a commit is better served by two short beats.
@@ -74,8 +74,8 @@ void BeatVote::count_reports(Duration shortest) {
         beat_ += beat_ / 8;
     } else if (100 * late > tolerable_percent * commits) {
         beat_ += beat_ / 32;
-    } else if (100 * late <= calm_percent * commits && this_round % rounds_for_each_shortening == 0) {
-        beat_ -= beat_ / (late == 0 ? 16 : 32);
+    } else if (100 * late <= calm_percent * commits) {
+        beat_ -= beat_ / (200 * late <= calm_percent * commits ? 16 : 32);
     }
     heard_.clear();
 }

@@ -12,6 +12,7 @@
 #include "cluster/map/map.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/store.hpp"
+#include "replication/arrivals.hpp"
 #include "replication/channels/relays.hpp"
 #include "replication/committed_time.hpp"
 #include "replication/frames.hpp"
@@ -30,6 +31,11 @@ struct LaneContext {
     struct Unsynced {
         WriteNumber write = 0;
         ShardId shard = 0;
+    };
+    struct WatchedCommit {
+        Instant shipped_at;
+        ShardId shard = 0;
+        LogIndex entry{};
     };
     struct LentBin {
         NodeId node = 0;
@@ -123,6 +129,9 @@ struct LaneContext {
     std::size_t downloads = 0;  // Under way, for a repair or a move.
     std::size_t checkpoint_downloads = 0;
     Fifo<Unsynced> unsynced;
+    bool commit_awaits_disk = false;      // Some entry that is not committed has been given to the store lately.
+    Fifo<WatchedCommit> watched_commits;  // Of entries that only three members were given.
+    Arrivals arrivals;
     std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms;
     Generation last_generation = 0;
     std::uint64_t last_ticket = 0;

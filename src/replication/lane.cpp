@@ -66,6 +66,7 @@ void Lane::sweep() {
         membership->sweep();
         if (membership->primary) touch(membership->replica.shard());
     }
+    if (beat_ == Duration{}) ship_batches();
     lane_.store.read_at_leisure(!was_unsettled_ && std::ranges::none_of(memberships_, &Membership::awaits_its_disk));
     lane_.has_election = lane_.has_loading = true;
     start_fetches();
@@ -100,6 +101,7 @@ void Lane::end_turn(Entries entries) {
     }
     finish_touched();
     look_at_watched_commit();
+    call_on_spares(lane_.now - patience_with_commits());
     entries == Entries::close ? close_entries() : ship_drafts();
     if (std::exchange(events_seen_, lane_.figures.events_logged) != lane_.figures.events_logged)
         lane_.peers.on_work(lane_.now);
@@ -175,8 +177,39 @@ void Lane::look_at_watched_commit() {
     beat_vote_.look(replica != nullptr && replica->transcripts().committed_through() >= watched->index, lane_.now);
 }
 
-// A cluster that relays is too large for each lane to tell every other.
+void Lane::expect_parcels() const {
+    constexpr std::size_t most_shards = 512;  // Among more, a beat touches only a small part of each table.
+    if (by_shard_.size() > most_shards) return;
+    for (const Membership* membership : memberships_) {
+        if (membership->primary) membership->primary->expect_parcels();
+    }
+}
+
+bool Lane::awaits_commits() const {
+    return std::ranges::any_of(memberships_, [](const Membership* membership) {
+        return membership->primary && membership->replica.log().committed() < membership->replica.log().last();
+    });
+}
+
+void Lane::ship_batches() {
+    for (const Membership* membership : memberships_) {
+        if (membership->primary) membership->primary->ship_batches();
+    }
+}
+
+void Lane::call_on_spares(Instant shipped_by) {
+    for (auto& watched = lane_.watched_commits; !watched.empty(); watched.pop_front()) {
+        const auto [shipped_at, shard, entry] = watched.front();
+        const Membership* const membership = find(shard);
+        if (membership == nullptr || !membership->primary || membership->replica.log().committed() >= entry) continue;
+        if (shipped_at > shipped_by) return;
+        membership->primary->call_on_spare(entry);
+    }
+}
+
 void Lane::end_beat() {
+    call_on_spares(lane_.now);
+    // A cluster that relays is too large for each lane to tell every other.
     if (!lane_.map || lane_.map->protocol < protocol_of_0_6 || lane_.relays.are_in_use()) return;
     if (const auto report = beat_vote_.end_beat(lane_.wall)) lane_.announce(*report);
 }
@@ -194,7 +227,9 @@ Membership* Lane::touch(ShardId shard) {
 
 Instant Lane::next_turn() const {
     if (!lane_.to_self.empty() || !open_.empty() || lane_.has_election || lane_.has_loading) return lane_.now;
-    const Instant due = std::min({sweep_at_, tend_at_, drafts_due_, lane_.peers.next_due(lane_.now)});
+    Instant due = std::min({sweep_at_, tend_at_, drafts_due_, lane_.peers.next_due(lane_.now)});
+    if (!lane_.watched_commits.empty())
+        due = std::min(due, lane_.watched_commits.front().shipped_at + patience_with_commits());
     if (lane_.alarms.empty()) return due;
     return lane_.now + std::min(due - lane_.now, lane_.alarms.top().first - lane_.wall);
 }

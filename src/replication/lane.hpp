@@ -29,9 +29,22 @@ public:
     enum class Entries : std::uint8_t { close, leave_open };
     void end_turn(Entries entries = Entries::close);
     // The shell now takes its turns, and sends to all partners, in beats of this length. Zero if it keeps no beat.
-    void keep_beat(Duration beat) { lane_.peers.keep_beat(beat); }
+    void keep_beat(Duration beat) { lane_.peers.keep_beat(beat_ = beat); }
+    // A hint that saves waiting for memory: a whole beat's parcels and confirmations are about to come.
+    void expect_parcels() const;
+    // Whether some primary has logged an entry that is not committed.
+    [[nodiscard]] bool awaits_commits() const;
+    // After the turn that closes a beat's entries.
+    void begin_beat() { lane_.arrivals.begin_beat(); }
+    // Whether the entries that this beat's write should have are still to come, from its node or from partners.
+    [[nodiscard]] bool expects_entries() const { return has_drafts() || !lane_.arrivals.are_complete(); }
+    // True if a commit waits for something that the store has been given since the last call.
+    bool take_need_to_write() { return std::exchange(lane_.commit_awaits_disk, false); }
+    // Once in each beat, while the disk writes: sends the spares their batches.
+    void ship_batches();
     // After the turn that lets out a beat's outputs. The lanes then agree on the length of the next ones.
     void end_beat();
+    bool x_late() const { return beat_vote_.watched().has_value(); }
     Duration agreed_beat(Duration shortest) { return beat_vote_.beat(shortest, lane_.wall); }
     // The latest time for the next turn, if no input comes before.
     [[nodiscard]] Instant next_turn() const;
@@ -96,12 +109,15 @@ private:
     void close_entries();
     void ship_drafts();
     void look_at_watched_commit();
+    void call_on_spares(Instant shipped_by);
+    [[nodiscard]] Duration patience_with_commits() const { return std::max(beat_, lane_.tuning.call_on_spare); }
     void start_fetches();
 
     LaneContext lane_;
     Uploads uploads_;
     OldDisks old_disks_;
     BeatVote beat_vote_;
+    Duration beat_{};
     std::size_t closings_ = 0;
     Eraser eraser_{lane_, uploads_, [this](ShardId shard) { return replica_of(shard); }};
     Births births_{lane_, [this](ShardId shard) { return touch(shard); }};

@@ -31,7 +31,8 @@ struct Tuning {
     Duration upload_lifetime{10'000'000};   // How long a snapshot is kept for a joiner that has gone quiet.
     Duration checkpoint_patience{500'000};  // A spare asks again for a snapshot after this long, which then doubles.
     Duration wake_after{500'000};           // A spare begins to execute this long after the map has moved it up.
-    Duration spare_batch{100'000};          // How long the last spare's entries may wait, while no member is late.
+    Duration spare_batch{50'000};           // How long the spares' entries may wait, while no member is late.
+    Duration call_on_spare{3'000};          // Off the beat, a spare is sent an entry whose commit takes this long.
 
     std::size_t entry_bytes = 256U << 10U;     // An entry is closed once it is this large.
     std::size_t window_bytes = 4U << 20U;      // Sent to a backup, or on a channel, and not yet answered.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/prefetch.hpp"
 
 namespace tandem {
 
@@ -17,6 +18,7 @@ public:
         return values_[shard];
     }
     [[nodiscard]] const std::vector<Value>& all() const { return values_; }
+    void prefetch() const { prefetch_bytes(values_.data(), values_.size() * sizeof(Value)); }
     void clear() { values_.clear(); }
 
 private:

@@ -30,6 +30,10 @@ void Backup::on(const peer::Append& append) {
     if (!is_open()) return;
     for_each_entry(append.entries, [&](const Entry& entry, ByteView bytes) { take(entry, bytes); });
     learn(append.committed, append.kept, append.held_back);
+    if (replica_.log().last() > append.committed) {
+        lane_.commit_awaits_disk = true;
+        lane_.arrivals.on_entries_from(box_of(term_));
+    }
     acknowledge();
 }
 

@@ -132,6 +132,7 @@ void Primary::append(Buffer& events, WallTime time) {
         wire::put(lane_.scratch, entry);
         replica_.append(entry, lane_.scratch.view());
     };
+    lane_.commit_awaits_disk = true;
     append_one(events, time);
     while (replica_.transcripts().has_unlogged_lines()) {
         if (!has_room_for_transcripts()) return TANDEM_RARE("a long transcript waits for commits");
@@ -217,6 +218,12 @@ void Primary::on_map() {
 
 void Primary::follow_protocol() {
     if (protocol_ != lane_.map->protocol) log(event::UseProtocol{protocol_ = lane_.map->protocol});
+}
+
+void Primary::expect_parcels() const {
+    if (!service_) return;
+    service_->highest_taken.prefetch();
+    service_->channels.expect_confirmations();
 }
 
 void Primary::on(Endpoint from, const peer::Message& message) {

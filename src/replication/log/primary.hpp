@@ -26,6 +26,7 @@ public:
     void on(Endpoint from, const peer::Message& message);
     void on(Endpoint from, const peer::Request& request);
     void on_alarm();
+    void expect_parcels() const;
     // Other shards, and the backups.
     void on(Endpoint from, const peer::ChannelProbe& probe);
     void on(Endpoint from, const peer::Confirm& confirm);
@@ -53,6 +54,8 @@ public:
     void close_entry();
     // Ships the draft if its time has come, and leaves the next entry open.
     void ship_draft();
+    void ship_batches() { replicator_->ship_batches(); }
+    void call_on_spare(LogIndex entry) { replicator_->call_on_spare(entry); }
     [[nodiscard]] std::optional<Instant> draft_due() const {
         return draft_.empty() ? std::nullopt : std::optional(draft_due_);
     }

@@ -5,16 +5,30 @@
 
 #include "base/planted.hpp"
 #include "base/rare.hpp"
+#include "base/x.hpp"
 
 namespace tandem {
 namespace {
 
 // A member that is still reading its disk is spared a copy, unless commits have waited for it this long.
 constexpr std::chrono::seconds wait_for_opening{1};
+constexpr std::chrono::milliseconds spare_stands_in_for{250};
 
 LogIndex third_highest(std::array<LogIndex, most_members> indexes) {
     std::ranges::sort(indexes, std::greater<>{});
     return indexes[TANDEM_PLANTED("commit-on-two") ? 1 : copies_per_shard - 1];
+}
+
+std::size_t full_batch_bytes(const Tuning& tuning) {
+    return std::min(tuning.kept_bytes, tuning.window_bytes) / 8;
+}
+
+// All primaries send a box its batches at the same moment, so that it needs one write for them. The boxes take turns.
+std::int64_t batch_at(const LaneContext& lane, BoxId box) {
+    constexpr int turns = 16;
+    const Duration period = lane.tuning.spare_batch;
+    const int turn = (7 * box + 4 * lane.self.lane) % turns;
+    return (lane.wall.time_since_epoch() + period * turn / turns) / period;
 }
 
 }  // namespace
@@ -38,15 +52,40 @@ void Replicator::ship() {
         ship(follower);
         if (follower.probed_at == Instant{}) probe(follower);
     }
+    const LogIndex last = replica_.log().last();
+    if (std::exchange(watched_through_, last) != last && understudy() != nullptr)
+        lane_.watched_commits.push_back({lane_.now, replica_.shard(), last});
+}
+
+Replicator::Follower* Replicator::understudy() {
+    const auto batched = static_cast<std::size_t>(std::ranges::count_if(followers_, &Follower::is_batched));
+    if (batched == 0 || followers_.size() - batched >= copies_per_shard) return nullptr;
+    return &*std::ranges::find_if(followers_, &Follower::is_batched);
+}
+
+void Replicator::call_on_spare(LogIndex entry) {
+    Follower* const spare = understudy();
+    if (spare == nullptr || replica_.log().committed() >= entry) return;
+    TANDEM_RARE("a spare is sent an entry whose commit is late");
+    ship_through(*spare, replica_.log().last());
 }
 
 bool Replicator::waits_for_its_batch(const Follower& follower) const {
     const Log& log = replica_.log();
-    const Tuning& tuning = lane_.tuning;
-    if (follower.box != batched_ || lane_.now >= batch_due_ || follower.window_start < log.base().index) return false;
-    const bool commits_wait = stuck_since_ != Instant::max() && lane_.now - stuck_since_ > tuning.heartbeat;
-    const std::size_t most_bytes = std::min(tuning.kept_bytes, tuning.window_bytes) / 8;
-    return !commits_wait && log.between(follower.window_start, log.last()).size() < most_bytes;
+    if (!follower.is_batched || follower.window_start < log.base().index) return false;
+    const bool commits_wait = stuck_since_ != Instant::max() && lane_.now - stuck_since_ > lane_.tuning.heartbeat;
+    return !commits_wait && log.between(follower.sent, log.last()).size() < 2 * full_batch_bytes(lane_.tuning);
+}
+
+void Replicator::ship_batches() {
+    const Log& log = replica_.log();
+    for (Follower& follower : followers_) {
+        if (!waits_for_its_batch(follower)) continue;
+        const std::int64_t batch = batch_at(lane_, follower.box);
+        const bool is_due = std::exchange(follower.batch, batch) != batch;
+        if (is_due || log.between(follower.sent, log.last()).size() > full_batch_bytes(lane_.tuning))
+            ship_through(follower, log.committed());
+    }
 }
 
 void Replicator::choose_batched() {
@@ -60,17 +99,32 @@ void Replicator::choose_batched() {
     const auto is_near = [&](const Follower& follower) {
         return lane_.map->boxes[follower.box].zone == lane_.map->boxes[lane_.self.box].zone;
     };
-    const bool can_spare_one = followers_.size() > copies_per_shard && followers_.back().only_logs() &&
-                               std::ranges::all_of(followers_, is_near) && std::ranges::all_of(followers_, is_prompt);
-    batched_ = can_spare_one ? std::optional(followers_.back().box) : std::nullopt;
+    const bool can_batch = std::ranges::all_of(followers_, is_near) && std::ranges::all_of(followers_, is_prompt);
+    const std::size_t least_prompt = copies_per_shard - (lane_.now < spare_needed_until_ || XS(FOUR, 0) ? 0 : 1);
+    if (XS(PAIR, 0)) {
+        const auto distance = [&](const Follower& follower) { return static_cast<BoxId>(follower.box - lane_.self.box); };
+        for (Follower& follower : followers_) {
+            const auto nearer = std::ranges::count_if(followers_, [&](const Follower& other) { return distance(other) < distance(follower); });
+            follower.is_batched = can_batch && std::cmp_greater_equal(nearer, least_prompt) && (follower.only_logs() || follower.readiness == peer::Readiness::ready);
+        }
+        return;
+    }
+    std::size_t prompt = followers_.size();
+    for (auto follower = followers_.rbegin(); follower != followers_.rend(); ++follower) {
+        follower->is_batched = can_batch && follower->only_logs() && prompt > least_prompt;
+        prompt -= follower->is_batched ? 1 : 0;
+    }
 }
 
 void Replicator::ship(Follower& follower) {
+    if (!waits_for_its_batch(follower)) ship_through(follower, replica_.log().last());
+}
+
+void Replicator::ship_through(Follower& follower, LogIndex last) {
     const Log& log = replica_.log();
     if (follower.window_start < log.base().index) return;  // It must first say where it stands.
-    if (waits_for_its_batch(follower)) return;
     LogIndex through = follower.sent;
-    while (through < log.last() && log.between(follower.window_start, through).size() < lane_.tuning.window_bytes) {
+    while (through < last && log.between(follower.window_start, through).size() < lane_.tuning.window_bytes) {
         through = through + 1;
     }
     // After a blackout every shard has a full window to send. What waits now goes with the next sweep.
@@ -82,7 +136,6 @@ void Replicator::ship(Follower& follower) {
                                           log.between(follower.sent, through)});
     follower.sent = through;
     follower.appended_since_sweep = true;
-    if (follower.box == batched_) batch_due_ = lane_.now + lane_.tuning.spare_batch;
 }
 
 Replicator::Follower* Replicator::heed(BoxId from, Term term, LogIndex held, bool unbroken) {
@@ -99,7 +152,12 @@ Replicator::Follower* Replicator::heed(BoxId from, Term term, LogIndex held, boo
     follower->held = held;
     follower->window_start = std::max(follower->window_start, held);
     follower->sent = std::max(follower->sent, held);
+    const LogIndex committed_before = replica_.log().committed();
     advance_commit();
+    if (follower->is_batched && replica_.log().committed() > committed_before) {
+        spare_needed_until_ = lane_.now + spare_stands_in_for;
+        choose_batched();
+    }
     return &*follower;
 }
 

@@ -1,6 +1,9 @@
 // The primary's side of one term: ships the log to the other members and finds the commit point.
 // An entry is committed once it is on the disks of any three members, at or after the term's first entry. So a member
 // that is late holds up nothing, and is sent what it missed when it is back.
+//
+// While no member is late, only three are given each entry at once. The spares get what is committed in *batches*,
+// which cost fewer packets and syncs, and keep out of the commits' way on the disk (journal/the-wait.md).
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -20,6 +23,8 @@ public:
         bool has_matched = false;
         bool unbroken = false;
         bool appended_since_sweep = false;
+        bool is_batched = false;
+        std::int64_t batch = 0;                 // The number of its latest.
         Instant waiting_since;                  // For `held` to move, while it is behind `sent`.
         Instant behind_since = Instant::max();  // The commit point, as the sweeps have seen it.
         Instant probed_at;
@@ -51,6 +56,9 @@ public:
     [[nodiscard]] bool every_backup_is_behind() const { return every_backup_is_behind_; }
 
     void ship();
+    void ship_batches();
+    // If that entry is not committed yet, sends it to a spare, which can then stand in for the member that is late.
+    void call_on_spare(LogIndex entry);
     void on(BoxId from, const peer::Ack& ack);
     void on(BoxId from, const peer::Status& status);
     void advance_commit();
@@ -62,6 +70,9 @@ public:
 private:
     Follower* heed(BoxId from, Term term, LogIndex held, bool unbroken);
     void ship(Follower& follower);
+    void ship_through(Follower& follower, LogIndex last);
+    // The spare that is called on first. Null if four members get every entry anyway.
+    Follower* understudy();
     void rewind(Follower& follower, const peer::Status& status);
     void probe(Follower& follower, bool skips = false, bool repairs = false);
     void choose_vanguard();
@@ -81,9 +92,8 @@ private:
     // The one backup that replays what no copy has survived yet. So a handler that fails spoils two copies, which is
     // enough for a verdict, and the others go on with no reload.
     std::optional<BoxId> vanguard_;
-    // The one spare that gets its entries in batches, because four prompt members are enough to hide a late one.
-    std::optional<BoxId> batched_;
-    Instant batch_due_;
+    LogIndex watched_through_{};  // The lane calls on a spare if these entries are late.
+    Instant spare_needed_until_;  // One has lately stood in for a member, and so gets every entry at once.
     boost::container::static_vector<Follower, most_members - 1> followers_;
 };
 
