@@ -1,7 +1,5 @@
 #include "host/lane_thread.hpp"
 
-#include <fcntl.h>
-#include "base/x.hpp"
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -24,24 +22,6 @@ bool await_readable(int descriptor, Instant deadline) {
     const timespec limit{0, std::chrono::nanoseconds(std::max(deadline - steady_now(), Duration{})).count()};
     return ::ppoll(&wanted, 1, &limit, nullptr) > 0;
 }
-
-struct XStats {
-    std::map<std::string_view, std::vector<double>> all;
-    int writes = 0;
-    std::uint64_t packets = 0;
-    long second = 0;
-    void add(const char* name, double v) { if (XS(STAT, 0)) all[name].push_back(v); }
-    void at(const char* name, const Pace::Beat& beat) { add(name, (steady_now() - beat.start).count() / 1e3); }
-    void print() {
-        if (!XS(STAT, 0) || std::exchange(second, ::time(nullptr)) == ::time(nullptr)) return;
-        std::string line;
-        for (auto& [name, v] : all) { line += fmt::format("{} {} {:.2f}\n", second, name, fmt::join(v, " ")); v.clear(); }
-        const int fd = ::open("/dev/shm/tandem-beats.txt", O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644);
-        std::ignore = ::write(fd, line.data(), line.size());
-        ::close(fd);
-    }
-};
-thread_local XStats xs;
 
 NodeId nodes_of_lane(const BoxConfig& config, LaneId lane) {
     return static_cast<NodeId>((config.nodes + config.lanes - 1 - lane) / config.lanes);
@@ -141,7 +121,6 @@ void LaneThread::cycle_freely() {
 // and link is touched once in it, and a link to a partner in replication three times. Lateness costs only a cycle.
 void LaneThread::cycle_on_the_beat() {
     pace_.set_agreed_beat(lane_.agreed_beat(pace_.shortest_affordable_beat()));
-    if (XS(BEAT, 0)) pace_.set_agreed_beat(Duration{XS(BEAT, 0)});
     Pace::Beat beat = pace_.next_beat(steady_now(), control_.now());
     close_entries(beat);
     for (write_entries(beat, true); !beat.ends_cycle && !lane_.is_in_a_hurry(); write_entries(beat, false))
@@ -150,13 +129,6 @@ void LaneThread::cycle_on_the_beat() {
     answer_own_clients(beat);
     copy_state_until(beat.release_step - 1ms);
     release_outputs(beat);
-    xs.at("sent", beat);
-    xs.add("beat", pace_.beat().count() / 1e3);
-    xs.add("cycle", pace_.cycle_length().count() / 1e3);
-    xs.add("writes", std::exchange(xs.writes, 0));
-    xs.add("packets", log_links_.counters().packets_sent - xs.packets);
-    xs.packets = log_links_.counters().packets_sent;
-    xs.print();
     if (!beat.relay_step) return;
 
     std::this_thread::sleep_until(*beat.relay_step);
@@ -167,14 +139,10 @@ void LaneThread::cycle_on_the_beat() {
 // The messages and requests that have come become entries, which the nodes run and the partners are then sent.
 void LaneThread::close_entries(const Pace::Beat& beat) {
     std::this_thread::sleep_until(beat.start);
-    if (XS(PRE, 1)) lane_.expect_parcels();
     turn(ready_sources(Duration{}) & ~gateway_source & ~bulk_source, Lane::Entries::close);
     lane_.begin_beat();
     flush_nodes();
-    xs.at("closed", beat);
-    if (XS(EARLY, 1)) write_what_is_awaited();  // It has missed the last beat.
     while (lane_.has_drafts() && steady_now() < beat.journal_step) await_entries(beat.journal_step);
-    xs.at("node", beat);
     log_links_.flush(lane_.partners());
     flush_gateway();
 }
@@ -185,7 +153,7 @@ void LaneThread::await_entries(Instant deadline) {
         if (await_readable(log_links_.fd(), deadline)) turn(1U << from_log_links, Lane::Entries::leave_open);
         return;
     }
-    doorbell_.silence();  // The gateway rings it too, but its requests are taken at the release in any case.
+    doorbell_.silence();  // The gateway may have rung it too, but its requests are taken at the release.
     if (nodes_.set_host_asleep(true)) await_readable(doorbell_.fd(), deadline);
     nodes_.set_host_asleep(false);
     turn(0, Lane::Entries::leave_open);
@@ -199,19 +167,16 @@ void LaneThread::write_entries(const Pace::Beat& beat, bool has_closed) {
     } else if (store_.is_writing()) {
         turn(1U << from_store, Lane::Entries::leave_open);
     }
-    xs.add("blocked%", store_.is_writing() && !lane_.expects_entries() ? 100 : 0);
     write_what_is_awaited();
-    xs.at("write", beat);
     lane_.ship_batches();
     log_links_.flush(lane_.partners());
     flush_nodes();  // The backups replay while the disk writes.
     if (lane_.is_copying()) copy_a_piece();
     acknowledge_writes_until(beat.release_step);
-    xs.at("synced", beat);
 }
 
 void LaneThread::write_what_is_awaited() {
-    if (!store_.is_writing() && lane_.take_need_to_write()) store_.flush(), ++xs.writes;
+    if (!store_.is_writing() && lane_.take_need_to_write()) store_.flush();
 }
 
 void LaneThread::acknowledge_writes_until(Instant deadline) {
@@ -241,17 +206,12 @@ void LaneThread::release_outputs(const Pace::Beat& beat) {
         acknowledge_writes_until(beat.last_call);
         std::this_thread::sleep_until(beat.last_call);
         turn((ready_sources(Duration{}) | gateway_source) & ~bulk_source, Lane::Entries::leave_open);
-        xs.add("held%", 100);
-    } else xs.add("held%", 0);
-    xs.add("late%", lane_.x_late() ? 100 : 0);
+    }
     lane_.end_beat();
     // In a stretched beat, the answers to pings would be too late.
-    const bool may_rest = !beat.relay_step && XS(REST, 1);
-    gateway_.keep_beat(may_rest ? beat.answer_step + pace_.beat() : Instant{});
+    gateway_.keep_beat(beat.relay_step ? Instant{} : beat.answer_step + pace_.beat());
     flush_links();
-    // The spares' batches go to the disk now, while no commit needs it.
-    write_what_is_awaited();
-    if (!store_.is_writing()) store_.flush(), xs.writes += store_.is_writing();
+    store_.flush();  // The spares' batches go to the disk now, while no commit needs it.
 }
 
 void LaneThread::take_entries() {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include "base/x.hpp"
 
 namespace tandem {
 namespace {
@@ -116,7 +115,7 @@ Pace::Beat Pace::next_beat(Instant now, WallTime wall) {
     const Instant released = start + release;
     if (is_stretched)
         return {start, start + beat_ / 4, released, released, released, ends_cycle, start + beat_ * 13 / 16};
-    return {start, start + beat_ * 5 / 12, start + beat_ * 2 / 3, released, released + XS(LAST, 1) * beat_ / 16, ends_cycle};
+    return {start, start + beat_ * 5 / 12, start + beat_ * 2 / 3, released, released + beat_ / 16, ends_cycle};
 }
 
 }  // namespace tandem

@@ -1,5 +1,6 @@
-// Whether the partners' entries for this beat have come. A write takes two syncs, and an entry that just misses one must
-// wait for all of it, so a lane begins its write when it has heard from every partner that sent entries in the last beat.
+// Whether the partners' entries for this beat have come. A write takes two syncs, and an entry that just misses one
+// must wait for all of it, so a lane begins its write once it has heard from each partner that it heard in the last two
+// beats.
 #pragma once
 
 #include <algorithm>

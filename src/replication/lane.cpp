@@ -177,14 +177,6 @@ void Lane::look_at_watched_commit() {
     beat_vote_.look(replica != nullptr && replica->transcripts().committed_through() >= watched->index, lane_.now);
 }
 
-void Lane::expect_parcels() const {
-    constexpr std::size_t most_shards = 512;  // Among more, a beat touches only a small part of each table.
-    if (by_shard_.size() > most_shards) return;
-    for (const Membership* membership : memberships_) {
-        if (membership->primary) membership->primary->expect_parcels();
-    }
-}
-
 bool Lane::awaits_commits() const {
     return std::ranges::any_of(memberships_, [](const Membership* membership) {
         return membership->primary && membership->replica.log().committed() < membership->replica.log().last();

@@ -30,8 +30,6 @@ public:
     void end_turn(Entries entries = Entries::close);
     // The shell now takes its turns, and sends to all partners, in beats of this length. Zero if it keeps no beat.
     void keep_beat(Duration beat) { lane_.peers.keep_beat(beat_ = beat); }
-    // A hint that saves waiting for memory: a whole beat's parcels and confirmations are about to come.
-    void expect_parcels() const;
     // Whether some primary has logged an entry that is not committed.
     [[nodiscard]] bool awaits_commits() const;
     // After the turn that closes a beat's entries.
@@ -44,7 +42,6 @@ public:
     void ship_batches();
     // After the turn that lets out a beat's outputs. The lanes then agree on the length of the next ones.
     void end_beat();
-    bool x_late() const { return beat_vote_.watched().has_value(); }
     Duration agreed_beat(Duration shortest) { return beat_vote_.beat(shortest, lane_.wall); }
     // The latest time for the next turn, if no input comes before.
     [[nodiscard]] Instant next_turn() const;

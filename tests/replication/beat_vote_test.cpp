@@ -18,7 +18,7 @@ struct Lanes {
             for (BeatVote& lane : lanes) {
                 lane.beat(shortest, wall);
                 lane.watch(0, LogIndex{1}, start);
-                lane.look(commit_takes <= beat * 5 / 6, start + beat * 5 / 6);
+                lane.look(commit_takes <= beat * 5 / 6 && &lane != always_late, start + beat * 5 / 6);
                 const std::optional<peer::BeatReport> report = lane.end_beat(wall);
                 lane.look(true, start + commit_takes);
                 for (BeatVote& other : lanes) {
@@ -32,6 +32,7 @@ struct Lanes {
 
     std::vector<BeatVote> lanes{5};
     const BeatVote* deaf = nullptr;
+    const BeatVote* always_late = nullptr;
     WallTime wall{1'800'000'000s};
 };
 
@@ -44,6 +45,13 @@ TEST(BeatVote, TheBeatGrowsUntilACommitFitsAndShrinksAgain) {
     EXPECT_LT(cluster.beat_of(0), 8200us);
     for (std::size_t lane = 1; lane < 5; ++lane) EXPECT_EQ(cluster.beat_of(lane), cluster.beat_of(0));
     cluster.run(6s, 3ms);
+    EXPECT_EQ(cluster.beat_of(0), shortest);
+}
+
+TEST(BeatVote, OneLateLaneInFiveDoesNotLengthenTheBeatForAll) {
+    Lanes cluster;
+    cluster.always_late = &cluster.lanes[2];
+    cluster.run(3s, 3ms);
     EXPECT_EQ(cluster.beat_of(0), shortest);
 }
 

@@ -10,7 +10,6 @@
 
 #include "base/os/retransmission.hpp"
 
-#include "base/x.hpp"
 namespace tandem::net {
 namespace {
 
@@ -44,7 +43,6 @@ void tune(int socket) {
     set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
     set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);
     set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-    if (XS(CC, 0)) ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
     ::fcntl(socket, F_SETFD, FD_CLOEXEC);
 }
 

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/ids.hpp"
-#include "base/prefetch.hpp"
 
 namespace tandem {
 
@@ -18,7 +17,6 @@ public:
         return values_[shard];
     }
     [[nodiscard]] const std::vector<Value>& all() const { return values_; }
-    void prefetch() const { prefetch_bytes(values_.data(), values_.size() * sizeof(Value)); }
     void clear() { values_.clear(); }
 
 private:

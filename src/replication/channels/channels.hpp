@@ -25,7 +25,6 @@ public:
     void recall(ShardId to);
     // Replaces the last call. What is held waits as if its receiver were silent.
     void hold(HeldSends held);
-    void expect_confirmations() const { in_flight_.prefetch(); }
     void on(const peer::Confirm& confirm);
     void on(const peer::Resend& resend);
     void on_new_primary(ShardId to);

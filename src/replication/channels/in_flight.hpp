@@ -39,8 +39,6 @@ public:
         return std::exchange(receiver.last_sent, send.number);
     }
 
-    void prefetch() const { receivers_.prefetch(); }
-
     void confirm(ShardId to, SendNumber through) {
         if (to >= receivers_.all().size()) return;
         Receiver& receiver = receivers_[to];

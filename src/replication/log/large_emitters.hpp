@@ -1,6 +1,6 @@
 // The processes whose inputs may have caused a long transcript. Every later answer of the shard waits until that is
-// saved, so their next inputs are turned away until the other processes have had an entry to themselves. Those then wait
-// for one long transcript, and not for a whole run of them (journal/long-transcripts.md). This affects no answer.
+// saved, so their next inputs are turned away until the other processes have had an entry to themselves. Those then
+// wait for one long transcript, and not for a whole run of them (journal/long-transcripts.md). This affects no answer.
 #pragma once
 
 #include <set>

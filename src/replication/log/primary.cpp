@@ -220,12 +220,6 @@ void Primary::follow_protocol() {
     if (protocol_ != lane_.map->protocol) log(event::UseProtocol{protocol_ = lane_.map->protocol});
 }
 
-void Primary::expect_parcels() const {
-    if (!service_) return;
-    service_->highest_taken.prefetch();
-    service_->channels.expect_confirmations();
-}
-
 void Primary::on(Endpoint from, const peer::Message& message) {
     Service* serving = service();
     if (serving == nullptr || !deferred_.empty() || !serving->window.has_room(lane_.tuning.window_letters, lane_.now)) {

@@ -26,7 +26,6 @@ public:
     void on(Endpoint from, const peer::Message& message);
     void on(Endpoint from, const peer::Request& request);
     void on_alarm();
-    void expect_parcels() const;
     // Other shards, and the backups.
     void on(Endpoint from, const peer::ChannelProbe& probe);
     void on(Endpoint from, const peer::Confirm& confirm);

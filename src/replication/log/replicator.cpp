@@ -5,7 +5,6 @@
 
 #include "base/planted.hpp"
 #include "base/rare.hpp"
-#include "base/x.hpp"
 
 namespace tandem {
 namespace {
@@ -100,15 +99,7 @@ void Replicator::choose_batched() {
         return lane_.map->boxes[follower.box].zone == lane_.map->boxes[lane_.self.box].zone;
     };
     const bool can_batch = std::ranges::all_of(followers_, is_near) && std::ranges::all_of(followers_, is_prompt);
-    const std::size_t least_prompt = copies_per_shard - (lane_.now < spare_needed_until_ || XS(FOUR, 0) ? 0 : 1);
-    if (XS(PAIR, 0)) {
-        const auto distance = [&](const Follower& follower) { return static_cast<BoxId>(follower.box - lane_.self.box); };
-        for (Follower& follower : followers_) {
-            const auto nearer = std::ranges::count_if(followers_, [&](const Follower& other) { return distance(other) < distance(follower); });
-            follower.is_batched = can_batch && std::cmp_greater_equal(nearer, least_prompt) && (follower.only_logs() || follower.readiness == peer::Readiness::ready);
-        }
-        return;
-    }
+    const std::size_t least_prompt = copies_per_shard - (lane_.now < spare_needed_until_ ? 0 : 1);
     std::size_t prompt = followers_.size();
     for (auto follower = followers_.rbegin(); follower != followers_.rend(); ++follower) {
         follower->is_batched = can_batch && follower->only_logs() && prompt > least_prompt;
