@@ -142,6 +142,7 @@ void LaneThread::close_entries(const Pace::Beat& beat) {
     turn(ready_sources(Duration{}) & ~gateway_source & ~bulk_source, Lane::Entries::close);
     lane_.begin_beat();
     flush_nodes();
+    write_what_is_awaited();  // It has missed the last beat.
     while (lane_.has_drafts() && steady_now() < beat.journal_step) await_entries(beat.journal_step);
     log_links_.flush(lane_.partners());
     flush_gateway();
