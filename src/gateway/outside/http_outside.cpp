@@ -80,9 +80,7 @@ Poster& HttpOutside::poster_for(const ServicePlace& place) {
             for (PostResult& result : *all) on_result(std::move(result));
         });
     };
-    // libcurl takes about 35 µs for a call, so one thread would bound a quick service (journal/services.md).
-    const std::uint64_t threads = std::clamp<std::uint64_t>(place.at_once / 16, 1, 4);
-    return posters_.try_emplace({place.name, place.ca.empty(), last_id_ % threads}, on_results).first->second;
+    return posters_.try_emplace({place.name, place.ca.empty()}, on_results).first->second;
 }
 
 void HttpOutside::on_result(PostResult result) {

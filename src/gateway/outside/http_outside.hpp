@@ -27,9 +27,8 @@ private:
     Services& services_;
     std::uint64_t last_id_ = 0;
     boost::unordered_flat_map<std::uint64_t, std::function<void(CallOutcome)>> awaited_;
-    // By service, so that none can delay another; by whether it has its own authorities, which a handle keeps; and by
-    // the number of the service's thread.
-    std::map<std::tuple<std::string, bool, std::uint64_t>, Poster> posters_;
+    // By service, so that none can delay another, and by whether it has its own authorities, which a handle keeps.
+    std::map<std::pair<std::string, bool>, Poster> posters_;
 };
 
 }  // namespace tandem::gateway
