@@ -50,6 +50,29 @@ The machine's 32 cores were shared with builds, at loads of about 80, 180 and 26
 | In | 163,034; 129,340; 113,122 | 1.2 µs |
 | Out | 198,778; 147,403; 85,238 | 4.9 µs, and 3.2 µs in librdkafka's |
 
+### Where the time went
+
+The first guess was that credits or round trips held the rates down, since the cluster used only three cores. But its threads waited for a core three to seven times as long as they ran.
+So this compares processor time, in µs for each record, in three runs each in turn at a load of 85 to 105. The three changes were timed together, but each lies in other threads.
+
+| Threads | What the profile showed | Change | Before | After |
+|---|---|---|---|---|
+| Gateways, in | Two trees that kept a batch's order, with an allocation in each for each line | A list for each process, in one vector | 4.74; 4.99; 4.71 | 2.72; 2.73; 2.97 |
+| Nodes, out | Each part's acknowledgement made every copy of every shard parse 64 KiB of backlog, mostly to free nothing | It looks at the first record first | 3.42; 2.44; 1.23 | 1.03; 0.88; 1.15 |
+| Bridges, out | Two fifths in `malloc` and `free`, for librdkafka's records and headers | mimalloc | 4.21; 4.49; 4.57 | 2.85; 2.95; 3.05 |
+| librdkafka's, out | | The same | 2.90; 2.50; 2.53 | 2.06; 2.12; 2.20 |
+| The bridge, in | | The same, which is **worse** here | 1.00; 1.12; 1.02 | 1.28; 1.30; 1.41 |
+
+The acknowledgements come by the clock, so their cost for each record was highest in the slow runs.
+
+| Records a second | Before | After |
+|---|---|---|
+| In | 141,805; 132,120; 177,379 | 205,402; 260,483; 156,061 |
+| Out | 92,657; 124,261; 394,843 | 288,289; 421,212; 229,526 |
+
+These rates follow the machine's load, and **500,000 was not seen.** All threads together now take about 15 µs for a record on its way in and 9 on its way out, so that rate would need about eight cores and five.
+The largest parts of the way in are the nodes' 5.5 µs, for three executions, and the lanes' 3.5. Neither has a function that stands out.
+
 ## The first token's name
 
 It was at first logged only if the gateway knew of a module that reads it. But the module that handles an input can be deployed after the input was taken, by a gateway whose map is behind or for a parked process, and the handler then got an empty name.

@@ -71,5 +71,11 @@ The machine's 32 cores were shared with builds, at a load of 80 to 260, so these
 
 In the second run the thread that posts used 33 µs for each call, and waited for a core for 70% of the time. That cost bounds one service at about 30,000 calls a second. The gateway used 8 µs.
 
+**Those rates were the machine's.** With no change to the calls, one run at a load of 21 made 24,898 a second with 32 at once. Ten at loads of 77 to 110 made between 7,554 and 22,417.
+In the quickest of those, the thread that posts was nine tenths busy. A profile has its time in libcurl, the allocator and `sendto`, and next to none in our code.
+
+Two threads for 32 at once made 10,141, 10,154, 11,626, 12,425 and 9,217 a second, each just after one thread had made 7,554, 9,671, 11,035, 20,523 and 8,231. With 128 at once, four threads made 23,585 against 20,409.
+That is within the noise, so the commit "Post a service's calls from up to four threads" was taken back. Try it on an idle machine if one service must take more than 25,000 calls a second.
+
 **A storm.** 100,000 processes made 200,000 calls to a service that was down. It got 363 attempts in the first seconds, and another process's input waited 8 ms at most. The service then came back, and failed a tenth of its requests.
 Each box was frozen for a second in turn, and the cluster was split, backed up, left by a box and given a new module. All 200,000 calls were answered once, each under one key, in 222,762 attempts.
