@@ -119,7 +119,7 @@ At 1f23d70, 11 of 15,916 seeds from 500,000 failed, and 29 of the next 43,241. A
 | 510923, 500791, 507001, 548717 | A consumer's stream was reset, or the cluster never became healthy | A damaged disk had a hole among entries that never committed, so the test's operator ran `recover`. That lost nothing, and the reset was the one that follows any recovery. In 500791 and 507001 the test gave up after one refused `recover` | [The shard goes on by itself](bugs/hole-among-uncommitted-entries.md), which alone cured all four. The seeds have no operator any more |
 | 526622, and later 607030 | A message waited 6 and 13 s | A box with a stuck disk was excused as harmless, since it was taking a split's copy and no shard relied on it. But it led shards, and could save no map | None yet |
 
-**Wrong guesses.** Spares were the suspect, and 501036 seemed to stop at a change from four members to three. Neither had a part. All 35 seeds of the first row divide by twelve, which draws a contest, a slow process and an allowance of one input.
+**Wrong guesses.** Spares were the suspect, and 501036 seemed to stop at a change from four members to three. Neither had a part. All 35 seeds of the first row divide by four, which draws a slow process and an allowance of one input, and 34 are contests.
 
 ### With sites
 
