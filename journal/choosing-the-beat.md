@@ -1,6 +1,6 @@
 # Choosing the beat
 
-This follows [wake-ups-and-the-beat.md](wake-ups-and-the-beat.md).
+This follows [wake-ups-and-the-beat.md](wake-ups-and-the-beat.md). [the-wait.md](the-wait.md) has since changed the vote and the steps.
 
 ## Problem
 

@@ -22,8 +22,20 @@ No run of the last column had a failover. Three changes were made together, and 
 
 Two other options were only reasoned about. Logging a hash in place of long records would let a fickle handler replace them. A lower limit on what an event emits would break programs that work with 0.5.1.
 
+## Letting the others pass
+
+In the last row the bystander waited for all four events. The first one's entry answered the other three `Busy`. Their repeats were waiting at the primary when it had room again, so they shared the bystander's entry, each time.
+
+| Option | Verdict |
+|---|---|
+| Press the process for a time that follows from its bytes | Reasoned. It is replicated state, so it cannot know the disks' speed. At 32 MB/s the second row would take 30 s |
+| Let a bystander's answer leave before earlier transcripts are committed | Reasoned. Consumers' stamps count through the whole shard, so its records depend on them |
+| **The primary turns away the inputs of all who had one in that entry, until 50 ms after its transcript is committed** | Chosen. No replay changes, and it lasts just as long as the disks take |
+
+With four events of 100 MB for one process, the bystander's longest wait fell from 2.6 s to 1.4 s, which is the time of one event. All four took 6.8 and 5.4 s. That is one run of each, at a load of about 30.
+
 ## What is left
 
 - A transcript still crosses the pipe to or from a node as one frame, and the lane copies it whole once or twice. A box's memory peaked at 1.4 GiB in the third row, and at 3 GiB in the fourth.
 - Messages and timers cannot be turned away, so an entry of those can still have a transcript of any length.
-- A process that keeps emitting at the disks' limit makes the inputs of its whole shard wait. It should be pressed alone.
+- Bystanders still wait for one long transcript, and for several if their inputs were logged in separate entries before the first had run.

@@ -1,0 +1,56 @@
+# What stands between 0.6.0 and its targets for speed
+
+The figures are from the second machine of [the-wait.md](the-wait.md), in runs of 6 s. The profiles are one each, of 3 s, by timer samples.
+
+## Where the cores go
+
+| Part | At 2 M/s | At 5 M/s | What bounds it |
+|---|---|---|---|
+| Nodes: the runtime, with the C library | 2.8 | 6.0 | Three executions of each event: see [the flat loop](the-flat-loop.md) |
+| Nodes: the module | 0.85 | 2.0 | The user's code |
+| Nodes: the kernel | 0.64 | 0.98 | Wake-ups and new pages |
+| Lanes: the kernel | 2.4 | 2.9 | 96,000 packets and about 25,000 sleeps a second, whatever the load |
+| Lanes: our code | 1.4 | 2.2 | About 700 ns a message. No function has over 0.11 core |
+| Lanes: encryption | 0.71 | 1.4 | About 1 GB/s, both ways together. AES-GCM alone would take 0.3 core |
+| Lanes: copies and allocation | 0.55 | 1.2 | |
+| Lanes: LZ4 | 0.25 | 0.57 | |
+| The journals' threads | 0.64 | 0.43 | 3,600 writes a second of two syncs each, so 180 µs a write |
+| Gateways: the kernel | 0.84 | 1.6 | One `send` for each of 50,000 records a second, and the clients' packets |
+| Gateways: our code | 0.75 | 1.6 | 1.5 µs an input |
+| **All, with the smaller parts** | **12.8** | **22.6** | |
+
+So each further million messages costs 3.3 cores, and **6.3 cores are the price of 25 boxes keeping a beat of 9 ms.** In a profile of 980fea9, the two hottest kernel functions of lanes and gateways were those in which
+a thread wakes another or is woken, with 1.8 cores between them. A virtual machine leaves the guest for each.
+
+## Each target
+
+| Target | Reached | What stands in the way |
+|---|---|---|
+| Half of 0.5.1's cores, which is 8 | 12.8 to 13.2 | Nodes take 4.1. The hosts' kernel time and AES-GCM take 4.2 more, which only fewer packets and syncs can lower. That is over the target before any of the hosts' own code has run. A beat of twice the length might save three cores, and would double the wait |
+| p50 of 32 ms | 35 to 37 | 3.4 beats of 9 ms and the generator's 2.5 ms are 33 ms with no late commit. A beat of 8 ms has no room: nine lanes in ten have begun their write by 3.6 ms, a sync takes 3.4 to 3.9, and the release 0.7 |
+| p99 of 45 ms | 65 to 76 | It allows one late commit in three, and 8 to 14% are late. Under 1% would have to be |
+| Five boxes: 0.4 times the cores, which is 5.4, and 20 ms | 8.2 and 27 ms; or 6.7 and 36 ms | Nodes and gateways alone take 4.3. A beat of 5 ms would have to hold the busiest node's 2.3 ms and two syncs of 2.2 ms together. [One sync](one-sync.md) gained 5 to 11 ms, and weakened two promises |
+| A quiet cluster: one core, and 2.5 ms | 1.9, and 5.8 ms | Each message is a commit of its own: six syncs and about a dozen wake-ups of 20 to 90 µs. Batching would save cores and lengthen the wait |
+
+## Fewer bytes
+
+A sample of 1,725 entries from seven boxes had 8.8 MB of events. Most of a letter is its two names and its type.
+
+| Compression | Size, MB | ns a byte, on a busy Xeon |
+|---|---|---|
+| **LZ4** | 4.00 | 2.4 |
+| Zstandard at level −1 | 3.35 | 5.4 |
+| Zstandard at level 1 | 3.22 | 6.8 |
+
+By the profile, Zstandard would cost about 0.5 core and save about 0.2 in encryption and copies. It was not built. It could pay where the disk is the limit.
+
+## What could still be won
+
+These are estimates from the profile.
+
+| Change | Cores | Why it was not built |
+|---|---|---|
+| A library whose AES-GCM uses VAES and has no cost for each call | 0.4 | It would be a second library for cryptography, on x86 alone |
+| The lane runs its gateway | 0.3 beyond the gateway's rest | A slow request would then hold up commits |
+| No checksum inside a sealed record | 0.1 | It also covers a packet's way through memory |
+| [The tuned build](tuned-build.md) | Up to 1 | It exists, and is off |
