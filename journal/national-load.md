@@ -20,7 +20,7 @@ Killing one meter during a run ended it with "has lost or changed its history", 
 
 ## What it showed
 
-All of this ran on a 32-core machine that other work kept at a load of 20 to 110. Processor time is comparable within a table. Waits are mostly the machine's.
+All of this section ran on a 32-core machine that other work kept at a load of 20 to 110. Processor time is comparable within a table. Waits are mostly the machine's.
 
 A million meters on five boxes, with three storms in 12 s, three times in turn:
 
@@ -39,6 +39,19 @@ The likely cause is that nearly every message is then a parcel of its own. The s
 
 While 8 million meters were filled on about five cores, 10 shards became 26 in four rounds, which were 8 to 33 s apart. So splits lag behind a fill, and go on into the load: give a large cluster its shards when it is founded.
 That cluster did not keep up with 83,000 readings a second, and the run was given up in its audit. `tandem status` took 14 to 64 ms throughout the fill.
+
+## On a quiet machine
+
+Six boxes of four nodes ran c3c9ba8, which lacks the changes of the next section. There was one run of each.
+
+| | 0.5.1 | c3c9ba8 |
+|---|---|---|
+| 10 million meters, `--rate 300000`: the longest ordinary wait in a storm of inputs; of timers; of a broadcast, ms | 177; 222; 285 | **347**; 142; 192 |
+| The same: events for each core-second; bytes for each meter | 69,000; 5,795 | 92,000; 1,306 |
+| 4 million, `--fault kill`: the longest wait; events for each core-second | 705 ms; 75,000 | 131 ms; 113,000 |
+| 40 million, with no spares: the longest wait; bytes for each meter | Not run | 129 ms; 1,114 |
+
+The storm of inputs got worse, and misses the target of 250 ms. Presumably that is because each of its meters must now be woken first.
 
 ## Waking a meter at rest
 
