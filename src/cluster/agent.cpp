@@ -78,7 +78,7 @@ public:
         const Box* own = own_entry();
         if (own == nullptr || own->incarnation != config_.incarnation) return false;
         return (own->serves() || own->state == BoxState::drained) && roster_.in_touch(now) &&
-               maps_.journal_stall(now) < longest_journal_stall;
+               maps_.journal_stall(now) < longest_journal_stall && !reporter_.stands_aside();
     }
 
 private:
@@ -97,6 +97,10 @@ private:
     }
     // With no shards it has no stalls either, so it must try every link to show that the trouble is over.
     [[nodiscard]] bool must_probe() const { return is_down_for(BoxFault::unreachable); }
+    // A box that loses packets is as often taken for silent.
+    [[nodiscard]] bool has_links_on_trial() const {
+        return must_probe() || (is_down_for(BoxFault::silent) && own_entry()->strikes > 1);
+    }
 
     // It does not wait for ever, since a box whose neighbours are all gone may be needed all the more.
     [[nodiscard]] bool knows_the_time(Instant now) const {
@@ -146,6 +150,8 @@ private:
     void send_heartbeat(BoxId to, agent_frame::News news, bool wants_answer, Instant now) {
         if (to == config_.self) return;
         if (asking_for_ages_.erase(to) > 0) news.ages = roster_.ages(now);
+        // Or a box that loses only large packets would pass its trial. Only a few links need to show that.
+        if (has_links_on_trial() && is_neighbour(to)) Roster::pad(news);
         post_.send(to, agent_frame::Heartbeat{.sent = now,
                                               .echo = detector_.echo_for(to, now),
                                               .wants_answer = wants_answer,
@@ -177,8 +183,7 @@ private:
 
     bool fails_trial(Instant now) {
         if (is_down_for(BoxFault::stuck_disk)) return maps_.write_time(now) > config_.tuning.stall / 2;
-        // A box that loses packets is as often taken for silent.
-        if (!must_probe() && !(is_down_for(BoxFault::silent) && own_entry()->strikes > 1)) return false;
+        if (!has_links_on_trial()) return false;
         std::size_t heard = 0;
         std::size_t late = 0;
         for (const BoxId box : neighbours()) {
@@ -234,13 +239,18 @@ private:
     void on(BoxId from, const BoxUsage& usage, Instant now) {
         if (maps_.newest()) coordinator_.on_usage(from, usage, *maps_.newest(), now);
     }
+    void on(BoxId /*from*/, const agent_frame::StuckShards& stuck, Instant now) {
+        coordinator_.on_stuck_shards(stuck.shards, now);
+    }
     void on(BoxId from, agent_frame::RollCall /*call*/, Instant /*now*/) {
         if (own_entry() != nullptr) reporter_.on_roll_call(from);
     }
-    // A host that has yet to be admitted leads nothing, whatever its predecessor did.
+    // A host that has yet to be admitted leads nothing, whatever its predecessor did. One that stands aside
+    // wants its shards taken over, and its resignations may not get through.
     void on(BoxId from, const agent_frame::Ping& ping, Instant /*now*/) {
         const Box* own = own_entry();
-        if (own != nullptr && own->incarnation == config_.incarnation) post_.send(from, agent_frame::Pong{ping.stamp});
+        if (own != nullptr && own->incarnation == config_.incarnation && !reporter_.stands_aside())
+            post_.send(from, agent_frame::Pong{ping.stamp});
     }
     void on(BoxId from, const agent_frame::Pong& pong, Instant now) {
         if (pong.stamp <= now) shell_.on_pong(from, pong.stamp);

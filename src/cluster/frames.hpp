@@ -94,7 +94,12 @@ struct RefuseChange {
     ByteView reason;
 };
 
-using Any =
-    std::variant<Heartbeat, Report, RollCall, FetchMap, PushMap, RequestChange, RefuseChange, Ping, Pong, BoxUsage>;
+// Follows each Report of a box that has any (LaneReport::stuck_shards). From protocol 9 on.
+struct StuckShards {
+    std::vector<ShardId> shards;
+};
+
+using Any = std::variant<Heartbeat, Report, RollCall, FetchMap, PushMap, RequestChange, RefuseChange, Ping, Pong,
+                         BoxUsage, StuckShards>;
 
 }  // namespace tandem::agent_frame

@@ -29,7 +29,9 @@ struct LaneReport {
 
     std::vector<Petition> petitions;
     std::vector<Stall> stalls;
-    Duration disk_stall{};  // The age of the oldest journal write that is not yet synced.
+    Duration disk_stall{};              // The age of the oldest journal write that is not yet synced.
+    bool stands_aside = false;          // See replication/own_links.hpp.
+    std::vector<ShardId> stuck_shards;  // It leads them, they are short of members, and they cannot commit.
 };
 
 // For status and metrics, about once a second.

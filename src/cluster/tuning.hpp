@@ -9,6 +9,8 @@ namespace tandem {
 
 // How many boxes may fail together without a long pause. What more of them suffer is taken to be common to all.
 constexpr std::size_t faulty_at_once = 2;
+// A packet of this size does not pass a link with a wrong MTU.
+constexpr std::size_t ethernet_bytes = 1500;
 
 struct ClusterTuning {
     using Ms = std::chrono::milliseconds;

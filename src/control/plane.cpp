@@ -134,7 +134,7 @@ void Control::Plane::stop() {
 
 // A report with nothing to ask waits for the next heartbeat, which spares an idle box most of its wake-ups.
 void Control::Plane::report(LaneId lane, LaneReport report) {
-    const bool urgent = !report.petitions.empty();
+    const bool urgent = !report.petitions.empty() || report.stands_aside;
     {
         const std::lock_guard lock(reports_mutex_);
         reports_.at(lane) = std::move(report);

@@ -10,6 +10,7 @@
 #include "base/fifo.hpp"
 #include "cluster/lane_report.hpp"
 #include "cluster/map/map.hpp"
+#include "cluster/tuning.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/store.hpp"
 #include "replication/arrivals.hpp"
@@ -17,6 +18,7 @@
 #include "replication/committed_time.hpp"
 #include "replication/frames.hpp"
 #include "replication/headroom.hpp"
+#include "replication/own_links.hpp"
 #include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
 #include "replication/repair/own_disk.hpp"
@@ -31,6 +33,7 @@ struct LaneContext {
     struct Unsynced {
         WriteNumber write = 0;
         ShardId shard = 0;
+        Instant since;
     };
     struct WatchedCommit {
         Instant shipped_at;
@@ -48,6 +51,10 @@ struct LaneContext {
 
     [[nodiscard]] const ShardPlan& plan_of(ShardId shard) const { return map->shards[shard]; }
     void alert(std::string text);
+    // Any other member that can lead is to do so in its place.
+    [[nodiscard]] bool shuns_the_lead() const {
+        return map->boxes[self.box].state != BoxState::up || own_links.stands_aside();
+    }
 
     template <class Frame>
     void send(Endpoint to, const Frame& frame, Traffic traffic = Traffic::log) {
@@ -80,8 +87,8 @@ struct LaneContext {
         if (!heartbeat) return;
         if (peers.is_partner(to)) heartbeat->disk = own_disk.age_to_tell(to.box);
         wire::put_frame<peer::Any>(outbox, *heartbeat);
-        constexpr std::size_t ethernet_bytes = 1500;
-        if (peers.wants_padding(to.box))
+        if (own_links.are_mostly_bad()) wire::put_frame<peer::Any>(outbox, peer::BadLinks{});
+        if (peers.is_partner(to) && own_links.take_turn_to_pad(to.box))
             wire::put_frame<peer::Any>(outbox, peer::Padding{std::string(ethernet_bytes, ' ')});
     }
     // A subscription can name a box that this map has yet to hear of.
@@ -123,8 +130,10 @@ struct LaneContext {
     PeerWatch peers{self, ports, tuning};
     Relays relays{*this};
     OwnDisk own_disk{*this};
+    OwnLinks own_links{*this};
     CommittedTime committed_time;
     Headroom headroom;
+    std::vector<Instant> node_heard_at;
     std::map<BinNumber, LentBin> lent_bins;
     std::size_t downloads = 0;  // Under way, for a repair or a move.
     std::size_t checkpoint_downloads = 0;

@@ -286,9 +286,12 @@ struct BeatReport {
     std::uint64_t grows_from = 0;  // The round from which a longer beat may be tried again.
 };
 
+// Follows each heartbeat while most of the sender's links are bad (own_links.hpp). From protocol 9 on.
+struct BadLinks {};
+
 using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
                          Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
                          AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
-                         SelfContained, Weaned, Credit, BeatReport>;
+                         SelfContained, Weaned, Credit, BeatReport, BadLinks>;
 
 }  // namespace tandem::peer

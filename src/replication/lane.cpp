@@ -31,6 +31,7 @@ std::vector<bool> find_late_nodes(std::span<Membership* const> memberships, std:
 Lane::Lane(Endpoint self, NodeId nodes, Ports& ports, Store& store, const Tuning& tuning)
     : lane_(self, ports, store, tuning), uploads_(lane_) {
     lane_.figures.nodes.resize(nodes);
+    lane_.node_heard_at.resize(nodes);
     lane_.find_replica = [this](ShardId shard) { return replica_of(shard); };
 }
 
@@ -54,6 +55,7 @@ void Lane::sweep() {
         if (const NodeId node = node_for(child->shard()); node != child->node()) child->move_to(node);
     }
     lane_.peers.sweep(*lane_.map, lane_.now);
+    lane_.own_links.sweep();
     lane_.relays.sweep();
     lane_.own_disk.ask_if_due();
     lane_.is_loading = lane_.downloads != 0 || std::ranges::any_of(memberships_, [](const Membership* membership) {

@@ -65,6 +65,8 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
         } else if constexpr (std::is_same_v<Frame, Heartbeat>) {
             if (const auto answer = lane_.peers.on(from, frame, lane_.now)) lane_.send(from, *answer);
             if (frame.disk.now != 0) old_disks_.check(lane_, from.box, frame.disk);
+        } else if constexpr (std::is_same_v<Frame, BadLinks>) {
+            lane_.own_links.on_bad_links_of(from.box);
         } else if constexpr (std::is_same_v<Frame, AskAgeSeen>) {
             lane_.send(from, AgeSeen{lane_.store.witnessed(from.box)});
         } else if constexpr (std::is_same_v<Frame, AgeSeen>) {
@@ -109,6 +111,7 @@ void Lane::handle_node(const Frame& frame) {
     if (membership == nullptr) return;
     Replica& replica = membership->replica;
     if (replica.state() != Replica::State::live || frame.generation < replica.load_generation()) return;
+    lane_.node_heard_at[replica.node()] = lane_.now;
     if constexpr (std::is_same_v<Frame, from_node::Damaged>) {
         ++lane_.figures.divergences;
         replica.mark_damaged(frame.detail);

@@ -14,7 +14,9 @@ std::optional<LaneReport> Lane::take_report() {
     report_at_ = lane_.now + report_interval;
     LaneReport report;
     for (const Membership* membership : memberships_) membership->add_to(report);
-    lane_.peers.add_to(report, lane_.now);
+    report.stands_aside = lane_.own_links.stands_aside();
+    // Its stalls would count against the sound ends of its links.
+    if (!report.stands_aside) lane_.peers.add_to(report, lane_.now);
     return report;
 }
 

@@ -223,8 +223,7 @@ Duration Membership::wait_before_claiming() const {
     });
     const auto last_turns = static_cast<std::ptrdiff_t>(lane_.map->member_limit());
     if (successor) turns += last_turns;
-    if (replica.readiness() != peer::Readiness::ready || replica.difference() ||
-        lane_.map->boxes[self].state != BoxState::up)
+    if (replica.readiness() != peer::Readiness::ready || replica.difference() || lane_.shuns_the_lead())
         turns += last_turns;
     if (lane_.map->is_being_born(replica.shard())) {  // It may need a half from this box's copy of its parent.
         const Replica* const parent = lane_.find_replica(lane_.map->parent_of(replica.shard()));
@@ -415,6 +414,7 @@ void Membership::add_to(LaneReport& report) const {
     if (claim_ && claim_->state() == Claim::State::lost_entries) {
         report.petitions.push_back({.shard = replica.shard(), .term = claim_->term(), .is_lost = true});
     }
+    if (primary && primary->replicator().wants_another_member()) report.stuck_shards.push_back(replica.shard());
     if (!primary || !primary->replicator().term_has_committed()) return;
     const Replicator& replicator = primary->replicator();
     Petition petition{replica.shard(), primary->term(), false, takes_over_, replicator.saved() != LogIndex{}};

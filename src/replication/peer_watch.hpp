@@ -41,7 +41,7 @@ public:
     std::optional<peer::Heartbeat> on(Endpoint from, const peer::Heartbeat& heartbeat, Instant now);
     // Asked as a packet is begun: the heartbeat that it should carry, if any.
     std::optional<peer::Heartbeat> on_sending(Endpoint to, Instant now);
-    [[nodiscard]] bool wants_padding(BoxId box) const { return has_stalled_link_ && of(box).is_partner; }
+    [[nodiscard]] bool has_stalled_link() const { return has_stalled_link_; }
     // The lanes that are owed a packet now, whatever it holds. It also pings the boxes of those that are late.
     std::vector<Endpoint> owed_a_packet(Instant now);
     // When one will next be owed, or a partner be missed.

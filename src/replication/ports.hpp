@@ -22,6 +22,8 @@ public:
     virtual Buffer& peer_outbox(Endpoint peer, Traffic traffic) = 0;
     // So much waits for that peer's log link that more might be lost.
     virtual bool is_congested(Endpoint peer) = 0;
+    // The kernel has timed out on that peer's log link, and is sending again. It costs a system call.
+    virtual bool is_losing_packets(Endpoint peer) = 0;
     // Asks that box's control thread for a sign of life, over a link of its own. It answers however busy its lanes are.
     virtual void ping(BoxId box, Instant stamp) = 0;
     // The stamp of the latest ping, of any lane, that the box has answered.

@@ -30,6 +30,7 @@ struct Tuning {
     Duration lag_that_stops{3'000'000};     // With its node this far behind, messages stay with their senders.
     Duration upload_lifetime{10'000'000};   // How long a snapshot is kept for a joiner that has gone quiet.
     Duration checkpoint_patience{500'000};  // A spare asks again for a snapshot after this long, which then doubles.
+    Duration commit_patience{400'000};      // A shard that lacks a member asks for one if a commit takes this long.
     Duration wake_after{500'000};           // A spare begins to execute this long after the map has moved it up.
     Duration spare_batch{50'000};           // How long the spares' entries may wait, while no member is late.
     Duration call_on_spare{3'000};          // Off the beat, a spare is sent an entry whose commit takes this long.

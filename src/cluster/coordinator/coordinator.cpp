@@ -181,6 +181,7 @@ void Coordinator::plan_shards(Draft& draft, const std::vector<Condition>& condit
         if (report == nullptr || report->incarnation != draft.map().boxes[box].incarnation) continue;
         for (const Petition& petition : report->petitions) planner.grant(petition);
     }
+    for (const ShardId shard : diagnosis_.stuck_shards()) planner.reinforce(shard);
     const bool may_move = leads && has_homes && now - moved_ >= config_.tuning.move_gap;
     if (may_move && draft.map().failovers == draft.base().failovers) {
         planner.move_some();

@@ -85,6 +85,7 @@ bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
                       report.in_touch != last.in_touch || report.incarnation != report.recorded ||
                       own_stall(report) >= stall_limit_;
     if (report.disk_stall > last.disk_stall) witness.disk_stalled = witness.received;
+    if (report.fails_trial) witness.failed_trial = now;
     if (report.ready) witness.was_ready = now;
     if (report.lane_stall >= tuning_.stall) witness.lane_stalled = now;
     if (report.lane_stall >= witness.longest_lately || now - witness.longest_at >= stalls_remembered)
@@ -92,6 +93,10 @@ bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
     witness.report = std::move(report);
     witness.received = now;
     return news;
+}
+
+void Diagnosis::take_stuck(const std::vector<ShardId>& shards, Instant now) {
+    for (const ShardId shard : shards) stuck_at_[shard] = now;
 }
 
 void Diagnosis::on_new_map(const Map* before, const Map& map, Instant now) {
@@ -156,6 +161,7 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
         conditions[box].fault = BoxFault::silent;
     }
     try_exchange(map, conditions, judge_stalls(map, conditions, now), now);
+    let_in_for_stuck_shards(map, conditions, now);
     for (const BoxId box : roster_.boxes()) {
         Condition& condition = conditions[box];
         const agent_frame::Report* report = condition.report;
@@ -332,6 +338,23 @@ Diagnosis::Unmended Diagnosis::judge_stalls(const Map& map, std::vector<Conditio
         forget_troubles_of(culprit, troubles);
     }
     return {};
+}
+
+// The box may have been blamed for the fault of one that is still in. If not, it does no harm as a further member,
+// since a commit needs any three.
+void Diagnosis::let_in_for_stuck_shards(const Map& map, std::vector<Condition>& conditions, Instant now) {
+    std::erase_if(stuck_at_, [&](const auto& stuck) {
+        return stuck.first >= map.shards.size() || now - stuck.second > tuning_.report;
+    });
+    for (const ShardId shard : stuck_shards()) {
+        for (const BoxId box : map.shards[shard].former) {
+            const Witness& witness = witnesses_[box];
+            // Several links have told against it, and two such boxes would only take each other's place.
+            if (map.boxes[box].fault == BoxFault::unreachable && !witness.other_end) continue;
+            if (witness.is_down && now - std::max(witness.failed_trial, witness.taken_down) >= 2 * tuning_.report)
+                conditions[box].is_let_in = true;
+        }
+    }
 }
 
 // In one map, or the box that has left would be needed, and let back, before the other had found itself ready.

@@ -6,7 +6,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "cluster/frames.hpp"
@@ -21,7 +23,7 @@ struct Condition {
     BoxFault fault = BoxFault::none;              // Why it should stop serving.
     std::string evidence;                         // Of a stall, for the log.
     bool well = false;                            // It reports, is in touch, and nothing counts against it.
-    bool is_let_in = false;                       // It takes the place of the boxes that it cannot reach.
+    bool is_let_in = false;                       // It is needed now, though it may not reach every box.
     Duration well_for{};                          // How long that had been so at its last report.
     const agent_frame::Report* report = nullptr;  // Its latest, if that is recent. Valid until another is taken.
 };
@@ -32,12 +34,15 @@ public:
 
     // True if the report has anything in it that may call for a new map soon.
     bool take(BoxId from, agent_frame::Report report, Instant now);
+    void take_stuck(const std::vector<ShardId>& shards, Instant now);
     void on_new_map(const Map* before, const Map& map, Instant now);
     // Stalls of links, and absences, count only from now: they may stem from this box's own pause.
     void start_afresh(Instant now) { calm_since_ = now; }
 
     // By BoxId.
     std::vector<Condition> judge(const Map& map, Instant now);
+    // As of the last `judge`: those that cannot commit. Each is to get a further member, whoever is to blame.
+    [[nodiscard]] auto stuck_shards() const { return std::views::keys(stuck_at_); }
     // The boxes to ask for a report before any is taken down: all, or in a large cluster a sample of those heard of.
     [[nodiscard]] std::vector<BoxId> roll(Instant now) const;
     // Whether most of the roll has reported so lately that it cannot be beyond a partition that silenced the accused.
@@ -49,6 +54,7 @@ private:
         Instant received = long_ago;
         Instant well_since = far_ahead;
         Instant was_ready = long_ago;
+        Instant failed_trial = long_ago;
         Instant at_fault = long_ago;
         Instant silent_since = far_ahead;
         Instant was_silent = long_ago;
@@ -85,6 +91,7 @@ private:
                                             BoxId culprit) const;
     void excuse_takers(const Map& map, std::vector<Trouble>& troubles, Instant now);
     Unmended judge_stalls(const Map& map, std::vector<Condition>& conditions, Instant now);
+    void let_in_for_stuck_shards(const Map& map, std::vector<Condition>& conditions, Instant now);
     void try_exchange(const Map& map, std::vector<Condition>& conditions, const Unmended& unmended, Instant now);
 
     ClusterTuning tuning_;
@@ -92,6 +99,7 @@ private:
     std::vector<Witness> witnesses_;
     ZoneCuts zone_cuts_;
     ZoneVerdict zone_verdict_;
+    std::map<ShardId, Instant> stuck_at_;
     std::deque<std::pair<Instant, Duration>> recent_limits_;  // Ever newer and ever shorter.
     Duration stall_limit_ = tuning_.stall;
     Instant calm_since_ = long_ago;

@@ -21,13 +21,25 @@ Duration quiet_report_gap(const ClusterTuning& tuning, const Roster& roster) {
 
 void Reporter::on_lane_report(LaneId lane, LaneReport report, Instant now) {
     Lane& known = lanes_[lane];
-    new_petitions_ = new_petitions_ || report.petitions != known.report.petitions;
+    new_petitions_ = new_petitions_ || report.petitions != known.report.petitions ||
+                     report.stuck_shards != known.report.stuck_shards;
     known = {std::move(report), now};
 }
 
 void Reporter::excuse(Duration own_stall, Instant now) {
     for (auto& [id, lane] : lanes_) lane.received = std::min(now, lane.received + own_stall);
     if (own_stall >= config_.tuning.silence) pause_ = {own_stall, now};
+}
+
+bool Reporter::stands_aside() const {
+    return std::ranges::any_of(lanes_, [](const auto& lane) { return lane.second.report.stands_aside; });
+}
+
+void Reporter::tell_of_stuck_shards(const std::vector<BoxId>& coordinators) {
+    agent_frame::StuckShards stuck;
+    for (const auto& [id, lane] : lanes_) std::ranges::copy(lane.report.stuck_shards, std::back_inserter(stuck.shards));
+    if (stuck.shards.empty()) return;
+    for (const BoxId box : coordinators) post_.send(box, stuck);
 }
 
 Instant Reporter::due_for(const agent_frame::Report& seen, const std::vector<BoxId>& coordinators) const {
@@ -76,6 +88,7 @@ Instant Reporter::tick(agent_frame::Report seen, const std::vector<BoxId>& coord
     for (const BoxId caller : std::exchange(callers_, {})) post_.send(caller, seen);
     if (now < due) return due;
     for (const BoxId box : coordinators) post_.send(box, seen);
+    tell_of_stuck_shards(coordinators);
     last_ = std::move(seen);
     coordinators_ = coordinators;
     sent_ = now;

@@ -21,6 +21,8 @@ public:
     void on_lane_report(LaneId lane, LaneReport report, Instant now);
     void on_roll_call(BoxId from) { callers_.push_back(from); }
     void excuse(Duration own_stall, Instant now);
+    // Whether any lane does (replication/own_links.hpp).
+    [[nodiscard]] bool stands_aside() const;
 
     // `seen` has all that does not come from the lanes. Returns when the next report is due.
     Instant tick(agent_frame::Report seen, const std::vector<BoxId>& coordinators, Instant now);
@@ -45,6 +47,7 @@ private:
     Duration weigh_syncs(Duration latest, Instant now);
     [[nodiscard]] Instant due_for(const agent_frame::Report& seen, const std::vector<BoxId>& coordinators) const;
     void add_lanes(agent_frame::Report& report, Instant now) const;
+    void tell_of_stuck_shards(const std::vector<BoxId>& coordinators);
 
     AgentConfig config_;
     const Roster& roster_;

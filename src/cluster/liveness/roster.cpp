@@ -133,6 +133,10 @@ std::string Roster::ages(Instant now) const {
     return ages;
 }
 
+void Roster::pad(agent_frame::News& news) {
+    news.ages.resize(std::max(news.ages.size(), ethernet_bytes), static_cast<char>(unheard));
+}
+
 void Roster::merge(BoxId from, const agent_frame::News& news, Instant written) {
     const auto note = [&](std::size_t box, Instant heard) {
         if (box < size()) heard_[box] = std::max(heard_[box], heard);

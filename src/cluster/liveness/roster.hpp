@@ -37,6 +37,8 @@ public:
     // Draws the conclusions from all that has been merged. The result has no `ages`.
     agent_frame::News digest(Instant now);
     [[nodiscard]] std::string ages(Instant now) const;
+    // Makes it fill a packet, and tell nothing more.
+    static void pad(agent_frame::News& news);
     // Takes another box's news, which it wrote no earlier than `written` by this box's clock.
     void merge(BoxId from, const agent_frame::News& news, Instant written);
 

@@ -31,7 +31,8 @@ public:
     void note_recovery(BoxId id, const Condition& condition) {
         const bool ready = condition.well && condition.report->incarnation == box(id).incarnation &&
                            can_run(condition.report->equipment.protocol, draft_.map().protocol);
-        if (box(id).state == BoxState::down && ready && (condition.well_for >= probation(id) || is_needed(id))) {
+        if (box(id).state == BoxState::down && ready &&
+            (condition.well_for >= probation(id) || is_needed(id) || condition.is_let_in)) {
             set_state(id, resumes_drain(id) ? BoxState::draining : BoxState::up).fault = BoxFault::none;
         }
         if (box(id).state == BoxState::drained && ready && fewer_serve_than(copies_per_shard)) {

@@ -202,6 +202,18 @@ Members ShardPlanner::mended(ShardId shard, const ShardPlan& plan) const {
     return is_same || members.size() < copies_per_shard ? plan.members() : members;
 }
 
+void ShardPlanner::reinforce(ShardId shard) {
+    ShardPlan plan = draft_.map().shards[shard];
+    Members members = plan.members();
+    // The last change may yet cure it.
+    if (holders_among(members) < members.size() || age_of(plan.changed) < tuning_.report) return;
+    add_joiners(shard, members, std::min(members.size() + 1, draft_.map().members_per_shard()));
+    if (members == plan.members()) return;
+    TANDEM_RARE("map: a shard that cannot commit gets a joiner");
+    open_epoch(plan, members, time_);
+    store(shard, std::move(plan));
+}
+
 void ShardPlanner::grant(const Petition& petition) {
     if (petition.shard >= draft_.map().shards.size()) return;
     ShardPlan plan = draft_.map().shards[petition.shard];

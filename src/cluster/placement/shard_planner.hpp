@@ -22,6 +22,8 @@ public:
     // unless `place_new`.
     void mend_all(bool place_new);
     void grant(const Petition& petition);
+    // For a shard that cannot commit. It gets a joiner at once, and does not wait for a lost member to return.
+    void reinforce(ShardId shard);
     // One paced round of moves towards the placement. Three complete copies stay throughout each.
     void move_some();
     // The members that execute the shard and will go on doing so. None unless its home is down.

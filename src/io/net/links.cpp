@@ -301,6 +301,11 @@ std::size_t Links::backlog(Endpoint to) const {
     return peer != nullptr ? backlog_of(*peer) : 0;
 }
 
+bool Links::is_losing_packets(Endpoint to) const {
+    const Peer* peer = peers_->find(to);
+    return peer != nullptr && peer->connection && os::send_progress(peer->connection->fd()).timed_out;
+}
+
 int Links::fd() const {
     return peers_->fd();
 }

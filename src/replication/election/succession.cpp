@@ -12,7 +12,7 @@ bool can_lead(const LaneContext& lane, const Replica& replica, const Follower& f
     return follower.readiness == peer::Readiness::ready && follower.unbroken &&
            follower.knows_committed >= replica.latest_verdict() && !lane.peers.misses(follower.box, lane.now) &&
            lane.plan_of(replica.shard()).find(follower.box) != nullptr &&
-           lane.map->boxes[follower.box].state == BoxState::up;
+           lane.map->boxes[follower.box].state == BoxState::up && !lane.own_links.has_bad_links(follower.box);
 }
 
 template <class Suits>
@@ -46,12 +46,24 @@ std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& repl
 std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
                                    Duration settle, Duration starved_for) {
     if (!replicator.term_has_committed() || replica.fault()) return std::nullopt;
-    if (replica.state() == Replica::State::reading || replica.awaits_half() ||
-        lane.map->boxes[lane.self.box].state != BoxState::up)
+    if (replica.state() == Replica::State::reading || replica.awaits_half() || lane.shuns_the_lead())
         return best_successor(lane, replica, replicator);
+    // Its commits go on, but it can save no map, and so would miss a split or a change of members.
+    const bool is_disk_stuck =
+        !lane.unsynced.empty() && lane.now - lane.unsynced.front().since > lane.tuning.commit_patience;
+    if (is_disk_stuck && replica.log().durable() < replica.log().committed()) {
+        const auto is_steady = [&](const Follower& follower) { return lane.now - follower.steady_since >= settle; };
+        if (const auto successor = best_of(lane, replica, replicator, is_steady)) return successor;
+    }
     if (replica.lag() > lane.tuning.lag_that_unseats) {
         return best_of(lane, replica, replicator,
                        [&](const Follower& follower) { return follower.executed > replica.executed(); });
+    }
+    if (replica.is_node_silent() && !lane.headroom.is_overworked()) {
+        return best_of(lane, replica, replicator, [&](const Follower& follower) {
+            return follower.executed > replica.executed() &&
+                   (lane.now - follower.steady_since >= settle || replica.lag() > lane.tuning.lag_that_slows);
+        });
     }
     if (lane.now < lane.hand_home_at) return std::nullopt;
     const bool sheds = starved_for >= settle && lane.headroom.may_shed(lane.now);

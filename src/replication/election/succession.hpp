@@ -14,7 +14,7 @@ std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& repl
 
 // Empty if the primary does best to go on. It yields if its node is being loaded or lags, if its box is to stop
 // leading, or if the shard's home box has kept up for `settle`. If it has been starved of processor time for that long,
-// it yields to any backup that has had room meanwhile.
+// it yields to any backup that has had room meanwhile. So it does if its disk is stuck, or its node is silent.
 std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
                                    Duration settle, Duration starved_for);
 

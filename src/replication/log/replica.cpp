@@ -69,7 +69,7 @@ void Replica::only_log() {
 
 void Replica::append(const Entry& entry, ByteView bytes) {
     const WriteNumber write = lane_.store.append(shard_, entry.position, bytes);
-    if (std::exchange(last_write_, write) != write) lane_.unsynced.push_back({write, shard_});
+    if (std::exchange(last_write_, write) != write) lane_.unsynced.push_back({write, shard_, lane_.now});
     saved_.note_stored(entry.position);
     lane_.figures.journal_bytes += bytes.size();
     logged_since_piece_ += bytes.size();

@@ -71,6 +71,10 @@ public:
     [[nodiscard]] Duration lag() const { return awaited_.empty() ? Duration{} : lane_.now - awaited_.front().since; }
     [[nodiscard]] bool is_replaying() const { return is_replaying_; }
     [[nodiscard]] bool is_node_busy() const { return executed_ < fed_; }
+    // The node owes this copy an entry, and has said nothing of any shard. One that is overworked still reports.
+    [[nodiscard]] bool is_node_silent() const {
+        return std::min(lag(), lane_.now - lane_.node_heard_at[node_]) > lane_.tuning.lag_of_many;
+    }
 
     // What an entry logged now would show.
     [[nodiscard]] WallTime time() const { return clock_.read(lane_.wall, lane_.now); }

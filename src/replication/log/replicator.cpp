@@ -219,6 +219,16 @@ void Replicator::advance_commit() {
     if (has_fault_committed || replica_.latest_verdict() != verdict) probe_all();
 }
 
+// If no disk has the entry, they are all slow, and a copy would only add to their work.
+bool Replicator::wants_another_member() const {
+    const Map& map = *lane_.map;
+    if (stuck_since_ > lane_.now - lane_.tuning.commit_patience || map.protocol < protocol_of_0_6) return false;
+    const Log& log = replica_.log();
+    const auto has_it = [&](const Follower& follower) { return follower.held > log.committed(); };
+    return followers_.size() + 1 < map.members_per_shard() &&
+           (log.durable() > log.committed() || std::ranges::any_of(followers_, has_it));
+}
+
 // Not the shard's home, which is the best box to take over.
 void Replicator::choose_vanguard() {
     vanguard_.reset();
@@ -299,7 +309,8 @@ void Replicator::sweep() {
 
         const bool has_news =
             quiet && (follower.knows_committed < log.committed() || follower.may_replay < replayable_by(follower));
-        const bool in_doubt = replica_.fault() || one_differs || replica_.lag() > tuning.lag_that_unseats / 2;
+        const bool in_doubt = replica_.fault() || one_differs || replica_.is_node_silent() ||
+                              replica_.lag() > tuning.lag_that_unseats / 2;
         const bool wanted = !is_missed && (owes || has_news || in_doubt);
         if (lane_.now - follower.probed_at >= (wanted ? tuning.probe_after : tuning.idle_probe_after)) probe(follower);
     }

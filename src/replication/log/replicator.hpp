@@ -54,6 +54,8 @@ public:
     [[nodiscard]] LogIndex saved() const { return saved_; }
     // No copy is left that could take over soon.
     [[nodiscard]] bool every_backup_is_behind() const { return every_backup_is_behind_; }
+    // Commits have waited for long, and the shard has lost a member that could have hidden the late one.
+    [[nodiscard]] bool wants_another_member() const;
 
     void ship();
     void ship_batches();

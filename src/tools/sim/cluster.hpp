@@ -80,6 +80,7 @@ public:
 private:
     void deliver(Packet packet, Instant at) override;
     void tell_link_broke(BoxId told, BoxId peer) override;
+    [[nodiscard]] bool is_running(BoxId box) const override { return hosts_[box] != nullptr; }
     void reset_links(BoxId box);
     [[nodiscard]] std::uint64_t total(std::uint64_t LaneFigures::*counter) const;
 

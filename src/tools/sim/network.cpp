@@ -82,6 +82,8 @@ void Network::carry(Packet packet) {
         for (Duration wait = 2 * retransmission_timeout; wait <= longest_retransmission && random.chance(weather.loss);
              wait *= 2)
             at += wait;
+        Instant& until = resending_until_[link_of(packet)];
+        until = std::max(until, at);
     }
     if (packet.service == Service::bulk && packet.bytes.size() > large_packet && random.chance(weather.garble)) {
         packet.bytes.back() = static_cast<char>(~packet.bytes.back());
@@ -101,6 +103,13 @@ bool Network::is_congested(Endpoint from, Endpoint to) const {
     if (last == last_arrival_.end()) return false;
     // What is merely on its way over a long link is no backlog.
     return last->second - world_.now() - weather_between(from.box, to.box).delay > options_.congested_beyond;
+}
+
+bool Network::is_losing_packets(Endpoint from, Endpoint to) const {
+    const std::uint64_t link = link_of({from, to, Service::log});
+    const auto resending = resending_until_.find(link);
+    return !connected(from.box, to.box) || !receiver_.is_running(to.box) || jams_.contains(link) ||
+           (resending != resending_until_.end() && world_.now() < resending->second);
 }
 
 void Network::heal(BoxId from, BoxId to) {

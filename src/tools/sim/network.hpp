@@ -38,6 +38,7 @@ public:
         virtual ~Receiver() = default;
         virtual void deliver(Packet packet, Instant at) = 0;
         virtual void tell_link_broke(BoxId told, BoxId peer) = 0;
+        [[nodiscard]] virtual bool is_running(BoxId box) const = 0;
     };
 
     Network(World& world, const Options& options, Receiver& receiver)
@@ -60,6 +61,8 @@ public:
     [[nodiscard]] bool passes(BoxId from, BoxId to) const { return !cuts_.contains({from, to}); }
     // Whether more waits on that link than it should be given.
     [[nodiscard]] bool is_congested(Endpoint from, Endpoint to) const;
+    // Whether the sender's kernel would be sending again on that link.
+    [[nodiscard]] bool is_losing_packets(Endpoint from, Endpoint to) const;
 
     // Payload only, by sender.
     [[nodiscard]] std::uint64_t control_bytes(BoxId box) { return control_bytes_[box]; }
@@ -86,6 +89,7 @@ private:
     std::map<BoxId, Weather> weather_;
     std::map<std::uint64_t, std::pair<BoxId, BoxId>> jams_;  // By link.
     boost::unordered_flat_map<std::uint64_t, Instant> last_arrival_;
+    boost::unordered_flat_map<std::uint64_t, Instant> resending_until_;
     boost::unordered_flat_map<BoxId, std::uint64_t> control_bytes_;
     boost::unordered_flat_map<std::pair<BoxId, Service>, std::uint64_t> bytes_to_;
     boost::unordered_flat_map<BoxId, std::uint64_t> packets_;

@@ -1,0 +1,59 @@
+#include "replication/own_links.hpp"
+
+#include "base/rare.hpp"
+#include "cluster/tuning.hpp"
+#include "replication/context.hpp"
+
+namespace tandem {
+namespace {
+
+constexpr std::chrono::milliseconds stall_of_a_bad_link{60};
+constexpr std::chrono::seconds loss_remembered{1};
+constexpr std::chrono::milliseconds padding_gap{125};  // With every heartbeat, it would itself stall a narrow link.
+
+}  // namespace
+
+void OwnLinks::on_bad_links_of(BoxId box) {
+    // Longer, since the next word of it must cross one of those links.
+    links_[box].other_end_bad_until = lane_.now + 2 * loss_remembered;
+}
+
+bool OwnLinks::has_bad_links(BoxId box) const {
+    const auto link = links_.find(box);
+    return link != links_.end() && lane_.now < link->second.other_end_bad_until;
+}
+
+bool OwnLinks::take_turn_to_pad(BoxId box) {
+    if (!wants_padding_ || lane_.now < links_[box].pad_at) return false;
+    links_[box].pad_at = lane_.now + padding_gap;
+    return true;
+}
+
+void OwnLinks::sweep() {
+    const Instant now = lane_.now;
+    std::size_t partners = 0;
+    std::size_t bad = 0;
+    std::size_t as_badly_off = 0;
+    wants_padding_ = lane_.peers.has_stalled_link();
+    for (const Endpoint partner : lane_.peers.partners()) {
+        if (!lane_.map->boxes[partner.box].serves()) continue;
+        Link& link = links_[partner.box];
+        if (lane_.peers.is_late(partner.box, now, lane_.tuning.heartbeat) && lane_.ports.is_losing_packets(partner)) {
+            link.loses_until = now + loss_remembered;
+            if (lane_.peers.is_late(partner.box, now, stall_of_a_bad_link)) link.bad_until = link.loses_until;
+        }
+        wants_padding_ |= now < link.loses_until;
+        ++partners;
+        bad += now < link.bad_until ? 1 : 0;
+        as_badly_off += now < link.other_end_bad_until ? 1 : 0;
+    }
+    // A lost zone has up to half of the partners.
+    are_mostly_bad_ = lane_.map->protocol >= protocol_of_0_6 && bad > faulty_at_once && 4 * bad >= 3 * partners;
+    // If the whole network is bad, clients and shards have nowhere better to go.
+    const bool stands_aside = are_mostly_bad_ && as_badly_off < faulty_at_once;
+    if (std::exchange(stands_aside_, stands_aside) == stands_aside) return;
+    TANDEM_RARE("a lane with bad links stands aside");
+    lane_.new_petition = true;  // Brings the report forward.
+}
+
+}  // namespace tandem
