@@ -78,6 +78,20 @@ void ask_everywhere(Calls& calls, const request::Any& request, OnChanged done) {
                       std::move(done));
 }
 
+// Only the shards that own some of the part are waited for. The others are told for the day when the parts change.
+void acknowledge_part(Calls& calls, const request::AcknowledgePart& request, OnChanged done) {
+    std::vector<ShardId> owners;
+    std::vector<ShardId> others;
+    for (const ShardId shard : every_shard(calls))
+        (request.part.overlaps(calls.layout().range_of(shard)) ? owners : others).push_back(shard);
+    // Calls to a stopped shard would pile up.
+    std::erase_if(others, [&](ShardId shard) { return !calls.in_touch(shard); });
+    const auto ignore = [](const auto&... /*any*/) {};
+    ask_shards(calls, others, request, ignore, ignore);
+    change_everywhere([&](const auto&... callbacks) { ask_shards(calls, owners, request, callbacks...); },
+                      std::move(done));
+}
+
 }  // namespace
 
 std::string checked_consumer_name(std::string_view name) {
@@ -188,16 +202,17 @@ void acknowledge(Services& services, const Token& token, std::string_view consum
     Calls& calls = services.calls();
     const auto ask_all = [&calls, name = std::string(consumer), reach = token.prefix, through, done, part] {
         const request::Acknowledge whole{name, reach, through.position};
-        ask_everywhere(calls, part ? request::Any(request::AcknowledgePart{whole, *part}) : whole, done);
+        part ? acknowledge_part(calls, {whole, *part}, done) : ask_everywhere(calls, whole, done);
     };
     if (!through.issuer) return ask_all();
-    const auto judge = [&services, issuer = *through.issuer, through, done, ask_all](const answer::Any& answer) {
+    const auto judge = [&services, issuer = *through.issuer, through, done, ask_all, part](const answer::Any& answer) {
         const auto* const found = std::get_if<answer::Followed>(&answer);
         if (found == nullptr) return done(no_such_consumer());
         const Issuer own = issuer_of(services.map(), found->birth);
         const answer::Backlog& page = found->page;
+        // A part's stream may be ahead of shard 0. Its own shards refuse a position that they have not reached.
         const ConsumerHistory here{page.latest / stamps_per_restore, own, found->restored_birth, page.restored_from,
-                                   page.latest};
+                                   part ? ~Stamp{0} : page.latest};
         if (standing_of(through, here).is_position_good) return ask_all();
         // The records of an earlier consumer of that name have gone with it.
         if (issuer.cluster == own.cluster && issuer.birth != own.birth) return done(std::nullopt);

@@ -71,5 +71,35 @@ TEST(Consumers, AFullBacklogStopsItsProducersAndLosesNothing) {
     EXPECT_GT(historian.records(), 2 * full.records);
 }
 
+TEST(Consumers, APartGoesOnWhileTheShardsOfOtherPartsAreStopped) {
+    Options options = with_spares(0, with_boxes(7));
+    options.shards = 8;
+    Story story(options, {.cells = 0});
+    Cluster& cluster = story.cluster;
+    story.promise_no_pause();
+    const Historian historian(cluster, story.workload);
+    const Members stopped = cluster.map().shards[0].members();
+    const auto shares_a_box = [&](ShardId shard) {
+        return std::ranges::any_of(stopped, [&](Member each) { return cluster.map().shards[shard].names(each.box); });
+    };
+    ShardId sound = 0;
+    while (shares_a_box(sound)) ASSERT_LT(++sound, options.shards);
+    std::size_t cell = 0;
+    while (cluster.shard_of(cell_name(cell)) != sound) ++cell;
+
+    Client& reader = story.client_at(cluster.map().shards[sound].home);
+    RecordNumber last = 0;
+    reader.consume(
+        "historian", [&](const KeptRecord& record, StreamPosition) { EXPECT_EQ(record.number, ++last); },
+        cluster.map().layout().range_of(sound));
+    cluster.run_for(500ms);
+    for (const Member& member : stopped) cluster.power_off(member.box);
+    for (RecordNumber sent = 1; sent <= 20; ++sent) {
+        reader.send(cell_name(cell), encode_message(Start{}));
+        cluster.run_for(200ms);
+        ASSERT_EQ(last, sent);
+    }
+}
+
 }  // namespace
 }  // namespace tandem::sim

@@ -55,10 +55,25 @@ void BacklogReader::start_afresh() {
     births_.resize(sources_.size());
     asked_ = 0;
     ++round_;
+    leave_out_other_shards();
+}
+
+bool BacklogReader::has_records_for_it(ShardId shard) const {
+    return !part_ || part_->overlaps(calls_.layout().range_of(shard));
+}
+
+// Until the stream is open it needs shard 0, whose word names the consumer in every id.
+void BacklogReader::leave_out_other_shards() {
+    for (ShardId shard = is_open_ ? 0 : 1; shard < sources_.size(); ++shard) {
+        if (has_records_for_it(shard)) continue;
+        sources_[shard].through = StreamPosition::last_at(~Stamp{0});
+        sources_[shard].is_left_out = true;
+    }
 }
 
 void BacklogReader::open() {
     is_open_ = true;
+    leave_out_other_shards();
     const ConsumerHistory here{latest_ / stamps_per_restore, issuer_, restored_birth_, restored_from_, least_latest_};
     const Standing standing = after_ ? standing_of(*after_, here) : Standing{};
     if (!standing.is_position_good) {
@@ -89,7 +104,7 @@ void BacklogReader::reopen_after_recovery() {
 
 bool BacklogReader::in_touch() const {
     for (ShardId shard = 0; shard < sources_.size(); ++shard) {
-        if (!calls_.in_touch(shard)) return false;
+        if (!sources_[shard].is_left_out && !calls_.in_touch(shard)) return false;
     }
     return is_open_;
 }
@@ -128,7 +143,8 @@ void BacklogReader::ask(bool all) {
     const std::uint32_t page_bytes = page_bytes_for(sources_.size());
     for (ShardId shard = 0; shard < sources_.size(); ++shard) {
         Source& source = sources_[shard];
-        if (source.is_asked || !(all || source.more) || source.records.size() > page_bytes) continue;
+        if (source.is_asked || source.is_left_out || !(all || source.more) || source.records.size() > page_bytes)
+            continue;
         source.is_asked = true;
         ++asked_;
         const StreamPosition after = std::max(delivered_, source.through.value_or(delivered_));
@@ -180,8 +196,11 @@ void BacklogReader::on_answer(std::uint64_t tag, const answer::Any& answer) {
     source->through = std::max(through, source->through.value_or(through));
     source->more = page->stop.has_value();
     latest_ = std::max(latest_, page->latest);
-    least_latest_ = std::min(least_latest_, page->latest);
-    restored_from_ = std::min(restored_from_, page->restored_from);
+    // No other shard has been told of the stamps that this stream has passed.
+    if (has_records_for_it(static_cast<ShardId>(tag))) {
+        least_latest_ = std::min(least_latest_, page->latest);
+        restored_from_ = std::min(restored_from_, page->restored_from);
+    }
     if (!page->records.empty()) last_record_ = calls_.now();
     if (asked_ == 0) advance();
 }

@@ -1,6 +1,6 @@
 // Merges a consumer's backlogs on all shards into one stream, in the order of StreamPosition. A record is passed on
 // only once every shard has said that it has no earlier one, so the last record's position is all that a client must
-// keep.
+// keep. The reader of a part waits only for the shards that own some of it.
 #pragma once
 
 #include "gateway/dispatch/bookmark.hpp"
@@ -51,9 +51,12 @@ private:
         std::optional<StreamPosition> through;  // As the shard last said. No record up to here is missing.
         bool more = true;
         bool is_asked = false;
+        bool is_left_out = false;
     };
 
     void start_afresh();
+    [[nodiscard]] bool has_records_for_it(ShardId shard) const;
+    void leave_out_other_shards();
     Source* answered_source(std::uint64_t tag);
     void open();
     void reopen_after_recovery();

@@ -150,9 +150,10 @@ private:
 
 void Client::Connection::subscribe(Consumption& consumption) {
     Sink* sink = sinks_.emplace_back(std::make_unique<Sink>(*this, consumption)).get();
-    to_gateway([this, sink, consumer = consumption.consumer, after = consumption.after](Dispatcher& dispatcher) {
+    to_gateway([this, sink, consumer = consumption.consumer, after = consumption.after,
+                part = consumption.part](Dispatcher& dispatcher) {
         dispatcher.add(backlog_readers_.emplace_back(
-            std::make_shared<BacklogReader>(dispatcher.calls(), *sink, consumer, "", after)));
+            std::make_shared<BacklogReader>(dispatcher.calls(), *sink, consumer, "", after, part)));
     });
 }
 
@@ -202,8 +203,8 @@ void Client::follow(const std::string& process, OnRecord on_record, OnMissed on_
     connections_.back()->subscribe(streams_.emplace_back(Stream{process, std::move(on_record), std::move(on_missed)}));
 }
 
-void Client::consume(const std::string& consumer, OnKept on_record) {
-    connections_.back()->subscribe(consumptions_.emplace_back(Consumption{consumer, std::move(on_record)}));
+void Client::consume(const std::string& consumer, OnKept on_record, std::optional<Range> part) {
+    connections_.back()->subscribe(consumptions_.emplace_back(Consumption{consumer, std::move(on_record), part}));
 }
 
 void Client::set_reading(bool reading) {

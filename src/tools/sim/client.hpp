@@ -35,7 +35,7 @@ public:
     void follow(const std::string& process, OnRecord on_record, OnMissed on_missed = {});
 
     // From the last acknowledgement on. The run fails if the consumer is missing.
-    void consume(const std::string& consumer, OnKept on_record);
+    void consume(const std::string& consumer, OnKept on_record, std::optional<Range> part = std::nullopt);
 
     // Keeps to its box, whatever happens to that.
     void stay() { stays_ = true; }
@@ -69,6 +69,7 @@ private:
     struct Consumption {
         std::string consumer;
         OnKept on_record;
+        std::optional<Range> part;
         std::optional<Bookmark> after;
     };
 
