@@ -50,6 +50,8 @@ struct NodeOptions {
     SplitOptions splits;
     Sealer seal = nullptr;  // For shared tables.
     ColdOptions cold;
+    // The processor time that handlers have used, which may rise in coarse steps. Without it none ever overruns.
+    const std::atomic<Duration>* handler_time = nullptr;
 };
 
 class NodeCore {

@@ -39,12 +39,15 @@ public:
     }
 
     void input(std::string_view process, Way way) {
-        index_ = index_ + 1;
         Buffer request;
-        Buffer events;
-        const auto key = static_cast<ProducerId>(index_);
+        const auto key = static_cast<ProducerId>(index_ + 1);
         wire::put_frame<request::Any>(request, request::Input{process, key, 0, encode_message(Wreck{way})});
-        wire::put_frame<event::Any>(events, event::Request{{}, 1, request.view()});
+        log(event::Request{{}, 1, request.view()});
+    }
+    void log(const auto& event) {
+        index_ = index_ + 1;
+        Buffer events;
+        wire::put_frame<event::Any>(events, event);
         order(to_node::Execute{wire::encode(Entry{0, {Term{1}, index_}, {}, {}, events.view()})});
     }
 
@@ -190,10 +193,10 @@ TEST(Node, ReportsAnEndlessLoop) {
     EXPECT_THAT(reason_for(Way::loops), HasSubstr("1 s of CPU time"));
 }
 
-// Which limit comes first depends on how quickly the machine hands out memory.
-TEST(KnownBugNode, SixEndlessLoopsHoldUpANeighbourForUnderFiveSeconds) {
+TEST(Node, SixEndlessLoopsHoldUpANeighbourForUnderFiveSeconds) {
     const auto began = std::chrono::steady_clock::now();
     const auto feed = [](RealNode& node) {
+        node.log(event::UseProtocol{newest_protocol});
         for (int looper = 0; looper < 6; ++looper) node.input("wrecker/" + std::to_string(looper), Way::loops);
         node.input("wrecker/neighbour", Way::none);
     };
@@ -203,12 +206,15 @@ TEST(KnownBugNode, SixEndlessLoopsHoldUpANeighbourForUnderFiveSeconds) {
         feed(node);
         parks.push_back(node.await_fault());
     }
+    EXPECT_THAT(parks[1].reason, HasSubstr("over 1 s of CPU time"));
+    EXPECT_THAT(parks[2].reason, HasSubstr("over 0.5 s of CPU time, and this handler has lately looped"));
     RealNode node(parks);
     feed(node);
     EXPECT_TRUE(node.has_executed_all());
     EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(5));
 }
 
+// Which limit comes first depends on how quickly the machine hands out memory.
 TEST(Node, ReportsEndlessAllocation) {
     EXPECT_THAT(reason_for(Way::allocates), AnyOf(HasSubstr("1 GiB"), HasSubstr("CPU time")));
 }

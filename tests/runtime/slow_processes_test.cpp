@@ -42,6 +42,36 @@ TEST_F(SlowProcesses, AFirstBurstWaitsAsMail) {
     EXPECT_LT(longest_tick_until_total(3000), 100ms);
 }
 
+TEST_F(SlowProcesses, AShortBurstOfVerySlowMessagesIsPaced) {
+    EXPECT_LT(time_of([&] { rig.run(b, {{send_each, 250, a}, {toil, 50'000}, {add, 1}}); }), 500ms);
+    rig.reload_backup(0);
+    EXPECT_LT(longest_tick_until_total(250), 500ms);
+}
+
+TEST_F(SlowProcesses, ASlowBurstToAProcessThatIsBusyWithQuickMessagesIsPaced) {
+    rig.run(b, {{send_each, 1000, a}});
+    rig.work_off();
+    EXPECT_LT(time_of([&] { rig.run(b, {{send_each, 1000, a}, {toil, 10'000}, {add, 1}, {emit, 1, "mail"}}); }), 500ms);
+    restart_from_snapshots();
+    EXPECT_LT(longest_tick_until_total(1000), 500ms);
+}
+
+TEST_F(SlowProcesses, ABurstThatIsSpreadOverManyEntriesIsPaced) {
+    EXPECT_LT(time_of([&] {
+                  for (int entry = 0; entry < 100; ++entry) rig.run(b, {{send_each, 1, a}, {toil, 50'000}, {add, 1}});
+              }),
+              1s);
+    EXPECT_LT(longest_tick_until_total(100), 500ms);
+}
+
+TEST_F(SlowProcesses, SlowMailBehindQuickMailEndsItsTick) {
+    rig.run(b, {{send_each, 300, a}, {toil, 1000}});
+    rig.run(b, {{send_each, 3000, a}});
+    rig.run(b, {{send_each, 300, a}, {toil, 50'000}, {add, 1}});
+    for (int tick = 0; tick < 500; ++tick) ASSERT_LT(time_of([&] { rig.pass(15ms); }), 1s);
+    EXPECT_EQ(rig.state(a).total, 300);
+}
+
 TEST_F(SlowProcesses, NoInputOvertakesTheTimerOnWhichItHadParked) {
     whim() = -1;
     for (int input = 0; input < 260; ++input) rig.run(a, {});

@@ -5,9 +5,9 @@
 namespace tandem::rig {
 namespace {
 
-Instant& toiled() {
-    static Instant clock;
-    return clock;
+std::atomic<Duration>& toiled() {
+    static std::atomic<Duration> time{};
+    return time;
 }
 
 std::int64_t unsteady() {
@@ -74,7 +74,7 @@ bool perform(Worker& worker, Context& context, const Action& action, const Scrip
             if (worker.total < action.number) throw std::runtime_error("too small");
             break;
         case Verb::toil:
-            toiled() += Duration(action.number);
+            toiled() = toiled().load() + Duration(action.number);
             break;
         case Verb::grow:
             worker.ballast.append(static_cast<std::size_t>(action.number), 'x');
@@ -153,6 +153,10 @@ void Worker::on(Context& context, const Script& script) {
 }
 
 Instant handler_clock() {
+    return Instant(toiled().load());
+}
+
+const std::atomic<Duration>& handler_time() {
     return toiled();
 }
 

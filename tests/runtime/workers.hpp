@@ -1,6 +1,7 @@
 // The runtime tests' processes. A worker does whatever its message says, so each test writes its own little program.
 #pragma once
 
+#include <atomic>
 #include <tandem/tandem.hpp>
 
 #include "runtime/node_core.hpp"
@@ -167,6 +168,7 @@ ModuleHash add_test_module(abi::Entry entry);
 
 // Moves only when a worker toils.
 Instant handler_clock();
+const std::atomic<Duration>& handler_time();
 
 // What a handler should not depend on. A test changes it to make a replay differ from the first run.
 std::int64_t& whim();

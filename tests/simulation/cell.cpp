@@ -21,6 +21,16 @@ TANDEM_FIELDS(Cell, mark, ballast)
 
 namespace {
 
+struct FickleTime {
+    std::atomic<Duration> time{};
+    std::uint64_t steps = 0;
+};
+
+FickleTime& fickle_time() {
+    thread_local FickleTime fickle;
+    return fickle;
+}
+
 template <class Message>
 void define(Types& types) {
     types.process<BasicCell<Message>, Start, Message, Alarm, Poison>("cell");
@@ -66,6 +76,7 @@ void BasicCell<Message>::on(Context& /*ctx*/, const Poison& /*poison*/) {
 
 template <class Message>
 void BasicCell<Message>::step(Context& ctx, Note note, Route route) {
+    if (auto& [time, steps] = fickle_time(); mix(++steps, 0) % 4 == 0) time = time.load() + std::chrono::seconds(1);
     note.time = ctx.now();
     note.draw = ctx.random();
     const std::chrono::milliseconds delay(mix(note.draw, 0) % 300);
@@ -82,6 +93,11 @@ void BasicCell<Message>::step(Context& ctx, Note note, Route route) {
     for (const std::string& receiver : note.sent_to) ctx.send(receiver, hop);
     if (note.alarm) ctx.after(delay, Alarm{mark.notes, mark.chain, route});
     ctx.emit(note);
+}
+
+const std::atomic<Duration>& fickle_handler_time() {
+    fickle_time().steps = 0;
+    return fickle_time().time;
 }
 
 std::string cell_name(std::size_t number) {

@@ -2,9 +2,11 @@
 // it sent, all folded into a hash chain. So its readers alone can tell whether it had a single, fault-free history.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <tandem/tandem.hpp>
 
+#include "base/ids.hpp"
 #include "module/module.hpp"
 
 namespace tandem::sim {
@@ -83,6 +85,9 @@ struct BasicCell {
 };
 using Cell = BasicCell<Hop>;
 TANDEM_FIELDS(Cell, mark, ballast)
+
+// For Options::handler_time. A quarter of all events seem to take a second, and no two copies agree on which.
+const std::atomic<Duration>& fickle_handler_time();
 
 std::string cell_name(std::size_t number);
 std::shared_ptr<const Module> cell_module();

@@ -27,7 +27,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::chrono::nanoseconds cpu_limit = 1s;
 constexpr std::chrono::nanoseconds check_interval = CpuSamples::interval;  // A handler can fill 100 MiB in this time.
 // On top of the limits, while a state is destroyed, loaded or saved. A tree of small numbers is the dearest kind.
 constexpr std::chrono::nanoseconds cpu_per_state_kib = 125us;
@@ -76,6 +75,8 @@ public:
         frame_.reserve(2 * reason_.size());
     }
 
+    [[nodiscard]] const std::atomic<Duration>& handler_time() const { return handler_time_; }
+
     void on_crash(int signal, const siginfo_t& info, const ucontext_t& context) {
         if (reason_size_ != 0) send_and_exit();  // Walking the broken stack has crashed too.
         constexpr greg_t fault_was_a_write = 2;
@@ -101,7 +102,10 @@ public:
     // User code is measured from the first check that finds it running, so it always gets at least its limits.
     void on_check() {
         if (!in_user_code() || is_trimming_ || reason_size_ != 0) return;
-        if (activity_->in_step()) cpu_samples_.add(activity_->process, steady_now());
+        if (activity_->in_step()) {
+            cpu_samples_.add(activity_->process, steady_now());
+            handler_time_ = handler_time_.load() + CpuSamples::interval;
+        }
         const std::chrono::nanoseconds cpu = os::cpu_time();
         const long resident = resident_kib(statm_);
         if (const std::uint64_t serial = activity_->serial; serial != watched_.serial) {
@@ -117,7 +121,7 @@ public:
         if (grown_kib > memory_limit_kib + memory_per_state * state_kib) {
             report(too_much_memory_);
         }
-        if (cpu - watched_.cpu >= cpu_limit + cpu_per_state_kib * state_kib) report("used over 1 s of CPU time");
+        if (cpu - watched_.cpu >= activity_->cpu_limit + cpu_per_state_kib * state_kib) report_loop();
         if (!activity_->in_step()) return;
         sampled_ = {.serial = activity_->serial, .cpu = os::cpu_time()};
         activity_->before_change = before_change;
@@ -184,6 +188,15 @@ private:
         send_and_exit();
     }
 
+    [[noreturn]] void report_loop() {
+        std::array<char, 128> how{};
+        const Duration limit = activity_->cpu_limit;
+        const auto written =
+            fmt::format_to_n(how.data(), how.size(), "used over {:g}{}{}", std::chrono::duration<double>(limit).count(),
+                             over_cpu_limit, limit == usual_cpu_limit ? "" : ", and this handler has lately looped");
+        report({how.data(), written.out});
+    }
+
     void write_reason(Activity::Running running, std::string_view how) {
         failed_in_step_ = running == Activity::Running::step;
         if (failed_in_step_) {
@@ -233,6 +246,7 @@ private:
     os::File statm_{"/proc/self/statm", O_RDONLY};
     Watched watched_;
     CpuSamples cpu_samples_;
+    std::atomic<Duration> handler_time_{};
     Watched sampled_;  // The step that the latest sample caught.
     std::atomic<bool> must_trim_ = false;
     std::atomic<bool> is_trimming_ = false;  // That time is not the step's.
@@ -273,6 +287,10 @@ void start_cpu_timer() {
 }
 
 }  // namespace
+
+const std::atomic<Duration>& sampled_handler_time() {
+    return guard().handler_time();
+}
 
 void guard_user_code(const Activity& activity, NodePipe& pipe, const GuardOptions& options) {
     guard().attach(activity, pipe, options);

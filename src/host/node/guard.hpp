@@ -22,6 +22,9 @@ struct GuardOptions {
     long memory_limit_mib = 1024;
 };
 
+// For NodeOptions::handler_time. It rises whenever the guard's timer interrupts a step.
+const std::atomic<Duration>& sampled_handler_time();
+
 // For the rest of the program's life, on the calling thread. The first two arguments must last as long.
 void guard_user_code(const Activity& activity, NodePipe& pipe, const GuardOptions& options);
 

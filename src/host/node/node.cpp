@@ -70,6 +70,7 @@ int run_node(int argc, char** argv) {
     options.spill.file = os::spill_file_in(spill);
     options.cold.file = os::spill_file_in(spill);
     options.clock = steady_now;
+    options.handler_time = &sampled_handler_time();
     options.snapshots.clock = os::coarse_now;
     options.splits.cpu_time = [] { return std::chrono::floor<Duration>(os::cpu_time()); };
     InheritedShelf shelf;

@@ -247,7 +247,9 @@ LogIndex Replicator::replayable_by(const Follower& follower) const {
     if (replica_.state() == Replica::State::live && replica_.lag() < lane_.tuning.lag_of_many)
         committed = std::min({committed, replica_.executed(), replica_.transcripts().settled_through()});
     if (follower.box == vanguard_) return committed;
-    LogIndex survived = std::max(replica_.executed(), first_of_term_);
+    // What only the primary has run waits a moment for its transcript, which may say where a process overran.
+    LogIndex survived =
+        std::max(std::min(replica_.executed(), replica_.transcripts().settled_through()), first_of_term_);
     for (const Follower& other : followers_) survived = std::max(survived, other.executed);
     return std::min(survived, committed);
 }

@@ -16,6 +16,9 @@ namespace tandem {
 
 class CpuSamples;
 
+inline constexpr Duration usual_cpu_limit = std::chrono::seconds(1);
+inline constexpr std::string_view over_cpu_limit = " s of CPU time";  // In the reason for which a process parks.
+
 struct Chore {
     enum class Kind : std::uint8_t { destroying, loading, saving };
 
@@ -49,6 +52,7 @@ struct Activity {
     std::atomic<std::uint64_t> serial = 0;  // Tells one step or chore from the next.
     std::atomic<Running> running = Running::runtime;
     std::size_t state_bytes = 0;  // Being destroyed, loaded or saved, which earns more time and memory.
+    Duration cpu_limit = usual_cpu_limit;
 
     ShardId shard = 0;
     Generation generation = 0;

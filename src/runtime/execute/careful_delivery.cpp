@@ -24,6 +24,7 @@ namespace {
         note_earlier_run(turn.shard, process);
         reason += event_has_run;
     }
+    turn.workspace.loops.note_park(process.name, schema::fingerprint_in(opened(event.message)), reason, turn.shard.now);
     park(turn, process, Parked::Why::event, std::move(reason));
     keep_mail(turn, process, event, MailEnd::front);
     raise_caution(turn.shard, *process.ties);
@@ -74,8 +75,17 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
     return true;
 }
 
+// An event that the log shows to have run well must do so again, and only a transcript can show that.
+Duration cpu_limit_for(const Turn& turn, const Process& process, const Event& event) {
+    if (turn.shard.protocol < protocol_of_0_6 || turn.transcript) return usual_cpu_limit;
+    return turn.workspace.loops.cpu_limit(process.name, schema::fingerprint_in(event.message), turn.shard.now);
+}
+
 Handled run_timed_if_due(Turn& turn, Process& process, const Event& event, std::string_view message_type,
                          bool is_saved) {
+    const auto restore = [](Activity* activity) { activity->cpu_limit = usual_cpu_limit; };
+    const std::unique_ptr<Activity, decltype(restore)> activity(&turn.workspace.activity, restore);
+    activity->cpu_limit = cpu_limit_for(turn, process, event);
     Stopwatch& stopwatch = turn.workspace.stopwatch;
     const bool is_timed = is_to_be_timed(turn, process);
     const Instant started = is_timed ? stopwatch.start() : Instant{};

@@ -23,6 +23,7 @@ ByteView adopt_lines(Turn& turn, Process& process, ByteView lines) {
         },
         [&](const line::DeferredReply& later) { keep_deferred_reply(turn, process, later.claim, later.message); },
         [&](const line::Reply& logged) { reply = logged.reply; },
+        [&](line::Overran /*overran*/) { hold_back(turn, process); },
         [](const auto& /*other*/) {},
     };
     wire::for_each_frame<line::Any>(lines, adopt);
@@ -39,6 +40,7 @@ void Transcriber::begin_entry(const Turn& turn) {
     lines_ = {};
     next_ = 0;
     may_have_lines_ = false;
+    overruns_.drop_sample();
     if (turn.shard.protocol < protocol_of_0_6) {
         mode_ = Mode::off;
     } else if (turn.transcript) {
@@ -100,7 +102,18 @@ void Transcriber::find_lines(Turn& turn, const Process& process) {
     lines_ = script_[next_++].lines;
 }
 
+// An input cannot wait as mail. The primary lets fewer in instead (replication/log/admission.hpp).
+void Transcriber::charge_for_time(Turn& turn, Process& process, Cause cause) {
+    if (mode_ != Mode::writing || cause == Cause::input || !process.instance || process.is_parked())
+        return overruns_.drop_sample();
+    if (!overruns_.charge(process.name, turn.shard.now)) return;
+    pass(turn, process, line::Overran{});
+    hold_back(turn, process);
+}
+
 void Transcriber::finish_lines(Turn& turn, Process& process, Cause cause) {
+    if (overruns_.has_sample()) [[unlikely]]
+        charge_for_time(turn, process, cause);
     Buffer& reply = turn.workspace.reply;
     if (mode_ != Mode::following) {
         if (!reply.empty()) pass(turn, process, line::Reply{reply.view()});

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "runtime/flow/overruns.hpp"
 #include "runtime/state/process.hpp"
 
 namespace tandem::runtime {
@@ -58,12 +59,17 @@ struct PutOff {
     bool has_run = false;  // It ran on trial, and was undone.
 };
 
-using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure, PutOff>;
+// After this event the process was held back for the time that it had taken (flow/overruns.hpp). It comes last.
+struct Overran {};
+
+using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure, PutOff, Overran>;
 
 }  // namespace line
 
 class Transcriber {
 public:
+    explicit Transcriber(const std::atomic<Duration>* handler_time) : overruns_(handler_time) {}
+
     void begin_entry(const Turn& turn);
     // Empty unless this run of the entry has written a transcript. Valid until the next entry.
     [[nodiscard]] std::optional<ByteView> written();
@@ -93,7 +99,7 @@ public:
         if (may_have_lines_) find_lines(turn, process);
     }
     [[gnu::always_inline]] void end_event(Turn& turn, Process& process, Cause cause) {
-        if (cause == Cause::input || !lines_.empty()) finish_lines(turn, process, cause);
+        if (cause == Cause::input || !lines_.empty() || overruns_.has_sample()) finish_lines(turn, process, cause);
     }
 
     // Returns the line that takes effect in place of this one, if any does.
@@ -150,6 +156,7 @@ private:
     void find_lines(Turn& turn, const Process& process);
     void finish_lines(Turn& turn, Process& process, Cause cause);
     void adopt_next(Turn& turn);
+    void charge_for_time(Turn& turn, Process& process, Cause cause);
 
     Mode mode_ = Mode::off;
     bool has_heading_ = false;
@@ -158,6 +165,7 @@ private:
     ByteView addressee_;
     ByteView lines_;  // What is left of the present event's, when following.
     std::size_t next_ = 0;
+    Overruns overruns_;
     std::vector<Part> script_;
     std::vector<std::pair<line::Place, std::size_t>> by_place_;  // Sorted, with each part's place in `script_`.
     Buffer written_;

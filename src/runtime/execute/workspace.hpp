@@ -7,6 +7,7 @@
 #include "runtime/execute/observer.hpp"
 #include "runtime/execute/transcriber.hpp"
 #include "runtime/execute/worklist.hpp"
+#include "runtime/flow/loops.hpp"
 #include "runtime/flow/pacing.hpp"
 #include "runtime/serve/held_state.hpp"
 
@@ -26,6 +27,7 @@ struct Workspace {
         : first_layout(options.shard_count),
           stopwatch(options.clock),
           chores{activity, options.distrusted},
+          transcriber(options.handler_time),
           first_module(options.first_module),
           programs(options.modules, chores),
           table_values(options.seal),
@@ -58,6 +60,7 @@ struct Workspace {
     Spill spill;
     RecordStore records;
     HeldState held_state;
+    Loops loops;
     std::map<ShardId, std::shared_ptr<Half>> bequeathed;  // By child, until that runs its event::Inherit.
 };
 

@@ -109,6 +109,16 @@ void begin_trial(Turn& turn, Process& process) {
     reconsider(turn, process);
 }
 
+void hold_back(Turn& turn, Process& process) {
+    if (!process.instance) return;
+    TANDEM_RARE("a process that overruns is held back");
+    Ties& ties = ensure(process.ties);
+    ties.slice = ties.slice_used = 0;
+    ties.on_trial = true;
+    turn.budget = 0;
+    reconsider(turn, process);
+}
+
 void unpark(Turn& turn, Process& process) {
     raise_caution(turn.shard, *process.ties);
     clear_parked(turn, process);

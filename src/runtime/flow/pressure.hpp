@@ -19,6 +19,8 @@ void raise_caution(ShardState& shard, const Ties& ties);
 void set_pace(Turn& turn, const Pace& pace);
 // For a process that has a surge of events. It does nothing if that is paced.
 [[gnu::cold]] void begin_trial(Turn& turn, Process& process);
+// For one that has overrun (overruns.hpp). Its run ends, and it is on trial whatever pace it had.
+[[gnu::cold]] void hold_back(Turn& turn, Process& process);
 
 // Keeps the event for later, behind the other mail, or ahead of it if it is the one that failed.
 enum class MailEnd : std::uint8_t { front, back };

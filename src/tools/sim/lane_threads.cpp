@@ -32,6 +32,7 @@ NodeOptions node_options(const Options& options, BoxId box, NodeShelf& shelf) {
                      options.snapshots,
                      options.splits};
     if ((options.cold_boxes >> (box % 8U) & 1U) != 0) node.cold = {.memory_bytes = 0, .run_bytes = 256};
+    node.handler_time = options.handler_time;
     return node;
 }
 

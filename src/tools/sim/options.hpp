@@ -38,7 +38,8 @@ struct Options {
     WallTime start = World::first_day;                                      // What the clocks show at first.
     std::map<std::string, OutsideService, std::less<>> services;
     Trace trace = Trace::off;
-    Instant (*handler_clock)() = nullptr;  // Without one, no handler ever seems slow.
+    Instant (*handler_clock)() = nullptr;                 // Without one, no handler ever seems slow.
+    const std::atomic<Duration>* handler_time = nullptr;  // Without one, none ever overruns.
 
     // Each of these takes a random time up to the one given.
     Duration wake_delay{100};

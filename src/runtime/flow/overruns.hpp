@@ -1,0 +1,37 @@
+// Finds the process whose handlers have put its shard far behind, whatever the number of its events. A Pace comes too
+// late for work that is in the log already, so this acts in the middle of an entry. It goes by processor time, and the
+// replay stays a function of the log because the entry's transcript says where it acted (line::Overran).
+// A backup that has run ahead of that transcript may act elsewhere, and is then loaded again. So the bound is far above
+// what a paced process takes (journal/slow-handlers.md).
+#pragma once
+
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/ids.hpp"
+
+namespace tandem::runtime {
+
+class Overruns {
+public:
+    // As NodeOptions::handler_time.
+    explicit Overruns(const std::atomic<Duration>* handler_time)
+        : handler_time_(handler_time != nullptr ? *handler_time : no_time) {}
+
+    // Whether the event that has just run is to be charged. That is so for about one in every 10 ms.
+    [[nodiscard, gnu::always_inline]] bool has_sample() const {
+        return handler_time_.load(std::memory_order_relaxed) != counted_;
+    }
+    void drop_sample() { counted_ = handler_time_.load(std::memory_order_relaxed); }
+    // True if the process must now wait. `now` is the logged time, which pays its debt off.
+    bool charge(std::string_view process, WallTime now);
+
+private:
+    static constexpr std::atomic<Duration> no_time{};
+
+    const std::atomic<Duration>& handler_time_;
+    Duration counted_{};
+    boost::unordered_flat_map<std::uint64_t, WallTime> paid_off_at_;  // By the hash of the name.
+};
+
+}  // namespace tandem::runtime
