@@ -34,10 +34,14 @@ foreach(scenario crashes pauses partitions bad_disks blackouts recover clocks fi
     add_scenario(${scenario})
 endforeach()
 
-# These change what is stored. They take minutes each, so they run only in the plain build.
+# These take minutes each, so they run only in the plain build.
 if(NOT TANDEM_SANITIZE)
     add_scenario(interrupted_splits)
     add_named_scenario(cold_guild_faults guild_faults --backups --cold)
+    # Each of these seeds once broke the bound on pauses.
+    add_named_scenario(two_sick.seed2 two_sick --seed 2)
+    add_named_scenario(two_sick.seed302 two_sick --seed 302 --spares 1)
+    add_named_scenario(two_sick.seed314 two_sick --seed 314 --spares 0)
     set(processors 6)
     add_scenario(three_sites)
     add_scenario(erasing)

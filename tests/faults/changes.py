@@ -12,11 +12,10 @@ from boxes import Box
 from faults import dead, in_turn, primary
 from guild import insist
 from pressure import Pressure
-from record import Erased, KnownPause
+from record import Erased
 from stage import Stage, together
 from workloads import heavy_load
 
-IN_FLIGHT = 0.5  # A fault also holds up what was sent just before it.
 LEADS = [-0.2, 0, 0.05, 0.1, 0.2, 0.4]
 
 
@@ -47,10 +46,7 @@ def growing(stage: Stage) -> None:
     time.sleep(5)
     for fault in faults.BESIDE_A_DEPLOY:
         total = stage.ask("/v1/status")["shards"]["total"] + 6
-        began = time.monotonic()
         beside(stage, fault, "split", "--to", str(total))
-        if fault is faults.split:  # With two boxes cut off, acknowledgements wait for copies that the split slows down.
-            stage.load.recorder.add(KnownPause(began - IN_FLIGHT, time.monotonic()))
         stage.expect(stage.ask("/v1/status")["shards"]["total"] >= total, "the split had no effect")
     stage.until("the sink's account", lambda: not heavy.is_alive())
 

@@ -9,7 +9,6 @@ from history import IDLE_DELAY_US, History, input_id, is_saved, next_digest
 from record import DRIVER, STALLING, Seen
 
 LONGEST_PAUSE = 5.0
-LONGEST_KNOWN_PAUSE = 16.0  # As in the README's known issues.
 USUAL_WAIT = 0.2  # Less than TCP takes to resend a lost packet, or a slow disk to sync.
 CUT_OFF_GRACE = 2.0  # A second to notice, and one for records that are already on their way to the client.
 KEPT_RECORDS = 1000
@@ -217,11 +216,3 @@ def judge(history: History, rules: list[Callable[[History], Breaches]] = RULES) 
     """The first few breaches of each rule that was broken."""
     found = {rule.__name__: list(islice(rule(history), EXAMPLES)) for rule in rules}
     return {rule: breaches for rule, breaches in found.items() if breaches}
-
-
-def has_only_known_pauses(history: History) -> bool:
-    """Whether the run has failed, but by nothing other than waits that a known issue explains."""
-    known = sum(LONGEST_PAUSE < wait.seconds <= LONGEST_KNOWN_PAUSE
-                and any(each.began <= wait.ended - wait.seconds <= each.at for each in history.known_pauses)
-                for wait in waits(history))
-    return 0 < known == sum(1 for rule in RULES for _ in rule(history))

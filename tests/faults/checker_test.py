@@ -5,9 +5,9 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import record
-from checker import has_only_known_pauses, judge
+from checker import judge
 from history import IDLE_DELAY_US, History, next_digest
-from record import (Answered, Audited, Cut, Event, Excuse, Gap, Hidden, KnownPause, Late, Read, Recorder, Reused, Seen,
+from record import (Answered, Audited, Cut, Event, Excuse, Gap, Hidden, Late, Read, Recorder, Reused, Seen,
                     Sent, Step, Trouble)
 
 Kind = TypeVar("Kind")
@@ -238,19 +238,6 @@ class CheckerTest(unittest.TestCase):
     def test_clients_that_stood_still_with_nothing_under_way(self) -> None:
         self.story.events.append(Late(self.story.at, "walk", 5.1))
         self.breaks("run_is_complete")
-
-    def test_a_known_pause_explains_only_a_wait_of_its_time_and_length(self) -> None:
-        def is_known(delay: float, *events: Event) -> bool:
-            story = Story()
-            story.send("a", 1, delay=delay)
-            history = History([*story.end(), *events])
-            self.assertIn("pauses_are_short", judge(history))
-            return has_only_known_pauses(history)
-        self.assertTrue(is_known(6, KnownPause(99, 101)))
-        self.assertFalse(is_known(6, KnownPause(101, 200)))
-        self.assertFalse(is_known(17, KnownPause(99, 101)))
-        self.assertFalse(is_known(6, KnownPause(99, 101), Reused(100, "a", "p", 1, 200)))
-        self.assertFalse(is_known(6, KnownPause(99, 101), Sent(100, "a", "q", 1, 7)))
 
     def test_a_slow_box_that_is_not_hidden(self) -> None:
         began = self.story.tick()

@@ -4,7 +4,7 @@ from collections import defaultdict
 from itertools import accumulate
 from typing import Iterable
 
-from record import (Act, Answered, Audited, BackedUp, Consumed, Cut, Erased, Event, Excuse, Gap, Hidden, KnownPause,
+from record import (Act, Answered, Audited, BackedUp, Consumed, Cut, Erased, Event, Excuse, Gap, Hidden,
                     Late, Note, Published, Queried, Read, Reopened, Restored, Reused, Scanned, Seen, Sent, Step,
                     Trouble)
 
@@ -50,7 +50,6 @@ class History:
         self.erasures: list[Erased] = []
         self.is_restored = False
         self.excuses: list[Excuse] = []
-        self.known_pauses: list[KnownPause] = []
         self.hidden: list[Hidden] = []
         self.cuts: list[Cut] = []
         self.notes: list[Note] = []
@@ -126,8 +125,6 @@ class History:
                 self.is_restored = True
             case Excuse():
                 self.excuses.append(event)
-            case KnownPause():
-                self.known_pauses.append(event)
             case Hidden():
                 self.hidden.append(event)
             case Cut():

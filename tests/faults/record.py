@@ -182,12 +182,6 @@ class Excuse(NamedTuple):
     at: float
 
 
-class KnownPause(NamedTuple):
-    """A time in which a known issue can make a wait too long. That still breaks the rule on pauses."""
-    began: float
-    at: float
-
-
 class Hidden(NamedTuple):
     """A time in which one box was slow, and most acknowledgements were not to wait for it."""
     began: float
@@ -220,7 +214,7 @@ class Trouble(NamedTuple):
 
 
 Event = (Sent | Answered | Reused | Read | Seen | Gap | Audited | Consumed | Reopened | Queried | Published | Scanned
-         | BackedUp | Restored | Erased | Excuse | KnownPause | Hidden | Cut | Note | Late | Trouble)
+         | BackedUp | Restored | Erased | Excuse | Hidden | Cut | Note | Late | Trouble)
 KINDS: dict[str, Any] = {kind.__name__: kind for kind in get_args(Event)}
 
 

@@ -12,7 +12,7 @@ from pathlib import Path
 import faults
 import record
 from boxes import Shape, found_cluster
-from checker import RULES, has_only_known_pauses, judge, waits
+from checker import RULES, judge, waits
 from gateways import Access
 from guild import Guild
 from history import History
@@ -27,7 +27,7 @@ from workloads import heavy_load
 
 LONG_RUN = 1200  # Seconds. In a shorter run the outputs' five minutes are still filling.
 LOG_LINES = 200
-PASSED, FAILED, FAILED_AS_KNOWN = 0, 1, 77  # Exit statuses.
+PASSED, FAILED = 0, 1  # Exit statuses.
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -145,9 +145,6 @@ def report(folder: Path) -> int:
     for rule, breaches in verdict.items():
         print(f"BROKEN {rule}", *breaches, sep="\n    ")
     print(f"FAILED: the record and logs are in {folder}" if verdict else f"PASSED all {len(RULES)} rules")
-    if verdict and has_only_known_pauses(history):
-        print("This is a known issue: acknowledgements wait when two boxes fail during a split.")
-        return FAILED_AS_KNOWN
     return FAILED if verdict else PASSED
 
 
