@@ -39,6 +39,26 @@ TEST(LoggedTranscripts, AreSettledOnlyOnceTheyAreCommittedEvenIfEmpty) {
     EXPECT_GT(primary.own.settled_through(), primary.last);
 }
 
+TEST(LoggedTranscripts, ASuccessorThatRanAheadOfThemLogsNoneUntilItHasBeenCompared) {
+    for (const std::string_view made : {"record", "another"}) {
+        Transcribing primary;
+        primary.run(1, "record");
+        primary.log(100);
+
+        Transcribing successor;
+        successor.own.on_fed_without_transcript(LogIndex{1});
+        successor.own.read(primary.entries.back());
+        successor.own.begin_logging();
+        successor.run(1, made);
+        successor.run(2, "what follows from that");
+        EXPECT_FALSE(successor.own.has_unlogged() || successor.own.has_unlogged_lines());
+
+        successor.own.commit_through(primary.last);
+        EXPECT_EQ(successor.own.settle(), made == "record");
+        EXPECT_EQ(successor.own.has_unlogged(), made == "record");
+    }
+}
+
 TEST(LoggedTranscripts, LongOnesArriveWholeThroughSmallEntries) {
     const std::string lines = std::string(95, 'x') + "end";
     Transcribing primary;

@@ -23,6 +23,7 @@ void vary_shape(Options& options, Random& random) {
     options.entries_per_snapshot = random.one_of({3, 20, 200});
     if (random.chance(0.2)) options.congested_beyond = options.network_delay / 2;
     if (options.seed % 4 == 0) options.handler_clock = hasty_clock;
+    if (options.seed % 16 == 9) options.handler_time = &fickle_handler_time();
 }
 
 // Small bounds bring the paths of a heavy load within reach of a light one.

@@ -169,7 +169,7 @@ void Primary::ship() {
     if (service() == nullptr) log_draft();
     replicator_->ship();
     if (lead_generation_ < replica_.load_generation() && replica_.state() == Replica::State::live &&
-        !replica_.awaits_half()) {
+        !replica_.awaits_half() && !replica_.transcripts().is_in_doubt()) {
         service_.reset();
         lead_generation_ = ++lane_.last_generation;
         led_from_ = replica_.log().last();

@@ -224,6 +224,7 @@ void Replica::give_due(std::size_t most_bytes) {
         const ByteView entry = stored_ ? stored_->chain.entries[stored_->next++] : log_.between(fed_, fed_ + 1);
         to_node::Execute execute{entry};
         if (fed_ < transcribed) execute.transcript = transcripts_.logged(fed_ + 1, scratch);
+        if (!execute.transcript) transcripts_.on_fed_without_transcript(fed_ + 1);
         lane_.order(node_, execute);
         bytes += entry.size();
         if (stored_ && stored_->next == stored_->chain.entries.size()) stored_.reset();

@@ -103,6 +103,7 @@ std::size_t Transcripts::unlogged_bytes() const {
 }
 
 void Transcripts::begin_logging() {
+    doubted_through_ = std::min(fed_without_through_, logged_through());
     for (Made& made : made_) made.logged_bytes = 0;
 }
 

@@ -31,6 +31,7 @@ public:
     ByteView logged(LogIndex of, Buffer& scratch) const;
 
     // The node. `made` is as in from_node::Executed.
+    void on_fed_without_transcript(LogIndex index) { fed_without_through_ = index; }
     void on_executed(LogIndex index, ByteView made);
     // Compares what the node has made with what is committed. If they differ, the node must be loaded again.
     [[nodiscard]] bool settle();
@@ -38,9 +39,16 @@ public:
     [[nodiscard]] LogIndex settled_through() const { return unsettled_.empty() ? all : unsettled_.front() - 1; }
 
     // For a primary, which logs what its node has made.
-    [[nodiscard]] bool has_unlogged() const { return !unsettled_.empty() && unsettled_.back() > logged_through(); }
-    [[nodiscard]] bool has_unlogged_lines() const { return !made_.empty() && made_.back().of > logged_through(); }
+    [[nodiscard]] bool has_unlogged() const {
+        return !unsettled_.empty() && unsettled_.back() > logged_through() && !is_in_doubt();
+    }
+    [[nodiscard]] bool has_unlogged_lines() const {
+        return !made_.empty() && made_.back().of > logged_through() && !is_in_doubt();
+    }
     [[nodiscard]] std::size_t unlogged_bytes() const;
+    // As a backup its node ran ahead of transcripts that are logged, and has yet to be compared with them. Its state
+    // may be one that the log does not lead to, so nothing that comes of it may be logged.
+    [[nodiscard]] bool is_in_doubt() const { return std::min(executed_, settled_through()) < doubted_through_; }
     // Call it on becoming the primary. Another's pieces may have followed those that this copy logged when it last led.
     void begin_logging();
     // Appends the preface of the next entry, if it needs one. That entry must then be logged.
@@ -73,6 +81,8 @@ private:
     Fifo<Reach> uncommitted_;
     LogIndex committed_through_;
     LogIndex executed_;
+    LogIndex fed_without_through_{};
+    LogIndex doubted_through_{};
     Fifo<LogIndex> unsettled_;  // The entries whose transcripts the node has made,
     std::deque<Made> made_;     // and those of them that are not empty.
 };

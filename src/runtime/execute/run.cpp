@@ -27,6 +27,7 @@ bool send_unsent(Turn& turn, Process& process) {
 bool handle_mail(Turn& turn, Process& process, bool in_tick) {
     if (turn.budget <= 0 || !process.ties || process.ties->mail.empty() || process.is_parked()) return false;
     if (process.ties->on_trial && !in_tick) return false;
+    if (std::ranges::count(turn.held_back, process.name) != 0) return false;
     if (process.ties->has_used_slice() && !process.ties->try_next_slice(turn.shard.now, in_tick)) return false;
     --turn.budget;
     handle_first_mail(turn, process);

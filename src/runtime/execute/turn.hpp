@@ -49,6 +49,9 @@ struct Turn {
     bool tries_loading = false;                // Every state, once the entry's events have run.
     std::optional<Pace> new_pace;              // For the primary to propose.
     std::vector<TimedBacklog> timed_backlogs;  // For its Planner.
+    // These have overrun, and get no more mail in this entry. A Park counts steps, and would name another event
+    // if the entry were run again and they overran elsewhere.
+    std::vector<std::string> held_back;
     std::optional<Finding> finding;
 
     [[nodiscard]] bool changed_census() const { return steps != 0 || killed; }

@@ -116,6 +116,7 @@ void hold_back(Turn& turn, Process& process) {
     ties.slice = ties.slice_used = 0;
     ties.on_trial = true;
     turn.budget = 0;
+    turn.held_back.push_back(process.name);
     reconsider(turn, process);
 }
 
