@@ -86,6 +86,7 @@ bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
                       own_stall(report) >= stall_limit_;
     if (report.disk_stall > last.disk_stall) witness.disk_stalled = witness.received;
     if (report.fails_trial) witness.failed_trial = now;
+    if (report.fails_trial && report.accused.size() < 2) witness.seemed_lossy = now;
     if (report.ready) witness.was_ready = now;
     if (report.lane_stall >= tuning_.stall) witness.lane_stalled = now;
     if (report.lane_stall >= witness.longest_lately || now - witness.longest_at >= stalls_remembered)
@@ -201,6 +202,10 @@ bool Diagnosis::is_silent(BoxId box, const Map& map, const std::vector<Condition
         // Those unheard count too, or two boxes that were cut off together would be enough on their return.
         if (!map.boxes[neighbour].serves() && !roster_.hears_of(neighbour, now)) continue;
         ++observers;
+        // Two lossy boxes could otherwise condemn a sound one.
+        const bool is_lossy = map.boxes[neighbour].fault == BoxFault::unreachable &&
+                              now - witnesses_[neighbour].seemed_lossy < stalls_remembered;
+        if (is_lossy && takes_part(box) && now - witnesses_[box].received < tuning_.report) continue;
         if (takes_part(neighbour) && std::ranges::count(conditions[neighbour].report->accused, box) > 0) ++accusers;
     }
     return accusers >= std::clamp(observers / 2 + 1, fewest_accusers, enough_accusers) &&
@@ -368,7 +373,7 @@ void Diagnosis::try_exchange(const Map& map, std::vector<Condition>& conditions,
         if (conditions[box].fault != BoxFault::none) continue;
         if (listed.serves()) serving.insert(box == unmended.culprit ? serving.begin() : serving.end(), box);
         // One that misses a box only now and then loses packets, and is no cure.
-        const bool is_cut_off = now - witnesses_[box].was_ready >= stalls_remembered;
+        const bool is_cut_off = now - std::max(witnesses_[box].was_ready, witnesses_[box].seemed_lossy) >= stalls_remembered;
         if (listed.state == BoxState::down && listed.fault == BoxFault::unreachable && report != nullptr &&
             is_cut_off && !report->accused.empty() && report->in_touch && own_stall(*report) < stall_limit_)
             kept_out.push_back({box, report->accused});

@@ -55,6 +55,7 @@ private:
         Instant well_since = far_ahead;
         Instant was_ready = long_ago;
         Instant failed_trial = long_ago;
+        Instant seemed_lossy = long_ago;  // Several of its links were late, and at most one was cut.
         Instant at_fault = long_ago;
         Instant silent_since = far_ahead;
         Instant was_silent = long_ago;
