@@ -50,6 +50,19 @@ Holding processes one by one would not stop clients that start new ones for ever
 
 The reader kept up at both rates. The time counts until the last record has arrived, which is why the rate taken is a little below the one offered.
 
+## One stopped shard
+
+A stopped shard held up every stream, even that of a part which had no process on it.
+
+| Option | Verdict |
+|---|---|
+| Go on without the shard, and list its range in each id as an exception | Reasoned. Two readings would differ in order, which the manual rules out, and an acknowledgement could be confirmed only in part |
+| Stamp the shard's records afresh when it returns | Reasoned. Another gateway may have passed them on under their old stamps, so a reader could get them twice |
+| **A part asks only the shards that own some of it** | Chosen. Each part has a position of its own already, so no id and no promise changes. Four readers also log a quarter of the polls that they did |
+
+A whole stream must still wait: its order is fixed, and the stopped shard may hold its next record. Shard 0 names the consumer in every id, and only its word is in a backup, so opening and acknowledging still need it.
+`Consumers.APartGoesOnWhileTheShardsOfOtherPartsAreStopped` stops shard 0 under an open stream.
+
 ## Known weaknesses
 
 - Copies of a shard stamp alike only if their processes emit alike. If one process is not deterministic in how many records it emits, the stamps of its neighbours' records in that entry differ between copies.

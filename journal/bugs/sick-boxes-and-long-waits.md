@@ -1,4 +1,4 @@
-# Open: a box that loses packets can be readmitted, or get a sound box blamed
+# A box that loses packets could be readmitted, or get a sound box blamed
 
 **Found by** the model that checked 0.5.0, and the simulator on seed 1667.
 
@@ -9,7 +9,9 @@
 **Fix.** Partly mended: a sound box that is out for its link to the sick one now [takes its place](sound-box-stays-out.md). After that, 1 of 160 simulated runs, each with four pairs of sick boxes, waited over 5 s: 5.5 s, with two boxes that lost large packets.
 The failing runs on real clusters were not repeated.
 
-**Test.** `KnownBugSickBoxes.OneThatLosesOnlyLargePacketsStaysOut` and `KnownBugSickBoxes.TheSoundEndOfALossyLinkIsNotReplaced`.
+**Test.** `SickBoxes.OneThatLosesOnlyLargePacketsStaysOut` and `SickBoxes.TheSoundEndOfALossyLinkIsNotReplaced`.
 
 **What failed.** Padding the heartbeats of a box on trial kept the sick box out, but 4 of those 160 runs then waited over 5 s, up to 8.4 s. The likely reason is that a sound box on trial then jams its
 control links to the sick ones, and returns later. It was undone.
+
+**Cure.** The sick box now [finds itself out](../standing-aside.md), so that little depends on the verdict. With that, the padding could come back.

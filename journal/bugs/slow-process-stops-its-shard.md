@@ -18,7 +18,5 @@ Counting inputs in the primary's window was rejected: it holds back the whole sh
 
 **Tests.** `SlowProcesses.*` in `tests/runtime`.
 
-## Still open
-
-A process that is already busy with quick messages has had its trial. A burst of slow ones to it then runs whole, as `KnownBugRuntime.ASlowBurstToAProcessThatIsBusyWithQuickMessagesIsPaced` shows.
-The copies must agree on where an entry stops before any has timed it, so only sending every busy process's messages through its mail would close that.
+**What was left.** A process that is already busy with quick messages has had its trial, so a burst of slow ones ran whole. We took that for incurable, since the copies must agree on where an entry stops.
+Transcripts [have since made it possible](../slow-handlers.md).

@@ -49,6 +49,16 @@ protected:
     }
 };
 
+TEST_F(Load, AShortBurstOfVerySlowMessagesHoldsUpNoNeighbour) {
+    Bystanders bystanders(cluster);
+    // Each costs about 40 ms, and there are too few to count as a surge.
+    client.call("flooder/source",
+                Flood{.to = "flooder/sink", .burst = 200, .period = 1s, .length = 500ms, .work = 33'000'000});
+    EXPECT_GE(expect_all_delivered({"flooder/source"}, "flooder/sink"), 200);
+    EXPECT_EQ(figure("divergences"), 0);
+    expect_no_long_pause(bystanders);
+}
+
 TEST_F(Load, FloodsSlowTheirSendersAndMemoryLevelsOff) {
     // A parcel costs the sink about 0.3 ms, and 40,000 a second are offered.
     const Flood feed{.to = "flooder/sink", .burst = 1, .period = 25ms, .length = 24s, .work = 250'000};
