@@ -26,6 +26,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Records and replies are logged before they leave](transcripts.md)
 - [Long transcripts](long-transcripts.md)
 - [Three members execute, and two spares only log](spares.md)
+- [Three sites](sites.md)
 - [Splitting in place](splitting-in-place.md)
 - [Thin channels](thin-channels.md)
 
@@ -70,6 +71,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Clients as witnesses of a history that has gone back](clients-as-witnesses.md)
 - [Plain ids follow the clock after a restore](plain-ids.md)
 - [A shard that a recovery has set back](set-back-shards.md)
+- [Backups that follow](following-backups.md)
 
 ## Running users' code
 
@@ -88,6 +90,10 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A step that gets its node killed](killed-nodes.md)
 - [Back pressure is by process, and is part of the state](back-pressure.md)
 - [Idle processes rest as bytes, and a dropped shard's heap goes back](idle-processes.md)
+- [One form for a process, and processes on disk](cold-processes.md)
+- [Keeping few records](few-records.md)
+- [Storms take the time that a node has to spare](storms.md)
+- [Noticing what a TypeScript handler would forget](typescript-forgetting.md)
 - [What is kept of a process that has ended](what-has-ended.md)
 - [An input reaches its handler whole, or is refused](inputs-arrive-whole.md)
 
@@ -153,6 +159,9 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [What would break at 4,000 boxes](four-thousand-boxes.md)
 - [Beside the peers](peers.md)
 - [Trade-offs, measured both ways](trade-offs.md)
+- [The national load](national-load.md)
+- [Winning back the wait](the-wait.md)
+- [What stands between 0.6.0 and its targets for speed](what-stands-in-the-way.md)
 
 ## Checking
 
@@ -337,13 +346,15 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [An output that lost its records forgot a restore](bugs/an-erased-output-forgets-a-restore.md)
 - [A device's readings overtook its inbox](bugs/readings-overtake-an-inbox.md)
 - [A split of hundreds of MB stops both halves, and may not end](bugs/large-split-stops-both-halves.md)
+- [A hole among entries that never committed stopped a shard](bugs/hole-among-uncommitted-entries.md)
+- [One slow disk prolonged a blackout](bugs/slow-disk-prolongs-a-blackout.md)
+- [A split during a restore spoilt the cluster](bugs/split-during-a-restore.md)
+- [A handler could get no caller just after the upgrade](bugs/empty-caller-after-the-upgrade.md)
 
 ## Bugs that are open
 
 - [A box that loses packets can be readmitted, or get a sound box blamed](bugs/sick-boxes-and-long-waits.md)
-- [A hole among entries that never committed stops a shard](bugs/hole-among-uncommitted-entries.md)
 - [After two deaths, acknowledgements wait for a whole copy](bugs/acknowledgements-wait-for-a-copy.md)
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Each endless loop stops its node's shards for a second](bugs/endless-loops-add-up.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
-- [One slow disk prolongs a blackout](bugs/slow-disk-prolongs-a-blackout.md)
