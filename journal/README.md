@@ -27,6 +27,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Long transcripts](long-transcripts.md)
 - [Three members execute, and two spares only log](spares.md)
 - [Three sites](sites.md)
+- [A sick box stands aside by itself](standing-aside.md)
 - [Splitting in place](splitting-in-place.md)
 - [Thin channels](thin-channels.md)
 
@@ -92,6 +93,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Idle processes rest as bytes, and a dropped shard's heap goes back](idle-processes.md)
 - [One form for a process, and processes on disk](cold-processes.md)
 - [Keeping few records](few-records.md)
+- [Bounding slow handlers by time](slow-handlers.md)
 - [Storms take the time that a node has to spare](storms.md)
 - [Noticing what a TypeScript handler would forget](typescript-forgetting.md)
 - [What is kept of a process that has ended](what-has-ended.md)
@@ -349,12 +351,12 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A hole among entries that never committed stopped a shard](bugs/hole-among-uncommitted-entries.md)
 - [One slow disk prolonged a blackout](bugs/slow-disk-prolongs-a-blackout.md)
 - [A split during a restore spoilt the cluster](bugs/split-during-a-restore.md)
+- [A box that lost packets could be readmitted, or get a sound box blamed](bugs/sick-boxes-and-long-waits.md)
+- [Each endless loop stopped its node's shards for a second](bugs/endless-loops-add-up.md)
 - [A handler could get no caller just after the upgrade](bugs/empty-caller-after-the-upgrade.md)
 
 ## Bugs that are open
 
-- [A box that loses packets can be readmitted, or get a sound box blamed](bugs/sick-boxes-and-long-waits.md)
 - [After two deaths, acknowledgements wait for a whole copy](bugs/acknowledgements-wait-for-a-copy.md)
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
-- [Each endless loop stops its node's shards for a second](bugs/endless-loops-add-up.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
