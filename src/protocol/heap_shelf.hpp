@@ -1,7 +1,9 @@
 // Both sides of a shelf, for a lane and nodes that run on one thread, as in the simulator.
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <utility>
 
 #include "protocol/shelf.hpp"
 
@@ -13,8 +15,11 @@ public:
         std::erase_if(bins_, [](const auto& bin) { return bin.second.expired(); });
         const auto bin = std::make_shared<HeapBin>(++last_number_);
         bins_[last_number_] = bin;
+        most_bins_ = std::max(most_bins_, bins_.size());
         return bin;
     }
+    // That were in use at once, since the last call.
+    std::size_t take_most_bins() { return std::exchange(most_bins_, 0); }
 
     std::shared_ptr<const char> map(Shelved shelved) override {
         const BinPtr bin = held(shelved.bin);
@@ -56,6 +61,7 @@ private:
 
     std::map<BinNumber, std::weak_ptr<Bin>> bins_;
     BinNumber last_number_ = 0;
+    std::size_t most_bins_ = 0;
 };
 
 }  // namespace tandem

@@ -1,6 +1,7 @@
 // A lane's disk, as the protocol sees it. For each shard it holds at most one snapshot and a *set* of entries.
 // Nothing is ever overwritten or cut: an entry names its predecessor, so a reader picks the chain that it wants.
-// No call blocks. Snapshot saves, reads and drops take effect in the order of their calls.
+// No call blocks. Snapshot saves, reads and drops take effect in the order of their calls, except that a read may pass
+// the saves of other shards.
 #pragma once
 
 #include <cstdint>
@@ -38,6 +39,13 @@ struct DiskAge {
     std::uint64_t now = 0;
 };
 
+// How far a disk's bulk work gives way to its journal.
+enum class Urgency : std::uint8_t {
+    routine,  // It only trims the journal or shortens a replay.
+    repair,   // A shard lacks a copy until it is done.
+    awaited,  // Clients wait for it, so it does not give way.
+};
+
 class Store {
 public:
     virtual ~Store() = default;
@@ -55,6 +63,11 @@ public:
     }
     // Replaying the shard's log would take long. The store asks for a snapshot when the disk has time for one.
     virtual void note_snapshot_due(ShardId /*shard*/) {}
+    // Whether the store would soon ask for the shard's snapshot, so that one which is at hand anyway should be saved.
+    [[nodiscard]] virtual bool is_worth_saving(ShardId /*shard*/) const { return true; }
+    // For all saves that have yet to end. At first they count as awaited.
+    virtual void set_urgency_of_saves(Urgency /*urgency*/) {}
+    [[nodiscard]] virtual std::uint64_t unsaved_snapshot_bytes() const { return 0; }
     // The shard's log is committed and synced up to there. From protocol 9 on the disk remembers that, a little later.
     virtual void note_committed(ShardId /*shard*/, Position /*position*/) {}
     // Finds a snapshot and at least every entry after it that was synced before this call.

@@ -23,6 +23,26 @@ void LaneContext::announce(const peer::BeatReport& report) {
     send_to_all(*this, report);
 }
 
+bool LaneContext::awaits_copies_of(ShardId shard) const {
+    return plan_of(shard).complete_count() < copies_per_shard || map->is_being_born(shard);
+}
+
+bool LaneContext::has_room_for_snapshot_of(ShardId shard) const {
+    using std::chrono::seconds;
+    if (awaits_copies_of(shard))
+        return held_snapshots.bytes_since(now - seconds(1)) < 2 * tuning.snapshot_room &&
+               store.unsaved_snapshot_bytes() < 4 * tuning.snapshot_room;
+    return std::max(held_snapshots.bytes_since(now - seconds(5)), store.unsaved_snapshot_bytes()) <
+           tuning.snapshot_room;
+}
+
+BinPtr LaneContext::take_bin(std::uint64_t expected_bytes) {
+    constexpr std::size_t most_of_unknown_size = 8;
+    BinPtr bin = ports.shelf().take_bin();
+    held_snapshots.note(bin, expected_bytes != 0 ? expected_bytes : tuning.snapshot_room / most_of_unknown_size, now);
+    return bin;
+}
+
 void LaneContext::alert(std::string text) {
     constexpr std::size_t kept = 8;
     if (figures.alerts.size() == kept) figures.alerts.erase(figures.alerts.begin());

@@ -11,6 +11,7 @@
 #include "cluster/lane_report.hpp"
 #include "cluster/map/map.hpp"
 #include "cluster/tuning.hpp"
+#include "protocol/held_snapshots.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/store.hpp"
 #include "replication/arrivals.hpp"
@@ -104,6 +105,13 @@ struct LaneContext {
         wire::put_frame<to_node::Any>(ports.node_outbox(node), frame);
     }
 
+    // Whether clients or a split wait until more members have the shard on disk.
+    [[nodiscard]] bool awaits_copies_of(ShardId shard) const;
+    // Whether a snapshot of the shard may be taken or fetched now, beside those that the lane has in memory.
+    [[nodiscard]] bool has_room_for_snapshot_of(ShardId shard) const;
+    // For a snapshot of about that size, which is 0 if there is no telling.
+    BinPtr take_bin(std::uint64_t expected_bytes);
+
     // For an order. The bin is held until the node returns it or has ended.
     BinNumber lend(NodeId node, BinPtr bin) {
         const BinNumber number = bin->number();
@@ -135,6 +143,7 @@ struct LaneContext {
     Headroom headroom;
     std::vector<Instant> node_heard_at;
     std::map<BinNumber, LentBin> lent_bins;
+    HeldSnapshots held_snapshots;
     std::size_t downloads = 0;  // Under way, for a repair or a move.
     std::size_t checkpoint_downloads = 0;
     Fifo<Unsynced> unsynced;

@@ -70,6 +70,7 @@ void Lane::sweep() {
     }
     if (beat_ == Duration{}) ship_batches();
     lane_.store.read_at_leisure(!was_unsettled_ && std::ranges::none_of(memberships_, &Membership::awaits_its_disk));
+    lane_.store.set_urgency_of_saves(urgency_of_saves(lane_, memberships_));
     lane_.has_election = lane_.has_loading = true;
     start_fetches();
 }
@@ -337,7 +338,7 @@ void Lane::start_fetches() {
             if (!each->awaits_turn_to_fetch()) continue;
             if (next == nullptr || each->plan().complete_count() < next->plan().complete_count()) next = each;
         }
-        if (next == nullptr) return;
+        if (next == nullptr || !lane_.has_room_for_snapshot_of(next->replica.shard())) return;
         next->start_fetching();
     }
 }

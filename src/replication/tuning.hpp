@@ -49,6 +49,7 @@ struct Tuning {
     std::size_t load_bytes = 512U << 10U;      // Of a log that is being loaded, how much is copied in one turn.
     std::size_t cores = 1024;                  // That the lane and its nodes can use.
     std::size_t unreplayed_bytes = 64U << 20U;  // Read from the disk, at which a lane's other copies wait to read.
+    std::size_t snapshot_room = 128U << 20U;    // With so many bytes of snapshots in memory, a lane begins no other.
     std::size_t replays_at_once = 2;            // Nodes of one lane that replay a piece at a time.
     std::size_t most_direct_boxes = 48;         // A larger cluster relays its messages through a grid.
 };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <set>
 
 namespace tandem::storage {
@@ -30,7 +31,7 @@ protected:
             retention.note_written(write_bytes);
             if (unasked_bytes != 0 && write % 10 == 0)
                 retention.end_save(0, retention.begin_save(0, unasked_bytes), position);
-            const int asks = answer_asks();
+            const int asks = gives_way ? 0 : answer_asks();
             std::erase_if(segments, [&](Serial segment) { return retention.release(segment); });
             lap = {lap.asks + asks, std::max(lap.most_asks_at_once, asks),
                    std::max(lap.most_segments, segments.size())};
@@ -42,9 +43,20 @@ protected:
         int asks = 0;
         for (; const auto shard = retention.next_to_ask(); ++asks) {
             if (ignore_once.erase(*shard) != 0) continue;
-            retention.end_save(*shard, retention.begin_save(*shard, snapshot_bytes), position);
+            answers.emplace_back(position.index + writes_until_answer, *shard);
         }
+        for (; !answers.empty() && answers.front().first <= position.index; answers.pop_front()) {
+            const ShardId shard = answers.front().second;
+            retention.end_save(shard, retention.begin_save(shard, snapshot_bytes), position);
+        }
+        most_unanswered = std::max(most_unanswered, answers.size());
         return asks;
+    }
+
+    // They make the journal six times its target, and 80 of them are due in each lap of that.
+    void settle_with_large_snapshots() {
+        snapshot_bytes = 4 * writes_in_lap * write_bytes / shards;
+        for (int count = 0; count < 20; ++count) run_lap(shards);
     }
 
     Retention retention{writes_in_lap * write_bytes};
@@ -54,6 +66,10 @@ protected:
     std::uint64_t snapshot_bytes = 10;
     std::uint64_t unasked_bytes = 0;  // What shard 0 saves after every tenth write.
     std::set<ShardId> ignore_once;
+    bool gives_way = false;
+    std::uint64_t writes_until_answer = 0;
+    std::deque<std::pair<LogIndex, ShardId>> answers;
+    std::size_t most_unanswered = 0;
 };
 
 TEST_F(RetentionTest, AShardThatSavesAgainAndAgainKeepsNoOtherFromItsTurn) {
@@ -92,6 +108,55 @@ TEST_F(RetentionTest, TheJournalShrinksAgainOnceSnapshotsAreSmall) {
     snapshot_bytes = 10;
     for (int count = 0; count < 3; ++count) run_lap(shards);
     EXPECT_LE(run_lap(shards).most_segments, 20);
+}
+
+TEST_F(RetentionTest, SnapshotsThatAreSlowToComeAreNotAskedForInBursts) {
+    settle_with_large_snapshots();
+    writes_until_answer = 90;  // One falls due in every 20.
+    for (int count = 0; count < 4; ++count) EXPECT_NEAR(run_lap(shards).asks, 80, 5);
+    EXPECT_LE(most_unanswered, 5);
+}
+
+TEST_F(RetentionTest, ASnapshotAtHandIsWorthSavingOnlyInTheSecondHalfOfItsShardsLap) {
+    settle_with_large_snapshots();
+    int ripe = 0;
+    for (ShardId shard = 0; shard < shards; ++shard) ripe += retention.is_ripe(shard) ? 1 : 0;
+    EXPECT_NEAR(ripe, shards / 2.0, 20);
+}
+
+TEST_F(RetentionTest, SavesThatOtherBoxesBringAboutAreChargedInFull) {
+    settle_with_large_snapshots();
+    for (ShardId shard = 0, saved = 0; saved < 60; ++shard) {
+        if (!retention.is_ripe(shard)) continue;
+        retention.end_save(shard, retention.begin_save(shard, snapshot_bytes), position);
+        ++saved;
+    }
+    EXPECT_NEAR(run_lap(shards).asks, 20, 3);
+}
+
+TEST_F(RetentionTest, SnapshotsThatGaveWayClaimMoreAsTheJournalGrowsAndThenCatchUp) {
+    settle_with_large_snapshots();
+    EXPECT_LT(retention.least_share(), 0.05);
+    gives_way = true;
+    for (int count = 0; count < 3; ++count) run_lap(shards);
+    EXPECT_NEAR(retention.least_share(), 0.5, 0.05);
+    gives_way = false;
+    const Lap lap = run_lap(shards);
+    EXPECT_NEAR(lap.asks, 120, 5);
+    EXPECT_EQ(lap.most_asks_at_once, 1);
+    for (int count = 0; count < 6; ++count) run_lap(shards);
+    EXPECT_LT(retention.least_share(), 0.05);
+    EXPECT_NEAR(run_lap(shards).asks, 80, 5);
+}
+
+TEST_F(RetentionTest, ADiskThatIsShortOfRoomKeepsASmallerJournalAndAtLastCeasesToGiveWay) {
+    constexpr std::uint64_t capacity = 1'000'000'000;
+    retention.note_space(capacity / 20, capacity);
+    settle_with_large_snapshots();
+    EXPECT_LE(run_lap(shards).most_segments, 70);  // With room it has 96.
+    EXPECT_EQ(retention.least_share(), 0);
+    retention.note_space(capacity / 100, capacity);
+    EXPECT_EQ(retention.least_share(), 1);
 }
 
 TEST_F(RetentionTest, ALostRequestIsRepeated) {

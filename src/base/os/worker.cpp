@@ -16,8 +16,12 @@ Worker::Worker(const char* name, OnFailure on_failure)
 }
 
 void Worker::post(std::function<void()> job) {
+    post_after({}, std::move(job));
+}
+
+void Worker::post_after(std::chrono::microseconds delay, std::function<void()> job) {
     const std::lock_guard lock(mutex_);
-    jobs_.push_back(std::move(job));
+    jobs_.emplace(Clock::now() + delay, std::move(job));
     posted_.notify_one();
 }
 
@@ -26,10 +30,13 @@ void Worker::run(const std::stop_token& stop) {
         std::unique_lock lock(mutex_);
         posted_.wait(lock, stop, [&] { return !jobs_.empty(); });
         if (stop.stop_requested()) return;
-        const auto job = std::move(jobs_.front());
-        jobs_.pop_front();
+        if (const Clock::time_point due = jobs_.begin()->first; due > Clock::now()) {
+            posted_.wait_until(lock, stop, due, [&] { return jobs_.begin()->first < due; });
+            continue;
+        }
+        const auto job = jobs_.extract(jobs_.begin());
         lock.unlock();
-        job();
+        job.mapped()();
     }
 }
 

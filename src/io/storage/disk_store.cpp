@@ -8,10 +8,12 @@
 #include "io/storage/due_snapshots.hpp"
 #include "io/storage/entry_finder.hpp"
 #include "io/storage/journal.hpp"
+#include "io/storage/paced_saves.hpp"
 #include "io/storage/purge.hpp"
 #include "io/storage/retention.hpp"
 #include "io/storage/scrubber.hpp"
 #include "io/storage/snapshot_tips.hpp"
+#include "protocol/held_snapshots.hpp"
 
 namespace tandem::storage {
 namespace {
@@ -24,6 +26,12 @@ constexpr std::uint64_t segments_in_journal = 16;
 constexpr std::uint64_t most_bytes_in_batch = std::uint64_t{16} << 20U;
 // Later reads must scan the whole journal, so more of them share one scan.
 constexpr std::uint64_t most_bytes_in_scan = std::uint64_t{256} << 20U;
+// Further reads wait while the lane holds so much of the snapshots that it has lately been given.
+constexpr std::uint64_t most_bytes_handed_out = std::uint64_t{128} << 20U;
+constexpr std::chrono::seconds longest_wait_for_room{2};
+constexpr std::chrono::milliseconds between_looks_for_room{5};
+// No snapshot is asked for while so much waits for the disk. This is how a slow disk slows the nodes and the links too.
+constexpr std::uint64_t most_unsaved_bytes = std::uint64_t{8} << 20U;
 // It serves the reads that follow a start, and goes this long after the last of them. After 30 s the kernel would write
 // it back, in front of the journal.
 constexpr std::chrono::seconds life_of_sorted_copy{10};
@@ -91,7 +99,7 @@ public:
         dispatch_read_of(shard);
         purge_.note_stored(shard);
         tips_.replace(shard, position, state->view().size());
-        save(&SnapshotFiles::begin_base, shard, position, std::move(state));
+        save({shard, position, std::move(state), false});
     }
 
     [[nodiscard]] Position snapshot_to_extend(ShardId shard) const { return tips_.to_extend(shard); }
@@ -100,10 +108,15 @@ public:
         TANDEM_CHECK(snapshot_to_extend(shard) != Position{});
         dispatch_read_of(shard);
         tips_.extend(shard, position, increment->view().size());
-        save(&SnapshotFiles::begin_increment, shard, position, std::move(increment));
+        save({shard, position, std::move(increment), true});
     }
 
     void note_snapshot_due(ShardId shard) { due_.add(shard, steady_now()); }
+
+    [[nodiscard]] bool is_worth_saving(ShardId shard) const {
+        return saves_.unsaved_bytes() < 4 * most_unsaved_bytes && !retention_.is_saving(shard) &&
+               (retention_.is_ripe(shard) || due_.has(shard));
+    }
 
     void read(ShardId shard, std::uint64_t ticket) {
         dispatch_read_of(shard);
@@ -127,11 +140,12 @@ public:
 
     HighWater& high_water() { return high_water_; }
     Purge& purge() { return purge_; }
+    PacedSaves& saves() { return saves_; }
     EntryFinder& finder() { return finder_; }
 
     void flush() {
         if (failure_) return;
-        if (!due_.empty() && due_.is_turn(steady_now())) completions_.doorbell().ring();
+        if (!due_.empty() && keeps_up_with_saves() && due_.is_turn(steady_now())) completions_.doorbell().ring();
         try {
             start_write();
         } catch (const std::system_error&) {
@@ -168,17 +182,26 @@ private:
         std::optional<WriteNumber> write;  // Known once the entries have been read and appended again.
     };
 
-    void save(decltype(&SnapshotFiles::begin_base) begin, ShardId shard, Position position, BinPtr bytes) {
-        const std::uint64_t size = bytes->view().size();
+    [[nodiscard]] bool keeps_up_with_saves() const { return saves_.unsaved_bytes() < most_unsaved_bytes; }
+
+    void save(SnapshotFiles::Save save) {
+        const ShardId shard = save.shard;
+        const Position position = save.position;
+        const std::uint64_t size = save.bytes->view().size();
         const auto report = [=, this, stamp = retention_.begin_save(shard, size)](StoreListener& listener) {
             if (retention_.end_save(shard, stamp, position)) high_water_.note_saved(shard, position);
             due_.on_saved(shard, size, steady_now());
             listener.on_snapshot_saved(shard, position);
         };
-        keeper_.post([=, this, bytes = std::move(bytes)] {
-            (snapshots_.*begin)(shard, position, bytes->view(), [this, report] { completions_.post(report); });
-            keeper_.post([this] { snapshots_.finish_saves(); });  // Behind the saves that are waiting already.
-        });
+        save.on_saved = [this, report] { completions_.post(report); };
+        saves_.add(std::move(save));
+    }
+
+    void ask_for_snapshots(StoreListener& listener) {
+        if (!keeps_up_with_saves()) return;
+        while (const auto shard = retention_.next_to_ask()) listener.on_snapshot_wanted(*shard);
+        if (const auto shard = due_.empty() ? std::nullopt : due_.take_turn(steady_now()))
+            listener.on_snapshot_wanted(*shard);
     }
 
     void start_write() {
@@ -189,6 +212,7 @@ private:
         // Copies do not age the journal, or they could keep each other going for ever.
         retention_.note_written(bytes - std::min(bytes, std::exchange(copied_into_next_write_, 0)));
         if (journal_.segment() != segment) begin_segment();
+        slack_.set_least_share(retention_.least_share());
     }
 
     void begin_segment() {
@@ -199,6 +223,10 @@ private:
         const std::uint64_t wanted = std::min(retention_.lap_bytes() / segments_in_journal, counters().journal_bytes);
         keeper_.post([this, bytes = std::clamp(wanted, smallest_segment, largest_segment)] {
             completions_.post([this, next = segment_files_.prepare(bytes)](StoreListener&) { journal_.supply(next); });
+            std::error_code unknown;
+            completions_.post([this, space = std::filesystem::space(folder_.path, unknown)](StoreListener&) {
+                retention_.note_space(space.available, space.capacity);
+            });
         });
     }
 
@@ -209,10 +237,8 @@ private:
             listener.on_synced(synced_ = written->write);
         }
         for (const auto& completion : completions) completion(listener);
-        while (const auto shard = retention_.next_to_ask()) listener.on_snapshot_wanted(*shard);
-        if (const auto shard = due_.empty() ? std::nullopt : due_.take_turn(steady_now()))
-            listener.on_snapshot_wanted(*shard);
-        if (batches_in_flight_ == 0 && surveyed_) dispatch_reads();
+        ask_for_snapshots(listener);
+        if (batches_in_flight_ == 0 && surveyed_ && !reads_.empty()) dispatch_reads_if_there_is_room();
         advance_copy();
         retire_segments();
         purge_.advance(surveyed_ && !copy_, segments_.begin()->first);
@@ -258,19 +284,31 @@ private:
         const auto read = std::ranges::find(reads_, shard, &Read::shard);
         if (read == reads_.end()) return;
         std::rotate(reads_.begin(), read, std::next(read));
-        dispatch_reads();
+        dispatch_reads(surveyed_ && has_room_for_reads() ? bytes_of_a_batch() : 1);
     }
 
-    void dispatch_reads() {
-        if (reads_.empty()) return;
+    [[nodiscard]] std::uint64_t bytes_of_a_batch() const {
+        return has_sorted_copy_ ? most_bytes_in_batch : most_bytes_in_scan;
+    }
+    [[nodiscard]] bool has_room_for_reads() const {
+        return handed_out_.bytes_since(steady_now() - longest_wait_for_room) < most_bytes_handed_out;
+    }
+
+    void dispatch_reads_if_there_is_room() {
+        if (has_room_for_reads()) return dispatch_reads(bytes_of_a_batch());
+        if (std::exchange(awaits_room_, true)) return;
+        keeper_.post_after(between_looks_for_room,
+                           [this] { completions_.post([this](StoreListener&) { awaits_room_ = false; }); });
+    }
+
+    void dispatch_reads(std::uint64_t most_bytes) {
         const auto batch = std::make_shared<ReadBatch>();
         std::map<Serial, Extent> extents;
-        const std::uint64_t most_bytes = has_sorted_copy_ ? most_bytes_in_batch : most_bytes_in_scan;
         const std::uint64_t usual_entry_bytes =
             counters().journal_bytes / std::max<std::size_t>(1, retention_.shard_count());
         for (std::uint64_t bytes = 0; !reads_.empty() && bytes < most_bytes; reads_.pop_front()) {
             const Read& read = batch->reads.emplace_back(std::move(reads_.front()));
-            bytes += tips_.of(read.shard).outline.bytes + usual_entry_bytes;
+            bytes += tips_.of(read.shard).outline.bytes + usual_entry_bytes + 1;
             batch->selection.shards[read.shard].first_write = read.first_write;
             for (const Lease& lease : read.leases) extents[lease->serial] = *lease;
         }
@@ -293,6 +331,7 @@ private:
             holdings.may_lack_entries =
                 batch.furthest[read.shard] < std::max(read.high_water, high_water_.inherited(read.shard));
             holdings.committed = high_water_.committed(read.shard);
+            if (holdings.bin) handed_out_.note(holdings.bin, holdings.snapshot.size(), steady_now());
             listener.on_read(read.shard, read.ticket, std::move(holdings));
         }
     }
@@ -302,7 +341,7 @@ private:
         while (!snapshots_to_scrub_.empty()) {
             const ShardId shard = snapshots_to_scrub_.back();
             snapshots_to_scrub_.pop_back();
-            if (tips_.of(shard).exists) return scrub_snapshot(shard);
+            if (tips_.of(shard).exists && !retention_.is_saving(shard)) return scrub_snapshot(shard);
         }
         while (!segments_to_scrub_.empty()) {
             const Serial serial = segments_to_scrub_.back();
@@ -414,16 +453,17 @@ private:
     const os::File lock_ = open_folder(folder_);
     const Listing found_ = folder_.list();
     Completions completions_;
+    DiskSlack slack_;
     HighWater high_water_{folder_, expects_high_water(folder_, found_), completions_};
 
     // The keeper's, then the reader's.
     PastFiles past_;
     SegmentFiles segment_files_{folder_, found_.segments.empty() ? 0 : *found_.segments.rbegin(), high_water_, past_};
     SnapshotFiles snapshots_{folder_, found_, past_};
-    EntryFinder finder_{folder_};
+    EntryFinder finder_{folder_, slack_};
 
     // The lane's.
-    Journal journal_{folder_.cluster, segment_files_.prepare(smallest_segment), high_water_, completions_};
+    Journal journal_{folder_.cluster, segment_files_.prepare(smallest_segment), high_water_, completions_, slack_};
     WriteNumber synced_ = 0;
     Retention retention_;
     std::map<Serial, Lease> segments_;
@@ -432,9 +472,12 @@ private:
     Instant sorted_until_ = steady_now() + life_of_sorted_copy;
     ByShard<WriteNumber> first_write_;  // Since the shard was last dropped.
     SnapshotTips tips_;
+    PacedSaves saves_{snapshots_, slack_, keeper_};
     DueSnapshots due_{std::random_device{}()};
     std::deque<Read> reads_;  // Not yet dispatched. No two are of one shard.
     unsigned batches_in_flight_ = 0;
+    HeldSnapshots handed_out_;
+    bool awaits_room_ = false;
     std::optional<Copy> copy_;
     std::size_t copied_into_next_write_ = 0;
     std::set<Serial> damaged_segments_;
@@ -478,6 +521,18 @@ void DiskStore::extend_snapshot(ShardId shard, Position position, const BinPtr& 
 
 void DiskStore::note_snapshot_due(ShardId shard) {
     parts_->note_snapshot_due(shard);
+}
+
+bool DiskStore::is_worth_saving(ShardId shard) const {
+    return parts_->is_worth_saving(shard);
+}
+
+void DiskStore::set_urgency_of_saves(Urgency urgency) {
+    parts_->saves().set_urgency(urgency);
+}
+
+std::uint64_t DiskStore::unsaved_snapshot_bytes() const {
+    return parts_->saves().unsaved_bytes();
 }
 
 void DiskStore::note_committed(ShardId shard, Position position) {

@@ -51,6 +51,9 @@ public:
     [[nodiscard]] Position snapshot_to_extend(ShardId shard) const override;
     void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
     void note_snapshot_due(ShardId shard) override;
+    [[nodiscard]] bool is_worth_saving(ShardId shard) const override;
+    void set_urgency_of_saves(Urgency urgency) override;
+    [[nodiscard]] std::uint64_t unsaved_snapshot_bytes() const override;
     void note_committed(ShardId shard, Position position) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     [[nodiscard]] std::optional<Position> inherited_reach(ShardId shard) const override;

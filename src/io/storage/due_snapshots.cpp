@@ -21,7 +21,7 @@ Duration DueSnapshots::up_to(Duration longest) {
 
 void DueSnapshots::add(ShardId shard, Instant now) {
     if (asked_ == shard && now < next_turn_) return;
-    if (std::ranges::count(waiting_, shard) != 0) return;
+    if (has(shard)) return;
     if (waiting_.empty() && now >= next_turn_) next_turn_ = now + up_to(1s);
     waiting_.push_back(shard);
 }

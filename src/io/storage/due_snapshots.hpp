@@ -2,6 +2,7 @@
 // about the same time, so they go one at a time and leave the disk to the journal. No I/O.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <random>
@@ -19,6 +20,7 @@ public:
     void on_saved(ShardId shard, std::uint64_t bytes, Instant now);
 
     [[nodiscard]] bool empty() const { return waiting_.empty(); }
+    [[nodiscard]] bool has(ShardId shard) const { return std::ranges::count(waiting_, shard) != 0; }
     [[nodiscard]] bool is_turn(Instant now) const { return !empty() && now >= next_turn_; }
     // The shard to ask, if a turn has come.
     std::optional<ShardId> take_turn(Instant now);

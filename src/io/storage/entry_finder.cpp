@@ -79,12 +79,17 @@ ByShard<Position> EntryFinder::find(std::map<ShardId, Holdings>& holdings, std::
     return furthest;
 }
 
-// The scanners rest one after another, so all of them together keep to the rate.
+// The scanners rest one after another, so all of them together keep to the rate. However much slack the disk has,
+// they go no faster than this, since a scan also takes the processor.
 void EntryFinder::rest_before_reading(std::size_t bytes) {
     constexpr std::size_t bytes_per_microsecond = 64;
     if (!is_at_leisure_) return;
     const std::lock_guard lock(resting_);
-    if (is_at_leisure_) std::this_thread::sleep_for(Duration(std::min(bytes, transfer_bytes) / bytes_per_microsecond));
+    for (Duration rest(std::min(bytes, transfer_bytes) / bytes_per_microsecond); is_at_leisure_;) {
+        std::this_thread::sleep_for(rest);
+        rest = slack_.rest_before_piece(Urgency::repair, steady_now());
+        if (rest == Duration{}) return slack_.note_piece(bytes);
+    }
 }
 
 // On several threads at once, each with another extent.

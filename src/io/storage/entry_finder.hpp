@@ -11,6 +11,7 @@
 
 #include "base/os/priority.hpp"
 #include "base/os/worker.hpp"
+#include "io/storage/disk_slack.hpp"
 #include "io/storage/snapshot_files.hpp"
 #include "io/storage/sorted_segment.hpp"
 
@@ -19,7 +20,7 @@ namespace tandem::storage {
 // Every call but the constructor and `set_leisure` blocks.
 class EntryFinder {
 public:
-    explicit EntryFinder(Folder folder) : folder_(std::move(folder)) {
+    EntryFinder(Folder folder, DiskSlack& slack) : folder_(std::move(folder)), slack_(slack) {
         for (os::Worker& scanner : scanners_) scanner.post(os::give_way);
     }
 
@@ -49,6 +50,7 @@ private:
     SurveyedSegment inherit_segment(Extent extent, const Selection& unsaved);
 
     const Folder folder_;
+    DiskSlack& slack_;
     std::map<Serial, Inherited> inherited_;
     std::atomic<bool> is_at_leisure_ = false;
     std::mutex resting_;

@@ -4,8 +4,9 @@
 
 namespace tandem::storage {
 
-Journal::Journal(std::uint64_t cluster, OpenSegment first, HighWater& high_water, Completions& completions)
-    : cluster_(cluster), high_water_(high_water), completions_(completions), segment_(std::move(first)) {
+Journal::Journal(std::uint64_t cluster, OpenSegment first, HighWater& high_water, Completions& completions,
+                 DiskSlack& slack)
+    : cluster_(cluster), high_water_(high_water), completions_(completions), slack_(slack), segment_(std::move(first)) {
     begin_block(gathering_);
 }
 
@@ -47,9 +48,11 @@ std::size_t Journal::flush() {
 }
 
 void Journal::write(const OpenSegment& segment, std::uint64_t offset) {
+    slack_.begin_write(steady_now());
     segment.file->write_at(offset, in_flight_.view());
     syncing_since_ = steady_now();
     high_water_.mark_synced(segment.serial, offset + in_flight_.size());
+    slack_.end_write(in_flight_.size(), steady_now());
     has_ended_ = true;
     completions_.doorbell().ring();
 }

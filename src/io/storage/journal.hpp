@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "io/storage/block.hpp"
+#include "io/storage/disk_slack.hpp"
 #include "io/storage/segment_files.hpp"
 #include "io/storage/sync_times.hpp"
 
@@ -22,7 +23,8 @@ public:
     };
 
     // It rings the doorbell of `completions` when a write has ended, and passes a failure on to them.
-    Journal(std::uint64_t cluster, OpenSegment first, HighWater& high_water, Completions& completions);
+    Journal(std::uint64_t cluster, OpenSegment first, HighWater& high_water, Completions& completions,
+            DiskSlack& slack);
 
     // The segment and the write that an entry appended now will go to.
     [[nodiscard]] Serial segment() const { return segment_.serial; }
@@ -65,6 +67,7 @@ private:
     const std::uint64_t cluster_;
     HighWater& high_water_;
     Completions& completions_;
+    DiskSlack& slack_;
     OpenSegment segment_;
     std::optional<OpenSegment> next_;
     std::uint64_t offset_ = 0;

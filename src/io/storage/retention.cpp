@@ -14,13 +14,15 @@ void Retention::begin_segment(Serial serial) {
 void Retention::note_written(std::uint64_t bytes) {
     now_ += static_cast<Clock>(bytes);
     asks_due_ += asks_per_byte_ * static_cast<double>(bytes);
-    if (now_ < paid_at_) asks_due_ = std::min(asks_due_, 1.0);
+    if (is_in_debt()) asks_due_ = std::min(asks_due_, 1.0);
 }
 
 void Retention::inherit(const Survey& survey, const std::vector<SnapshotOutline>& snapshots) {
     for (const SnapshotOutline& outline : snapshots) {
         Shard& shard = shards_[outline.shard];
-        if (!shard.snapshot && shard.dropped == 0) shard.snapshot = outline.position;
+        if (shard.snapshot || shard.dropped != 0) continue;
+        shard.snapshot = outline.position;
+        shard.last_bytes = static_cast<Clock>(outline.bytes);
     }
     Clock start = 0;
     for (auto surveyed = survey.rbegin(); surveyed != survey.rend(); ++surveyed) {
@@ -36,18 +38,19 @@ void Retention::inherit(const Survey& survey, const std::vector<SnapshotOutline>
     plan();
 }
 
+// Below zero, it gives back what was paid too much.
+void Retention::charge(Clock bytes) {
+    paid_at_ = std::max(paid_at_, now_ - usual_lap_ / 2) + (space_ == Space::ample ? 3 * bytes / 2 : bytes);
+    spaced_until_ = std::max(spaced_until_, now_) + bytes;
+}
+
 Retention::Stamp Retention::begin_save(ShardId shard, std::uint64_t bytes) {
     Shard& saving = shards_[shard];
     ++saving.saves_in_flight;
-    const auto cost = static_cast<Clock>(3 * bytes / 2);
-    const Clock paid_at = std::max(paid_at_, now_) + cost;
-    if (saving.last_asked) {
-        paid_at_ = paid_at;
-    } else if (!segments_.empty() && needs(shard, segments_.begin()->first)) {
-        // Such a save takes the place of one that is asked for. Any other must not, or a shard that saves again and
-        // again would keep the rest from their turns. They go on while no journal is written, so their debt is bounded.
-        paid_at_ = std::max(paid_at_, std::min(paid_at, now_ + cost + target_ / 4));
-    }
+    saving.last_bytes = static_cast<Clock>(bytes);
+    // No other save is charged, or a shard that saves again and again would keep the rest from their turns.
+    if (saving.saves_in_flight == 1 && (saving.last_asked || is_ripe(shard)))
+        charge(saving.last_bytes - std::exchange(saving.prepaid, 0));
     return ++stamp_;
 }
 
@@ -70,6 +73,18 @@ void Retention::drop(ShardId shard) {
     Shard& dropped = shards_[shard];
     dropped = {.saves_in_flight = dropped.saves_in_flight, .dropped = ++stamp_};
     for (auto& [serial, segment] : segments_) segment.pins.erase(shard);
+}
+
+bool Retention::is_saving(ShardId shard) const {
+    const auto found = shards_.find(shard);
+    return found != shards_.end() && found->second.saves_in_flight != 0;
+}
+
+bool Retention::is_ripe(ShardId shard) const {
+    for (const auto& [serial, segment] : segments_) {
+        if (segment.pins.contains(shard)) return 2 * (now_ - segment.start) >= static_cast<Clock>(lap_bytes());
+    }
+    return false;
 }
 
 bool Retention::needs(ShardId shard, Serial segment) const {
@@ -96,15 +111,40 @@ std::uint64_t Retention::lap_bytes() const {
     return static_cast<std::uint64_t>(std::max(target_, now_ - segments_.begin()->second.start));
 }
 
+double Retention::least_share() const {
+    const double overgrowth = static_cast<double>(lap_bytes()) / static_cast<double>(usual_lap_) - 1;
+    return std::max(overgrowth, space_ == Space::nearly_gone ? 1.0 : 0.0);
+}
+
+// By the share of the whole disk too, since other lanes' journals grow on it as well.
+void Retention::note_space(std::uint64_t available, std::uint64_t capacity) {
+    const auto usual = static_cast<std::uint64_t>(usual_lap_);
+    space_ = available < std::max(capacity / 10, usual) ? Space::tight : Space::ample;
+    if (available < std::max(capacity / 50, usual / 2)) space_ = Space::nearly_gone;
+}
+
+void Retention::estimate_sizes() {
+    Clock bytes = 0;
+    Clock known = 0;
+    for (const auto& [id, shard] : shards_) {
+        bytes += shard.last_bytes;
+        known += shard.last_bytes != 0 ? 1 : 0;
+    }
+    mean_bytes_ = bytes / std::max<Clock>(known, 1);
+}
+
 // Shards take turns by their oldest segment. The pace is the slowest steady one that meets every segment's deadline;
 // one that is near or past counts as a little way off, so catching up is never a burst.
 void Retention::plan() {
     turns_.clear();
     asks_per_byte_ = 0;
+    estimate_sizes();
+    Clock bytes_of_a_lap = 0;
     boost::unordered_flat_set<ShardId> seen;
     for (const auto& [serial, segment] : segments_) {
         for (const auto& [id, pin] : segment.pins) {
             if (!seen.insert(id).second) continue;
+            bytes_of_a_lap += expected_bytes(shards_[id]);
             // A shard that has not answered is asked again, in case the request was lost or it runs again.
             const std::optional<Clock> asked = shards_[id].last_asked;
             if (!asked || now_ - *asked >= patience()) turns_.push_back({id, serial});
@@ -112,15 +152,18 @@ void Retention::plan() {
         const Clock slack = std::max(deadline_of(segment) - now_, target_ / 4 + 1);
         asks_per_byte_ = std::max(asks_per_byte_, static_cast<double>(turns_.size()) / static_cast<double>(slack));
     }
+    usual_lap_ = std::max(target_, 3 * bytes_of_a_lap / 2);
 }
 
 std::optional<ShardId> Retention::next_to_ask() {
-    while (asks_due_ >= 1 && now_ >= paid_at_ && !turns_.empty()) {
+    while (asks_due_ >= 1 && !is_in_debt() && !turns_.empty()) {
         const Turn turn = turns_.front();
         turns_.pop_front();
         Shard& shard = shards_[turn.shard];
         if (shard.saves_in_flight != 0 || !needs(turn.shard, turn.oldest_segment)) continue;
         asks_due_ -= 1;
+        // At once, since a spare's snapshot takes a while to come, and others would be asked meanwhile.
+        if (!shard.first_asked) charge(shard.prepaid = expected_bytes(shard));
         shard.first_asked = shard.first_asked.value_or(now_);
         shard.last_asked = now_;
         return turn.shard;

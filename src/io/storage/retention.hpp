@@ -1,6 +1,7 @@
 // Knows which shards still need which journal segments, and keeps the journal near its target size by choosing when
 // each shard should give a snapshot: as late as possible, and at an even pace. No I/O. Its clock is bytes written.
 // Snapshots may write only two thirds as much as the journal does. Where they need more, the journal grows.
+// To make up for a time in which they gave way, or on a disk that is short of room, they may write as much as it does.
 #pragma once
 
 #include <algorithm>
@@ -30,6 +31,11 @@ public:
     // The target, or more while snapshots are too large to keep to it.
     [[nodiscard]] std::uint64_t lap_bytes() const;
 
+    // What snapshots must be let write for each byte of the journal, however slow the disk is. It rises as the journal
+    // outgrows its usual size, which so stays within about one and a half times that.
+    [[nodiscard]] double least_share() const;
+    void note_space(std::uint64_t available, std::uint64_t capacity);
+
     // Entries go to this segment from now on.
     void begin_segment(Serial serial);
     void note_entry(ShardId shard, Position position) {
@@ -46,6 +52,9 @@ public:
     void drop(ShardId shard);
 
     [[nodiscard]] std::size_t shard_count() const { return shards_.size(); }
+    [[nodiscard]] bool is_saving(ShardId shard) const;
+    // The shard holds at least half a lap of the journal, so a save now can take the place of its next turn.
+    [[nodiscard]] bool is_ripe(ShardId shard) const;
     [[nodiscard]] bool needs(ShardId shard, Serial segment) const;
     [[nodiscard]] std::vector<ShardId> shards_that_need(Serial segment) const;
     // True, once, if the segment is closed and no shard needs it.
@@ -60,6 +69,7 @@ public:
 private:
     using Clock = std::int64_t;
 
+    enum class Space : std::uint8_t { ample, tight, nearly_gone };
     struct Pin {
         Position highest;
         Stamp touched = 0;
@@ -74,6 +84,8 @@ private:
         std::optional<Clock> last_asked;
         unsigned saves_in_flight = 0;
         Stamp dropped = 0;
+        Clock last_bytes = 0;  // Of its latest save, if that is known.
+        Clock prepaid = 0;     // For the save that it has been asked for.
     };
     struct Turn {
         ShardId shard = 0;
@@ -82,10 +94,20 @@ private:
 
     [[nodiscard]] Clock patience() const { return static_cast<Clock>(lap_bytes() / 4) + 1; }
     [[nodiscard]] Clock deadline_of(const Segment& segment) const { return segment.start + target_; }
+    [[nodiscard]] Clock expected_bytes(const Shard& shard) const {
+        return shard.last_bytes != 0 ? shard.last_bytes : mean_bytes_;
+    }
+    [[nodiscard]] bool is_in_debt() const { return now_ < std::max(paid_at_, spaced_until_); }
+    void charge(Clock bytes);
+    void estimate_sizes();
     void plan();
 
     const Clock target_;
-    Clock paid_at_ = 0;  // When the journal will have made up for the snapshots so far.
+    Clock paid_at_ = 0;       // When the journal will have made up for the snapshots so far.
+    Clock spaced_until_ = 0;  // The same at the pace for catching up, for which nothing is saved up.
+    Clock mean_bytes_ = 0;
+    Clock usual_lap_ = target_;  // The journal's size while the disk has time for the snapshots.
+    Space space_ = Space::ample;
     Clock now_ = 0;
     Stamp stamp_ = 0;
     std::map<Serial, Segment> segments_;

@@ -143,7 +143,7 @@ std::vector<SnapshotOutline> SnapshotFiles::survey() {
 }
 
 Holdings SnapshotFiles::load(ShardId shard, Shelf& shelf) {
-    finish_saves();
+    finish_saves_of(shard);
     const auto found = current_.find(shard);
     if (found == current_.end()) return {};
     const Serial serial = found->second.serial;
@@ -153,43 +153,68 @@ Holdings SnapshotFiles::load(ShardId shard, Shelf& shelf) {
 }
 
 SnapshotFile SnapshotFiles::file_of(ShardId shard) {
-    finish_saves();
+    finish_saves_of(shard);
     return current_.at(shard);
 }
 
-void SnapshotFiles::begin_base(ShardId shard, Position position, ByteView state, std::function<void()> on_saved) {
-    const auto spare = past_.take_spare(PastFiles::Kind::snapshot, page_bytes + state.size());
-    os::File file = direct({spare.value_or(folder_.draft(unfinished_.size())), O_WRONLY | O_CREAT});
-    write_bytes({{shard, ++highest_}, {shard, position}, std::move(file), std::move(on_saved)}, state);
+fs::path SnapshotFiles::free_draft() const {
+    for (std::size_t number = 0;; ++number) {
+        fs::path draft = folder_.draft(number);
+        if (std::ranges::none_of(unfinished_, [&](const Unfinished& save) { return save.file.path() == draft; }))
+            return draft;
+    }
 }
 
-void SnapshotFiles::begin_increment(ShardId shard, Position position, ByteView increment,
-                                    std::function<void()> on_saved) {
-    if (std::ranges::any_of(unfinished_, [&](const Unfinished& save) { return save.summary.shard == shard; })) {
-        finish_saves();
+SnapshotFiles::Unfinished SnapshotFiles::begin_base(const Save& save) {
+    const auto spare = past_.take_spare(PastFiles::Kind::snapshot, page_bytes + save.bytes->view().size());
+    os::File file = direct({spare.value_or(free_draft()), O_WRONLY | O_CREAT});
+    return {{save.shard, ++highest_}, {save.shard, save.position}, std::move(file), save.on_saved};
+}
+
+SnapshotFiles::Unfinished SnapshotFiles::begin_increment(const Save& save) {
+    if (std::ranges::any_of(unfinished_, [&](const Unfinished& each) { return each.summary.shard == save.shard; })) {
+        finish_written();
     }
-    const SnapshotFile& before = current_.at(shard);
+    const SnapshotFile& before = current_.at(save.shard);
     // If somebody has removed the file, the scrubber finds that its base is missing.
-    os::File file = direct({folder_.snapshot(shard, before.serial), O_WRONLY | O_CREAT});
-    write_bytes({before, {shard, position}, std::move(file), std::move(on_saved)}, increment);
+    os::File file = direct({folder_.snapshot(save.shard, before.serial), O_WRONLY | O_CREAT});
+    return {before, {save.shard, save.position}, std::move(file), save.on_saved};
 }
 
-void SnapshotFiles::write_bytes(Unfinished save, ByteView bytes) {
-    RunningHash hash;
-    for (std::uint64_t done = 0; done < bytes.size(); done += transfer_bytes) {
-        piece_.clear();
-        piece_.append(bytes.substr(done, transfer_bytes));
-        hash.add(piece_.view());
-        piece_.pad();
-        save.file.write_at(save.before.end + page_bytes + done, piece_.view());
+std::size_t SnapshotFiles::write_piece() {
+    const Save& first = unwritten_.front();
+    if (!writing_) {
+        writing_.emplace(first.is_increment ? begin_increment(first) : begin_base(first));
+        hash_ = std::make_unique<RunningHash>();
     }
-    save.summary.bytes = bytes.size();
-    save.summary.checksum = wire::Fixed64{hash.value()};
-    if (save.before.end == 0) write_summary(save);
+    Unfinished& save = *writing_;
+    piece_.clear();
+    piece_.append(first.bytes->view().substr(save.summary.bytes, transfer_bytes));
+    const std::size_t bytes = piece_.size();
+    hash_->add(piece_.view());
+    piece_.pad();
+    save.file.write_at(save.before.end + page_bytes + save.summary.bytes, piece_.view());
+    save.summary.bytes += bytes;
+    if (save.summary.bytes < first.bytes->view().size()) return bytes;
 
+    save.summary.checksum = wire::Fixed64{hash_->value()};
+    if (save.before.end == 0) write_summary(save);
+    unfinished_bytes_ += save.summary.bytes;
     unfinished_.push_back(std::move(save));
-    unfinished_bytes_ += bytes.size();
-    if (unfinished_.size() >= most_unfinished || unfinished_bytes_ >= most_unfinished_bytes) finish_saves();
+    writing_.reset();
+    unwritten_.pop_front();
+    if (unfinished_.size() >= most_unfinished || unfinished_bytes_ >= most_unfinished_bytes) finish_written();
+    return bytes;
+}
+
+void SnapshotFiles::finish_saves() {
+    while (has_unwritten()) write_piece();
+    finish_written();
+}
+
+void SnapshotFiles::finish_saves_of(ShardId shard) {
+    while (std::ranges::count(unwritten_, shard, &Save::shard) != 0) write_piece();
+    finish_written();
 }
 
 void SnapshotFiles::write_summary(const Unfinished& save) {
@@ -200,7 +225,7 @@ void SnapshotFiles::write_summary(const Unfinished& save) {
     save.file.write_at(save.before.end, piece_.view());
 }
 
-void SnapshotFiles::finish_saves() {
+void SnapshotFiles::finish_written() {
     if (unfinished_.empty()) return;
     const std::vector<Unfinished> saves = std::exchange(unfinished_, {});
     unfinished_bytes_ = 0;

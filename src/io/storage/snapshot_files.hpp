@@ -3,11 +3,13 @@
 // the old file. An increment is synced before its summary is written. So every save is atomic.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
 #include <vector>
 
+#include "base/running_hash.hpp"
 #include "io/storage/folder.hpp"
 #include "io/storage/pages.hpp"
 #include "io/storage/past_files.hpp"
@@ -57,6 +59,14 @@ bool is_intact(const Folder& folder, const SnapshotFile& file, const std::functi
 // Every call but the constructor blocks.
 class SnapshotFiles {
 public:
+    struct Save {
+        ShardId shard = 0;
+        Position position;
+        BinPtr bytes;
+        bool is_increment = false;
+        std::function<void()> on_saved;
+    };
+
     SnapshotFiles(Folder folder, const Listing& listing, PastFiles& past);
 
     // The first call. It reads only the summaries.
@@ -65,12 +75,18 @@ public:
     [[nodiscard]] Holdings load(ShardId shard, Shelf& shelf);
     // The shard must have a snapshot.
     [[nodiscard]] SnapshotFile file_of(ShardId shard);
-    // These write the bytes. The save counts, and `on_saved` is called, by the next call of any other kind.
-    void begin_base(ShardId shard, Position position, ByteView state, std::function<void()> on_saved);
-    void begin_increment(ShardId shard, Position position, ByteView increment, std::function<void()> on_saved);
-    // All that have begun share their waits for the disk, or a slow one would take two syncs for each shard of a
-    // repair.
+
+    // Saves are written in the order in which they were added. One counts, and `on_saved` is called, once it is
+    // finished.
+    void add(Save save) { unwritten_.push_back(std::move(save)); }
+    [[nodiscard]] bool has_unwritten() const { return !unwritten_.empty(); }
+    // Returns its size.
+    std::size_t write_piece();
+    // They share their waits for the disk, or a slow one would take two syncs for each shard of a repair.
+    void finish_written();
+    // Writes and finishes all.
     void finish_saves();
+
     void drop(ShardId shard);
     // Afterwards no file holds anything but its shard's snapshot, as long as no spare is taken.
     void cut_off_all();
@@ -83,13 +99,19 @@ private:
         std::function<void()> on_saved;
     };
 
-    void write_bytes(Unfinished save, ByteView bytes);
+    void finish_saves_of(ShardId shard);
+    Unfinished begin_base(const Save& save);
+    Unfinished begin_increment(const Save& save);
+    [[nodiscard]] std::filesystem::path free_draft() const;
     void write_summary(const Unfinished& save);
 
     const Folder folder_;
     PastFiles& past_;
     Serial highest_ = 0;
     std::map<ShardId, SnapshotFile> current_;
+    std::deque<Save> unwritten_;
+    std::optional<Unfinished> writing_;  // The first of those, once it has begun. Its summary counts the bytes so far.
+    std::unique_ptr<RunningHash> hash_;
     std::vector<Unfinished> unfinished_;
     std::uint64_t unfinished_bytes_ = 0;
     Pages piece_;

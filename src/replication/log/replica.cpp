@@ -361,7 +361,7 @@ void Replica::request_snapshot(bool to_save, Position extends) {
 }
 
 bool Replica::request_checkpoint(LogIndex at, Position extends) {
-    if (state_ != State::live || difference_ || fed_ > at) return false;
+    if (state_ != State::live || difference_ || fed_ > at || !lane_.has_room_for_snapshot_of(shard_)) return false;
     orders_.want_checkpoint(at, extends);
     orders_.on_fed(fed_, node_);
     return true;
@@ -373,6 +373,7 @@ void Replica::save_agreed(const ShardSnapshot& snapshot) {
 }
 
 void Replica::take_wanted_snapshot() {
+    if (std::exchange(awaits_room_, false)) order_snapshot();
     const std::optional<SavedSnapshot::Wanted>& wanted = saved_.wanted();
     if (!wanted || state_ != State::live || fed_ < supplied() || executed_ < wanted->from || orders_.is_under_way())
         return;
@@ -384,6 +385,8 @@ void Replica::order_snapshot() {
     if (!orders_.is_wanted()) return;
     feed();
     if (state_ != State::live || orders_.is_under_way()) return;
+    awaits_room_ = !lane_.has_room_for_snapshot_of(shard_);
+    if (awaits_room_) return TANDEM_RARE("a snapshot waits for room");
     // An earlier state is of no use to a joiner.
     if (orders_.is_copy_wanted() && supplied() >= log_.base().index) give_due();
     orders_.order(node_);

@@ -141,7 +141,8 @@ public:
     void on_snapshot_saved(Position position);
     // For the disk, or else as a copy for another box, for which `extends` is as in peer::SnapshotFrom.
     void request_snapshot(bool to_save, Position extends = {});
-    // As in peer::Checkpoint. False if it is too late for that entry, or this copy's state is in doubt.
+    // As in peer::Checkpoint. False if it is too late for that entry, this copy's state is in doubt, or there is no
+    // room.
     bool request_checkpoint(LogIndex at, Position extends);
     // A spare's request only makes the snapshot wanted. It then saves one that two other members agree on, or else
     // wakes, and takes its own once its node has come that far.
@@ -265,6 +266,7 @@ private:
 
     // The node.
     SnapshotOrders orders_{lane_, shard_, saved_};
+    bool awaits_room_ = false;  // For a snapshot that is wanted.
     bool executes_ = lane_.map->protocol < protocol_of_0_6 || lane_.map->executes(shard_, lane_.self.box);
     std::optional<LogIndex> woken_at_;  // The commit point then, until the node has caught up.
     bool ahead_ = false;

@@ -31,6 +31,7 @@ public:
         base_bytes_ = bytes;
     }
     [[nodiscard]] Position position() const { return position_; }
+    [[nodiscard]] std::uint64_t base_bytes() const { return base_bytes_; }  // 0 if it is not known.
     // One that follows from this copy's own log.
     void save(const ShardSnapshot& snapshot);
     // One from another box, for a copy that had no state. Its log has a gap until the disk reports the save.

@@ -10,7 +10,8 @@ void SnapshotOrders::order(NodeId node) {
 void SnapshotOrders::order_checkpoint(LogIndex fed, NodeId node) {
     const Checkpoint checkpoint = std::exchange(checkpoint_, std::nullopt).value_or(Checkpoint{});
     if (fed != checkpoint.at || is_under_way_) return;
-    is_wanted_saved_ |= checkpoint.extends == Position{};  // That puts off the next one which the disk would ask for.
+    // That puts off the next one which the disk would ask for.
+    is_wanted_saved_ |= checkpoint.extends == Position{} && lane_.store.is_worth_saving(shard_);
     send_order(node, checkpoint.extends);
 }
 
@@ -21,13 +22,14 @@ void SnapshotOrders::send_order(NodeId node, std::optional<Position> copy) {
     const bool to_save = is_wanted_saved_ && copy.value_or(Position{}) == Position{};
     const Position extends = copy.value_or(wants_base_ ? Position{} : lane_.store.snapshot_to_extend(shard_));
     lane_.order(node,
-                to_node::TakeSnapshot{shard_, lane_.lend(node, lane_.ports.shelf().take_bin()), to_save, extends});
+                to_node::TakeSnapshot{shard_, lane_.lend(node, lane_.take_bin(saved_.base_bytes())), to_save, extends});
 }
 
 void SnapshotOrders::on(const from_node::Snapshot& snapshot) {
     const auto lent = lane_.lent_bins.find(snapshot.state.bin);
     if (lent == lane_.lent_bins.end()) return;
     lent->second.bin->open(snapshot.state.size);
+    lane_.held_snapshots.note(lent->second.bin, snapshot.state.size, lane_.now);
     taken_ = ShardSnapshot{snapshot.position, lent->second.bin, snapshot.extends, snapshot.digest};
 }
 

@@ -44,4 +44,15 @@ void pace_loading(LaneContext& lane, std::span<Membership* const> memberships) {
     }
 }
 
+Urgency urgency_of_saves(const LaneContext& lane, std::span<Membership* const> memberships) {
+    Urgency urgency = Urgency::routine;
+    for (const Membership* each : memberships) {
+        const Replica& replica = each->replica;
+        const bool owes_a_save = !replica.is_unbroken() || replica.lineage().birth();
+        if (owes_a_save && lane.awaits_copies_of(replica.shard())) return Urgency::awaited;
+        if (owes_a_save) urgency = Urgency::repair;
+    }
+    return urgency;
+}
+
 }  // namespace tandem

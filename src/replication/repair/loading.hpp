@@ -11,4 +11,6 @@ namespace tandem {
 // One turn's worth.
 void pace_loading(LaneContext& lane, std::span<Membership* const> memberships);
 
+Urgency urgency_of_saves(const LaneContext& lane, std::span<Membership* const> memberships);
+
 }  // namespace tandem

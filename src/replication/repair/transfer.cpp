@@ -24,12 +24,14 @@ Download::Download(LaneContext& lane, ShardId shard, BoxId source, std::optional
     fetch(0);
 }
 
-Download::Download(LaneContext& lane, ShardId shard, BoxId source, wire::Fixed64 checkpoint_ticket)
+Download::Download(LaneContext& lane, ShardId shard, BoxId source, wire::Fixed64 checkpoint_ticket,
+                   std::uint64_t expected_bytes)
     : lane_(lane),
       shard_(shard),
       source_(source),
       snapshot_from_(peer::only_the_checkpoint),
-      ticket_(checkpoint_ticket) {
+      ticket_(checkpoint_ticket),
+      whole_(lane.take_bin(expected_bytes)) {
     ++of_its_kind();
     fetch(0);
 }
@@ -82,6 +84,7 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
     if (std::exchange(upload_, chunk.upload) != chunk.upload) {
         if (!whole_) whole_ = lane_.ports.shelf().take_bin();
         memory_ = whole_->open(chunk.total);
+        lane_.held_snapshots.note(whole_, chunk.total, lane_.now);
         received_ = 0;
         go_back();
     }

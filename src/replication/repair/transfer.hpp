@@ -22,7 +22,8 @@ public:
     // `snapshot_from` is as in peer::Fetch.
     Download(LaneContext& lane, ShardId shard, BoxId source, std::optional<peer::SnapshotFrom> snapshot_from);
     // Of the snapshot that the source keeps from that checkpoint.
-    Download(LaneContext& lane, ShardId shard, BoxId source, wire::Fixed64 checkpoint_ticket);
+    Download(LaneContext& lane, ShardId shard, BoxId source, wire::Fixed64 checkpoint_ticket,
+             std::uint64_t expected_bytes);
     Download(const Download&) = delete;
     Download& operator=(const Download&) = delete;
     ~Download() { --of_its_kind(); }

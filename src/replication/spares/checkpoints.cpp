@@ -30,7 +30,7 @@ void Checkpoints::sweep() {
         ask_at_ = {};
         return replica_.take_wanted_snapshot();
     }
-    if (fetched_ || lane_.now < ask_at_) return;
+    if (fetched_ || lane_.now < ask_at_ || !lane_.has_room_for_snapshot_of(replica_.shard())) return;
     // Under overload every checkpoint is late, and waking all the spares at once would make that much worse.
     if (tries_ >= most_tries && lane_.now < lane_.wake_for_snapshot_at) tries_ = most_tries - 1;
     if (tries_ < most_tries) return ask();
@@ -101,7 +101,12 @@ void Checkpoints::on(BoxId from, const peer::CheckpointTaken& taken) {
         note_disagreement(report, other);
         return decline(source);
     }
-    if (source.taken.is_source) download_.emplace(lane_, replica_.shard(), source.from, taken.ticket);
+    // It may be the other spare that has asked.
+    const ShardId shard = replica_.shard();
+    const bool is_of_use = replica_.saved().wanted() || lane_.store.is_worth_saving(shard);
+    if (!is_of_use || !lane_.has_room_for_snapshot_of(shard)) return decline(source);
+    if (source.taken.is_source)
+        download_.emplace(lane_, shard, source.from, taken.ticket, replica_.saved().base_bytes());
 }
 
 void Checkpoints::on(BoxId from, const peer::Chunk& chunk) {
