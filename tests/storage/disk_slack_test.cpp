@@ -58,7 +58,8 @@ protected:
             }
         }
         std::ranges::sort(writes);
-        return {writes[writes.size() * 99 / 100], static_cast<double>(bulk_bytes) / static_cast<double>(length.count())};
+        return {writes[writes.size() * 99 / 100],
+                static_cast<double>(bulk_bytes) / static_cast<double>(length.count())};
     }
 
     std::deque<Lane> lanes{25};

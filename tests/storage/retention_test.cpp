@@ -112,9 +112,9 @@ TEST_F(RetentionTest, TheJournalShrinksAgainOnceSnapshotsAreSmall) {
 
 TEST_F(RetentionTest, SnapshotsThatAreSlowToComeAreNotAskedForInBursts) {
     settle_with_large_snapshots();
-    writes_until_answer = 90;  // One falls due in every 20.
+    writes_until_answer = 90;  // At the pace for catching up, seven fall due meanwhile.
     for (int count = 0; count < 4; ++count) EXPECT_NEAR(run_lap(shards).asks, 80, 5);
-    EXPECT_LE(most_unanswered, 5);
+    EXPECT_LE(most_unanswered, 7);
 }
 
 TEST_F(RetentionTest, ASnapshotAtHandIsWorthSavingOnlyInTheSecondHalfOfItsShardsLap) {
@@ -131,7 +131,7 @@ TEST_F(RetentionTest, SavesThatOtherBoxesBringAboutAreChargedInFull) {
         retention.end_save(shard, retention.begin_save(shard, snapshot_bytes), position);
         ++saved;
     }
-    EXPECT_NEAR(run_lap(shards).asks, 20, 3);
+    EXPECT_LE(run_lap(shards).asks, 120 - 60);  // 120 are as large as what the journal has written.
 }
 
 TEST_F(RetentionTest, SnapshotsThatGaveWayClaimMoreAsTheJournalGrowsAndThenCatchUp) {
@@ -150,13 +150,15 @@ TEST_F(RetentionTest, SnapshotsThatGaveWayClaimMoreAsTheJournalGrowsAndThenCatch
 }
 
 TEST_F(RetentionTest, ADiskThatIsShortOfRoomKeepsASmallerJournalAndAtLastCeasesToGiveWay) {
-    constexpr std::uint64_t capacity = 1'000'000'000;
-    retention.note_space(capacity / 20, capacity);
+    retention.note_space(FreeSpace::tight);
     settle_with_large_snapshots();
     EXPECT_LE(run_lap(shards).most_segments, 70);  // With room it has 96.
+    retention.note_space(FreeSpace::scarce);
+    settle_with_large_snapshots();
+    EXPECT_LE(run_lap(shards).most_segments, 36);
     EXPECT_EQ(retention.least_share(), 0);
-    retention.note_space(capacity / 100, capacity);
-    EXPECT_EQ(retention.least_share(), 1);
+    retention.note_space(FreeSpace::nearly_gone);
+    EXPECT_EQ(retention.least_share(), 2);
 }
 
 TEST_F(RetentionTest, ALostRequestIsRepeated) {

@@ -223,11 +223,17 @@ private:
         const std::uint64_t wanted = std::min(retention_.lap_bytes() / segments_in_journal, counters().journal_bytes);
         keeper_.post([this, bytes = std::clamp(wanted, smallest_segment, largest_segment)] {
             completions_.post([this, next = segment_files_.prepare(bytes)](StoreListener&) { journal_.supply(next); });
-            std::error_code unknown;
-            completions_.post([this, space = std::filesystem::space(folder_.path, unknown)](StoreListener&) {
-                retention_.note_space(space.available, space.capacity);
-            });
+            completions_.post([this, space = free_space_of(folder_.path)](StoreListener&) { note_space(space); });
         });
+    }
+
+    void note_space(FreeSpace space) {
+        retention_.note_space(space);
+        if (space == FreeSpace::nearly_gone) forget_sorted_copy();
+    }
+
+    void forget_sorted_copy() {
+        if (surveyed_ && std::exchange(has_sorted_copy_, false)) reader_.post([this] { finder_.forget_sorted(); });
     }
 
     void deliver(StoreListener& listener) {
@@ -242,10 +248,7 @@ private:
         advance_copy();
         retire_segments();
         purge_.advance(surveyed_ && !copy_, segments_.begin()->first);
-        if (has_sorted_copy_ && surveyed_ && batches_in_flight_ == 0 && steady_now() >= sorted_until_) {
-            has_sorted_copy_ = false;
-            reader_.post([this] { finder_.forget_sorted(); });
-        }
+        if (has_sorted_copy_ && batches_in_flight_ == 0 && steady_now() >= sorted_until_) forget_sorted_copy();
     }
 
     // Until it ends, nobody knows which shards need the inherited segments, and they all stay.
@@ -288,7 +291,7 @@ private:
     }
 
     [[nodiscard]] std::uint64_t bytes_of_a_batch() const {
-        return has_sorted_copy_ ? most_bytes_in_batch : most_bytes_in_scan;
+        return has_sorted_copy_ && finder_.has_sorted_all() ? most_bytes_in_batch : most_bytes_in_scan;
     }
     [[nodiscard]] bool has_room_for_reads() const {
         return handed_out_.bytes_since(steady_now() - longest_wait_for_room) < most_bytes_handed_out;

@@ -6,6 +6,7 @@
 #include <future>
 #include <thread>
 
+#include "io/storage/free_space.hpp"
 #include "io/storage/pages.hpp"
 
 namespace tandem::storage {
@@ -51,8 +52,12 @@ SurveyedSegment EntryFinder::inherit_segment(Extent extent, const Selection& uns
     const Scan scan = scan_segment(folder_, extent, unsaved);
     auto& [highest, sorted] = inherited_.at(extent.serial);
     for (const auto& [shard, found] : scan.found) highest[shard] = found.highest;
+    // After a blackout, all the lanes that share the disk sort at once.
+    const bool may_fill_the_disk =
+        extent.bytes > 4 * transfer_bytes && free_space_of(folder_.path) >= FreeSpace::scarce;
+    if (!unsaved.with_entries || may_fill_the_disk) has_sorted_all_ = false;
     try {
-        if (unsaved.with_entries && !highest.empty()) sorted.emplace(folder_, scan.found);
+        if (has_sorted_all_ && !highest.empty()) sorted.emplace(folder_, scan.found);
     } catch (const std::system_error& error) {
         spdlog::warn("{}; the old journal is read the slow way", error.what());
     }

@@ -17,7 +17,7 @@
 
 namespace tandem::storage {
 
-// Every call but the constructor and `set_leisure` blocks.
+// Every call but the constructor, `set_leisure` and `has_sorted_all` blocks.
 class EntryFinder {
 public:
     EntryFinder(Folder folder, DiskSlack& slack) : folder_(std::move(folder)), slack_(slack) {
@@ -30,6 +30,8 @@ public:
     ByShard<Position> find(std::map<ShardId, Holdings>& holdings, std::span<const Extent> extents, Selection selection);
     // From any thread. It also affects the call of `find` that is under way.
     void set_leisure(bool at_leisure) { is_at_leisure_ = at_leisure; }
+    // From any thread. False if the disk had no room for that.
+    [[nodiscard]] bool has_sorted_all() const { return has_sorted_all_; }
     // No read will name that segment again.
     void forget(Serial segment) { inherited_.erase(segment); }
     // Further reads scan the segments themselves.
@@ -53,6 +55,7 @@ private:
     DiskSlack& slack_;
     std::map<Serial, Inherited> inherited_;
     std::atomic<bool> is_at_leisure_ = false;
+    std::atomic<bool> has_sorted_all_ = true;
     std::mutex resting_;
     // Several, so that the disk is never idle. They last, since each new thread may get another heap, whose top stays.
     std::array<os::Worker, 4> scanners_{os::Worker("scan"), os::Worker("scan"), os::Worker("scan"), os::Worker("scan")};

@@ -14,7 +14,8 @@ void Retention::begin_segment(Serial serial) {
 void Retention::note_written(std::uint64_t bytes) {
     now_ += static_cast<Clock>(bytes);
     asks_due_ += asks_per_byte_ * static_cast<double>(bytes);
-    if (is_in_debt()) asks_due_ = std::min(asks_due_, 1.0);
+    debt_ = std::max(debt_, 0.0) - share() * static_cast<double>(bytes);
+    if (debt_ > 0) asks_due_ = std::min(asks_due_, 1.0);
 }
 
 void Retention::inherit(const Survey& survey, const std::vector<SnapshotOutline>& snapshots) {
@@ -38,10 +39,11 @@ void Retention::inherit(const Survey& survey, const std::vector<SnapshotOutline>
     plan();
 }
 
-// Below zero, it gives back what was paid too much.
+// Below zero, it gives back what was paid too much. Saves that were not asked for also go on while no journal is
+// written, so they add only a bounded debt.
 void Retention::charge(Clock bytes) {
-    paid_at_ = std::max(paid_at_, now_ - usual_lap_ / 2) + (space_ == Space::ample ? 3 * bytes / 2 : bytes);
-    spaced_until_ = std::max(spaced_until_, now_) + bytes;
+    const Clock most = std::max(snapshot_bytes_of_a_lap_, target_) / 8 + std::abs(bytes);
+    debt_ = std::min(debt_ + static_cast<double>(bytes), std::max(debt_, static_cast<double>(most)));
 }
 
 Retention::Stamp Retention::begin_save(ShardId shard, std::uint64_t bytes) {
@@ -111,16 +113,19 @@ std::uint64_t Retention::lap_bytes() const {
     return static_cast<std::uint64_t>(std::max(target_, now_ - segments_.begin()->second.start));
 }
 
-double Retention::least_share() const {
-    const double overgrowth = static_cast<double>(lap_bytes()) / static_cast<double>(usual_lap_) - 1;
-    return std::max(overgrowth, space_ == Space::nearly_gone ? 1.0 : 0.0);
+double Retention::overgrowth() const {
+    const Clock usual = std::max(target_, 3 * snapshot_bytes_of_a_lap_ / 2);
+    return static_cast<double>(lap_bytes()) / static_cast<double>(usual) - 1;
 }
 
-// By the share of the whole disk too, since other lanes' journals grow on it as well.
-void Retention::note_space(std::uint64_t available, std::uint64_t capacity) {
-    const auto usual = static_cast<std::uint64_t>(usual_lap_);
-    space_ = available < std::max(capacity / 10, usual) ? Space::tight : Space::ample;
-    if (available < std::max(capacity / 50, usual / 2)) space_ = Space::nearly_gone;
+// The journal settles at the size of a lap's snapshots, divided by this.
+double Retention::share() const {
+    if (space_ >= FreeSpace::scarce) return 2;
+    return space_ == FreeSpace::tight || overgrowth() > 0 ? 1 : 2.0 / 3;
+}
+
+double Retention::least_share() const {
+    return std::max(overgrowth(), space_ == FreeSpace::nearly_gone ? share() : 0.0);
 }
 
 void Retention::estimate_sizes() {
@@ -139,12 +144,12 @@ void Retention::plan() {
     turns_.clear();
     asks_per_byte_ = 0;
     estimate_sizes();
-    Clock bytes_of_a_lap = 0;
+    snapshot_bytes_of_a_lap_ = 0;
     boost::unordered_flat_set<ShardId> seen;
     for (const auto& [serial, segment] : segments_) {
         for (const auto& [id, pin] : segment.pins) {
             if (!seen.insert(id).second) continue;
-            bytes_of_a_lap += expected_bytes(shards_[id]);
+            snapshot_bytes_of_a_lap_ += expected_bytes(shards_[id]);
             // A shard that has not answered is asked again, in case the request was lost or it runs again.
             const std::optional<Clock> asked = shards_[id].last_asked;
             if (!asked || now_ - *asked >= patience()) turns_.push_back({id, serial});
@@ -152,11 +157,10 @@ void Retention::plan() {
         const Clock slack = std::max(deadline_of(segment) - now_, target_ / 4 + 1);
         asks_per_byte_ = std::max(asks_per_byte_, static_cast<double>(turns_.size()) / static_cast<double>(slack));
     }
-    usual_lap_ = std::max(target_, 3 * bytes_of_a_lap / 2);
 }
 
 std::optional<ShardId> Retention::next_to_ask() {
-    while (asks_due_ >= 1 && !is_in_debt() && !turns_.empty()) {
+    while (asks_due_ >= 1 && debt_ <= 0 && !turns_.empty()) {
         const Turn turn = turns_.front();
         turns_.pop_front();
         Shard& shard = shards_[turn.shard];

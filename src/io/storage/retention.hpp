@@ -1,7 +1,7 @@
 // Knows which shards still need which journal segments, and keeps the journal near its target size by choosing when
 // each shard should give a snapshot: as late as possible, and at an even pace. No I/O. Its clock is bytes written.
 // Snapshots may write only two thirds as much as the journal does. Where they need more, the journal grows.
-// To make up for a time in which they gave way, or on a disk that is short of room, they may write as much as it does.
+// To make up for a time in which they gave way, or on a disk that is short of room, they may write more.
 #pragma once
 
 #include <algorithm>
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/fifo.hpp"
+#include "io/storage/free_space.hpp"
 #include "io/storage/scan.hpp"
 #include "io/storage/snapshot_files.hpp"
 
@@ -34,7 +35,7 @@ public:
     // What snapshots must be let write for each byte of the journal, however slow the disk is. It rises as the journal
     // outgrows its usual size, which so stays within about one and a half times that.
     [[nodiscard]] double least_share() const;
-    void note_space(std::uint64_t available, std::uint64_t capacity);
+    void note_space(FreeSpace space) { space_ = space; }
 
     // Entries go to this segment from now on.
     void begin_segment(Serial serial);
@@ -69,7 +70,6 @@ public:
 private:
     using Clock = std::int64_t;
 
-    enum class Space : std::uint8_t { ample, tight, nearly_gone };
     struct Pin {
         Position highest;
         Stamp touched = 0;
@@ -97,17 +97,19 @@ private:
     [[nodiscard]] Clock expected_bytes(const Shard& shard) const {
         return shard.last_bytes != 0 ? shard.last_bytes : mean_bytes_;
     }
-    [[nodiscard]] bool is_in_debt() const { return now_ < std::max(paid_at_, spaced_until_); }
+    // By what part of itself the journal exceeds the size that it has while the disk has time for the snapshots.
+    [[nodiscard]] double overgrowth() const;
+    // What snapshots may write for each byte of the journal.
+    [[nodiscard]] double share() const;
     void charge(Clock bytes);
     void estimate_sizes();
     void plan();
 
     const Clock target_;
-    Clock paid_at_ = 0;       // When the journal will have made up for the snapshots so far.
-    Clock spaced_until_ = 0;  // The same at the pace for catching up, for which nothing is saved up.
+    double debt_ = 0;  // Bytes of snapshots that the journal has yet to make up for.
     Clock mean_bytes_ = 0;
-    Clock usual_lap_ = target_;  // The journal's size while the disk has time for the snapshots.
-    Space space_ = Space::ample;
+    Clock snapshot_bytes_of_a_lap_ = 0;
+    FreeSpace space_ = FreeSpace::ample;
     Clock now_ = 0;
     Stamp stamp_ = 0;
     std::map<Serial, Segment> segments_;

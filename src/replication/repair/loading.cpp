@@ -1,5 +1,7 @@
 #include "replication/repair/loading.hpp"
 
+#include "base/rare.hpp"
+
 namespace tandem {
 namespace {
 
