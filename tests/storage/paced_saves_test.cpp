@@ -1,5 +1,4 @@
-#include <thread>
-
+#include "io/storage/disk_guest.hpp"
 #include "storage/store_fixture.hpp"
 
 namespace tandem::storage {
@@ -38,6 +37,18 @@ TEST_F(PacedSavesTest, AfterARestartSnapshotsAreReadOnlyAsFastAsTheLaneLetsGoOfT
     EXPECT_GE(steady_now() - began, std::chrono::seconds(2));  // By then the first count as stuck.
     reads.clear();
     await(shards - 1);
+}
+
+TEST(DiskGuest, ItsProbesLeaveNoFileAndNeedNoFolder) {
+    const support::TempFolder temp;
+    for (const std::filesystem::path& folder : {temp.path(), temp.path() / "missing"}) {
+        DiskGuest guest(folder);
+        for (int piece = 0; piece < 80; ++piece) {
+            guest.await_turn(std::uint64_t{1} << 20U);
+            std::this_thread::sleep_for(std::chrono::milliseconds(2));
+        }
+        EXPECT_TRUE(is_empty(temp.path()));
+    }
 }
 
 }  // namespace

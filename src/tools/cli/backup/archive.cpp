@@ -231,6 +231,7 @@ void ShardWriter::add(ByteView item) {
 void ShardWriter::flush() {
     if (unwritten_.empty()) return;
     if (!file_) file_.emplace(archive_.pack_file(pack_), O_WRONLY | O_CREAT | O_EXCL);
+    archive_.disk_.await_turn(unwritten_.size());
     file_->write_at(written_, unwritten_.view());
     file_->write_back(written_, unwritten_.size());
     written_ += unwritten_.size();

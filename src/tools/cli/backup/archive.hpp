@@ -17,6 +17,7 @@
 #include "base/os/file.hpp"
 #include "base/running_hash.hpp"
 #include "base/wire.hpp"
+#include "io/storage/disk_guest.hpp"
 #include "tools/cli/backup/cut.hpp"
 
 namespace tandem::cli {
@@ -79,6 +80,7 @@ private:
     [[noreturn]] void fail(const std::filesystem::path& file) const;
 
     std::filesystem::path folder_;
+    mutable storage::DiskGuest disk_{folder_};
 };
 
 // Stores one shard's stream, and writes only the items that `earlier` lacks.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/os/file.hpp"
+#include "io/storage/disk_guest.hpp"
 
 namespace tandem::cli {
 namespace {
@@ -21,6 +22,7 @@ public:
 
     void put(const std::string& key, ByteView bytes) override {
         os::create_folder((folder_ / key).parent_path());
+        disk_.await_turn(bytes.size());
         os::replace_file(folder_ / key, bytes);
     }
 
@@ -52,6 +54,7 @@ public:
 
 private:
     fs::path folder_;
+    storage::DiskGuest disk_{folder_};
 };
 
 }  // namespace
