@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "io/storage/free_space.hpp"
 #include "io/storage/pages.hpp"
 
 namespace tandem::storage {
@@ -13,6 +14,8 @@ namespace fs = std::filesystem;
 
 constexpr std::ptrdiff_t most_spares_of_a_kind = 4;
 constexpr std::uint64_t free_bytes_for_each_kept = 10;
+// Where many lanes share a disk, a tenth for each would leave their journals no room to grow in a slow spell.
+constexpr std::uint64_t most_bytes_where_room_is_scarce = std::uint64_t{64} << 20U;
 // While the past grows the journal gets new files, which sync more slowly than those that are used again. So under a
 // lasting load only a few of its files are new.
 constexpr std::uint64_t burst_bytes = std::uint64_t{256} << 20U;
@@ -83,6 +86,8 @@ std::uint64_t PastFiles::room(WallTime now) {
     grown_to_ += growth_per_microsecond * static_cast<std::uint64_t>(passed.count());
     std::error_code unknown;
     const std::uint64_t free = fs::space(folder_.path, unknown).available;
+    if (free_space_of(folder_.path) >= FreeSpace::scarce)
+        grown_to_ = std::min(grown_to_, most_bytes_where_room_is_scarce);
     return std::min({bounds_.bytes, grown_to_, free / free_bytes_for_each_kept});
 }
 
