@@ -151,6 +151,30 @@ TEST_F(ColdShard, LosesItsOldRepliesAFewWithEachEntry) {
     EXPECT_EQ(with_replies(), 0);
 }
 
+TEST_F(ColdShard, KeepsEndedProcessesOnDiskUntilTheirRecordsExpire) {
+    for (const std::string& name : names) run(name, {{emit, 1, std::string(ballast, 'x')}, {exit}});
+    EXPECT_LT(memory().resident(), budget + budget / 10);
+    file->reads = 0;
+    pass(runtime::limits::output_age - 10s, 1s);
+    EXPECT_EQ(file->reads, 0);
+    for (int round = 0; round < 7; ++round) {
+        pass(10s, 1s);
+        expect_copies_alike();
+    }
+    EXPECT_EQ(cold.parent.last_records.size(), count);
+}
+
+TEST_F(ColdShard, LetsAProcessRestThatWasOncePaced) {
+    for (const std::string& name : names) {
+        run(name, {{grow, ballast}});
+        log(event::Note{wire::encode(runtime::NoteKind::pace) + wire::encode(runtime::Pace{name, 5})});
+    }
+    pass(1s, 100ms);
+    ASSERT_EQ(count_of([](const runtime::Process& process) { return process.ties != nullptr; }), count);
+    EXPECT_LT(memory().resident(), budget + budget / 10);
+    expect_copies_alike();
+}
+
 using ColdStory = Story;
 
 TEST_F(ColdStory, AnErasedProcessLeavesNothingInTheFile) {

@@ -64,11 +64,10 @@ void expire(ShardState& shard, const Process& process) {
     if (!process.is_alive()) expire_ended_output(shard, process, retention);
 }
 
-// Of a process at rest. Its mark went by the retention of the module that ran when it last had an event.
+// Of a process at rest. Its mark went by the retention of the module that ran then.
 bool may_have_expired(const ShardState& shard, std::size_t place) {
-    const ProcessType* const type = shard.processes.habit_at(place).type;
     return shard.processes.sweep_mark_at(place).is_due(shard.served()) ||
-           (type != nullptr && type->program != shard.program);
+           shard.processes.habit_at(place).program != shard.program;
 }
 
 void sweep_process(Turn& turn, std::size_t place) {

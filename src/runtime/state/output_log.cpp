@@ -90,10 +90,13 @@ bool OutputLog::has_expired(WallTime now, const Retention& retention) const {
     return has_expiring(retention) && now - blocks_[0].last_written > retention.age;
 }
 
-WallTime OutputLog::next_expiry(const Retention& retention) const {
+WallTime OutputLog::next_expiry(const Retention& retention, bool has_ended) const {
     constexpr Duration far_enough = std::chrono::hours(1000);  // An age may be too long to add.
     if (records_.size() > limits::output_bytes) return {};
-    return has_expiring(retention) ? blocks_[0].last_written + std::min(retention.age, far_enough) : WallTime::max();
+    const Duration age = std::min(retention.age, far_enough);
+    if (has_expiring(retention)) return blocks_[0].last_written + age;
+    if (!has_ended || retention.records > limits::output_records) return WallTime::max();
+    return blocks_.empty() ? WallTime{} : blocks_[blocks_.size() - 1].last_written + age;
 }
 
 // Of the first block.

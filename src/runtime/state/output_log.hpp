@@ -61,8 +61,8 @@ public:
         if (retention.keeps_few()) return kept() > retention.records;
         return blocks_.size() > 1 && latest_ + 1 - blocks_[1].first >= retention.records;
     }
-    // Before this time, `trim` drops nothing.
-    [[nodiscard]] WallTime next_expiry(const Retention& retention) const;
+    // Before this time, `trim` drops nothing. Nor are all the records too old, which counts if the process `has_ended`.
+    [[nodiscard]] WallTime next_expiry(const Retention& retention, bool has_ended = false) const;
     [[nodiscard]] std::size_t bytes() const { return records_.size(); }
     // As many of the records that follow `after` as fit in one answer. `id_offset` is that of the next record.
     [[nodiscard]] answer::Subscribed read(RecordNumber after, IdOffset id_offset) const;

@@ -22,10 +22,6 @@ bool is_out_of_memory(const RecordStore& store) {
     return store.memory().awake + std::min(store.memory().directory, store.budget() / 2) >= store.budget();
 }
 
-std::size_t state_bytes_of(const Process& process) {
-    return std::max<std::size_t>(process.audited_size, process.instance.last_saved_size());
-}
-
 // What resting and waking would copy.
 std::size_t contents_of(const Process& process) {
     constexpr std::size_t each_further = 128;
@@ -33,8 +29,8 @@ std::size_t contents_of(const Process& process) {
     const Ties* const ties = process.ties.get();
     const std::size_t tied =
         ties == nullptr ? 0 : ties->watchers.size() + ties->watching.size() + ties->log.lines.size();
-    return state_bytes_of(process) + (process.output ? process.output->log.bytes() : 0) + process.producers.bytes() +
-           each_further * (timers - std::min(timers, TimerSet::held_inline) + tied);
+    return process.instance.last_saved_size() + (process.output ? process.output->log.bytes() : 0) +
+           process.producers.bytes() + each_further * (timers - std::min(timers, TimerSet::held_inline) + tied);
 }
 
 std::uint32_t memory_of(const Process& process) {
@@ -49,10 +45,12 @@ std::uint32_t memory_of(const Process& process) {
 
 // Other tables point to the rest, or count on finding them awake.
 bool can_rest(const ShardState& shard, const Process& process) {
-    if (process.cannot_rest || process.pressed || (process.ties && !process.ties->is_still())) return false;
+    if (process.cannot_rest || process.pressed ||
+        (process.ties && (!process.ties->is_still() || process.ties->empty())))
+        return false;
     if (process.output && (!process.output->subscribers.empty() || process.latest_record() == 0)) return false;
-    if (!process.instance) return !process.output && !process.ties && !process.producers.empty();
-    if (shard.in_format_2 && (process.timers || process.ties)) return false;
+    if (shard.in_format_2 && (process.timers || process.ties || process.output)) return false;
+    if (!process.instance) return process.output || process.ties || !process.producers.empty();
     const ProcessType& type = process.instance.type();
     // Each rest would leak, or stop the node again.
     return !type.chores->distrusts(type.destroying()) && !type.chores->distrusts(type.saving(process.name));
@@ -65,13 +63,13 @@ bool Residency::should_rest(const Process& process, bool is_quiet, const RecordS
     constexpr std::size_t small_state = 512;
     if (is_out_of_memory(store) || (is_quiet && is_short_of_memory(store)))
         return contents_of(process) < RestingRecords::largest_record;
-    return is_quiet && shard_.processes.size() >= fewest_worth_it && state_bytes_of(process) < small_state &&
+    return is_quiet && shard_.processes.size() >= fewest_worth_it && process.instance.last_saved_size() < small_state &&
            contents_of(process) < 2 * small_state;
 }
 
 bool Residency::rest(Process& process, RecordStore& store) {
     ProcessTable& table = shard_.processes;
-    const std::optional<RestingRecords::Packed> packed = table.records_.pack(process, store);
+    const std::optional<RestingRecords::Packed> packed = table.records_.pack(process, shard_.program, store);
     process.cannot_rest = !packed;
     if (!packed) return false;
     const std::size_t place = process.place;

@@ -38,9 +38,9 @@ void RestingRecords::recount(RecordStore& store, std::uint64_t awake_bytes, std:
     (store_ = &store)->recount(counted_, awake_bytes, directory_bytes);
 }
 
-HabitNumber RestingRecords::habit_of(const Process& process) {
+HabitNumber RestingRecords::habit_of(const Process& process, const Program* program) {
     constexpr std::size_t most_with_producers = 200;  // Every process may have a producer of its own.
-    const Habit vague{process.instance ? &process.instance.type() : nullptr,
+    const Habit vague{process.instance ? &process.instance.type() : nullptr, program,
                       process.instance ? process.tally : std::uint16_t{0}, !process.producers.empty()};
     Habit habit = vague;
     if (process.producers.size() == 1) {
@@ -57,7 +57,8 @@ HabitNumber RestingRecords::habit_of(const Process& process) {
     return static_cast<HabitNumber>(found - habits_.begin());
 }
 
-std::optional<RestingRecords::Packed> RestingRecords::pack(const Process& process, RecordStore& store) {
+std::optional<RestingRecords::Packed> RestingRecords::pack(const Process& process, const Program* program,
+                                                           RecordStore& store) {
     if (habits_.size() > std::numeric_limits<HabitNumber>::max()) return std::nullopt;
     store_ = &store;
     bool is_loadable = true;
@@ -65,7 +66,7 @@ std::optional<RestingRecords::Packed> RestingRecords::pack(const Process& proces
     put_module_place(scratch_, runtime::write_body(process, 0, scratch_, &is_loadable));
     std::optional<Packed> packed;
     if (is_loadable && scratch_.size() <= largest_record)
-        packed = {store.add(open_, scratch_.view()), habit_of(process)};
+        packed = {store.add(open_, scratch_.view()), habit_of(process, program)};
     if (scratch_.capacity() > 64 * limits::kib) scratch_ = Buffer();  // Each of a node's many shards has one.
     return packed;
 }

@@ -11,7 +11,8 @@ namespace tandem::runtime {
 
 // What is known of a process at rest without reading its record. Many share one.
 struct Habit {
-    const ProcessType* type = nullptr;  // Null once the process has ended, and only its producers are left.
+    const ProcessType* type = nullptr;  // Null unless it is running.
+    const Program* program = nullptr;   // The shard's, when it came to rest.
     std::uint16_t tally = 0;
     bool has_other_producers = false;  // Only the record tells which.
     std::optional<ProducerId> only_producer;
@@ -42,7 +43,7 @@ public:
     [[nodiscard]] const Habit& habit(HabitNumber number) const { return habits_[number]; }
 
     // Empty if the state has grown too large, or might not load again.
-    std::optional<Packed> pack(const Process& process, RecordStore& store);
+    std::optional<Packed> pack(const Process& process, const Program* program, RecordStore& store);
     // Fills in all but the name and the place, and calls no user code. The state stands for bytes in `body`.
     void unpack(Packed packed, Process& process, Buffer& body) const;
     // As write_body, for the process that was packed.
@@ -62,7 +63,7 @@ public:
     void swap(RestingRecords& other) noexcept;
 
 private:
-    HabitNumber habit_of(const Process& process);
+    HabitNumber habit_of(const Process& process, const Program* program);
 
     RecordStore* store_ = nullptr;
     RecordStore::RunNumber open_ = 0;

@@ -159,11 +159,12 @@ struct ShardState {
         const ProcessType* const type = type_of(process);
         return type == nullptr ? Retention{} : type->retention;
     }
-    // Before this served time, no sweep takes a reply or a record from the process while it runs.
+    // Before this served time, no sweep changes a process that can rest.
     [[nodiscard]] WallTime next_expiry_of(const Process& process) const {
+        if (!process.instance && process.has_log()) return {};  // Its lines age by another clock.
         const WallTime of_replies = process.producers.next_expiry();
         if (!process.output) return of_replies;
-        return std::min(of_replies, process.output->log.next_expiry(retention_of(process.name)));
+        return std::min(of_replies, process.output->log.next_expiry(retention_of(process.name), !process.instance));
     }
 };
 

@@ -132,12 +132,15 @@ struct Ties {
                    : std::visit([](const auto& letter) { return weight_of(letter); }, unsent.front().letter());
     }
 
-    // Nothing here changes until the process has an event.
-    [[nodiscard]] bool is_still() const {
-        return !parked && !is_held_back() && mail.empty() && unsent.empty() && !draining && debt == Debt{} &&
-               holds.empty() && feeders.empty() && told_of.empty() && claims.empty();
+    [[nodiscard]] bool has_nothing_pending() const {
+        return !parked && !on_trial && mail.empty() && unsent.empty() && !draining && debt == Debt{} && holds.empty() &&
+               feeders.empty() && told_of.empty() && claims.empty();
     }
-    [[nodiscard]] bool empty() const { return is_still() && watchers.empty() && watching.empty() && log.lines.empty(); }
+    // Nothing here changes until the process has an event.
+    [[nodiscard]] bool is_still() const { return has_nothing_pending() && !has_backlog() && signal == Signal{}; }
+    [[nodiscard]] bool empty() const {
+        return has_nothing_pending() && slice == 0 && watchers.empty() && watching.empty() && log.lines.empty();
+    }
 };
 
 }  // namespace tandem::runtime
