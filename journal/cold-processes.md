@@ -68,6 +68,7 @@ Its audit made three million reads in 30 s, and this kind of disk gives 90,000 a
 - **On a machine with no free core, cold runs waited 6 to 8 s** where warm ones waited 0.2 s. Samples of the nodes showed seven times as long waiting for a core as for the disk, and each read gives up the core. The quiet machine did not show it.
 - **Freeing disk blocks can wait for the disk.** Nodes were seen in discards. So freed pages are now wiped only for an erasure or a dropped shard, and one at a time.
 - **A snapshot in the order of places reads every cold record singly.** It now takes them in the order in which they lie. Eleven tests then failed, because they compared snapshots' bytes. The rig sorts the records first.
+- **Two kinds of process were thought too rare to need rest:** one that has ended and still has its records, and one that was once paced. A test by someone else showed a mass exit pulling 207 MiB into a budget of 20, and one burst of inputs pinning a process for good. Both now rest.
 
 ## Left
 

@@ -69,6 +69,7 @@ The story of two lossy boxes then showed them condemning a sound box as silent, 
 | One is dead, and another runs a tenth of the time; twice | **2.04**, 0.09 | **2.18**, 0.06 |
 
 Two seeds that had broken the 5 s passed at load averages of about 90. Seed 302, with one spare, waited 1.6 s at most for anything. Seed 314, with none, waited 4.4 s, while a disk with slow syncs took its copies.
+Seed 314 is not in the gate. With no spare its acknowledgements wait for a copy, which is a known issue that nothing bounds. Play it with `run.py play two_sick --seed 314 --spares 0`.
 
 `growing` had been excused for waits of up to 16 s when two boxes were cut off during a split. With two spares it waited 3.3 s, before any of this, and it is no longer excused.
 

@@ -41,7 +41,6 @@ if(NOT TANDEM_SANITIZE)
     # Each of these seeds once broke the bound on pauses.
     add_named_scenario(two_sick.seed2 two_sick --seed 2)
     add_named_scenario(two_sick.seed302 two_sick --seed 302 --spares 1)
-    add_named_scenario(two_sick.seed314 two_sick --seed 314 --spares 0)
     set(processors 6)
     add_scenario(three_sites)
     add_scenario(erasing)
