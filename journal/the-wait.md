@@ -59,9 +59,25 @@ The second machine was calm. Each row takes one thing from the final design, or 
 | **A last call.** A lane whose commits are late holds its packets for a sixteenth of the beat | The end of the beat had 0.6 ms to spare | About 1 ms on both shapes, which is inside the noise |
 | **A gateway rests** from the release until the answer step, unless its lane wakes it. It does not rest within 100 ms of a new connection or a large transfer | Inputs would only wait for the release | 0.25 core. On five boxes nothing |
 
+## Together
+
+On a third machine, 1e7de4e and 57868fa ran in turn three times. They differ by these changes, the cures for two stalls, and checksums that use the processor's widest vectors. The checksums took 0.15 core before, and were not timed alone.
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| `--full --fault kill --seconds 8` | p50, ms | 52, 48, 51 | 37, 35, 37 |
+| | p99, ms | 82, 76, 102 | 70, 68, 65 |
+| | Longest wait, ms | 195, 153, 165 | 139, 138, 145 |
+| | Cores | 13.6, 12.6, 12.6 | **13.9, 13.4, 13.9** |
+| `--load hot --rate 800000 --boxes 12 --nodes 8 --seconds 4` | p50, ms | 32, 32, 36 | 30, 29, 29 |
+| | Cores | 5.5, 5.7, 5.6 | 6.2, 5.2, 5.0 |
+| Six boxes at 250,000 a second with a pause of 3 s, once | p50; longest wait, ms; cores | 18; 85; 2.5 | 18; 93; 2.6 |
+
+A cluster whose commits already fitted its shortest beat gains nothing, as the last row shows. Large messages, HTTP inputs and loads of timers have no figures.
+
 ## The price
 
-A shorter beat has more packets, syncs and wake-ups. At full size the other changes about pay for that. On five boxes they do not, and the choice is plain:
+A shorter beat has more packets, syncs and wake-ups. At full size that leaves 2 to 10% more cores, after what the other changes save. On five boxes the choice is plain:
 
 | `--full --boxes 5 --nodes 4 --state-bytes 1024` | Beat, ms | Late, % | p50, ms | p99, ms | Cores |
 |---|---|---|---|---|---|
