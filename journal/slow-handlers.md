@@ -32,6 +32,7 @@ Until now only a handler that is not deterministic could make two copies' transc
 
 A backup that had run ahead took over while the transcript of that entry was logged but not committed. It logged its own transcripts of the later entries, which came from a state that the log did not lead to.
 It was then loaded again, and adopted those records. A new primary now logs nothing from its node until what it ran ahead has been compared. The same 600 seeds then passed, and one seed in 16 keeps that clock.
+Two of 1,500 new seeds then showed such a primary raising a false alert that its copy differed. It is now simply loaded again.
 
 By reasoning, a Park could also have named an innocent event, since it counts steps and a second run may stop elsewhere. So a process that has overrun gets no more mail in that entry.
 

@@ -51,7 +51,7 @@ Two seeds showed a primary whose stuck disk was excused, because it was taking a
 | Tried | What happened |
 |---|---|
 | Padding every heartbeat from the first loss on | That is 100 kB a second, which stalled a narrow link and had its box taken down. Padding now goes every 125 ms |
-| Letting in any box that has passed its trial for 0.5 s | Two lossy boxes took turns, with 22 failovers where a story allows 4. A box that several links have told against now stays out |
+| Letting in any box that has passed its trial for 0.5 s | Two lossy boxes took turns, with 22 failovers where a story allows 4. A box that several links have told against must now reach all, and have shown no losses for 2 s. Keeping it out regardless stopped a cluster for 8 s when a cut moved between sites |
 | Handing over from every silent node | A box whose nodes were all late shed its shards and no longer held inputs back. That is overload, and is left to its own rules |
 | Handing over only to a backup that has been steady for a second | After a death none has, so a stuck node still cost 1 s. Any backup that is ahead now does after 0.5 s |
 
@@ -71,7 +71,7 @@ The story of two lossy boxes then showed them condemning a sound box as silent, 
 Two seeds that had broken the 5 s passed at load averages of about 90. Seed 302, with one spare, waited 1.6 s at most for anything. Seed 314, with none, waited 4.4 s, while a disk with slow syncs took its copies.
 Seed 314 is not in the gate. With no spare its acknowledgements wait for a copy, which is a known issue that nothing bounds. Play it with `run.py play two_sick --seed 314 --spares 0`.
 
-`growing` had been excused for waits of up to 16 s when two boxes were cut off during a split. With two spares it waited 3.3 s, before any of this, and it is no longer excused.
+`growing` had been excused for waits of up to 16 s when two boxes were cut off during a split. With two spares it waited 3.3 s before this change and 1.4 s after it, in one run each. It is no longer excused.
 
 **The storms.** Four of six [earlier storms](checking-spares-and-splits.md) had waited 6.5 to 8.7 s. That did not come again at load averages of 70 to 120. Four storms with splits waited 1.1 to 1.5 s, and two on the program from before this change 1.5 and 2.3 s.
 In these the clients' own loop stalled for 0.7 s at most, where it had then stalled for most of each long wait. That points to the clients' starved process, and still does not prove it.

@@ -354,10 +354,11 @@ void Diagnosis::let_in_for_stuck_shards(const Map& map, std::vector<Condition>& 
     for (const ShardId shard : stuck_shards()) {
         for (const BoxId box : map.shards[shard].former) {
             const Witness& witness = witnesses_[box];
-            // Several links have told against it, and two such boxes would only take each other's place.
-            if (map.boxes[box].fault == BoxFault::unreachable && !witness.other_end) continue;
-            if (witness.is_down && now - std::max(witness.failed_trial, witness.taken_down) >= 2 * tuning_.report)
-                conditions[box].is_let_in = true;
+            // If several links told against it, they must work for long, or two lossy boxes would take turns.
+            const bool is_proved = map.boxes[box].fault == BoxFault::unreachable && !witness.other_end;
+            const Duration passed_for = now - std::max(witness.failed_trial, witness.taken_down);
+            if (is_proved && (!witness.report.ready || passed_for < stalls_remembered)) continue;
+            if (witness.is_down && passed_for >= 2 * tuning_.report) conditions[box].is_let_in = true;
         }
     }
 }
@@ -373,7 +374,8 @@ void Diagnosis::try_exchange(const Map& map, std::vector<Condition>& conditions,
         if (conditions[box].fault != BoxFault::none) continue;
         if (listed.serves()) serving.insert(box == unmended.culprit ? serving.begin() : serving.end(), box);
         // One that misses a box only now and then loses packets, and is no cure.
-        const bool is_cut_off = now - std::max(witnesses_[box].was_ready, witnesses_[box].seemed_lossy) >= stalls_remembered;
+        const bool is_cut_off =
+            now - std::max(witnesses_[box].was_ready, witnesses_[box].seemed_lossy) >= stalls_remembered;
         if (listed.state == BoxState::down && listed.fault == BoxFault::unreachable && report != nullptr &&
             is_cut_off && !report->accused.empty() && report->in_touch && own_stall(*report) < stall_limit_)
             kept_out.push_back({box, report->accused});

@@ -298,6 +298,8 @@ void Replica::on(const from_node::Faulted& faulted) {
 }
 
 void Replica::on(const from_node::Differs& differs) {
+    // It may only have run ahead of the transcripts. A real difference shows again once it has followed them.
+    if (differs.difference && ahead_ && transcripts_.is_in_doubt()) return reload();
     difference_ = differs.difference;
     saved_.set_trusted(!difference_);
     if (!difference_) agreed_at_ = differs.index;
