@@ -408,6 +408,11 @@ Surroundings Control::Plane::surroundings(Instant moment) {
 
 ClusterView Control::Plane::view() {
     const Instant moment = steady_now();
+    // It may hear of most boxes through others, but it cannot ask them, and would take their shards for stopped.
+    const MapPtr& map = agent_.newest();
+    const bool is_out_for_its_links = map && config_.self < map->boxes.size() &&
+                                      map->boxes[config_.self].state == BoxState::down &&
+                                      map->boxes[config_.self].fault == BoxFault::unreachable;
     ClusterView view{.self = config_.self,
                      .keys = hash_of_keys(config_.keys),
                      .now = now(),
@@ -415,7 +420,7 @@ ClusterView Control::Plane::view() {
                      .founded = agent_.newest() != nullptr,
                      .has_run_before = store_.seats().has_run_before(moment),
                      .mark = found_mark_,
-                     .in_touch = agent_.in_touch(moment) && !began_again_,
+                     .in_touch = agent_.in_touch(moment) && !began_again_ && !is_out_for_its_links,
                      .coordinator = agent_.coordinator(),
                      .roster = store_.seats().roster(),
                      .quorum = store_.seats().has_quorum(moment),

@@ -107,6 +107,10 @@ def three_sites(stage: Stage) -> None:
     with stage.network.dropping(both_ways([box.index for box in lost], [box.index for box in other])):
         stage.note(f"cut {faults.names(*lost)} off from {faults.names(*other)}")
         time.sleep(LONG_ENOUGH)
+        for box in stage.boxes:
+            status = stage.ask_box(box, "/v1/status")
+            stage.expect(not (status and status["in_touch"] and status["shards"]["stopped"]),
+                         f"{box.name} says that it is in touch and that shards are stopped")
     await_margin()
     faults.isolate(stage, *third, seconds=LONG_ENOUGH)
 

@@ -99,6 +99,32 @@ TEST_P(Sites, ACutBetweenTwoTakesOneOfThemOutUntilItHeals) {
 
 INSTANTIATE_TEST_SUITE_P(Boxes, Sites, testing::Values(5, 9, 24), testing::PrintToStringParamName());
 
+TEST(ACutBetweenSites, ThatMovesLetsTheSiteOnProbationBackIn) {
+    Story story(in_three_sites(6, 1), {.cells = 40, .gap = 20ms});
+    Cluster& cluster = story.cluster;
+    const auto cut_between = [&](BoxId one, BoxId other) {
+        cluster.network().heal_all();
+        for (const BoxId from : boxes_of_site(story, one)) {
+            for (const BoxId to : boxes_of_site(story, other)) {
+                cluster.network().cut(from, to);
+                cluster.network().cut(to, from);
+            }
+        }
+    };
+    start_site_load(story);
+    for (int failure = 0; failure < 4; ++failure) {
+        cluster.network().heal_all();
+        ASSERT_TRUE(cluster.run_until([&] { return boxes_serving(story) == 6 && cluster.at_rest(); }));
+        cut_between(0, 1);
+        cluster.run_for(1500ms);
+    }
+    const BoxId still_in = cluster.map().boxes[boxes_of_site(story, 0).front()].serves() ? 0 : 1;
+    cut_between(still_in, 2);
+    cluster.run_for(10s);
+    cluster.end_faults();
+    EXPECT_LT(story.finish(), 3s);
+}
+
 TEST(ALostSite, LeavesNoThirdMemberInAnotherAndGetsItsOwnBackWithAnyDisks) {
     for (BoxId seed = 0; seed < 3; ++seed) {
         SCOPED_TRACE(seed);

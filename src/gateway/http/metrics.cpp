@@ -93,7 +93,7 @@ struct Metric {
 
 constexpr auto cluster_metrics = std::to_array<Metric>({
     {"healthy", "/healthy", "1 if every shard answers and has three complete copies, and etcd has its seats."},
-    {"in_touch", "/in_touch", "1 if the scraped box hears a majority of boxes."},
+    {"in_touch", "/in_touch", "1 if the scraped box hears a majority of boxes, and is not down as unreachable."},
     {"boxes_can_lose", "/can_lose", "How many more boxes may fail at once with no loss and no operator."},
     {"longest_wait_seconds", "/longest_wait_ms", "The longest that a request or a commit is being kept waiting."},
     {"map_version", "/map_version", "The version of the scraped box's map."},
