@@ -63,7 +63,7 @@ TEST_F(AdmissionTest, InputsWaitForALateNodeGatewayByGatewayAndALightOnePassesTh
 }
 
 TEST_F(AdmissionTest, ABacklogFarBeyondItsCreditGoesBackToItsGateway) {
-    shard.boxes[0].node_stuck = true;
+    for (stepped::Box& box : shard.boxes) box.node_stuck = true;  // Or a backup would be handed the shard.
     send(allowance + 5000, "a");
     shard.run(300);
     EXPECT_THAT(heard<peer::Busy>(), IsEmpty()) << "a short stall has nothing sent twice";
@@ -71,7 +71,7 @@ TEST_F(AdmissionTest, ABacklogFarBeyondItsCreditGoesBackToItsGateway) {
     EXPECT_EQ(heard<peer::Busy>().size(), 5000);
 
     send(1, "b");
-    shard.boxes[0].node_stuck = false;
+    for (stepped::Box& box : shard.boxes) box.node_stuck = false;
     shard.run(100);
     EXPECT_EQ(run_so_far(), std::string(allowance, 'a') + "b");
 }
