@@ -53,7 +53,7 @@ The machine's 32 cores were shared with builds and other clusters, at a load of 
 | 12,000 processes at 20,000 a second for 15 s, three runs each in turn. Longest waits without a backup | 158, 115 and 128 ms |
 | With one that follows | 310, 92 and 172 ms |
 
-SeaweedFS holds up writes for its first 15 s. Four of its settings did not change that, so the test of the 10 s takes a single backup first.
+SeaweedFS holds up writes for its first 15 s. Several of its settings did not change that, so the test of the 10 s takes a single backup first.
 
 ## Not solved
 
