@@ -46,8 +46,6 @@ if(NOT TANDEM_SANITIZE)
     add_scenario(erasing)
     add_scenario(overload)
     add_scenario(growing)
-    # It counts as skipped if it fails by its known issue alone, which is a long wait and never a wrong answer.
-    set_tests_properties(faults.growing PROPERTIES SKIP_RETURN_CODE 77)
     if(EXISTS ${PROJECT_SOURCE_DIR}/.git)
         file(STRINGS ../upgrade/previous commit LIMIT_COUNT 1)
         add_scenario(upgrading --previous ${PROJECT_SOURCE_DIR}/build-previous/${commit}/tandem)
