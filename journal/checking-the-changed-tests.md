@@ -97,3 +97,52 @@ in the simulator and the unit tests. The scenarios of `tests/faults` and the tes
 | Answers wait for empty transcripts too; the pace's release step; the deployer's first pass | They follow the new rules, and are as exact |
 | The load balancer checks `/v1/ready` | The faults are the same. `/v1/ping` keeps its own test |
 | The runtime's rig finishes a load before it goes on | A load now comes in pieces. No assertion changed |
+
+# Checking the tests that changed with sites, sick boxes and cold processes
+
+An independent review read every change to an existing test, checker, nemesis, model or gate script from `2d882ee` to `9994780`.
+It ran the gate's seeds, some of the new stories and the tests named below with figures. The scenarios of `tests/faults`, the model and the tests of real clusters were read, and not run.
+
+**In short.** The 5 s and the checks of a right answer with up to two bad disks are as strict as before. One narrowing of the seeds hid a fault of the product, and is undone.
+
+## Made strict again
+
+| Test | What had been lost | Now |
+|---|---|---|
+| The simulator's far zone | After seed 37000692 failed, no seed combined it with a short `probe_after`. That hid a fault: [a far box never got its shards back](simulator.md#with-sites) | The exclusion is gone. That seed and the first 1,200 pass, and the gate runs it |
+
+## Looser, or narrower
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Distances between zones | After seed 836 failed, no seed combines them with windows of 750 bytes | The combination was put back for a trial. Of 1,824 seeds only 836 failed, by a wait of 9.7 s and no wrong answer. In the part of its trace that was read, both shards commit with full windows, after an outage of 13 s. That is overload of a shrunken window, so the exclusion stays |
+| `Cluster::at_rest` | While a box is down, it demands at most two members in each zone | [The manual](../docs/sites.md#what-happens) says that no site takes a third. The allowance holds when any one box is down, and not only a whole zone. `ALostSite.LeavesNoThirdMember...` demands exactly four members, and the old ones afterwards |
+| The rule for holes | A claim no longer stops at every hole | One case of three bad disks is [no longer noticed](bugs/hole-among-uncommitted-entries.md). It is beyond the promise, and the manual states it |
+| `recover` in the seeds | The nemesis no longer runs it | Stricter, since the cluster must now heal alone. But only stories and `faults.recover` try it, so it meets no random faults |
+| `Resting.OnlyASmallProcessWithNothingElseRests` | Deleted with its rule | `ColdShard` tests the new rule, and the rig's backup has no memory in any story |
+
+## As strict, or stricter
+
+| Change | Why |
+|---|---|
+| `black_out` in `lane_test.cpp` clears `complete` | `ShardPlanner::mend` does the same for every restarted box, so the old rig made a map that no cluster has. The stories in `old_disks_test.cpp` show both outcomes with the real coordinator |
+| `check_splice` in the model | With no damaged disk it is the old assertion. With some, it still demands every commit. It cannot show that the count of three is right, which only stories and unit tests do |
+| `Isolation.ATickFiresTheTimersOfABoundedNumberOfProcesses` | Its upper bound fell from 2,048 to 1,280. Its lower bound follows the new first share of 256, and `Storms` demands 1,000 a Tick once the pace has risen |
+| The rig sorts a snapshot's processes | It sorts by place, and still compares every byte of the head and of each record. It also refuses a place that comes twice |
+| Spares' batches | No existing assertion changed for them |
+| The checker has no `KnownPause` | An excuse is gone, and no rule changed |
+| The former `KnownBug` tests | Their limits are the same or lower. The six loops now run with protocol 9 |
+| `InstalledPlant` | It keeps every assertion of `Plant` |
+| `ReturningCopy.WaitsForItsTurn...` | It demands its rare path once in its two cases, and not in each. Its checks of answers are the same |
+| `Arguments.AnAddressIsNotTakenForALocalPath` | Backups now take `s3://`, so they are given another scheme |
+| `AdmissionTest.ABacklogFarBeyondItsCredit...` | It stalls every node, since a primary with a silent node now hands over. Its assertions are the same |
+| The fixture of `RetentionTest` | By default it still answers at once |
+
+## Tests with a thin margin
+
+| Test | Evidence |
+|---|---|
+| `faults.two_sick.seed314` | Its one recorded run waited 4.4 s of the 5. It has no spare, so acknowledgements wait for a copy to a slow disk, which is a known issue. It was added and then taken out of the gate, so nothing there pins two sick boxes with no spare |
+| `faults.growing`, and the other seeds of `two_sick` | Each has one recorded run: 3.3 s, 2.2 s and 1.6 s |
+| `Node.SixEndlessLoops...` | It needs 3.2 s of processor time within 5 s. At load averages of about 90 it passed 37 times, in up to 4.4 s, and failed once beside eleven more busy threads. That message was not kept, so the load is only the likely cause. As a `KnownBug` it never ran under sanitizers, and it still does not |
+| `Hiding.ABoxThatRestarts...UnderATenthOfItsState` | Its bound is unchanged. It passes on the gate's three seeds and fails on 2 of 12 others, by up to 3%. So any change to the simulator's draws can break it |

@@ -33,7 +33,7 @@ A Tick wakes those up to its rank and sorts them by their true keys, so old logs
 | Wake all that are due in the sweep's entry | A tenth of a shard at once, reasoned at 0.3 s on disk |
 | **Visit a few with each entry, and wake only those whose two-byte mark is due** | Chosen. It is the one change to a replay, and waits for protocol 9 |
 
-**The budget** belongs to a box, and primaries crowd into a few of its nodes. An equal share for each node would have sent the brief's grid to disk with three quarters of the budget unused (reasoned).
+**The budget** belongs to a box, and primaries crowd into a few of its nodes. An equal share for each node would have sent the benchmark's grid to disk with three quarters of the budget unused (reasoned).
 So each node may grow into all that is left, and once nothing is, each gets the same share of its need.
 
 ## Results

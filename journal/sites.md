@@ -29,7 +29,7 @@ No run had a wrong answer, or took down a sound box. The lost zone's shards had 
 | The national load at its default rate, with 200,000 and a storm | | **1,503** (996) |
 
 Seed 37000692 never handed a shard to its home, which lay 22 ms away while that seed counted 10 ms as late. The rule is meant to keep the lead from a slow member, and it cannot tell slow from far.
-It was left, the manual names the limit, and the seeds no longer combine the far zone with that shortened time.
+At first it was left, and the seeds stopped combining the far zone with that shortened time. That hid a fault which the default timeouts have too. [It is cured](simulator.md#with-sites), and the seeds combine the two again.
 
 ## Placement
 
