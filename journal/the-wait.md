@@ -53,7 +53,7 @@ The second machine was calm. Each row takes one thing from the final design, or 
 
 | Change | Why | What it gains alone |
 |---|---|---|
-| **Both spares get batches** of committed entries. All primaries send a box its batches in the same beat, and it writes them after the release | The write for which commits wait has three fifths of the bytes, and the rest use the disk while it is idle | A sync ends 0.8 ms sooner, and 7 points fewer commits are late. On five boxes nothing. A quiet cluster took 1.93 cores against 2.17, with a p99 of 10 ms against 7 |
+| **Both spares get batches** of committed entries. All primaries send a box its batches in the same beat, and it writes them after the release | The write for which commits wait has three fifths of the bytes, and the rest use the disk while it is idle | A sync ends 0.8 ms sooner, and 7 points fewer commits are late. On five boxes nothing. A quiet cluster took 1.93 cores against 2.17, with a p99 of 10 ms against 7, but see below |
 | **A write begins when the partners' entries are there,** and at 5/12 of the beat at the latest | An entry that just misses a write waits for its two syncs | The later deadline made 10 points fewer late. A deadline of 55% was worse on five boxes: 30 ms against 27 |
 | **The vote tolerates 30%** of late commits, and shortens the beat below 22% | See above | 12 to 19 ms, which is nearly the whole gain |
 | **A last call.** A lane whose commits are late holds its packets for a sixteenth of the beat | The end of the beat had 0.6 ms to spare | About 1 ms on both shapes, which is inside the noise |
@@ -73,7 +73,7 @@ On a third machine, 1e7de4e and 57868fa ran in turn three times. They differ by 
 | | Cores | 5.5, 5.7, 5.6 | 6.2, 5.2, 5.0 |
 | Six boxes at 250,000 a second with a pause of 3 s, once | p50; longest wait, ms; cores | 18; 85; 2.5 | 18; 93; 2.6 |
 
-A cluster whose commits already fitted its shortest beat gains nothing, as the last row shows. Large messages, HTTP inputs and loads of timers have no figures.
+A cluster whose commits already fitted its shortest beat gains nothing, as the last row shows. Large messages, HTTP inputs and loads of timers have no figures on the beat.
 
 ## The price
 
@@ -90,8 +90,10 @@ A shorter beat has more packets, syncs and wake-ups. At full size that leaves 2 
 
 We chose the wait, because it had become worse than in a released version. On four saturated cores the final design also carried 4 to 7% less than with the old beat, in each of three runs.
 
-A commit now needs all three executing members. If one is late, the first spare is sent the entry at the end of the beat, or after 3 ms off the beat. So one commit is a beat late, and the spare then stands in.
-Where every commit takes over 3 ms, a quiet cluster calls on the spare each time. On a machine with a load of 30 it took 1.13 and 1.26 cores against 0.97 and 1.12.
+On the beat a commit now needs all three executing members. If one is late, the first spare is sent the entry at the end of the beat. So one commit is a beat late, and the spare then stands in.
+
+**Off the beat the same design lost,** and the host now turns it off there. The spare was called on after 3 ms. On a machine with a load of 30 a quiet cluster took 1.13 and 1.26 cores against 0.97 and 1.12.
+At a load of 90, 64 HTTP callers got 7,300, 7,800 and 9,300 answers a second against 12,300, 11,300 and 10,800, while payloads of 16 KiB were no slower. The likely reason is that the slowest of three is later than the third of four.
 
 ## Wrong guesses
 

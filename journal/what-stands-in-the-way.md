@@ -30,7 +30,7 @@ a thread wakes another or is woken, with 1.8 cores between them. A virtual machi
 | p50 of 32 ms | 35 to 37 | 3.4 beats of 9 ms and the generator's 2.5 ms are 33 ms with no late commit. A beat of 8 ms has no room: nine lanes in ten have begun their write by 3.6 ms, a sync takes 3.4 to 3.9, and the release 0.7 |
 | p99 of 45 ms | 65 to 76 | It allows one late commit in three, and 8 to 14% are late. Under 1% would have to be |
 | Five boxes: 0.4 times the cores, which is 5.4, and 20 ms | 8.2 and 27 ms; or 6.7 and 36 ms | Nodes and gateways alone take 4.3. A beat of 5 ms would have to hold the busiest node's 2.3 ms and two syncs of 2.2 ms together. [One sync](one-sync.md) gained 5 to 11 ms, and weakened two promises |
-| A quiet cluster: one core, and 2.5 ms | 1.9, and 5.8 ms | Each message is a commit of its own: six syncs and about a dozen wake-ups of 20 to 90 µs. Batching would save cores and lengthen the wait |
+| A quiet cluster: one core, and 2.5 ms | 2.2, and 5.5 ms | Each message is a commit of its own: eight syncs and about a dozen wake-ups of 20 to 90 µs. Batching would save cores and lengthen the wait |
 | 5 M/s with a p99 of 60 ms | Carried for 6 s in one run, with a p99 of 262 ms. 0.5.1 carried 3.8 M/s | The one disk. By count the journals need 950 MB/s, a lane gets only 0.6 writes done in a beat, and 76% of commits are late |
 | 90% of the peak under three times the load | Offered 12 M/s for 2 s, it carried 3.7, which is 73%, with no needless failover. An earlier run of 4 s had not ended after 50 s, which is not explained | Every core is busy, and the generator has about four of them. The lanes keep the shortest beat, which is the dearest. A longer one under overload was not tried |
 

@@ -31,7 +31,9 @@ Tuning tuning_for(const BoxConfig& config) {
     const std::size_t cores_of_box = config.cpus.empty() ? std::thread::hardware_concurrency() : config.cpus.size();
     const std::size_t cores = std::max<std::size_t>(1, cores_of_box / config.lanes);
     // A quarter of them replay, so that the rest are free for the nodes that have caught up, and for its neighbours.
-    return {.cores = cores, .replays_at_once = std::max<std::size_t>(1, cores / 4)};
+    return {.cores = cores,
+            .replays_at_once = std::max<std::size_t>(1, cores / 4),
+            .batches_every_spare_off_the_beat = false};
 }
 
 }  // namespace

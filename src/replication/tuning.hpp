@@ -52,6 +52,11 @@ struct Tuning {
     std::size_t snapshot_room = 128U << 20U;    // With so many bytes of snapshots in memory, a lane begins no other.
     std::size_t replays_at_once = 2;            // Nodes of one lane that replay a piece at a time.
     std::size_t most_direct_boxes = 48;         // A larger cluster relays its messages through a grid.
+
+    // Off the beat too, only three members get each entry at once. That saves a quiet cluster a tenth of its cores. The
+    // host turns it off, since a busy machine then answered a quarter fewer HTTP callers. It is worth turning on only
+    // where cores matter more than waits, and in the simulator, which keeps no beat (journal/the-wait.md).
+    bool batches_every_spare_off_the_beat = true;
 };
 
 }  // namespace tandem

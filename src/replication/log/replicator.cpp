@@ -99,7 +99,9 @@ void Replicator::choose_batched() {
         return lane_.map->boxes[follower.box].zone == lane_.map->boxes[lane_.self.box].zone;
     };
     const bool can_batch = std::ranges::all_of(followers_, is_near) && std::ranges::all_of(followers_, is_prompt);
-    const std::size_t least_prompt = copies_per_shard - (lane_.now < spare_needed_until_ ? 0 : 1);
+    const bool do_three_suffice = lane_.now >= spare_needed_until_ &&
+                                  (lane_.peers.keeps_a_beat() || lane_.tuning.batches_every_spare_off_the_beat);
+    const std::size_t least_prompt = copies_per_shard - (do_three_suffice ? 1 : 0);
     std::size_t prompt = followers_.size();
     for (auto follower = followers_.rbegin(); follower != followers_.rend(); ++follower) {
         follower->is_batched = can_batch && follower->only_logs() && prompt > least_prompt;
