@@ -40,7 +40,7 @@ set(TANDEM_KNOWN_BUG SKIP_RETURN_CODE 1)
 #   HEAVY FILTER  These churn through memory or the disk, which all clusters share, so a build runs one at a time.
 #   ALONE FILTER  These need the whole machine.
 function(tandem_test name)
-    cmake_parse_arguments(PARSE_ARGV 1 test "" "CORES;UNITS;HEAVY;ALONE" "")
+    cmake_parse_arguments(PARSE_ARGV 1 test "" "CORES;UNITS;HEAVY;ALONE;TIMED" "")
     file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
     tandem_group_sources(sources)
     add_executable(${name}_test ${sources})
@@ -58,13 +58,18 @@ function(tandem_test name)
         set(properties ${TANDEM_CLUSTER_TEST} PROCESSORS ${test_CORES})
     endif()
     set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
-    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "*-KnownBug*:${test_ALONE}:${test_HEAVY}:${test_UNITS}"
+    gtest_discover_tests(${name}_test ${discovery}
+                         TEST_FILTER "*-KnownBug*:${test_ALONE}:${test_HEAVY}:${test_UNITS}:${test_TIMED}"
                          PROPERTIES ${properties})
     if(NOT TANDEM_SANITIZE)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER KnownBug* PROPERTIES ${properties} ${TANDEM_KNOWN_BUG})
     endif()
     if(test_UNITS)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_UNITS} PROPERTIES TIMEOUT 900)
+    endif()
+    if(test_TIMED)  # These start no cluster, but have a limit on time, so they too wait for a quiet machine.
+        gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_TIMED}
+                             PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS 2)
     endif()
     if(test_HEAVY)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_HEAVY}

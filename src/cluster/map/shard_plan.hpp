@@ -13,7 +13,8 @@ constexpr std::size_t copies_per_shard = 3;  // The disks that a commit waits fo
 constexpr std::size_t most_spares = 2;
 constexpr std::size_t most_members = copies_per_shard + most_spares;
 
-// The flags are what the primary last reported. They guide placement and the status; no commit or claim relies on them.
+// The flags are what the primary last reported. They guide placement and the status. No commit relies on them, and a
+// claim only to pass a hole after a blackout.
 struct Member {
     BoxId box = 0;
     bool complete = false;  // This run of its host has a snapshot and an unbroken log. Otherwise it is a joiner.
