@@ -94,6 +94,7 @@ On the beat a commit now needs all three executing members. If one is late, the 
 
 **Off the beat the same design lost,** and the host now turns it off there. The spare was called on after 3 ms. On a machine with a load of 30 a quiet cluster took 1.13 and 1.26 cores against 0.97 and 1.12.
 At a load of 90, 64 HTTP callers got 7,300, 7,800 and 9,300 answers a second against 12,300, 11,300 and 10,800, while payloads of 16 KiB were no slower. The likely reason is that the slowest of three is later than the third of four.
+With it off they got 11,600, 12,000 and 12,800 against 14,300, 12,100 and 13,300.
 
 ## Wrong guesses
 
