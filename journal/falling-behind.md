@@ -64,7 +64,14 @@ Snapshots always get 2 MB/s for each lane. They also get as large a share of the
 | `--load national --processes 4000000 --boxes 12 --nodes 4 --fault kill` | 119 ms for the death, and at most 81 ms afterwards. 0.5.1 had 0.71 s. A run without the pacing had 131 ms on six boxes, so that gain is not the pacing's |
 | `--fault blackout`, 3 s into the run | 7.6 s |
 
-In the run of 220 s the files that are kept for replays still held 10 to 13 GB while snapshots had ceased to give way for want of room. They now shrink first. That change, and the pacing of backups, were not measured in a spell.
+In the run of 220 s the files that are kept for replays still held 10 to 13 GB while snapshots had ceased to give way for want of room. They now shrink first. Two last runs had that change and the pacing of backups, again on a poor machine:
+
+| Run | Outcome |
+|---|---|
+| 180 s | Two spells near 400 MB/s cost waits of about 0.2 s, and of 0.4 and 1.2 s at worst. One at 330 MB/s cost 1.7 s. The files levelled off near 80 GB. At 135 s the disk fell to between 210 and 330 MB/s for 12 s, with syncs of 1.2 s. **The longest wait was then 28 s,** memory peaked at 37 GiB, and the run had not recovered when it ended in a further spell |
+| `--seconds 50 --backups 1` | A spell of 18 s at 310 to 420 MB/s came during the backup, which gave way. The longest wait was 3.1 s. **The run had not ended when it was stopped at 80 s,** about 50 s into the backup |
+
+In the first of these the waits went on growing for 20 s after the median sync was quick again, with 28 to 30 cores busy and up to 1.3 GB/s of reads. Syncs of over a second have probably had boxes taken down, and their copies loaded again. That was not traced.
 
 Five boxes with two spares also shared a small disk that was filled for 15 s under load. All five hosts stopped. They were started again once there was room, and the benchmark's audit found nothing lost or repeated.
 
@@ -82,6 +89,7 @@ Each now waits while the lane holds 128 MiB. Releasing a count at the right plac
 ## What is left
 
 - A spell below the journals' own rate still makes clients wait. Only fewer or smaller logs can help there.
+- After a stall of the whole disk, the cluster takes much longer to recover than the stall lasted.
 - Snapshots that are due for a long replay are outside the budget. In one run snapshots wrote 1.2 times the journal for the first minute, probably because a slow filling of the state had made all of them due.
 - A blackout after the first trim must read about 60 GB, which takes 30 s on this one disk (reasoned). A copy would have to vote before it has read its snapshot, and a journal would need an index of its segments.
 - Half of a shared journal is dead at any time, since a segment stays until its last shard has saved. A journal for each group of shards would free that, at a sync for each.
