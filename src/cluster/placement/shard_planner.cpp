@@ -20,6 +20,14 @@ std::size_t holders_among(const Members& members) {
     return static_cast<std::size_t>(std::ranges::count(members, true, &Member::has_held));
 }
 
+// Only a complete copy of a parent can make its child's half, and the parent's joiners get no snapshot until one has.
+void keep_the_most_complete(Members& members, std::size_t count) {
+    while (members.size() > count) {
+        const auto joiner = std::ranges::find(members.rbegin(), members.rend(), false, &Member::complete);
+        members.erase(std::prev(joiner == members.rend() ? members.end() : joiner.base()));
+    }
+}
+
 }  // namespace
 
 ShardPlanner::ShardPlanner(Draft& draft, const Placement& placement, std::vector<bool> fit, const ClusterTuning& tuning,
@@ -46,10 +54,10 @@ std::size_t ShardPlanner::in_zone_of(BoxId id, const Members& members) const {
 template <class Suits>
 void ShardPlanner::fill(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const {
     if (const Map& map = draft_.map(); map.is_being_born(shard)) {
-        for (const Member& member : map.shards[map.parent_of(shard)].members()) {
-            if (members.size() < wanted && suits(member.box) && !has(members, member.box))
-                members.push_back({.box = member.box});
-        }
+        Members of_parent = map.shards[map.parent_of(shard)].members();
+        std::erase_if(of_parent, [&](Member member) { return !suits(member.box) || has(members, member.box); });
+        keep_the_most_complete(of_parent, wanted - std::min(wanted, members.size()));
+        for (const Member& member : of_parent) members.push_back({.box = member.box});
     }
     for (const std::size_t most_in_zone : {std::size_t{1}, faulty_at_once, most_members}) {
         placement_.walk(shard, [&](BoxId id) {
