@@ -117,7 +117,7 @@ At 1f23d70, 11 of 15,916 seeds from 500,000 failed, and 29 of the next 43,241. A
 |---|---|---|---|
 | 501036, 503724, 504360; 505392, 507552, 507996, 508548, 509340; and 27 later ones | Inputs were never applied, or waited up to 24 s | A paced process turns inputs away until its next tick. A primary logged a tick only if its tail had room when the alarm rang, but held inputs took that room after every commit. They were turned away, and came again | An owed tick gets the first room. This alone cured all 35. Story: `HeldInputs.LeaveRoomForTheTickThatTheirProcessAwaits` |
 | 510923, 500791, 507001, 548717 | A consumer's stream was reset, or the cluster never became healthy | A damaged disk had a hole among entries that never committed, so the test's operator ran `recover`. That lost nothing, and the reset was the one that follows any recovery. In 500791 and 507001 the test gave up after one refused `recover` | [The shard goes on by itself](bugs/hole-among-uncommitted-entries.md), which alone cured all four. The seeds have no operator any more |
-| 526622, and later 607030 | A message waited 6 and 13 s | A box with a stuck disk was excused as harmless, since it was taking a split's copy and no shard relied on it. But it led shards, and could save no map | None yet |
+| 526622, and later 607030 | A message waited 6 and 13 s | A box with a stuck disk was excused as harmless, since it was taking a split's copy and no shard relied on it. But it led shards, and could save no map | A primary with a stuck disk hands over. Both seeds had moved by then. Story: `SickBoxes.AStuckDiskGivesUpItsPrimariesThoughItIsNotBlamed` |
 
 **Wrong guesses.** Spares were the suspect, and 501036 seemed to stop at a change from four members to three. Neither had a part. All 35 seeds of the first row divide by four, which draws a slow process and an allowance of one input, and 34 are contests.
 
@@ -131,6 +131,15 @@ At 1f23d70, 11 of 15,916 seeds from 500,000 failed, and 29 of the next 43,241. A
 
 In those 15 the home box was further away than the three members that commit, and a consumer kept polling. The home then always looked late, since the seeds had shrunk a timeout below its round trip.
 The default timeouts do the same at 70 ms, so the product was changed and the seeds were not. A partner's best round trip to another zone no longer counts as lateness. Story: `FarBox.IsHandedItsShardsBackUnderLoad`.
+
+Two of the next 37,301 seeds failed, from 900,000 at fee01ab. So did two of 30,000 from 1,200,000 at 0b0ae47.
+
+| Seed | Finding | Cure |
+|---|---|---|
+| 929375 | **A stop for good.** After a blackout a split went ahead while only the parent's fourth member was complete. The child had its first three, so none could get a half, and the parent could give its joiners no snapshot | A child prefers its parent's complete members. Test: `ChildPlacement` |
+| 1205380 | Every disk was slower than the seed's shrunken timeout. The home box counted as late whenever it answered last, and never got its shard back | It must be seen behind at two sweeps. Story: `HomeBox` |
+| 902842 | A timer waited 7.2 s in the backlog of two outages in a row, 13 s in all, on windows of 750 bytes | **None.** The test excuses each outage for as long again, and those times overlap. It was left as strict |
+| 1229001 | A copy differed from its primary, in a seed whose copies time their handlers differently | **None yet** |
 
 ## Checks that had been loosened
 

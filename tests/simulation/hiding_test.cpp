@@ -255,5 +255,19 @@ TEST(HandOver, ReachesTheHomeBoxThoughARoundTripIsLongerThanTheTurnsToClaim) {
     EXPECT_TRUE(cluster.run_until([&] { return cluster.map().boxes[home].serves() && cluster.at_rest(); }));
 }
 
+TEST(HomeBox, GetsItsShardsBackThoughEveryDiskIsSlowerThanAProbe) {
+    Options options = with_spares(1, with_boxes(4));
+    options.shards = 4;
+    options.sync_delay = 30ms;
+    options.lane_tuning.probe_after = 10ms;
+    Story story(options, {.cells = 40, .gap = 10ms});
+    story.workload.start();
+    story.cluster.crash(3);
+    story.cluster.run_for(1s);
+    story.cluster.start(3);
+    EXPECT_TRUE(
+        story.cluster.run_until([&] { return story.cluster.map().boxes[3].serves() && story.cluster.at_rest(); }, 15s));
+}
+
 }  // namespace
 }  // namespace tandem::sim

@@ -304,8 +304,9 @@ void Replicator::sweep() {
         const bool owes = follower.held < due && lane_.now - follower.waiting_since >= tuning.probe_after;
         follower.behind_since =
             follower.held < log.committed() ? std::min(follower.behind_since, lane_.now) : Instant::max();
-        const bool is_late = owes && std::max(follower.behind_since, follower.waiting_since) <=
-                                         lane_.now - lane_.peers.distance_to(follower.box);
+        // Some member is always the last, so one sweep alone shows nothing.
+        const Instant lagging_since = std::max(follower.behind_since, follower.waiting_since);
+        const bool is_late = owes && lagging_since < lane_.now - lane_.peers.distance_to(follower.box);
         if (is_missed || is_late || follower.differs || follower.readiness != peer::Readiness::ready)
             follower.steady_since = lane_.now;
         behind += !is_missed && follower.readiness == peer::Readiness::behind ? 1 : 0;
