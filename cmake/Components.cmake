@@ -39,6 +39,7 @@ set(TANDEM_KNOWN_BUG SKIP_RETURN_CODE 1)
 #   UNITS FILTER  These cases start no cluster.
 #   HEAVY FILTER  These churn through memory or the disk, which all clusters share, so a build runs one at a time.
 #   ALONE FILTER  These need the whole machine.
+# In any program, TIMED FILTER names cases that have a limit on time, and so run with the clusters, on a quiet machine.
 function(tandem_test name)
     cmake_parse_arguments(PARSE_ARGV 1 test "" "CORES;UNITS;HEAVY;ALONE;TIMED" "")
     file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
@@ -67,7 +68,7 @@ function(tandem_test name)
     if(test_UNITS)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_UNITS} PROPERTIES TIMEOUT 900)
     endif()
-    if(test_TIMED)  # These start no cluster, but have a limit on time, so they too wait for a quiet machine.
+    if(test_TIMED)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_TIMED}
                              PROPERTIES ${TANDEM_CLUSTER_TEST} PROCESSORS 2)
     endif()

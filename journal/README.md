@@ -180,6 +180,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The gate: one pool, and one schedule](the-gate.md)
 - [Checking the fixes of 0.6.0](checking-the-fixes-of-0.6.0.md)
 - [Checking spares and splits in place](checking-spares-and-splits.md)
+- [Checking cold processes](checking-cold-processes.md)
+- [Checking sites, batches and sick boxes](checking-sites.md)
 
 ## Bugs that 0.5.1 fixes
 

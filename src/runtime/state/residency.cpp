@@ -207,15 +207,17 @@ void Residency::begin_purge() {
     for (const ProcessTable::Home home : table.homes_) {
         if (home.rests()) table.records_.store()->condemn(home.packed().address);
     }
-    is_purging_ = true;
+    purge_ = Purge::moving;
 }
 
 bool Residency::purge_piece(std::size_t bytes) {
-    if (!is_purging_) return true;
-    if (to_move_.empty()) plan_moves(/*only_condemned=*/true);
-    is_purging_ = !to_move_.empty() || shard_.processes.records_.store()->wipe_a_free_page();
-    move_records(bytes);
-    return !is_purging_;
+    if (purge_ == Purge::moving) {
+        if (to_move_.empty()) plan_moves(/*only_condemned=*/true);
+        if (to_move_.empty()) purge_ = Purge::wiping;
+        move_records(bytes);
+    }
+    if (purge_ == Purge::wiping && !shard_.processes.records_.store()->wipe_a_free_page()) purge_ = Purge::none;
+    return purge_ == Purge::none;
 }
 
 }  // namespace tandem::runtime

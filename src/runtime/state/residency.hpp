@@ -26,13 +26,15 @@ public:
 
     // Old runs may hold earlier records of a process that has been erased.
     void note_erasure() { has_erased_ = true; }
-    [[nodiscard]] bool must_purge() const { return has_erased_ || is_purging_; }
+    [[nodiscard]] bool must_purge() const { return has_erased_ || purge_ != Purge::none; }
     // With each snapshot, since an erasure ends with one.
     void begin_purge();
     // Moves about so many bytes out of those runs. True once the file has nothing of them.
     bool purge_piece(std::size_t bytes);
 
 private:
+    enum class Purge : std::uint8_t { none, moving, wiping };
+
     [[nodiscard]] bool should_rest(const Process& process, bool is_quiet, const RecordStore& store) const;
     bool settle(std::size_t place, bool is_quiet, RecordStore& store);
     bool rest(Process& process, RecordStore& store);
@@ -49,7 +51,7 @@ private:
     std::vector<std::uint32_t> to_move_;  // Places. A removal may have given one to another process.
     WallTime moves_planned_at_;
     bool has_erased_ = false;
-    bool is_purging_ = false;
+    Purge purge_ = Purge::none;
 };
 
 }  // namespace tandem::runtime
