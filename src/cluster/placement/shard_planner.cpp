@@ -217,6 +217,8 @@ void ShardPlanner::reinforce(ShardId shard) {
     if (holders_among(members) < members.size() || age_of(plan.changed) < tuning_.report) return;
     add_joiners(shard, members, std::min(members.size() + 1, draft_.map().members_per_shard()));
     if (members == plan.members()) return;
+    // Its zone may be the one that is about to be taken down, and with three members there the shard would stop.
+    if (in_zone_of(members.back().box, plan.members()) >= faulty_at_once) return;
     TANDEM_RARE("map: a shard that cannot commit gets a joiner");
     open_epoch(plan, members, time_);
     store(shard, std::move(plan));
