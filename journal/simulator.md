@@ -139,7 +139,7 @@ Two of the next 37,301 seeds failed, from 900,000 at fee01ab. So did two of 30,0
 | 929375 | **A stop for good.** After a blackout a split went ahead while only the parent's fourth member was complete. The child had its first three, so none could get a half, and the parent could give its joiners no snapshot | A child prefers its parent's complete members. Test: `ChildPlacement` |
 | 1205380 | Every disk was slower than the seed's shrunken timeout. The home box counted as late whenever it answered last, and never got its shard back | It must be seen behind at two sweeps. Story: `HomeBox` |
 | 902842 | A timer waited 7.2 s in the backlog of two outages in a row, 13 s in all, on windows of 750 bytes | **None.** The test excuses each outage for as long again, and those times overlap. It was left as strict |
-| 1229001 | A copy differed from its primary, in a seed whose copies time their handlers differently | **None yet** |
+| 1229001 | A copy differed from its primary, in a seed whose copies time their handlers differently. It was [the false alert of a new primary](slow-handlers.md) | That primary is loaded again, which alone cures this seed |
 
 ## Checks that had been loosened
 
