@@ -55,6 +55,20 @@ The machine's 32 cores were shared with builds and other clusters, at a load of 
 
 SeaweedFS holds up writes for its first 15 s. Several of its settings did not change that, so the test of the 10 s takes a single backup first.
 
+## An independent test
+
+1,500 purses paid each other over four hops, at about 300 uneven inputs and four broadcasts a second, with a cut each second. Cuts were restored into new clusters and released.
+Money had to sum to zero, and each purse had to have every broadcast once. A cut that was named by its time also had to hold each input acknowledged before it, and none sent later. All 94 restores that finished passed.
+
+| Tried | Result |
+|---|---|
+| A split, a deploy and an erasure with a box frozen for 0.5 s in each 0.9 s, then a box's death. To a folder, and to a bucket with `--memory 1` | Cuts after the erasure lacked the process. The erasure took 5 to 18 s, and once over 30 s. The lag without a backup made it take up to 8 s |
+| Two followers with `--keep 3s`, one of them killed 17 times, beside 23 restores from a folder and 27 from a bucket | No restore failed. With the bucket, **no new cut was stored in the last 15 s or so** |
+| SeaweedFS frozen for 12 s, and then killed | The follower went on by itself |
+| A folder with a backup of 0.5.1, and `--at` before, between and after the cuts | The right cut, or a clear refusal |
+| A damaged or missing object | The restore refused, and an earlier cut was sound. **The follower went on reporting cuts that could not be restored** |
+| Bad keys and addresses | No key from the environment was printed. **A password within an address or an endpoint was** |
+
 ## Not solved
 
 **Each cut is read whole from the cluster.** A backup of the full size took 24 s in 0.5.1, and the national load has many times that state. Following was not tried at either size.
