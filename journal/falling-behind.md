@@ -93,3 +93,6 @@ Each now waits while the lane holds 128 MiB. Releasing a count at the right plac
 - Snapshots that are due for a long replay are outside the budget. In one run snapshots wrote 1.2 times the journal for the first minute, probably because a slow filling of the state had made all of them due.
 - A blackout after the first trim must read about 60 GB, which takes 30 s on this one disk (reasoned). A copy would have to vote before it has read its snapshot, and a journal would need an index of its segments.
 - Half of a shared journal is dead at any time, since a segment stays until its last shard has saved. A journal for each group of shards would free that, at a sync for each.
+
+**Spares' requests take turns.** With the bound on snapshots in memory, a lane whose spares all asked at once had most checkpoints refused by their takers or declined by itself, and each retry came in step with the others.
+In the simulator up to 13 of 16 spares had no snapshot after 3 s. With at most three requests open, all had one, on 16 seeds of 16.

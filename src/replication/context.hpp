@@ -161,7 +161,8 @@ struct LaneContext {
     Instant hand_home_at;       // No shard is handed to its home box before then, so that they go one by one.
     // Of entries that copies have read from the disk, or are reading.
     std::size_t unreplayed_bytes = 0;
-    Instant wake_for_snapshot_at;  // Likewise no spare begins to execute for want of a checkpoint.
+    Instant wake_for_snapshot_at;                    // Likewise no spare begins to execute for want of a checkpoint.
+    std::map<ShardId, Instant> awaited_checkpoints;  // When each was asked for.
     LaneFigures figures;
 };
 

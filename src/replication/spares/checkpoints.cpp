@@ -10,6 +10,7 @@ namespace {
 constexpr unsigned tries_for_an_increment = 2;
 constexpr unsigned most_tries = 5;
 constexpr std::size_t most_unmatched = 4;
+constexpr std::size_t most_awaited = 3;
 constexpr std::chrono::seconds between_wakes{5};
 
 }  // namespace
@@ -39,7 +40,14 @@ void Checkpoints::sweep() {
     replica_.wake();
 }
 
+// A lane's spares take turns. Checkpoints that come all at once find no room, here or with their takers, and are
+// wasted.
 void Checkpoints::ask() {
+    std::map<ShardId, Instant>& awaited = lane_.awaited_checkpoints;
+    std::erase_if(awaited,
+                  [&](const auto& each) { return lane_.now - each.second >= lane_.tuning.checkpoint_patience; });
+    if (awaited.size() >= most_awaited) return;
+    awaited[replica_.shard()] = lane_.now;
     ask_at_ = lane_.now + lane_.tuning.checkpoint_patience * (1U << tries_);
     const auto pair = static_cast<std::uint8_t>(tries_ - std::min(tries_, tries_for_an_increment));
     if (term_) lane_.send(box_of(*term_), peer::AskForCheckpoint{replica_.shard(), *term_, snapshot_to_extend(), pair});
@@ -93,6 +101,7 @@ void Checkpoints::on(BoxId from, const peer::CheckpointTaken& taken) {
     if (found->from == from) return;
     const Report other = *found;
     unmatched_.erase(found);
+    lane_.awaited_checkpoints.erase(replica_.shard());
     const Report& source = taken.is_source ? report : other;
     const auto content = [](const peer::CheckpointTaken& each) {
         return std::tuple(each.position, each.extends, each.digest);
