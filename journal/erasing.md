@@ -40,3 +40,19 @@ a shard replaces the first one's line in the map before that is finished.
 
 Five boxes with default settings on one busy 32-core machine, once. After 288 MB of other processes' inputs, a plain replay showed none of a process's events,
 and `--at` showed its first in 1.1 s. With about 400 MB in each data folder, `tandem erase` returned in 2.0 s. Neither was measured at full size or under load.
+
+## A copy that came and went
+
+In one fault run `tandem erase` returned while a running box still had the input in a past journal. A shard had split 5 s before, and the box had been
+taken out 1.5 s before. The logs do not show purges, so the cause of that run is inferred, and not proven.
+
+Reading ruled out the padding of blocks, recycled files, paced saves and the files that a second purge skips. It left one hole, which 0.5.1 has too.
+A box without a copy purges at once. If it then joins the shard, a primary that has yet to erase can send it the old entries. Only the copy remembered
+that, and the eraser asked it only between rounds. So a copy that was dropped during a round left its entries in past files, and the box said that it had finished.
+The simulator could not see this, since its disk forgot a dropped copy at once.
+
+The eraser now asks at every sweep and before copies are dropped, and remembers the answer itself. Three gaps remain:
+
+- That memory is lost if the host dies before the second purge begins. The store would have to note it on disk.
+- A box's figures are up to a second old, so the command can see it as finished just after it was sent such entries. It then purges again by itself.
+- The scrubber reads a snapshot at 2 MiB/s and keeps it open meanwhile, even if a purge has removed the file.

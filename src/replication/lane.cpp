@@ -254,6 +254,7 @@ void Lane::place_shards(const Map* before) {
     const BoxId self = lane_.self.box;
     by_shard_.resize(map.shards.size());
     may_have_files_.resize(map.shards.size(), before == nullptr);
+    eraser_.note_relapses();
     std::erase_if(memberships_, [&](Membership* membership) {
         if (membership->plan().names(self)) return false;
         const ShardId shard = membership->replica.shard();

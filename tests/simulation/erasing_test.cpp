@@ -145,6 +145,45 @@ TEST(Erasures, ReachAProcessThatASplitIsMoving) {
     }
 }
 
+TEST(Erasures, ReachACopyThatCameAndWentWhileAnotherErasureWasUnderWay) {
+    Options options = with_spares(0, with_boxes(7));
+    options.lanes = 1;
+    options.entries_per_snapshot = 100'000;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    const ShardId shard = cluster.shard_of(story.cell);
+    const ShardPlan before = cluster.plan_of(story.cell);
+
+    // No log gets so far, so only a box without a copy can finish, as if the members were slow.
+    const Position far{.term = Term{UINT64_MAX}};
+    ASSERT_EQ(cluster.change(change::Purge{{{shard, far}}}), std::nullopt);
+    const ErasureNumber number = cluster.map().erasures.at(0).number;
+    cluster.run_for(1s);
+    change::Purge others;
+    for (ShardId other = 0; other < options.shards; ++other) {
+        if (other != shard) others.erasures.push_back({other, far});
+    }
+    ASSERT_EQ(cluster.change(others), std::nullopt);
+    cluster.run_for(1s);
+
+    const auto drain = [&](BoxId box) {
+        EXPECT_EQ(cluster.change(change::DrainBox{cluster.map().boxes[box].name}), std::nullopt);
+        EXPECT_TRUE(cluster.run_until([&] { return cluster.map().boxes[box].state == BoxState::drained; }));
+        cluster.run_for(3s);
+    };
+    drain(story.member(1));
+    const Members members = cluster.plan_of(story.cell).members();
+    const auto joiner = std::ranges::find_if(members, [&](const Member& each) { return !before.names(each.box); });
+    ASSERT_TRUE(joiner != members.end());
+    const auto erased_through = [&] { return cluster.host(joiner->box)->lane(0).figures().erased_through; };
+    EXPECT_LT(erased_through(), number);
+
+    drain(joiner->box);
+    EXPECT_GE(erased_through(), number);
+    EXPECT_EQ(cluster.machine(joiner->box).disk.dropped[shard].size(), 0);
+}
+
 class ErasuresAndRecoveries : public testing::Test {
 protected:
     ErasuresAndRecoveries() { story.expect_loss(); }

@@ -4,6 +4,16 @@
 
 namespace tandem {
 
+void Eraser::note_relapses() {
+    ErasureNumber& done = lane_.figures.erased_through;
+    for (const Erasure& erasure : lane_.map->erasures) {
+        const Replica* const replica = find_(erasure.shard);
+        if (replica == nullptr || !replica->has_stored_anything_through(erasure.through)) continue;
+        relapsed_.insert(erasure.shard);
+        done = std::min(done, erasure.number - 1);
+    }
+}
+
 void Eraser::begin_round() {
     ErasureNumber& done = lane_.figures.erased_through;
     // An erasure replaces its shard's earlier one in the map, so a lower number than its own need not be done.
@@ -11,10 +21,7 @@ void Eraser::begin_round() {
     round_number_ = lane_.map->version;
     for (const Erasure& erasure : lane_.map->erasures) {
         if (lane_.map->lane_of(erasure.shard) != lane_.self.lane) continue;
-        // A copy may have been sent such entries since, by a box that had yet to erase them.
-        const Replica* const replica = find_(erasure.shard);
-        const bool has_relapsed = replica != nullptr && replica->has_stored_anything_through(erasure.through);
-        if (erasure.number <= lane_.store.purged() && !has_relapsed) continue;
+        if (erasure.number <= lane_.store.purged() && !relapsed_.contains(erasure.shard)) continue;
         round_.push_back(erasure);
         done = std::min(done, erasure.number - 1);
     }
@@ -22,6 +29,7 @@ void Eraser::begin_round() {
 }
 
 void Eraser::sweep() {
+    note_relapses();
     if (lane_.store.is_purging()) return;
     if (round_.empty()) begin_round();
     bool is_ready = !round_.empty();
@@ -32,6 +40,7 @@ void Eraser::sweep() {
     TANDEM_RARE("a lane purges its files");
     for (const Erasure& erasure : round_) {
         uploads_.drop(erasure);
+        relapsed_.erase(erasure.shard);
         if (Replica* const replica = find_(erasure.shard)) replica->on_purge();
     }
     lane_.store.purge(std::exchange(round_, {}), round_number_);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "replication/repair/transfer.hpp"
 
@@ -16,6 +17,9 @@ public:
 
     // Only once the lane has a map. It keeps the lane's figures up to date.
     void sweep();
+    // A copy may be sent erased entries after a purge, by a box that has yet to erase them. Only the copy knows that,
+    // and its entries outlast it, so call this before one is dropped.
+    void note_relapses();
 
 private:
     void begin_round();
@@ -25,6 +29,7 @@ private:
     std::function<Replica*(ShardId)> find_;
     std::vector<Erasure> round_;  // It stays as it is, so that a run of erasures cannot keep it from ending.
     ErasureNumber round_number_ = 0;
+    std::set<ShardId> relapsed_;  // Their erasures need a purge, whatever the store has finished.
 };
 
 }  // namespace tandem

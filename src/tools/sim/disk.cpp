@@ -84,7 +84,10 @@ std::optional<Position> SimStore::inherited_reach(ShardId shard) const {
 void SimStore::drop(ShardId shard) {
     last_saves_[shard] = {};
     // Entries go at once, so that those appended after this call are spared.
-    if (const auto files = disk_.shards.find(shard); files != disk_.shards.end()) files->second.entries.clear();
+    if (const auto files = disk_.shards.find(shard); files != disk_.shards.end()) {
+        for (const Disk::StoredEntry& entry : files->second.entries) disk_.dropped[shard].push_back(entry.position);
+        files->second.entries.clear();
+    }
     operations_.emplace_back([this, shard] {
         const auto files = disk_.shards.find(shard);
         if (files != disk_.shards.end()) files->second = {.entries = std::move(files->second.entries)};
@@ -127,6 +130,7 @@ void SimStore::purge(const std::vector<Erasure>& erasures, ErasureNumber number)
             const auto is_unwanted = [&](const Disk::StoredEntry& entry) { return entry.position <= erasure.through; };
             const auto files = disk_.shards.find(erasure.shard);
             if (files != disk_.shards.end()) std::erase_if(files->second.entries, is_unwanted);
+            std::erase_if(disk_.dropped[erasure.shard], [&](Position each) { return each <= erasure.through; });
         }
         disk_.purged[lane_] = number;
         is_purging_ = false;

@@ -35,6 +35,7 @@ struct Disk {
     std::map<LaneId, Ages> ages;
     std::map<ShardId, Files> shards;
     std::map<LaneId, ErasureNumber> purged;
+    std::map<ShardId, std::vector<Position>> dropped;  // Entries of dropped copies, which past files still hold.
 
     // Loses files and entries here and there, as flipped bits do once checksums have found them.
     void damage(Random& random);
