@@ -64,6 +64,7 @@ Money had to sum to zero, and each purse had to have every broadcast once. A cut
 |---|---|
 | A split, a deploy and an erasure with a box frozen for 0.5 s in each 0.9 s, then a box's death. To a folder, and to a bucket with `--memory 1` | Cuts after the erasure lacked the process. The erasure took 5 to 18 s, and once over 30 s. The lag without a backup made it take up to 8 s |
 | Two followers with `--keep 3s`, one of them killed 17 times, beside 23 restores from a folder and 27 from a bucket | No restore failed. With the bucket, **no new cut was stored in the last 15 s or so** |
+| The same, with a kill every second or faster | In all three runs, the cuts of dead commands took the eight places for backups, which each keeps for 60 s. The sound follower had stored nothing for 26, 35 and 59 s when the runs ended. That is the likely cause of the row above |
 | SeaweedFS frozen for 12 s, and then killed | The follower went on by itself |
 | A folder with a backup of 0.5.1, and `--at` before, between and after the cuts | The right cut, or a clear refusal |
 | A damaged or missing object | The restore refused, and an earlier cut was sound. **The follower went on reporting cuts that could not be restored** |
