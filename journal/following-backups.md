@@ -70,6 +70,9 @@ Money had to sum to zero, and each purse had to have every broadcast once. A cut
 | A damaged or missing object | The restore refused, and an earlier cut was sound. **The follower went on reporting cuts that could not be restored** |
 | Bad keys and addresses | No key from the environment was printed. **A password within an address or an endpoint was** |
 
+Messages now hide such a password. The follower lists its series every 10 minutes, and begins a new one if an object is missing. Before, its cuts could be useless for up to a day.
+It does not look for damage, which would mean reading the series back. The manual asks for 10 s between restarts; a shorter lease for a follower's cuts was not tried.
+
 ## Not solved
 
 **Each cut is read whole from the cluster.** A backup of the full size took 24 s in 0.5.1, and the national load has many times that state. Following was not tried at either size.
