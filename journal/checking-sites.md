@@ -25,7 +25,7 @@ In 19 recorded runs, with 200,000 inputs of the main load, no acknowledged input
 |---|---|---|
 | A link between two sites fails repeatedly and heals, and then the other two are cut apart. Every shard stopped: for 7 to 8 s after three or four failures, and for 30 s after seven | The sound site sat out its probation, although shards were stuck without it | Fixed by 591f8c0. Inputs waited 0.9 s on five boxes and 2.3 s on six |
 | While two sites are cut apart, the boxes that were taken down said that they were in touch and that every shard had stopped. That meets the rule of `TandemShardsStopped` | They hear of the others through the third site | Fixed by 195abda |
-| After the moved cut on nine boxes, a shard stayed stopped until the run ended, up to 40 s later, in four runs of six | By reading: `ShardPlanner::reinforce` may give a stuck shard a third member in the site that is then taken down | Open. 52b7e0c has since forbidden that third member |
+| After the moved cut on nine boxes, a shard stayed stopped until the run ended, up to 40 s later, in four runs of six | By reading: `ShardPlanner::reinforce` may give a stuck shard a third member in the site that is then taken down | Fixed since by 52b7e0c. Inputs waited 1.3 to 2.6 s in four runs |
 | Once, `tandem erase` returned and named no box as away, while a past journal file still had the input. That box ran, but had been down as `unreachable` for 1.5 s. A split came 5 s before. The bytes were gone by the end of the run | Not found. Two more runs with narrow links and splits did not show it | Open |
 | While two sites are cut apart, etcd may invite and remove one seat every 3 s. The third site's status is then not healthy, while that of etcd's leader is | Not looked into | Open. No wait was traced to it |
 

@@ -241,3 +241,6 @@ At `dd83edb` the 500,000 seeds reach 43 of the 50 marked branches.
 Four more need code that misbehaves, and each has a story in `user_code_test.cpp`: a diverged copy, a fault on one copy only,
 parking by a deploy, and parking at a quota. The last three are in the upkeep of etcd, which is not simulated.
 Packing an idle process is not marked, so these counts say nothing of it; [`long_idle`](real-faults.md) tries it on real boxes.
+
+**Still open:** 1303778 was the only failure of 11,998 seeds from 1,300,000 at 9862574. After splits and two deaths an acknowledgement waited 18 s.
+Its trace shows one member becoming complete and incomplete again and again. The seed shrinks the room for snapshots, which is the suspect.
