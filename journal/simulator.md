@@ -141,6 +141,9 @@ Two of the next 37,301 seeds failed, from 900,000 at fee01ab. So did two of 30,0
 | 902842 | A timer waited 7.2 s in the backlog of two outages in a row, 13 s in all, on windows of 750 bytes | **None.** The test excuses each outage for as long again, and those times overlap. It was left as strict |
 | 1229001 | A copy differed from its primary, in a seed whose copies time their handlers differently. It was [the false alert of a new primary](slow-handlers.md) | That primary is loaded again, which alone cures this seed |
 
+**Still open:** 1303778 was the only failure of 11,998 seeds from 1,300,000 at 9862574. After splits and two deaths an acknowledgement waited 18 s.
+Its trace shows one member becoming complete and incomplete again and again. The seed shrinks the room for snapshots, which is the suspect.
+
 ## Checks that had been loosened
 
 Three checks were switched off where seeds failed them. A second look, independent of those changes, found each gap too wide.
@@ -241,6 +244,3 @@ At `dd83edb` the 500,000 seeds reach 43 of the 50 marked branches.
 Four more need code that misbehaves, and each has a story in `user_code_test.cpp`: a diverged copy, a fault on one copy only,
 parking by a deploy, and parking at a quota. The last three are in the upkeep of etcd, which is not simulated.
 Packing an idle process is not marked, so these counts say nothing of it; [`long_idle`](real-faults.md) tries it on real boxes.
-
-**Still open:** 1303778 was the only failure of 11,998 seeds from 1,300,000 at 9862574. After splits and two deaths an acknowledgement waited 18 s.
-Its trace shows one member becoming complete and incomplete again and again. The seed shrinks the room for snapshots, which is the suspect.
