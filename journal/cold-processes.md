@@ -49,6 +49,7 @@ One run each, on a quiet machine of 32 cores at c3c9ba8: `tandem bench --load na
 | 40 million at `--rate 500000`, with `--spares 0` to fit the disk | This | 1,114 | 100,000 | 80 | 129 |
 | 10 million at `--rate 60000 --memory 300MB` | This | 453 | | 44 | 60 |
 
+At eb4024e the first shape took 2,003 to 2,068 bytes in three runs. Busy processes had been given 10 s in place of 3 before they rest, but that was not shown to be the cause.
 The gain in events includes [the flat loop](the-flat-loop.md) and [the spares](spares.md). On a busy machine, before this change, a quarter of a node's profile under this load was the two trees for timers.
 
 A million meters of 2 KiB at `--rate 30000` are ten times a budget of 110 MB:
@@ -75,3 +76,4 @@ Its audit made three million reads in 30 s, and this kind of disk gives 90,000 a
 - Deleting a producer, and listing producers where processes have several, still read a shard in one entry. So does a split while a backup or scan is reading that shard.
 - A parked process never rests, so a deploy that parks millions could fill memory.
 - A backup reads every process, changed or not.
+- A node that dies must free its file before its host hears of the death. That seemed to take 0.2 s for 180 MB here, and was not timed with a large file.

@@ -83,3 +83,5 @@ It was at first logged only if the gateway knew of a module that reads it. But t
 | Let a missing name mean `admin` | Free, but any token's input from before the upgrade would pass for the administrator's |
 | Always log the name | 7 bytes for each input |
 | **Always log it, with a note of one byte for `admin`** | Chosen. Its cost in time was not measured |
+
+**On an idle machine** of 32 cores at a129a7a, one run of `kafka_benchmark 3000000 4` took 1.75 million records a second in and 1.69 million out, against the mock cluster. The lower rates above were those of a busy machine.

@@ -65,3 +65,11 @@ Four storms of timers among 500,000 meters, with the three variants running side
 
 The four changes were not measured apart. The last also keeps this load's transformers awake between storms. Its purpose is that a stall of 3 s should not put every lively meter to rest just before the backlog arrives.
 The allocator had 15% of the nodes' profile, so a larger cache looked like a sure gain. It gave 3%, and was left out.
+
+## Late timers after a death
+
+`tandem bench --load national --processes 41040000 --boxes 6 --nodes 4 --shards 192 --rate 500000 --seconds 30 --max-wait 60 --storms 1 --fault kill` failed its audit at d143f7a, with seed 1967702442: a timer was 30.134 s late.
+With `--patience 120`, only to diagnose it, two runs passed with timers 23.7 and 18.3 s late, and one without the kill had 3.1 s. So the timers do fire, and the kill is what delays them. **It is open.** None of these guesses has been tested:
+
+- A primary logs no Tick while every backup is behind, and a spare that wakes may have the whole fill to replay. Some inputs still pass meanwhile.
+- A node asks for a Tick once, and takes it to be on its way until 1,024 more timers have been set. If the host ever drops that request, nothing repeats it.

@@ -79,3 +79,5 @@ That is within the noise, so the commit "Post a service's calls from up to four 
 
 **A storm.** 100,000 processes made 200,000 calls to a service that was down. It got 363 attempts in the first seconds, and another process's input waited 8 ms at most. The service then came back, and failed a tenth of its requests.
 Each box was frozen for a second in turn, and the cluster was split, backed up, left by a box and given a new module. All 200,000 calls were answered once, each under one key, in 222,762 attempts.
+
+**On an idle machine** of 32 cores at a129a7a, one run of `services_benchmark 360000 32` made 30,400 calls a second, with exact totals.

@@ -143,6 +143,7 @@ Two of the next 37,301 seeds failed, from 900,000 at fee01ab. So did two of 30,0
 
 **Still open:** 1303778 was the only failure of 11,998 seeds from 1,300,000 at 9862574. After splits and two deaths an acknowledgement waited 18 s.
 Its trace shows one member becoming complete and incomplete again and again. The seed shrinks the room for snapshots, which is the suspect.
+2009068 was the only failure of 9,328 from 2,000,000 at a129a7a. With no spares, a box restarted on an old disk during a split, and its copy of the parent stayed incomplete for 11 s. That is not diagnosed either.
 
 ## Checks that had been loosened
 

@@ -70,6 +70,7 @@ The story of two lossy boxes then showed them condemning a sound box as silent, 
 
 Two seeds that had broken the 5 s passed at load averages of about 90. Seed 302, with one spare, waited 1.6 s at most for anything. Seed 314, with none, waited 4.4 s, while a disk with slow syncs took its copies.
 Seed 314 is not in the gate. With no spare its acknowledgements wait for a copy, which is a known issue that nothing bounds. Play it with `run.py play two_sick --seed 314 --spares 0`.
+At a129a7a and 7f9c44e, seed 302 waited 4.1 to 4.3 s in five runs of six, and 2.2 s in one that was cut short. Each time a box had died, and another then lost its large packets. That is far from the aim of 1 s, and near the bound.
 
 `growing` had been excused for waits of up to 16 s when two boxes were cut off during a split. With two spares it waited 3.3 s before this change and 1.4 s after it, in one run each. It is no longer excused.
 
