@@ -144,3 +144,9 @@ The six lost ones were of `misc-no-recursion`, which follows calls through libra
 | The linters and stories at idle priority, beneath the cluster tests | Up to 7 minutes, since those use 11 of 32 cores | The tests would share caches and sibling threads with a full machine, and some use 70% of their cores already. About fifteen failed on a loaded machine (above) |
 
 Only the last comes near 20 minutes. It needs many clean runs on an idle machine before it can be trusted.
+
+## A failure by chance in the digests
+
+The gate passed whole at a129a7a, in 29:19 with a warm cache. The next run failed `InARecord.IsReportedAtOnceAndALaterKillContradictsNothing`, whose process never parked. That came back in 12 of 1,267 further runs.
+In all twelve, one backup named the culprit and the other a bystander. A primary logs one byte of each event's digest, so each backup misses the right event once in 256, and a process parks only if both name it.
+That predicts 0.8%, and the byte is as old as the digests. Other tests that wait for such a parking run the same risk. **It is open.** A second byte would make it one in 30,000.
