@@ -70,7 +70,7 @@ Money had to sum to zero, and each purse had to have every broadcast once. A cut
 | A damaged or missing object | The restore refused, and an earlier cut was sound. **The follower went on reporting cuts that could not be restored** |
 | Bad keys and addresses | No key from the environment was printed. **A password within an address or an endpoint was** |
 
-eb4024e hides such a password. It also has the follower list its series every 10 minutes, and begin a new one if an object is missing. **That commit was taken back only because no whole run of the gate has passed with it.** Apply it again.
+Messages now hide such a password. The follower lists its series every 10 minutes, and begins a new one if an object is missing. Before, its cuts could be useless for up to a day.
 It does not look for damage, which would mean reading the series back. The manual asks for 10 s between restarts; a shorter lease for a follower's cuts was not tried.
 
 ## Not solved

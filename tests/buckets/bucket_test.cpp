@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/os/local_path.hpp"
 #include "buckets/s3_server.hpp"
 #include "services/http_service.hpp"
 #include "tools/cli/backup/threads.hpp"
@@ -41,6 +42,22 @@ TEST(BucketAddress, IsRefusedWithTheReason) {
                     access_to("s3://plant", "", {{"AWS_ACCESS_KEY_ID", ""}});
                 }),
                 throws_with("set AWS_ACCESS_KEY_ID"));
+}
+
+TEST(BucketAddress, IsShownWithoutItsPassword) {
+    EXPECT_THAT([] { access_to("s3://key:a/b@c@plant/grid"); }, throws_with("s3://***@plant/grid is not"));
+    EXPECT_THAT([] { access_to("s3://plant", "key:secret@vault:9000"); }, throws_with("endpoint ***@vault:9000"));
+    EXPECT_THAT(os::check_is_local_path("ftp://key:secret@host/grid"), testing::HasSubstr(" ftp://***@host/grid "));
+    EXPECT_THAT(os::check_is_local_path("me@host:grid"), testing::HasSubstr(" me@host:grid "));
+    for (const int status : {0, 200}) {
+        const support::HttpService service([&](const support::ServiceRequest& /*request*/) {
+            return support::ServiceResponse{status, "<html></html>"};
+        });
+        std::string endpoint = service.url();
+        endpoint.insert(endpoint.find("://") + 3, "key:secret@");
+        const auto bucket = open_bucket(access_to("s3://plant", endpoint), 0s);
+        EXPECT_THAT([&] { return bucket->list("", ""); }, throws_with("://***@"));
+    }
 }
 
 TEST(BucketRequest, IsMadeAgainUnlessItIsRefusedAndNoOddAnswerPassesForAnEmptyPlace) {

@@ -298,6 +298,22 @@ TEST_F(SeriesOfCuts, ThatWasPrunedWhileItsWriterWasPausedTakesNoMoreCuts) {
     EXPECT_TRUE(restored() == state);
 }
 
+TEST_F(SeriesOfCuts, ThatHasLostAnObjectIsReplacedWithinTenMinutes) {
+    state[0][0] = noise(2'000'000);
+    SeriesWriter writer(store, following);
+    add(writer);
+    for (const char* kind : {"cut-", "pack-", "module-"}) {
+        store.now += 10min;
+        add(writer);
+        const std::string folder = data_folder_of(list_series(store).back().name());
+        store.remove(folder + store.list(folder, kind).at(0).name);
+        store.now += 10min;
+        EXPECT_THROW(add(writer), std::runtime_error) << kind;
+        add(writer);
+        EXPECT_TRUE(restored() == state) << kind;
+    }
+}
+
 TEST_F(SeriesOfCuts, EndsWithItsNewestCutThoughTheClockGoesBack) {
     SeriesWriter first(store, following);
     SeriesWriter restarted(store, following);

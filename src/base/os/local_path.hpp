@@ -7,6 +7,16 @@
 
 namespace tandem::os {
 
+// For a message about an address such as s3://KEY:SECRET@bucket. A secret may have any character, also a slash.
+inline std::string without_password(std::string address) {
+    const std::size_t end = address.rfind('@');
+    if (end == std::string::npos) return address;
+    const std::size_t scheme_end = address.find("://");
+    const std::size_t start = scheme_end < end ? scheme_end + 3 : 0;
+    if (address.find(':', start) < end) address.replace(start, end - start, "***");
+    return address;
+}
+
 // Says what is wrong with the path. The result is empty if nothing is.
 inline std::string check_is_local_path(const std::string& path) {
     const std::string_view first_part = std::string_view(path).substr(0, path.find('/'));
@@ -16,7 +26,7 @@ inline std::string check_is_local_path(const std::string& path) {
         colon != std::string::npos && (first_part.find_first_of("0123456789", colon) != colon + 1 ||
                                        first_part.ends_with(':') || first_part.find('@') < colon);
     if (!names_a_host && path.find("://") == std::string::npos) return {};
-    return "expected a path on this machine, but " + path +
+    return "expected a path on this machine, but " + without_password(path) +
            " looks like an address. Mount that place, or copy the files. If it is a local name, put ./ before it";
 }
 

@@ -8,6 +8,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr std::chrono::seconds writers_lease{60};
+constexpr std::chrono::minutes series_is_listed_every{10};  // Listing a day's cuts takes seconds.
 constexpr std::size_t largest_last_pack = std::size_t{1} << 20U;
 // A restore unpacks at most about so many times the state, or this much if that is more.
 constexpr std::uint64_t most_states_in_series = 5;
@@ -72,8 +73,7 @@ AddedCut SeriesWriter::add(const Cut& cut) {
     taken_ = std::max<WallTime>(std::chrono::ceil<milliseconds>(cut.taken), taken_ + milliseconds(1));
     if (!can_add_to_series(cut)) begin_series(cut);
     const AddedCut added = add_to_series(cut);
-    // A command that was paused for longer than its pin holds may have lost its series.
-    if (store_.get(open_->series.key())) return added;
+    if (finds_series_whole()) return added;
     open_.reset();
     throw std::runtime_error("another program has deleted the cuts that this one builds on");
 }
@@ -81,6 +81,19 @@ AddedCut SeriesWriter::add(const Cut& cut) {
 bool SeriesWriter::can_add_to_series(const Cut& cut) const {
     return open_ && open_->series.origin == cut.origin && taken_ - open_->series.begun < series_lasts_ &&
            open_->restore_bytes < std::max(most_states_in_series * open_->cut_bytes, least_full_series);
+}
+
+// A command that was paused for longer than its pin holds may have lost its series. One lost object spoils all later
+// cuts too.
+bool SeriesWriter::finds_series_whole() {
+    OpenSeries& open = *open_;
+    if (!store_.get(open.series.key())) return false;
+    if (taken_ - open.listed.value_or(open.series.begun) < series_is_listed_every) return true;
+    const std::string folder = data_folder_of(open.series.name());
+    std::set<std::string> found;
+    for (const ObjectStore::Entry& entry : store_.list(folder, "")) found.insert(folder + entry.name);
+    open.listed = taken_;
+    return std::ranges::includes(found, open.keys);
 }
 
 void SeriesWriter::begin_series(const Cut& cut) {
@@ -117,11 +130,11 @@ AddedCut SeriesWriter::add_to_series(const Cut& cut) {
         });
         packs.finish(stored);
         for (const std::string& name : cut.modules) {
-            if (open.modules.contains(name)) continue;
+            if (open.keys.contains(open.series.module_key(name))) continue;
             const std::string file = cut.read_module(name);
             if (module_hash(file) != name) throw std::runtime_error("the cluster's module " + name + " is damaged");
             put_sealed(store_, open.series.module_key(name), file);
-            open.modules.insert(name);
+            open.keys.insert(open.series.module_key(name));
         }
     } catch (...) {
         packs.take_back();
@@ -131,6 +144,8 @@ AddedCut SeriesWriter::add_to_series(const Cut& cut) {
     const std::string encoded = wire::encode(stored);
     added.added_bytes = packs.stored() + put_sealed(store_, open.series.cut_key(taken_), encoded);
     for (const StreamRecipe& shard : stored.shards) added.bytes += shard.size;
+    open.keys.insert(open.series.cut_key(taken_));
+    for (std::uint64_t pack = 0; pack < stored.packs; ++pack) open.keys.insert(open.series.pack_key(taken_, pack));
     open.latest = taken_;
     open.chunks = std::move(chunks);
     open.cut_bytes = added.bytes;

@@ -1,5 +1,5 @@
 // Adds cuts to a store. It begins a new series when it starts, when the old one has grown long or large, and when
-// somebody has deleted that. It may be killed at any moment.
+// somebody has deleted a part of that. It may be killed at any moment.
 #pragma once
 
 #include <set>
@@ -29,13 +29,15 @@ private:
         Series series;
         std::unique_ptr<Pin> pin;
         std::optional<WallTime> latest;
-        std::vector<Chunks> chunks;  // Of the latest cut, by shard.
-        std::set<std::string> modules;
+        std::vector<Chunks> chunks;       // Of the latest cut, by shard.
+        std::set<std::string> keys;       // Of the objects that later cuts may build on.
+        std::optional<WallTime> listed;   // When those were last looked for.
         std::uint64_t cut_bytes = 0;      // Of the latest cut.
         std::uint64_t restore_bytes = 0;  // What a restore of it may have to unpack.
     };
 
     [[nodiscard]] bool can_add_to_series(const Cut& cut) const;
+    [[nodiscard]] bool finds_series_whole();
     void begin_series(const Cut& cut);
     AddedCut add_to_series(const Cut& cut);
 

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <sstream>
 
+#include "base/os/local_path.hpp"
 #include "gateway/outside/curl_library.hpp"
 #include "tools/cli/backup/threads.hpp"
 #include "tools/cli/moment.hpp"
@@ -90,7 +91,7 @@ public:
                                                                encoded(above + std::string(start))));
             require_ok(answer, "list");
             const Xml listing = parse_xml(answer.body).get_child("ListBucketResult", {});
-            if (listing.empty()) throw std::runtime_error(access_.url + " does not answer as a bucket does");
+            if (listing.empty()) throw std::runtime_error(shown_url() + " does not answer as a bucket does");
             add_entries(listing, above, entries);
             if (listing.get("IsTruncated", "") != "true") return entries;
             page = "continuation-token=" + encoded(listing.get<std::string>("NextContinuationToken")) + "&";
@@ -124,13 +125,15 @@ private:
         return count;
     }
 
+    [[nodiscard]] std::string shown_url() const { return os::without_password(access_.url); }
+
     [[nodiscard]] std::string path_of(const std::string& key) const {
         return '/' + encode(access_.prefix + key, boost::urls::unreserved_chars + '/');
     }
 
     void require_ok(const BucketAnswer& answer, std::string_view deed) const {
         if (answer.is_ok()) return;
-        std::string why = answer.code != CURLE_OK ? fmt::format("{}: {}", access_.url, curl_.easy_strerror(answer.code))
+        std::string why = answer.code != CURLE_OK ? fmt::format("{}: {}", shown_url(), curl_.easy_strerror(answer.code))
                                                   : fmt::format("the store answered {} {}: {}", answer.status,
                                                                 answer.error("Code"), answer.error("Message"));
         if (answer.status / 100 == 3)
@@ -201,7 +204,7 @@ BucketAccess bucket_access(const std::string& place, std::string endpoint,
     const std::string bucket = path.substr(0, path.find('/'));
     const auto has = [&](const char* part) { return ('/' + path).find(part) != std::string::npos; };
     if (!is_plain_word(bucket) || has("//") || has("/./") || has("/../"))
-        throw std::runtime_error(place + " is not of the form s3://BUCKET/PATH");
+        throw std::runtime_error(os::without_password(place) + " is not of the form s3://BUCKET/PATH");
 
     BucketAccess access{.place = place,
                         .prefix = path.substr(bucket.size() + 1),
@@ -220,7 +223,8 @@ BucketAccess bucket_access(const std::string& place, std::string endpoint,
     if (endpoint.starts_with("https://") || endpoint.starts_with("http://")) {
         access.url = endpoint + '/' + bucket;
     } else if (!endpoint.empty()) {
-        throw std::runtime_error("the endpoint " + endpoint + " must begin with https:// or http://");
+        throw std::runtime_error("the endpoint " + os::without_password(endpoint) +
+                                 " must begin with https:// or http://");
     } else if (bucket.find('.') != std::string::npos) {  // Amazon's certificate does not cover such a host.
         access.url = fmt::format("https://s3.{}.amazonaws.com/{}", access.region, bucket);
     } else {
