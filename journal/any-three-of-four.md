@@ -61,5 +61,5 @@ We had guessed that the first full-size run would be no worse than 0.4.0's. A ki
 
 - Two deaths at once still cost acknowledgements one copy.
 - Every take-over is written to the map, as a hint for boxes that missed its announcement. On a noisy fleet that is a new map every few tens of milliseconds.
-- Three deaths at once, and even splits of the network, [stop more shards](../docs/sizing.md#the-spare-and-its-price) than before. Those percentages are computed: with one ring
+- Three deaths at once, and even splits of the network, [stop more shards](../docs/sizing.md#spares) than before. Those percentages are computed: with one ring
   of 25 boxes, 75 of the 2,300 triples lie within one shard's four.

@@ -12,7 +12,7 @@ Every upgrade so far stopped all processes. A roll from 0.3.0 to 0.4.0 stopped e
 | Each link agrees on a version, and uses the newest that both ends have | Not built. Frames are relayed and entries are shared by four members, so the other end of a link is often not the reader |
 | **One protocol for the whole cluster, in the map and in each log** | Built. Nothing new is sent, stored or replayed until every box can read it, so going back needs no conversion |
 
-The price is that a new program gains nothing from its new frames until `tandem upgrade`, and keeps the old frames for one release. The old rules of replay stay for as long as old journals must open.
+The price is that a new program gains nothing from its new frames until `tandem upgrade`, and keeps the old frames for at least one release. We meant to delete them after that one, but 0.5.1 still had those of 0.4.0. The old rules of replay stay for as long as old journals must open.
 
 ## Why a box that goes back cannot slip in
 
