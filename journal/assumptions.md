@@ -45,17 +45,21 @@ means from knowledge of the standard, which was not opened again.
 
 - A request without `Host` is served, though RFC 9112 says to refuse it. Nothing here reads it, so a refusal would only break
   hand-written clients that work today.
-- A host name is tried at its first address only.
 - A link sets `SO_RCVLOWAT` before it dials. Older kernels, 6.1 among them, then choose the window's scale for that size, so
   the dialling end never offers over 2 MiB (`tcp_select_initial_window`). That is 200 MB/s at a round trip of 10 ms.
 - etcd advises an election timeout of ten round trips (recalled), which 75 ms meets up to 7 ms.
-- Links offer only X25519, so a host cannot start where OpenSSL is kept to FIPS curves (reasoned).
 - On a file system that refuses `O_DIRECT`, `io_submit` blocks the lane for each write. That is slow, and safe.
 
 ## Holes that were known, and what closed them
 
 Founders that all lose their disks are in [lost-disks.md](lost-disks.md), and boxes named as gone that are only cut off in
 [naming-boxes-as-gone.md](naming-boxes-as-gone.md).
+
+### Curves and host names
+
+Links offered only X25519, so a host stopped at its start where OpenSSL is kept to FIPS curves. They now offer P-256 as well, or alone if OpenSSL refuses the list. The test stands in for such an OpenSSL; no real FIPS provider was tried.
+
+Links and the command line had learnt to try each address of a host name, but the C++ client still dialled only the first. Its socket now moves on unless a box answers there, and the command line uses the same rule.
 
 ### A late copy of a refused command
 

@@ -77,14 +77,18 @@ void Socket::FreeTls::operator()(SSL* tls) const {
     SSL_free(tls);
 }
 
-Socket::Socket(const Target& target) {
+Socket::Socket(const Target& target) : next_address_(target.next_address) {
     connect(target);
     if (target.tls && failure_.empty()) start_tls(target);
 }
 
 void Socket::connect(const Target& target) {
-    const std::shared_ptr<addrinfo> address = target.address ? target.address : look_up(target, failure_);
-    if (!address) return;
+    const std::shared_ptr<addrinfo> found = target.address ? target.address : look_up(target, failure_);
+    if (!found) return;
+    std::vector<const addrinfo*> addresses;
+    for (const addrinfo* each = found.get(); each != nullptr; each = each->ai_next) addresses.push_back(each);
+    own_address_ = (*next_address_)++ % addresses.size();
+    const addrinfo* const address = addresses[own_address_];
     fd_.reset(::socket(address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     if (!fd_) return check_errno();
     const int on = 1;
@@ -145,6 +149,7 @@ bool Socket::receive(Buffer& into) {
         // A short read has emptied a plain socket, which saves asking again. TLS gives one record at a time.
         if (count == 0 || (!tls_ && count < room)) break;
     }
+    if (total != 0) *next_address_ = own_address_;
     if (total != 0 && ticket_) keep_ticket();
     return total != 0;
 }

@@ -26,6 +26,8 @@ struct Target {
     // From the latest connection. With it the next need not parse and check the certificate, which is most of its cost.
     std::shared_ptr<Ticket> ticket = std::make_shared<Ticket>();
     std::shared_ptr<addrinfo> address;  // While it is null, each connection looks the host up.
+    // Which of the host's addresses the next connection dials. It moves on unless the box there answers.
+    std::shared_ptr<std::size_t> next_address = std::make_shared<std::size_t>();
 };
 
 // Blocks for as long as the name server takes. Returns null, and sets `failure`, if the host is not found.
@@ -78,6 +80,8 @@ private:
     os::Fd fd_;
     std::unique_ptr<SSL, FreeTls> tls_;
     std::shared_ptr<Ticket> ticket_;  // The target's, until this connection has renewed it.
+    std::shared_ptr<std::size_t> next_address_;  // The target's.
+    std::size_t own_address_ = 0;
     Buffer plain_;
     Buffer wire_;
     std::string failure_;

@@ -39,6 +39,26 @@ public:
         target_.host = name;
     }
 
+    // Its name then has two addresses, and nothing listens at the first.
+    void put_a_dead_address_first() {
+        std::string failure;
+        live_ = look_up(target_, failure);
+        dead_ = look_up({.host = "127.0.0.2", .port = target_.port}, failure);
+        target_.address = std::make_shared<addrinfo>(*dead_);
+        target_.address->ai_next = live_.get();
+    }
+
+    [[nodiscard]] bool is_refused() const {
+        Socket socket(target_);
+        socket.outgoing().append("hello\n");
+        Buffer answer;
+        return support::eventually([&] {
+            socket.send();
+            socket.receive(answer);
+            return socket.was_refused();
+        });
+    }
+
     void use(const Keys& keys) {
         tls_ = asio::ssl::context(asio::ssl::context::tls_server);
         tls_.use_certificate_chain(asio::buffer(keys.certificate));
@@ -79,6 +99,8 @@ private:
     asio::ip::tcp::acceptor acceptor_{io_, {asio::ip::address_v4::loopback(), 0}};
     asio::ssl::context tls_{asio::ssl::context::tls_server};
     Target target_;
+    std::shared_ptr<addrinfo> live_;
+    std::shared_ptr<addrinfo> dead_;
 };
 
 std::string echo(const std::string& line, const Keys& server, const std::string& trusted) {
@@ -105,6 +127,14 @@ TEST(Socket, NamesAHostInItsGreetingButNoAddress) {
         EXPECT_EQ(box.say("hello\n"), "hello\n");
         EXPECT_EQ(box.greeted_as, host == "127.0.0.1" ? "" : host);
     }
+}
+
+TEST(Socket, GoesOnToANamesNextAddressAndStaysThere) {
+    const Keys keys = keys_for("127.0.0.1");
+    Echo box(keys, keys.ca);
+    box.put_a_dead_address_first();
+    ASSERT_TRUE(box.is_refused());
+    for (int count = 0; count < 2; ++count) EXPECT_EQ(box.say("hello\n"), "hello\n");
 }
 
 TEST(Socket, CarriesMoreOverTlsThanTheKernelBuffers) {

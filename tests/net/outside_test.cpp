@@ -1,8 +1,9 @@
-// Links beside a name server that falls silent, and a firewall that forgets connections.
+// Links beside a name server that falls silent, a firewall that forgets connections, and a restricted OpenSSL.
 #include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <linux/filter.h>
 #include <netdb.h>
+#include <openssl/ssl.h>
 
 #include <atomic>
 #include <filesystem>
@@ -14,6 +15,7 @@ namespace {
 
 constexpr std::string_view mock_domain = ".test";
 std::atomic<bool> name_server_answers = true;
+std::atomic<bool> has_only_fips_curves = false;
 
 }  // namespace
 
@@ -27,6 +29,14 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
     }
     return reinterpret_cast<decltype(&getaddrinfo)>(::dlsym(RTLD_NEXT, "getaddrinfo"))(host.c_str(), service, hints,
                                                                                        found);
+}
+
+// Takes the place of OpenSSL's, which refuses a whole list of curves if it lacks one of them.
+extern "C" long SSL_CTX_ctrl(SSL_CTX* ctx, int cmd, long larg, void* parg) {
+    const bool names_x25519 = cmd == SSL_CTRL_SET_GROUPS_LIST &&
+                              std::string_view(static_cast<const char*>(parg)).find("X25519") != std::string_view::npos;
+    if (has_only_fips_curves && names_x25519) return 0;
+    return reinterpret_cast<decltype(&SSL_CTX_ctrl)>(::dlsym(RTLD_NEXT, "SSL_CTX_ctrl"))(ctx, cmd, larg, parg);
 }
 
 namespace tandem::net {
@@ -97,6 +107,14 @@ TEST_F(Outside, AConnectionThatAFirewallHasForgottenIsReplaced) {
     ASSERT_TRUE(carries(sender, receiver, {1, 0}, "after"));
     EXPECT_THAT(sender.faults, Contains(LinkFault::replaced));
     EXPECT_THAT(sender.faults, Not(Contains(LinkFault::broke)));
+}
+
+TEST_F(Outside, ABoxWithOnlyFipsCurvesCallsAndIsCalled) {
+    has_only_fips_curves = true;
+    Station& restricted = start(0);
+    has_only_fips_curves = false;
+    EXPECT_TRUE(carries(restricted, start(1), {1, 0}, "out"));
+    EXPECT_TRUE(carries(start(2), restricted, {0, 0}, "in"));
 }
 
 }  // namespace

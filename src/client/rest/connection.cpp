@@ -27,11 +27,10 @@ public:
         client::Target target = client::targets_of({.endpoints = {endpoint}, .ca = cluster.ca}).front();
         authority_ = boost::urls::parse_uri(endpoint)->encoded_host_and_port();
         std::string failure;
-        const std::shared_ptr<addrinfo> addresses = client::look_up(target, failure);
-        if (!addresses) fail(failure);
-        for (addrinfo* address = addresses.get(); address != nullptr; address = address->ai_next) {
-            target.address = {addresses, address};
-            if (connect(target, deadline)) return;
+        target.address = client::look_up(target, failure);
+        if (!target.address) fail(failure);
+        for (const addrinfo* left = target.address.get(); left != nullptr; left = left->ai_next) {
+            if (connect(target, deadline)) return;  // Each try dials the next address.
         }
         if (socket_->was_refused()) throw Refused(fmt::format("{}: {}", endpoint_, socket_->failure()));
         fail(socket_->failure());

@@ -1,6 +1,7 @@
 #include "io/net/tls.hpp"
 
 #include <fmt/core.h>
+#include <openssl/err.h>
 
 #include <stdexcept>
 
@@ -24,7 +25,11 @@ asio::ssl::context link_tls_context(const Keys& keys) {
 
     SSL_CTX* const handle = context.native_handle();
     TANDEM_CHECK(SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256") == 1);
-    TANDEM_CHECK(SSL_CTX_set1_groups_list(handle, "X25519") == 1);  // A tenth of the work of the usual first choice.
+    // X25519 is a tenth of the work of the usual first choice. An OpenSSL that is kept to FIPS lacks it.
+    if (SSL_CTX_set1_groups_list(handle, "X25519:P-256") != 1) {
+        ERR_clear_error();
+        TANDEM_CHECK(SSL_CTX_set1_groups_list(handle, "P-256") == 1);
+    }
     SSL_CTX_set_num_tickets(handle, 0);
     Connection::hand_over_secrets(handle);
     // Waiting calls keep no record buffers. The peer has the CA already, and parsing it again slows each handshake.
