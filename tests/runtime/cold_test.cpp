@@ -119,6 +119,16 @@ TEST_F(ColdShard, IsSweptListedAndSplitWithoutBeingRead) {
     EXPECT_GT(cold.child.processes.size(), count / 3);
 }
 
+using KnownBugColdShard = ColdShard;
+
+// The shard waits for all that one entry reads, so that must not grow with its size.
+TEST_F(KnownBugColdShard, ForgetsAProducerWithoutReadingAllItsProcessesInOneEntry) {
+    for (const std::string& name : names) run(name, {{grow, ballast}});
+    file->reads = 0;
+    request(request::ForgetProducer{producer_id("p")});
+    EXPECT_LT(file->reads, count / 2);
+}
+
 TEST_F(ColdShard, FetchesTheProcessesOfATickTogetherAndFiresEachOnce) {
     std::mt19937 random(1);
     for (const std::string& name : names)

@@ -1,5 +1,6 @@
 // However work reaches a slow process, no entry takes long, and all of the work gets done.
 #include "runtime/fixture.hpp"
+#include "runtime/flow/loops.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -121,6 +122,32 @@ TEST_F(SlowProcesses, InputsThatTrickleInAreNeverTurnedAway) {
         ASSERT_TRUE(takes(seq, 1000));
         if (seq % 10 == 0) rig.pass(15ms);
     }
+}
+
+using KnownBugSlowInputs = SlowProcesses;
+
+// Inputs cannot wait as mail, so only their number bounds an entry (journal/slow-handlers.md).
+TEST_F(KnownBugSlowInputs, ThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds) {
+    const std::string message = encode_message(Script{{{toil, 50'000}}});
+    Buffer events;
+    for (std::uint64_t seq = 1; seq <= 300; ++seq) {
+        Buffer input;
+        wire::put_frame<request::Any>(input, request::Input{a, producer_id("p"), seq, message});
+        wire::put_frame<event::Any>(events, event::Request{{}, seq, input.view()});
+    }
+    EXPECT_LT(time_of([&] { rig.append(0, events.view()); }) / 1ms, 5000);
+}
+
+// Each loop runs until its limit, and the shard's other processes wait for all of them.
+TEST(KnownBugLoops, ThirtyHoldUpTheirShardForUnderFiveSeconds) {
+    runtime::Loops loops;
+    const WallTime began{500'000h};
+    WallTime now = began;
+    for (int looper = 0; looper < 30; ++looper) {
+        now += loops.cpu_limit(name_on(0, looper), 0, now);
+        loops.note_park(name_on(0, looper), 0, over_cpu_limit, now);
+    }
+    EXPECT_LT((now - began) / 1ms, 5000);
 }
 
 }  // namespace

@@ -89,5 +89,17 @@ TEST_F(Storms, ABackupWaitsAWhileForABroadcast) {
     EXPECT_EQ(woken(), many);
 }
 
+using KnownBugBroadcasts = Storms;
+
+// The oldest is then handed out in one entry.
+TEST_F(KnownBugBroadcasts, ASeventeenthHoldsUpItsShardForUnderFiveSeconds) {
+    give_each({});
+    const std::vector<Action> millisecond_for_each{{broadcast, 0, "w/member"}, {toil, 1000}};
+    for (int pending = 0; pending < 16; ++pending) rig.run(c, millisecond_for_each);
+    const Instant before = handler_clock();
+    rig.run(c, millisecond_for_each);
+    EXPECT_LT((handler_clock() - before) / 2 / 1ms, 5000);  // Both copies move the clock.
+}
+
 }  // namespace
 }  // namespace tandem::rig
