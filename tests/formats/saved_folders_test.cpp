@@ -161,6 +161,8 @@ TEST_P(SavedFolders, OpenWhole) {
     EXPECT_EQ(client().get("/v1/shards").at("splits").as_array().size(), is_of_0_4() ? 0U : 1U);
     if (!is_of_0_4()) expect_what_format_3_added();
     expect_ledgers();
+    // Only the release before this one can still go back, so only it waits for `tandem upgrade`.
+    EXPECT_EQ(client().get("/v1/status").at("protocol"), newest_protocol - (GetParam() == "folders-0.5.1" ? 1 : 0));
     EXPECT_THAT(serialize(client().get("/v1/tokens")), HasSubstr("consoles"));
     for (const BoxId box : cluster().boxes()) {
         const std::string identity = os::read_file(cluster().data(box) / "lane-0/identity");
