@@ -79,7 +79,7 @@ private:
 
     os::Fd fd_;
     std::unique_ptr<SSL, FreeTls> tls_;
-    std::shared_ptr<Ticket> ticket_;  // The target's, until this connection has renewed it.
+    std::shared_ptr<Ticket> ticket_;             // The target's, until this connection has renewed it.
     std::shared_ptr<std::size_t> next_address_;  // The target's.
     std::size_t own_address_ = 0;
     Buffer plain_;

@@ -1,4 +1,4 @@
-// Tests of real processes wait for a condition, never for a fixed time.
+// Waits for a condition. A test should sleep for a fixed time only to let a fault last, or to see that nothing happens.
 #pragma once
 
 #include <thread>

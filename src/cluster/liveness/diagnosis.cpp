@@ -363,7 +363,8 @@ void Diagnosis::let_in_for_stuck_shards(const Map& map, std::vector<Condition>& 
     }
 }
 
-// In one map, or the box that has left would be needed, and let back, before the other had found itself ready.
+// One map both takes a box down and lets the other back in. If that took two maps, the cluster would be short of boxes
+// in between, and would let the first back in before the other had reported that it is ready.
 void Diagnosis::try_exchange(const Map& map, std::vector<Condition>& conditions, const Unmended& unmended,
                              Instant now) {
     std::vector<BoxId> serving;

@@ -63,9 +63,10 @@ public:
     }
 
     bool operator()(const item::Tables& tables) {
-        return read_whole(
-                   tables.endings,
-                   [&](wire::Reader& in) { reconciles() ? shard_.endings.absorb(in) : shard_.endings.load(in); }) &&
+        return read_whole(tables.endings,
+                          [&](wire::Reader& in) {
+                              protocol_reconciles_halves() ? shard_.endings.absorb(in) : shard_.endings.load(in);
+                          }) &&
                read_whole(tables.last_records, [&](wire::Reader& in) { absorb_last_records(in); }) &&
                read_whole(tables.producer_names, [&](wire::Reader& in) { shard_.producer_names.load(in); });
     }
@@ -90,7 +91,7 @@ public:
     bool operator()(const item::Key& key) {
         return read_whole(key.record, [&](wire::Reader& in) {
             const auto is_truer = [&](const Keys::Use& loaded, const Keys::Use& known) {
-                if (!reconciles()) return false;
+                if (!protocol_reconciles_halves()) return false;
                 if (!key.process.empty()) return true;
                 // A process comes after its own shard's keys.
                 const bool has_own =
@@ -150,7 +151,7 @@ public:
 
 private:
     // A split leaves each half a copy of the other's keys and endings, which goes stale. A backup has both copies.
-    [[nodiscard]] bool reconciles() const { return shard_.protocol >= protocol_of_true_answers; }
+    [[nodiscard]] bool protocol_reconciles_halves() const { return shard_.protocol >= protocol_of_true_answers; }
 
     void jump_ids(IdOffset past) { shard_.later.since_9.id_offset = id_offset_after(past, shard_.now); }
 

@@ -100,7 +100,7 @@ private:
     }
 
     // Whether an input runs before it is acknowledged, unless its process is parked. Earlier it could join any mail.
-    [[nodiscard]] bool runs_at_once() const { return shard_.protocol >= protocol_of_true_answers; }
+    [[nodiscard]] bool protocol_runs_inputs_at_once() const { return shard_.protocol >= protocol_of_true_answers; }
 
     [[nodiscard]] bool is_overloaded() const {
         if (turn_.workspace.transcriber.bytes_so_far() > limits::transcript_bytes) return true;
@@ -109,14 +109,14 @@ private:
     }
 
     void count_if_held_back(Ties& ties) {
-        if (!ties.is_held_back() || ties.parked || !runs_at_once()) return;
+        if (!ties.is_held_back() || ties.parked || !protocol_runs_inputs_at_once()) return;
         ++ties.inputs_since_tick;
         if (ties.needs_tick_at_once()) shard_.awaiting_tick.insert(process_->name);
     }
 
     // No new input joins them, so the wait ends however many messages the process gets.
     [[nodiscard]] bool has_inputs_ahead() const {
-        if (process_ == nullptr || !process_->is_behind() || !runs_at_once()) return false;
+        if (process_ == nullptr || !process_->is_behind() || !protocol_runs_inputs_at_once()) return false;
         if (process_->awaits_deploy()) return process_->ties->inputs_in_mail != 0;
         if (process_->is_parked() && shard_.protocol >= protocol_of_0_6) return false;
         // The timer on which it had parked is spent, so an input that overtook it could not cancel it.
@@ -124,7 +124,7 @@ private:
     }
 
     [[nodiscard]] bool finds_it_running() const {
-        return process_ != nullptr && (runs_at_once() ? process_->is_running() : process_->is_alive());
+        return process_ != nullptr && (protocol_runs_inputs_at_once() ? process_->is_running() : process_->is_alive());
     }
 
     // After `check_input`. A handler's own decoding would not notice that it loses something, and that of a parked
@@ -133,7 +133,7 @@ private:
         const ProcessType& type = *shard_.type_of(input_.process);
         const bool is_accepted = type.find_accepted(input_.message) != nullptr;
         const ByteView message = is_accepted ? input_.message : turn_.workspace.converted.view();
-        const bool will_be_kept = process_ != nullptr && process_->is_parked() && runs_at_once();
+        const bool will_be_kept = process_ != nullptr && process_->is_parked() && protocol_runs_inputs_at_once();
         if (!will_be_kept && !must_be_vetted(shard_, *type.find_accepted(message))) return std::nullopt;
         return check_decodable(turn_, type, message, rules_for_clients(shard_));
     }

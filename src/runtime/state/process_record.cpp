@@ -26,7 +26,7 @@ struct SavedTies {
 };
 
 // What format 3 added. The ids are in the order of the names above.
-struct LaterTies {
+struct TiesOfFormat3 {
     WallTime slice_ends;
     std::vector<std::uint64_t> watcher_ids;
     std::vector<WatchIds> watching_ids;
@@ -34,7 +34,7 @@ struct LaterTies {
 };
 
 // What protocol 8 added.
-struct LatestTies {
+struct TiesOfProtocol8 {
     struct Told {
         ByteView of;
         std::uint32_t sweeps = 0;
@@ -45,7 +45,7 @@ struct LatestTies {
     bool on_trial = false;
     std::uint32_t inputs_since_tick = 0;
     WallTime holds_queried;
-    friend bool operator==(const LatestTies&, const LatestTies&) = default;
+    friend bool operator==(const TiesOfProtocol8&, const TiesOfProtocol8&) = default;
 };
 
 struct Life {
@@ -91,10 +91,10 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
                              views_of(ties.watching)});
     wire::put(out, ties.mail.size());
     ties.mail.save(out);
-    wire::put(out, LaterTies{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
+    wire::put(out, TiesOfFormat3{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
     wire::put(out, ties.unsent.size());
     ties.unsent.save(out);
-    wire::Tail<LatestTies> latest{
+    wire::Tail<TiesOfProtocol8> latest{
         {{}, {ties.claims.begin(), ties.claims.end()}, ties.on_trial, ties.inputs_since_tick, ties.holds_queried}};
     for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
     wire::put(out, latest);
@@ -119,13 +119,13 @@ void load_ties(Process& process, wire::Reader& in, std::uint32_t format, Spill* 
     ties.signal = saved.signal;
     ties.feeders = names_of(saved.feeders);
     load_spool(ties.mail, in, spill);
-    const LaterTies later = format == 2 ? LaterTies{} : in.get<LaterTies>();
+    const TiesOfFormat3 later = format == 2 ? TiesOfFormat3{} : in.get<TiesOfFormat3>();
     ties.slice_ends = later.slice_ends;
     ties.log = later.log;
     ties.watchers = map_of(saved.watchers, later.watcher_ids);
     ties.watching = map_of(saved.watching, later.watching_ids);
     if (format != 2) load_spool(ties.unsent, in, spill);
-    const auto latest = format == 2 ? wire::Tail<LatestTies>{} : in.get<wire::Tail<LatestTies>>();
+    const auto latest = format == 2 ? wire::Tail<TiesOfProtocol8>{} : in.get<wire::Tail<TiesOfProtocol8>>();
     for (const auto& [of, sweeps] : latest.told) ties.told_of.emplace(of, sweeps);
     ties.claims = {latest.claims.begin(), latest.claims.end()};
     ties.on_trial = latest.on_trial;
