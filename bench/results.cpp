@@ -15,23 +15,25 @@ namespace {
 namespace json = boost::json;
 using namespace std::chrono_literals;
 
-bool falls_with(const Episode& episode, const Failover& failover, const Results& results) {
+bool falls_with(const Episode& episode, const Failover& failover, Fault fault, const Results& results) {
     const auto zone_of = [&](const std::string& box) {
         return results.zones.contains(box) ? results.zones.at(box) : box;
     };
-    return zone_of(failover.box) == zone_of(episode.boxes.front()) &&
-           std::ranges::count(episode.boxes, failover.box) == 0;
+    if (std::ranges::count(episode.boxes, failover.box) != 0) return false;
+    return fault == Fault::blackout ||
+           (fault == Fault::zone && zone_of(failover.box) == zone_of(episode.boxes.front()));
 }
 
-// On a cluster that is not the benchmark's own, the first boxes to fall are taken to be the announced fault. When it
-// struck is unknown, so its repair counts from the failover, and it lasts until the next. The loss of a zone takes in
-// each box of that zone once.
+// On a cluster that is not the benchmark's own, the first boxes to fall while it measures are taken to be the announced
+// fault. When it struck is unknown, so its repair counts from the failover, and it lasts until the next. The loss of a
+// zone takes in each box of that zone once, and a blackout every box.
 std::vector<Episode> episodes_of(const Options& options, const Results& results) {
     if (options.cluster.empty() || options.fault == Fault::none) return results.episodes;
     const std::size_t expected = options.fault == Fault::kill_two ? 2 : options.kills;
     std::vector<Episode> episodes;
     for (const Failover& failover : results.failovers) {
-        if (options.fault == Fault::zone && !episodes.empty() && falls_with(episodes.back(), failover, results)) {
+        if (failover.seen < results.from) continue;
+        if (!episodes.empty() && falls_with(episodes.back(), failover, options.fault, results)) {
             episodes.back().boxes.push_back(failover.box);
             episodes.back().ended = failover.seen;
             continue;

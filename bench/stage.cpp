@@ -124,13 +124,29 @@ void Stage::start_load() {
     signals_.timeline = Timeline(signals_.start);
 }
 
+// For whoever injects the faults.
+void Stage::say_schedule(std::int64_t start_at, Instant from) const {
+    const auto unix_time = [&](Instant moment) {
+        return static_cast<double>(start_at) + in_seconds(moment - signals_.start.load());
+    };
+    say(fmt::format("Measuring begins at {:.1f}", unix_time(from)));
+    for (const Storm& storm : storms_)
+        say(fmt::format("A storm by {} begins at {:.1f}", name_of(storm.kind), unix_time(storm.began)));
+}
+
 Instant Stage::start_measuring() {
     Instant from = next_slot();
+    if (options_.start_at) {
+        // Each part has just waited for a status. Whole seconds keep them together, though those waits differ.
+        const Instant warm = signals_.start.load() + options_.warm_up;
+        from = Timeline(from).align(warm + std::max(std::chrono::ceil<std::chrono::seconds>(from - warm), 1s));
+    }
     if (options_.storms != 0) {
         from = Timeline(from).align(from + notice_for_storms(options_));
         storms_ = plan_storms(options_, from);
         signals_.storms = &storms_;
     }
+    if (options_.start_at) say_schedule(*options_.start_at, from);
     pass_until(from);
     samples_ = {meter_.sample(cluster_)};
     return from;

@@ -44,6 +44,7 @@ public:
 private:
     void check();
     void await_common_start(std::int64_t unix_seconds);
+    void say_schedule(std::int64_t start_at, Instant from) const;
     void print_progress(const Usage& usage);
     [[nodiscard]] Instant next_slot() const { return Timeline(signals_.start).align(steady_now()); }
 

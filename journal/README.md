@@ -158,6 +158,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [What each client interface costs](client-interfaces.md)
 - [Relays in a large cluster](relays.md)
 - [On separate machines](separate-machines.md)
+- [Version 0.6.0 on many machines](many-machines.md)
 - [What would break at 4,000 boxes](four-thousand-boxes.md)
 - [Beside the peers](peers.md)
 - [Trade-offs, measured both ways](trade-offs.md)

@@ -140,6 +140,24 @@ TEST(Figures, CountEveryOtherFailoverAsNeedless) {
     EXPECT_EQ(figures_of({.fault = Fault::kill}, results).at("needless_failovers"), 2);
 }
 
+TEST(Figures, CountEachBoxOnceInABlackoutFromOutside) {
+    Results results = run_with_a_kill();
+    results.failovers.push_back({"b2", results.from + 5500ms});
+    results.failovers.push_back({"b1", results.from + 9s});
+    const boost::json::object figures = figures_of({.cluster = "cluster.json", .fault = Fault::blackout}, results);
+    EXPECT_EQ(figures.at("faults").at(0).at("boxes"), boost::json::array({"b1", "b2"}));
+    EXPECT_EQ(figures.at("needless_failovers"), 1);
+}
+
+TEST(Figures, DoNotTakeAFailoverInTheFillForTheFaultFromOutside) {
+    Results results = run_with_a_kill();
+    results.failovers.insert(results.failovers.begin(), {"b2", results.from - 10s});
+    const boost::json::object figures = figures_of({.cluster = "cluster.json", .fault = Fault::kill}, results);
+    EXPECT_EQ(figures.at("faults").at(0).at("boxes").at(0), "b1");
+    EXPECT_EQ(figures.at("p99_ms"), 10.0);
+    EXPECT_EQ(figures.at("needless_failovers"), 1);
+}
+
 TEST(Figures, GiveNoCreditForABacklog) {
     Results results = run_with_a_kill();
     results.measured.drained = results.to + 10250ms;
