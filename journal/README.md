@@ -357,9 +357,11 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A box that lost packets could be readmitted, or get a sound box blamed](bugs/sick-boxes-and-long-waits.md)
 - [Each endless loop stopped its node's shards for a second](bugs/endless-loops-add-up.md)
 - [A handler could get no caller just after the upgrade](bugs/empty-caller-after-the-upgrade.md)
+- [After two deaths, acknowledgements wait for a whole copy](bugs/acknowledgements-wait-for-a-copy.md)
 
 ## Bugs that are open
 
-- [After two deaths, acknowledgements wait for a whole copy](bugs/acknowledgements-wait-for-a-copy.md)
+The README has [the whole list](../README.md#known-issues). These have an entry of their own:
+
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)

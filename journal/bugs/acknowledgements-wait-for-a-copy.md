@@ -6,6 +6,6 @@
 
 **Cause.** Two complete copies are left, and an acknowledged input must survive the loss of any two boxes.
 
-**Fix.** None is possible with four members. Until a third disk has the state, an acknowledgement would break promise 2, and the link bounds how soon that is. A fifth member for every shard would cure it.
+**Fix.** None is possible with four members. Until a third disk has the state, an acknowledgement would break promise 2, and the link bounds how soon that is. The [second spare](../spares.md) cures it. With fewer spares it remains, as a stated bound.
 
-**Test.** `KnownBugRepair.AcknowledgementsDoNotWaitForAWholeCopyAfterTwoDeaths`.
+**Test.** `Spares.AcknowledgementsDoNotWaitForAWholeCopyAfterTwoDeaths`.

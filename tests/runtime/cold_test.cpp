@@ -126,7 +126,7 @@ TEST_F(KnownBugColdShard, ForgetsAProducerWithoutReadingAllItsProcessesInOneEntr
     for (const std::string& name : names) run(name, {{grow, ballast}});
     file->reads = 0;
     request(request::ForgetProducer{producer_id("p")});
-    EXPECT_LT(file->reads, count / 2);
+    EXPECT_LT(file->reads, count / 4);
 }
 
 TEST_F(ColdShard, FetchesTheProcessesOfATickTogetherAndFiresEachOnce) {
