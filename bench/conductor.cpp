@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 
 #include "bench/figure_format.hpp"
+#include "bench/operator_probe.hpp"
 #include "bench/striker.hpp"
 #include "bench/sync_probe.hpp"
 #include "client/rest/client.hpp"
@@ -43,6 +44,8 @@ public:
         results_.journals_trimmed = are_journals_trimmed();
         results_.from = stage_.start_measuring();
         results_.to = Timeline(results_.from).align(results_.from + options_.length);
+        std::optional<OperatorProbe> probe;
+        if (options_.has_operator) probe.emplace(options_, stage_.access());
         std::optional<SyncProbe> disk;
         if (testbed_ != nullptr) disk.emplace(testbed_->cluster().folder().path());
         if (testbed_ != nullptr && options_.fault != Fault::none) {
@@ -55,6 +58,7 @@ public:
         }
         for (std::uint32_t turn = 0; turn < drills_.count(); ++turn) run_drill(turn);
         stage_.finish(results_);
+        if (probe) results_.operator_waits = probe->finish();
         if (disk) results_.slowest_sync = disk->slowest();
         drills_.audit();
         results_.failovers = watch_.failovers();

@@ -109,6 +109,8 @@ void add_load_flags(CLI::App& app, Options& options) {
     app.add_option("--commands", options.commands, "Commands a second: one for 200 messages, at most 1,000")
         ->check(CLI::Range(0.0, 1e6))
         ->default_str("");
+    app.add_flag("--operator", options.has_operator,
+                 "Time an operator's questions, which have a connection of their own");
     app.add_option("--devices", options.devices, "Meters whose output a device reads");
     app.add_flag("--grouped", options.grouped, "Keep each substation's tree in one shard");
     auto* const seed = app.add_option("--seed", options.seed, "New in each run by default")->default_str("");
@@ -246,6 +248,7 @@ void check(const Options& options) {
     require(options.fault != Fault::zone || options.zones >= 3, "--zones", "it takes three zones to outlive one");
     require(options.zone_round_trip == Duration{} || options.zones >= 2, "--zone-round-trip-ms",
             "needs --zones 2 or more");
+    require(!options.has_operator || options.load == Load::grid, "--operator", "is for the grid");
     require(!options.demo || options.load == Load::grid, "--demo", "shows the grid");
     const bool is_trial = options.load == Load::interfaces || options.load == Load::consumer;
     require(options.fault == Fault::none || !is_trial, "--fault", "interfaces and consumers are timed without");

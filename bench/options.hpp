@@ -48,6 +48,7 @@ struct Options {
     std::uint32_t consoles = 0;
     bool near_consoles = true;
     double commands = 0;
+    bool has_operator = false;
     std::uint32_t devices = 1000;
     bool grouped = false;
     std::uint64_t seed = 0;

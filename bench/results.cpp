@@ -197,6 +197,10 @@ json::object figures_of(const Options& options, const Results& results) {
     if (options.load == Load::grid) {
         figures.insert({{"near_consoles", options.near_consoles}, {"timers_fired", results.measured.timers_fired}});
     }
+    if (const std::optional<Histogram>& waits = results.operator_waits) {
+        figures.insert({{"operator_p99_ms", milliseconds(waits->quantile(0.99))},
+                        {"operator_longest_ms", milliseconds(waits->longest())}});
+    }
     const std::vector<Episode> episodes = episodes_of(options, results);
     add_steady_waits(results, steady_stretches(results, episodes), figures);
     add_drills(results.drills, results.timeline, figures);

@@ -25,6 +25,7 @@ struct Results {
     std::map<std::string, std::string> zones;  // By box, for those that name one.
     std::vector<Usage> usage;                  // Each second from `from` to `to`.
     bool journals_trimmed = false;
+    std::optional<Histogram> operator_waits;
     std::optional<Duration> slowest_sync;
 };
 

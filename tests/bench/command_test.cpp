@@ -26,6 +26,14 @@ TEST(Bench, GridIsRightThroughASilentKill) {
     EXPECT_GT(figures.at("console_moves").to_number<int>(), 0);
 }
 
+TEST(Bench, AnOperatorsWaitsAreGivenApart) {
+    const Outcome run = bench({"--boxes=3", "--nodes=1", "--processes=300", "--rate=1000", "--operator"});
+    ASSERT_EQ(run.status, 0) << run;
+    const boost::json::value figures = run.json();
+    EXPECT_GT(figures.at("operator_p99_ms").to_number<double>(), 0);
+    EXPECT_GE(figures.at("operator_longest_ms").to_number<double>(), figures.at("operator_p99_ms").to_number<double>());
+}
+
 TEST(Bench, TheNationalLoadIsRightThroughStormsAndAKill) {
     const Outcome run =
         support::run_tandem({"bench", "--json", "--load=national", "--nodes=1", "--processes=20520", "--threads=3",
