@@ -45,6 +45,16 @@ TEST_F(Transcripts, ARepeatGetsTheReplyThatWasReleased) {
     }
 }
 
+// A copy that ran ahead would differ from the log, and an erasure would miss the reply if it is of another shard.
+TEST_F(Transcripts, AnEventThatIsSampledForItsTimeDoesNotLogAnEarlierReply) {
+    rig.run(a, {{after, 100}, {toil, 10'000}, {add, 1}});
+    ASSERT_NE(reply_in(rig.run(name_on(1), {{reply, 100}})), "");
+    const LogIndex before = rig.shards[0].position.index;
+    rig.pass(200ms);
+    for (const auto& [entry, lines] : rig.shards[0].transcripts) EXPECT_TRUE(entry <= before || lines.empty());
+    EXPECT_EQ(rig.state(a).total, 1);
+}
+
 TEST_F(Transcripts, AFickleHandlerMovesNoNeighboursRecordInAConsumersStream) {
     add_consumer();
     whim() = 3;

@@ -116,7 +116,8 @@ void Transcriber::finish_lines(Turn& turn, Process& process, Cause cause) {
         charge_for_time(turn, process, cause);
     Buffer& reply = turn.workspace.reply;
     if (mode_ != Mode::following) {
-        if (!reply.empty()) pass(turn, process, line::Reply{reply.view()});
+        // After any other event the buffer still has the reply to an earlier input, which may be of another shard.
+        if (cause == Cause::input && !reply.empty()) pass(turn, process, line::Reply{reply.view()});
         return;
     }
     const ByteView logged = lines_.empty() ? ByteView{} : adopt_lines(turn, process, std::exchange(lines_, {}));
