@@ -24,7 +24,7 @@ void expire_ended_output(ShardState& shard, const Process& ended, const Retentio
     } else {
         shard.last_records.add(process.name, log.runs(shard.protocol));
         process.output.reset();
-        shard.has_expiring = true;  // The next sweep puts what is left to rest.
+        shard.has_expiring = true;  // The next sweep deals with whatever is left.
         shard.processes.tidy(process);
     }
 }
@@ -123,9 +123,10 @@ void sweep(Turn& turn, Duration silence) {
         sweep_process(turn, place);
         return 0;
     };
-    if (walk_on(turn, shard.sweep_walk, visits_after(shard, silence, begins) * work::look, visit, reads))
+    if (walk_on(turn, shard.sweep_walk, visits_after(shard, silence, begins) * work::look, visit, reads)) {
         end_forgetting_producers(shard);
-    shard.last_records.merge();
+        shard.last_records.merge();
+    }
     turn.killed |= shard.last_records.size() != ended_before;  // The census has changed.
     turn.workspace.has_freed_much |= shard.last_records.size() > ended_before + limits::kib;
     if (begins) turn.workspace.held_state.drop_if_abandoned(shard.now);

@@ -23,9 +23,10 @@ std::uint32_t place_among(const std::vector<RunOfRecords>& runs, const RunOfReco
 }  // namespace
 
 std::vector<RunOfRecords> LastRecords::runs_of(std::string_view process) const {
+    const Hash hash = hash_of(process);
+    if (const auto added = added_.find(hash); added != added_.end()) return added->second;
     std::vector<RunOfRecords> runs;
-    for (const Item& item : std::ranges::equal_range(items_, hash_of(process), {}, &Item::hash))
-        runs.push_back(runs_[item.run]);
+    for (const Item& item : std::ranges::equal_range(items_, hash, {}, &Item::hash)) runs.push_back(runs_[item.run]);
     return runs;
 }
 
@@ -36,7 +37,9 @@ RecordNumber LastRecords::find(std::string_view process) const {
 
 std::uint64_t LastRecords::highest_id() const {
     std::uint64_t id = 0;
-    for (const RunOfRecords& run : runs_) id = std::max(id, run.offset + run.last);
+    const auto raise = [&](const RunOfRecords& run) { id = std::max(id, run.offset + run.last); };
+    std::ranges::for_each(runs_, raise);
+    for (const auto& [hash, runs] : added_) std::ranges::for_each(runs, raise);
     return id;
 }
 
@@ -49,11 +52,15 @@ std::size_t LastRecords::bytes() const {
 }
 
 void LastRecords::add(std::string_view process, std::span<const RunOfRecords> runs) {
-    for (const RunOfRecords& run : runs) added_.push_back({hash_of(process), run});
+    if (!runs.empty()) added_[hash_of(process)].assign(runs.begin(), runs.end());
 }
 
 void LastRecords::merge() {
-    if (!added_.empty()) combine(from(std::exchange(added_, {})), Keep::other);
+    std::vector<NamedRun> named;
+    for (const auto& [hash, runs] : std::exchange(added_, {})) {
+        for (const RunOfRecords& run : runs) named.push_back({hash, run});
+    }
+    if (!named.empty()) combine(from(named), Keep::other);
 }
 
 LastRecords LastRecords::from(std::span<const NamedRun> named) {
@@ -128,6 +135,13 @@ std::vector<LastRecords::Item> LastRecords::items_in(ByteView bytes) {
 }
 
 void LastRecords::save(Buffer& out) const {
+    if (added_.empty()) return save_merged(out);
+    LastRecords whole = *this;
+    whole.merge();
+    whole.save_merged(out);
+}
+
+void LastRecords::save_merged(Buffer& out) const {
     if (std::ranges::any_of(runs_, [](const RunOfRecords& run) { return run.era != 0 || run.offset != 0; })) {
         wire::put(out, announces_runs, runs_);
         return put_items(out, items_);
@@ -156,6 +170,7 @@ void LastRecords::load(wire::Reader& in) {
 void LastRecords::absorb(wire::Reader& in) {
     LastRecords other;
     other.load(in);
+    merge();
     combine(std::move(other), Keep::longer);
 }
 

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <limits>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -21,8 +22,8 @@ public:
     // Zero for an unknown name.
     [[nodiscard]] RecordNumber find(std::string_view process) const;
     [[nodiscard]] std::uint64_t highest_id() const;
-    // What is added can be found once `merge` has been called.
     void add(std::string_view process, std::span<const RunOfRecords> runs);
+    // Packs what has been added, which takes time for every name. Only the next two functions tell whether it has.
     void merge();
     [[nodiscard]] std::size_t size() const { return items_.size(); }
     // What the names cost. That leaves out one run for each of the shard's eras.
@@ -49,6 +50,7 @@ private:
     static LastRecords from(std::span<const NamedRun> named);
     static void put_items(Buffer& out, std::span<const Item> items);
     static std::vector<Item> items_in(ByteView bytes);
+    void save_merged(Buffer& out) const;
     void combine(LastRecords other, Keep keep);
     void renumber_by(const std::vector<RunOfRecords>& runs);
     void drop_unused_runs();
@@ -56,7 +58,7 @@ private:
     // Both are sorted and have nothing twice or unused, so every copy of a shard saves the same bytes.
     std::vector<Item> items_;
     std::vector<RunOfRecords> runs_;  // Short lives mostly end alike, and share one.
-    std::vector<NamedRun> added_;
+    std::map<Hash, std::vector<RunOfRecords>> added_;  // These replace the items of their names.
 };
 
 }  // namespace tandem::runtime
