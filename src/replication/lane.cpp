@@ -58,10 +58,11 @@ void Lane::sweep() {
     lane_.own_links.sweep();
     lane_.relays.sweep();
     lane_.own_disk.ask_if_due();
-    lane_.is_loading = lane_.downloads != 0 || std::ranges::any_of(memberships_, [](const Membership* membership) {
-                           const peer::Readiness readiness = membership->replica.readiness();
-                           return readiness == peer::Readiness::opening || readiness == peer::Readiness::behind;
-                       });
+    const auto is_catching_up = [](const Membership* each) {
+        const Replica::State state = each->replica.state();
+        return state == Replica::State::opening || (state == Replica::State::live && each->replica.lags());
+    };
+    lane_.is_loading = lane_.downloads != 0 || std::ranges::any_of(memberships_, is_catching_up);
     lane_.headroom.judge(find_late_nodes(memberships_, lane_.figures.nodes.size(), lane_.tuning.lag_of_many),
                          lane_.now);
     for (Membership* membership : memberships_) {

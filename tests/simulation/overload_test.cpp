@@ -63,6 +63,44 @@ TEST_P(EitherWay, ALaneThatRunsForLongIsHiddenAndASpareSavesItsCopies) {
     EXPECT_LT(story.finish(), has_spare() ? 600ms : 1s);
 }
 
+class SlowBackups : public testing::Test {
+protected:
+    static Options with_one_shard() {
+        Options options = with_spares(0, with_boxes(3));
+        options.shards = 1;
+        options.lane_tuning.load_bytes = 256;
+        return options;
+    }
+    void slow_down(Duration per_turn) {
+        for (const std::size_t place : {1, 2}) cluster.host(story.member(place))->slow_nodes_down(per_turn);
+    }
+
+    Story story{with_one_shard()};
+    Cluster& cluster = story.cluster;
+};
+
+TEST_F(SlowBackups, DoNotStopTimers) {
+    story.workload.start();
+    slow_down(1500ms);
+    cluster.run_for(15s);
+    cluster.end_faults();
+    EXPECT_LT(story.finish(), 500ms);
+}
+
+TEST_F(SlowBackups, HoldNoInputsBackWhileTheyReplayTheirDisks) {
+    story.workload.start();
+    cluster.run_for(10s);
+    slow_down(100ms);
+    for (const std::size_t place : {1, 2}) {
+        for (const NodeId node : {0, 1}) cluster.host(story.member(place))->lane(0).kill_node(node);
+    }
+    const std::uint64_t held_before = inputs_held_or_refused();
+    cluster.run_for(1500ms);
+    for (int input = 0; input < 20; ++input) story.workload.send(story.workload.client(0), story.cell);
+    cluster.run_for(500ms);
+    EXPECT_EQ(inputs_held_or_refused(), held_before);
+}
+
 TEST_P(Overload, EveryBoxBeingSlowCondemnsNoneButAStuckDiskAmongThemIsFound) {
     story.promise_no_pause();
     const auto labour = [&](Duration length) {

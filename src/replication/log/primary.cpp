@@ -30,7 +30,7 @@ std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer:
 
 }  // namespace
 
-Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(replica) {
+Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(replica), tick_alarm_(lane, replica) {
     replica_.transcripts().begin_logging();
     replica_.execute_ahead(true);
 }
@@ -339,6 +339,7 @@ void Primary::on(const from_node::Executed& executed) {
     serving->gate.hold(executed.index, executed.outputs);
     serving->window.on_executed(executed.index, lane_.now);
     serving->admission.on_executed(executed.index);
+    tick_alarm_.on_executed(executed.index);
     note_long_transcripts(*serving, executed.transcripts);
     while (!deferred_.empty() && serving->window.has_room(lane_.tuning.window_letters, lane_.now)) {
         TANDEM_RARE("a message waited for the node");
@@ -357,42 +358,21 @@ void Primary::on(const from_node::Propose& propose) {
 }
 
 void Primary::on(const from_node::Wake& wake) {
-    if (wake.generation != lead_generation_) return;
-    wake_at_ = wake.at;
-    agenda_ = wake.agenda;
-    aim_alarm();
-}
-
-// Alarms go by the cluster's time, which the shard's may be ahead of. One that rings early is aimed again.
-void Primary::aim_alarm() {
-    if (wake_at_ != WallTime::max()) set_alarm(wake_at_ - (replica_.time() - lane_.wall));
-}
-
-void Primary::set_alarm(WallTime at) {
-    if (at >= alarm_at_) return;  // The earlier alarm will set this one, so the queue does not fill with dead ones.
-    alarm_at_ = at;
-    lane_.alarms.emplace(at, replica_.shard());
+    if (wake.generation == lead_generation_) tick_alarm_.on(wake);
 }
 
 void Primary::on_alarm() {
-    if (alarm_at_ > lane_.wall) return;
-    alarm_at_ = WallTime::max();
-    const Service* serving = service();
+    const Service* serving = tick_alarm_.ring() ? service() : nullptr;
     if (serving == nullptr) return;
-    if (wake_at_ > replica_.time()) return aim_alarm();
-    is_tick_owed_ = true;
     log_owed_tick(*serving);
-    if (is_tick_owed_) set_alarm(lane_.wall + lane_.tuning.sweep_interval);
+    if (tick_alarm_.is_owed()) tick_alarm_.snooze();
 }
 
 // It gets the first room that a commit frees. If inputs took that, a process that turns them away until its next tick
 // would keep them coming again for ever.
 void Primary::log_owed_tick(const Service& service) {
-    if (!is_tick_owed_ || overloaded(service) || lane_.map->stands_still(replica_.shard())) return;
-    is_tick_owed_ = false;
-    if (wake_at_ > replica_.time()) return aim_alarm();
-    wake_at_ = WallTime::max();
-    log(event::Tick{agenda_});
+    if (!tick_alarm_.is_owed()) return;
+    if (const std::optional<event::Tick> tick = tick_alarm_.take(door(service), open_index())) log(*tick);
 }
 
 void Primary::release() {
@@ -453,7 +433,7 @@ void Primary::sweep() {
     replicator_->sweep();
     // Keeps an idle shard's clock and alarm from going back with the cluster's time.
     replica_.advance_clock_to(lane_.wall);
-    if (replica_.time() > lane_.wall) aim_alarm();
+    if (replica_.time() > lane_.wall) tick_alarm_.aim();
     judge_own_fault();
     judge_differences();
     if (Service* serving = service()) {

@@ -8,6 +8,7 @@
 #include "replication/log/large_emitters.hpp"
 #include "replication/log/letter_window.hpp"
 #include "replication/log/replicator.hpp"
+#include "replication/log/tick_alarm.hpp"
 
 namespace tandem {
 
@@ -140,8 +141,6 @@ private:
     void confirm_highest(Service& service, ShardId sender);
     void judge_own_fault();
     void judge_differences();
-    void aim_alarm();
-    void set_alarm(WallTime at);
     [[nodiscard]] std::size_t tail_bytes() const;
     [[nodiscard]] bool has_room_for_transcripts() const;
     [[nodiscard]] Admission::Door door(const Service& service) const;
@@ -166,10 +165,7 @@ private:
     // is behind its sender.
     Buffer deferred_;
     Fifo<std::pair<LogIndex, WallTime>> uncommitted_requests_;  // The entries that have any.
-    WallTime wake_at_ = WallTime::max();
-    std::string agenda_;
-    bool is_tick_owed_ = false;
-    WallTime alarm_at_ = WallTime::max();
+    TickAlarm tick_alarm_;
     Instant trim_at_;
     LogIndex last_at_trim_{};
     LogIndex awaited_{};  // The log's end at `awaited_since_`.

@@ -31,10 +31,12 @@ std::optional<Position> Replica::reach() const {
 peer::Readiness Replica::readiness() const {
     if (state_ == State::opening) return peer::Readiness::opening;
     if (!executes_) return peer::Readiness::logging;
-    // A spare that has just woken is not `behind`, which would make its primary hold inputs back for the whole replay.
+    // A copy that replays from its disk is not `behind`, which would make its primary hold inputs back until it is
+    // done.
     if (state_ != State::live || saved_.is_installing() || woken_at_) return peer::Readiness::unready;
     if (awaits_half() && log_.committed() >= lineage_.birth()->at) return peer::Readiness::unready;
-    return lags() ? peer::Readiness::behind : peer::Readiness::ready;
+    if (!lags()) return peer::Readiness::ready;
+    return is_replaying_ ? peer::Readiness::unready : peer::Readiness::behind;
 }
 
 void Replica::wake() {

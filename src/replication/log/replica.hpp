@@ -69,6 +69,7 @@ public:
     [[nodiscard]] LogIndex latest_verdict() const { return parks_.latest_verdict(); }
     // About how long ago the oldest entry that the node has not run fell due.
     [[nodiscard]] Duration lag() const { return awaited_.empty() ? Duration{} : lane_.now - awaited_.front().since; }
+    [[nodiscard]] bool lags() const { return lag() > lane_.tuning.lag_that_slows || supplied() < log_.base().index; }
     [[nodiscard]] bool is_replaying() const { return is_replaying_; }
     [[nodiscard]] bool is_node_busy() const { return executed_ < fed_; }
     // The node owes this copy an entry, and has said nothing of any shard. One that is overworked still reports.
@@ -218,7 +219,6 @@ private:
     void remember(const Entry& entry, ByteView bytes, WriteNumber write);
     void drop_state();
     void only_log();
-    [[nodiscard]] bool lags() const { return lag() > lane_.tuning.lag_that_slows || supplied() < log_.base().index; }
     void forget_node();
     void trim(LogIndex unwanted_through = {});
     // `stored` is the entries that lie between the snapshot and the log.

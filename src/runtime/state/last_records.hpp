@@ -57,7 +57,7 @@ private:
 
     // Both are sorted and have nothing twice or unused, so every copy of a shard saves the same bytes.
     std::vector<Item> items_;
-    std::vector<RunOfRecords> runs_;  // Short lives mostly end alike, and share one.
+    std::vector<RunOfRecords> runs_;                   // Short lives mostly end alike, and share one.
     std::map<Hash, std::vector<RunOfRecords>> added_;  // These replace the items of their names.
 };
 
