@@ -13,6 +13,17 @@ TEST(Digests, ADifferentOutputIsFoundAfterTheLastEventAndNamed) {
                 ElementsAre("what " + name_on(0, 4) + " did on Script in entry 6 differs from the primary's"));
 }
 
+// With one byte for each event, about six of these blame the second process.
+TEST(Digests, TheFirstEventThatDiffersIsNamedTimeAfterTime) {
+    for (int round = 0; round < 1500; ++round) {
+        Rig rig;
+        rig.run(name_on(0, 0), {{emit_unsteady}});
+        rig.run(name_on(0, 1), {{emit_unsteady}});
+        rig.pass(400ms);
+        ASSERT_THAT(rig.divergences, ElementsAre(HasSubstr("what " + name_on(0, 0) + " did"))) << round;
+    }
+}
+
 TEST(Digests, AProcessIsStillNamedAfterItsRecordHasGone) {
     Rig rig;
     rig.run(name_on(0, 0), {{send, 0, name_on(0, 1)}, {keep_unsteady}, {reply}, {exit}});

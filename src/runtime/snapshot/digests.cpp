@@ -5,12 +5,13 @@
 namespace tandem::runtime {
 namespace {
 
-// Since format 3, the total before the first of its events follows.
+// Since format 3, the total before the first of its events follows. From protocol 9 on, each digest's second byte
+// follows that.
 struct Note {
     std::uint64_t parks = 0;
     std::uint64_t first = 0;  // How many events came before these.
     wire::Fixed64 total{};    // With the last of these.
-    ByteView digests;
+    ByteView digests;         // The lowest byte of each.
 };
 
 }  // namespace
@@ -23,12 +24,30 @@ void Digests::keep_name(const std::string& process) {
     if (!trail_.empty()) kept_names_.push_back({count_, &process, process});
 }
 
-void Digests::propose(Buffer& note) {
+// Undoes `record`, so that the trail need not hold the digests, which a backup that agrees never looks at.
+std::uint64_t Digests::digest_between(wire::Fixed64 total_before, wire::Fixed64 total) {
+    constexpr std::uint64_t inverse = 0xF1DE83E19937733DU;
+    static_assert(factor * inverse == 1);
+    return (static_cast<std::uint64_t>(total) * inverse) ^
+           std::rotl(static_cast<std::uint64_t>(total_before), rotation);
+}
+
+void Digests::propose(Buffer& note, Protocol protocol) {
     const std::uint64_t first = std::max(std::exchange(proposed_, count_), forgotten());
-    std::string digests(count_ - first, '\0');
-    for (std::uint64_t event = first; char& digest : digests) digest = event_at(event++).digest();
-    wire::put(note, Note{parks_, first, wire::Fixed64{total_}, digests});
+    const std::size_t events = count_ - first;
+    std::string digests(2 * events, '\0');
+    char* const bytes = digests.data();
+    const char* const trail = trail_.view().end() - events * sizeof(Event);
+    wire::Fixed64 total_before = total_of(first);
+    for (std::size_t place = 0; place < events; ++place) {
+        const wire::Fixed64 total{word_at<Event>(trail + place * sizeof(Event)).total};
+        const std::uint64_t digest = digest_between(std::exchange(total_before, total), total);
+        bytes[place] = static_cast<char>(digest);
+        bytes[events + place] = static_cast<char>(digest >> 8U);
+    }
+    wire::put(note, Note{parks_, first, wire::Fixed64{total_}, ByteView(digests).substr(0, events)});
     wire::put(note, total_of(first));
+    if (protocol >= protocol_of_0_6) note.append(ByteView(digests).substr(events));
     owes_note_ = false;
 }
 
@@ -46,9 +65,10 @@ std::optional<Finding> Digests::check(ByteView note) {
     Finding finding{.total = total_of(shared_end)};
     finding.differs = end > count_ || finding.total != theirs.total;
     if (finding.differs && !differs_) {
+        const auto total_before = reader.done() ? std::nullopt : std::optional(reader.get<wire::Fixed64>());
         const bool starts_alike = theirs.first >= forgotten() && theirs.first <= count_ &&
-                                  (reader.done() || reader.get<wire::Fixed64>() == total_of(theirs.first));
-        finding.cause = locate(theirs.first, theirs.digests, starts_alike);
+                                  (!total_before || total_before == total_of(theirs.first));
+        finding.cause = locate(theirs.first, theirs.digests, reader.rest(), starts_alike);
     }
     forget(shared_end - forgotten());
     const bool is_repeated = std::exchange(has_new_primary_, false) && finding.differs;
@@ -56,11 +76,15 @@ std::optional<Finding> Digests::check(ByteView note) {
     return finding;
 }
 
-// After an earlier difference the events may be out of step, and the first unlike byte is then an innocent's.
-Mismatch Digests::locate(std::uint64_t first, ByteView digests, bool starts_alike) const {
-    const std::uint64_t shared_end = std::min(first + digests.size(), count_);
+// After an earlier difference the events may be out of step, and the first unlike digest is then an innocent's.
+Mismatch Digests::locate(std::uint64_t first, ByteView low_bytes, ByteView high_bytes, bool starts_alike) const {
+    const std::uint64_t shared_end = std::min(first + low_bytes.size(), count_);
     for (std::uint64_t event = std::max(first, forgotten()); event < shared_end; ++event) {
-        if (event_at(event).digest() != digests[event - first]) return mismatch_at(event, starts_alike);
+        const std::uint64_t digest = digest_between(total_of(event), total_of(event + 1));
+        const std::size_t place = event - first;
+        const bool is_alike = static_cast<char>(digest) == low_bytes[place] &&
+                              (place >= high_bytes.size() || static_cast<char>(digest >> 8U) == high_bytes[place]);
+        if (!is_alike) return mismatch_at(event, starts_alike);
     }
     return shared_end == forgotten() ? Mismatch{} : mismatch_at(shared_end - 1, false);
 }
@@ -69,7 +93,7 @@ Mismatch Digests::mismatch_at(std::uint64_t event, bool exact) const {
     const Event found = event_at(event);
     const auto kept = std::ranges::find_if(
         kept_names_, [&](const KeptName& name) { return name.events_before > event && name.address == found.process; });
-    const std::uint64_t entries_ago = (latest_index_ - LogIndex{found.index_and_digest >> 8U}) & 0xFFFFFFU;
+    const std::uint32_t entries_ago = static_cast<std::uint32_t>(latest_index_) - found.index;
     return {exact, kept == kept_names_.end() ? *found.process : kept->name, found.fingerprint,
             latest_index_ - entries_ago};
 }

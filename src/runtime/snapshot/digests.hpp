@@ -1,5 +1,5 @@
 // Finds a copy that differs from its primary, and says at which event. Every copy hashes what each event did. The
-// primary logs one byte for each event, which locates a difference, and a 64-bit running total, which proves it.
+// primary logs two bytes for each event, which locate a difference, and a 64-bit running total, which proves it.
 #pragma once
 
 #include <bit>
@@ -8,6 +8,7 @@
 
 #include "base/fifo.hpp"
 #include "base/ids.hpp"
+#include "base/version.hpp"
 #include "base/wire.hpp"
 
 namespace tandem::runtime {
@@ -32,13 +33,12 @@ public:
     [[gnu::always_inline]] void record(std::uint64_t digest, const std::string& process, std::uint32_t fingerprint,
                                        LogIndex index) {
         // One-to-one in the old total, so a difference can only be undone by another one.
-        total_ = (std::rotl(total_, 23) ^ digest) * 0x9E3779B97F4A7C15U;
+        total_ = (std::rotl(total_, rotation) ^ digest) * factor;
         if (trail_.size() == longest_trail * sizeof(Event)) [[unlikely]]
             forget(longest_trail);
         ++count_;
         latest_index_ = index;
-        const auto place = static_cast<std::uint64_t>(index) << 8U | (digest & 0xFFU);
-        new (trail_.reserve(sizeof(Event))) Event{total_, &process, fingerprint, static_cast<std::uint32_t>(place)};
+        new (trail_.reserve(sizeof(Event))) Event{total_, &process, fingerprint, static_cast<std::uint32_t>(index)};
         trail_.grow(sizeof(Event));
     }
     // For a process that has ended, whose record may go before its events have been checked.
@@ -50,7 +50,7 @@ public:
 
     [[nodiscard]] bool has_unproposed() const { return (proposed_ < count_ && !trail_.empty()) || owes_note_; }
     // Appends a note's payload, for the events since the last one.
-    void propose(Buffer& note);
+    void propose(Buffer& note, Protocol protocol);
     // For a new primary: its predecessor may not have logged the last digests.
     void propose_again() {
         proposed_ = 0;
@@ -72,9 +72,7 @@ private:
         std::uint64_t total = 0;  // With this event.
         const std::string* process = nullptr;
         std::uint32_t fingerprint = 0;
-        std::uint32_t index_and_digest = 0;  // The lowest three bytes of the one and then one byte of the other.
-
-        [[nodiscard]] char digest() const { return static_cast<char>(index_and_digest); }
+        std::uint32_t index = 0;  // Its lowest bytes.
     };
     struct KeptName {
         std::uint64_t events_before = 0;
@@ -82,13 +80,17 @@ private:
         std::string name;
     };
 
+    static constexpr int rotation = 23;
+    static constexpr std::uint64_t factor = 0x9E3779B97F4A7C15U;
     // Bounds the trail when the host drops notes. The total still covers what is forgotten.
     static constexpr std::size_t longest_trail = std::size_t{1} << 20U;
 
     [[nodiscard]] std::uint64_t forgotten() const { return count_ - trail_.size() / sizeof(Event); }
     [[nodiscard]] Event event_at(std::uint64_t event) const;
     [[nodiscard]] wire::Fixed64 total_of(std::uint64_t events) const;
-    [[nodiscard]] Mismatch locate(std::uint64_t first, ByteView digests, bool starts_alike) const;
+    [[nodiscard]] static std::uint64_t digest_between(wire::Fixed64 total_before, wire::Fixed64 total);
+    [[nodiscard]] Mismatch locate(std::uint64_t first, ByteView low_bytes, ByteView high_bytes,
+                                  bool starts_alike) const;
     [[nodiscard]] Mismatch mismatch_at(std::uint64_t event, bool exact) const;
     void forget(std::size_t events);
 
