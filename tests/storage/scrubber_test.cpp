@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "base/page.hpp"
 #include "storage/store_fixture.hpp"
 
@@ -48,6 +50,24 @@ TEST_F(ScrubberTest, EveryShardThatNeedsADamagedSegmentIsAskedAndTheSegmentGoes)
     EXPECT_FALSE(exists(folder().segment(1)));
     reopen();
     for (ShardId shard = 0; shard < 10; ++shard) expect_complete(shard);
+}
+
+TEST_F(ScrubberTest, ASnapshotThatAPurgeHasRemovedIsNotKeptOpen) {
+    options.scrubbing.bytes_per_second = 1;
+    reopen();
+    save(1, 1, "the state before the erasure");
+    settle();
+    for (int turn = 0; turn < 30; ++turn) {  // For the check to begin.
+        std::this_thread::sleep_for(std::chrono::milliseconds(10));
+        store->poll(*this);
+    }
+    save(1, 2, "clean");
+    store->purge({{1, at(2), 5}}, 5);
+    run_until([&] { return !store->is_purging(); });
+    for (const auto& open : std::filesystem::directory_iterator("/proc/self/fd")) {
+        std::error_code closed;
+        EXPECT_THAT(read_symlink(open, closed).filename().native(), testing::Not(testing::HasSubstr("snapshot")));
+    }
 }
 
 TEST_F(ScrubberTest, SoundFilesAreNeverDoubtedWhileTheyAreReplaced) {

@@ -46,14 +46,14 @@ std::vector<Part> list_parts(const Folder& folder, ShardId shard, Serial serial)
     return file ? list_parts(*file, folder, {shard, serial}) : std::vector<Part>();
 }
 
-// False if the pieces turn out to be damaged.
-bool read_part(const os::File& file, const Part& part, const std::function<void(ByteView)>& on_piece) {
+// False if the pieces turn out to be damaged. `load` is as Pages::load.
+bool read_part(const auto& load, const Part& part, const std::function<void(ByteView)>& on_piece) {
     const std::uint64_t start = part.before.end + page_bytes;
     RunningHash hash;
     Pages piece;
     for (std::uint64_t done = 0; done < part.summary.bytes; done += transfer_bytes) {
         const std::size_t wanted = std::min<std::uint64_t>(transfer_bytes, part.summary.bytes - done);
-        piece.load(file, start + done, wanted);
+        load(piece, start + done, wanted);
         if (piece.size() != wanted) return false;
         hash.add(piece.view());
         on_piece(piece.view());
@@ -75,9 +75,10 @@ std::optional<Holdings> load_snapshot(const Folder& folder, ShardId shard, Seria
     char* const start = bin->open(bytes);
     std::optional<Position> position;
     std::uint64_t sound = 0;
+    const auto load = [&](Pages& piece, std::uint64_t offset, std::size_t size) { piece.load(*file, offset, size); };
     for (const Part& part : parts) {
         char* next = start + sound;
-        if (!read_part(*file, part, [&](ByteView piece) { next += piece.copy(next, piece.size()); })) break;
+        if (!read_part(load, part, [&](ByteView piece) { next += piece.copy(next, piece.size()); })) break;
         position = part.summary.position;
         sound += part.summary.bytes;
     }
@@ -105,10 +106,13 @@ void cut_off(const Folder& folder, const SnapshotFile& file) {
 }
 
 bool is_intact(const Folder& folder, const SnapshotFile& file, const std::function<void(ByteView)>& on_piece) {
-    const auto opened = open_stored(folder.snapshot(file.shard, file.serial));
-    if (!opened) return false;
-    for (const Part& part : list_parts(*opened, folder, {file.shard, file.serial})) {
-        if (!read_part(*opened, part, on_piece)) return false;
+    const auto load = [&](Pages& piece, std::uint64_t offset, std::size_t size) {
+        piece.clear();
+        if (const auto opened = open_stored(folder.snapshot(file.shard, file.serial)))
+            piece.load(*opened, offset, size);
+    };
+    for (const Part& part : list_parts(folder, file.shard, file.serial)) {
+        if (!read_part(load, part, on_piece)) return false;
         if (extended(part.before, part.summary).end == file.end) return true;
     }
     return false;

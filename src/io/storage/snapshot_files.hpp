@@ -53,7 +53,8 @@ std::vector<Position> list_positions(const Folder& folder, ShardId shard, Serial
 SnapshotFile find_end(const Folder& folder, ShardId shard, Serial serial);
 // Removes what an earlier use of the file has left beyond its end.
 void cut_off(const Folder& folder, const SnapshotFile& file);
-// Reads the file up to its `end`, and shows `on_piece` each piece.
+// Reads the file up to its `end`, and shows `on_piece` each piece. The file is closed during those calls, so a slow
+// reader does not keep alive one that a purge has removed.
 bool is_intact(const Folder& folder, const SnapshotFile& file, const std::function<void(ByteView)>& on_piece);
 
 // Every call but the constructor blocks.
