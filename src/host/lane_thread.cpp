@@ -349,7 +349,9 @@ void LaneThread::report() {
         nodes_.share_out_memory();
         load_meter_.look(lane_.look_at_led_shards(), store_.unsynced_age(now_), now_);
     }
-    if (now_ < figures_at_) return;
+    // `tandem erase` must not go by figures that call an erasure finished when it no longer is.
+    if (now_ < figures_at_ && store_.purged() >= purged_in_figures_) return;
+    purged_in_figures_ = store_.purged();
     figures_at_ = now_ + 1s;
     LaneFigures figures = lane_.take_figures();
     figures.replay_since = store_.counters().replay_since;

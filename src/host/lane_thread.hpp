@@ -113,6 +113,7 @@ private:
     std::uint64_t node_wakeups_ = 0;
     Instant check_nodes_at_;
     Instant figures_at_;
+    ErasureNumber purged_in_figures_ = 0;
     Instant top_up_at_;
     Instant release_memory_at_ = Instant::max();
     Duration longest_turn_{};

@@ -104,6 +104,9 @@ public:
     [[nodiscard]] virtual bool is_purging() const { return false; }
     // The number of the last purge that this disk has finished.
     [[nodiscard]] virtual ErasureNumber purged() const { return 0; }
+    // For a turn that stores something which that erasure covers, before any such save. `purged` falls below the
+    // number, for a purge that is under way too, and the disk has that before it has the bytes.
+    virtual void take_back_purge(ErasureNumber /*number*/) {}
 };
 
 // Completions, delivered later on the lane's thread and never from inside a call to Store.

@@ -235,6 +235,7 @@ void Lane::on_map(MapPtr map) {
     lane_.store.follow_protocol(lane_.map->protocol);
     lane_.routes.follow(*lane_.map);
     place_shards(before.get());
+    eraser_.on_map();
     lane_.peers.watch_relays(lane_.relays.follow_map(), lane_.now);
     lane_.has_election = lane_.has_births = true;
     for (Membership* membership : memberships_) {
@@ -255,7 +256,6 @@ void Lane::place_shards(const Map* before) {
     const BoxId self = lane_.self.box;
     by_shard_.resize(map.shards.size());
     may_have_files_.resize(map.shards.size(), before == nullptr);
-    eraser_.note_relapses();
     std::erase_if(memberships_, [&](Membership* membership) {
         if (membership->plan().names(self)) return false;
         const ShardId shard = membership->replica.shard();

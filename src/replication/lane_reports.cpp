@@ -22,6 +22,7 @@ std::optional<LaneReport> Lane::take_report() {
 
 LaneFigures Lane::take_figures() {
     LaneFigures figures = lane_.figures;
+    figures.erased_through = eraser_.erased_through();
     lane_.figures.longest_commit = {};
     if (!old_disks_.alert().empty()) figures.alerts.push_back(old_disks_.alert());
     for (const Membership* membership : memberships_) {

@@ -184,6 +184,67 @@ TEST(Erasures, ReachACopyThatCameAndWentWhileAnotherErasureWasUnderWay) {
     EXPECT_EQ(cluster.machine(joiner->box).disk.dropped[shard].size(), 0);
 }
 
+void erase_customer(Cluster& cluster, std::size_t customer) {
+    BoxId box = 0;
+    while (cluster.host(box) == nullptr) ++box;
+    GatewayThread& thread = cluster.host(box)->lane(0).gateway();
+    std::optional<gateway::ErasedFromState> erased;
+    thread.post_soon([&] {
+        gateway::erase_from_state(thread.dispatcher().calls(), {name_of_customer(customer), ProducerId{1}},
+                                  [&](const auto& result) { erased = result; });
+    });
+    ASSERT_TRUE(cluster.run_until([&] { return erased.has_value(); }));
+    ASSERT_EQ(cluster.change(erased.value().purge), std::nullopt);
+}
+
+TEST(Erasures, ABoxThatHasFinishedAndThenJoinsStoresNothingOfTheProcess) {
+    Options options = with_spares(1, with_boxes(9));
+    options.shards = 1;
+    options.lanes = 1;
+    options.lane_tuning.snapshot_room = 0;  // So the members never finish erasing.
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    story.expect_loss();
+    ASSERT_NO_FATAL_FAILURE(start_with_customers(story));
+    ASSERT_NO_FATAL_FAILURE(erase_customer(cluster, 0));
+    const ShardPlan before = cluster.map().shards[0];
+
+    // A restarted primary has the log from its beginning, and keeps it for a member that is away.
+    cluster.power_off(story.member(1));
+    cluster.run_for(3s);
+    for (const Member& member : cluster.map().shards[0].members()) {
+        cluster.crash(member.box);
+        cluster.start(member.box);
+    }
+    const auto last_member = [&] { return cluster.map().shards[0].members().back().box; };
+    ASSERT_TRUE(cluster.run_until([&] { return !before.names(last_member()); }));
+    ASSERT_GE(cluster.host(last_member())->lane(0).figures().erased_through, cluster.map().erasures.at(0).number);
+
+    Disk& disk = cluster.machine(last_member()).disk;
+    EXPECT_FALSE(cluster.run_until([&] { return holds(disk, secret_of(0)); }, 1s));
+    EXPECT_GT(disk.shards[0].entries.size(), 10);
+}
+
+TEST(Erasures, ABoxThatHasStoredErasedEntriesAgainRemembersThatThroughACrash) {
+    Options options = with_spares(0, with_boxes(5));
+    options.shards = 1;
+    options.lanes = 1;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    const ShardPlan before = cluster.map().shards[0];
+    ASSERT_EQ(cluster.change(change::Purge{{{0, {.term = Term{UINT64_MAX}}}}}), std::nullopt);
+    const ErasureNumber number = cluster.map().erasures.at(0).number;
+    cluster.run_for(1s);
+    ASSERT_EQ(cluster.change(change::DrainBox{cluster.map().boxes[story.member(1)].name}), std::nullopt);
+    cluster.run_for(5s);
+    const Members members = cluster.map().shards[0].members();
+    const auto joiner = std::ranges::find_if(members, [&](const Member& each) { return !before.names(each.box); });
+    ASSERT_TRUE(joiner != members.end());
+
+    cluster.crash(joiner->box);
+    EXPECT_LT(cluster.machine(joiner->box).disk.purged.at(0), number);
+}
+
 class ErasuresAndRecoveries : public testing::Test {
 protected:
     ErasuresAndRecoveries() { story.expect_loss(); }
@@ -199,18 +260,7 @@ protected:
         cluster.run_for(2s);
     }
 
-    void erase(std::size_t customer) {
-        BoxId box = 0;
-        while (cluster.host(box) == nullptr) ++box;
-        GatewayThread& thread = cluster.host(box)->lane(0).gateway();
-        std::optional<gateway::ErasedFromState> erased;
-        thread.post_soon([&] {
-            gateway::erase_from_state(thread.dispatcher().calls(), {name_of_customer(customer), ProducerId{1}},
-                                      [&](const auto& result) { erased = result; });
-        });
-        ASSERT_TRUE(cluster.run_until([&] { return erased.has_value(); }));
-        ASSERT_EQ(cluster.change(erased.value().purge), std::nullopt);
-    }
+    void erase(std::size_t customer) { erase_customer(cluster, customer); }
 
     BoxId switch_a_member_off() {
         const BoxId away = story.member(1);

@@ -167,6 +167,25 @@ TEST_P(Purges, LoseNothingAndStartAgainAfterACrashAtAnyPoint) {
 
 INSTANTIATE_TEST_SUITE_P(WithAPastOf, Purges, testing::Values(0, 1 << 20, 64 << 20));
 
+TEST_F(PastAndPurge, APurgeIsTakenBackOnDiskBeforeTheErasedEntriesReturn) {
+    append(erased);
+    save(erased, 5, "clean");
+    purge(5, 9);
+    append(erased);
+    store->take_back_purge(7);
+    EXPECT_EQ(store->purged(), 6);
+    store->flush();
+    EXPECT_FALSE(store->is_writing());
+    settle();
+    reopen();
+    EXPECT_EQ(store->purged(), 6);
+
+    store->purge({{erased, at(5), 7}}, 9);
+    store->take_back_purge(7);
+    run_until([&] { return !store->is_purging(); });
+    EXPECT_EQ(store->purged(), 6);
+}
+
 TEST_F(PastAndPurge, ADiskThatNeverHeldTheShardRewritesNothing) {
     write_rounds(20);
     const std::uint64_t written = store->counters().journal_bytes_written;

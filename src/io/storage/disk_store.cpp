@@ -205,6 +205,7 @@ private:
     }
 
     void start_write() {
+        if (purge_.holds_back_journal()) return;
         const Serial segment = journal_.segment();
         const std::size_t bytes = journal_.flush();
         if (bytes == 0) return;
@@ -601,6 +602,10 @@ bool DiskStore::is_purging() const {
 
 ErasureNumber DiskStore::purged() const {
     return parts_->purge().finished();
+}
+
+void DiskStore::take_back_purge(ErasureNumber number) {
+    parts_->purge().take_back(number);
 }
 
 void DiskStore::flush() {

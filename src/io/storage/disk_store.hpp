@@ -70,6 +70,7 @@ public:
     void purge(const std::vector<Erasure>& erasures, ErasureNumber number) override;
     [[nodiscard]] bool is_purging() const override;
     [[nodiscard]] ErasureNumber purged() const override;
+    void take_back_purge(ErasureNumber number) override;
 
     // Starts the next write, unless one is in flight or nothing was appended. Call it at the end of every turn.
     void flush();

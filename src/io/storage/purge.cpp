@@ -103,6 +103,15 @@ void Purge::ask_for(std::vector<Erasure> erasures, ErasureNumber number) {
     parts_.completions.doorbell().ring();
 }
 
+void Purge::take_back(ErasureNumber number) {
+    finished_ = std::min(finished_, number - 1);
+    number_ = std::min(number_, number - 1);
+    if (noted_ < number) return;
+    save_note(number - 1);
+    ++awaited_notes_;
+    parts_.keeper.post([this] { parts_.completions.post([this](StoreListener&) { --awaited_notes_; }); });
+}
+
 Position Purge::unwanted_through(ShardId shard) const {
     const auto found = std::ranges::find(erasures_, shard, &Erasure::shard);
     return phase_ < Phase::retiring || found == erasures_.end() ? Position{} : found->through;
@@ -119,8 +128,6 @@ void Purge::begin() {
     std::erase_if(erasures_, [&](const Erasure& each) { return !has_lost_count_ && !stored_.contains(each.shard); });
     if (erasures_.empty()) return finish();
     phase_ = Phase::stopping_recycling;
-    // If this is a second purge for one erasure, a crash must not leave it for done.
-    save_note(std::min(noted_, std::ranges::min(erasures_, {}, &Erasure::number).number - 1));
     parts_.keeper.post([this] {
         parts_.snapshots.finish_saves();  // The new bases are on disk before any entry is left out.
         parts_.past.set_recycling(false);

@@ -38,6 +38,9 @@ public:
     void ask_for(std::vector<Erasure> erasures, ErasureNumber number);
     // `may_begin` once the inherited files are known, and while no entries are being copied forward.
     void advance(bool may_begin, Serial oldest_segment);
+    // As Store::take_back_purge. No entry may be written until the note says so.
+    void take_back(ErasureNumber number);
+    [[nodiscard]] bool holds_back_journal() const { return awaited_notes_ != 0; }
 
     [[nodiscard]] bool is_active() const { return phase_ != Phase::idle; }
     [[nodiscard]] ErasureNumber finished() const { return finished_; }
@@ -61,6 +64,7 @@ private:
     ErasureNumber number_ = 0;
     ErasureNumber noted_ = 0;  // In the last note that the keeper was given.
     ErasureNumber finished_ = 0;
+    unsigned awaited_notes_ = 0;
     Serial last_tainted_ = 0;
     boost::container::flat_set<ShardId> stored_;
     bool has_new_shards_ = false;

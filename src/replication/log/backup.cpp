@@ -11,7 +11,16 @@ bool Backup::is_open() {
     if (std::exchange(has_begun_, true)) return true;
     const Epoch forked = lane_.plan_of(replica_.shard()).forked;
     if (epoch_of(replica_.log().last_position().term) < forked && epoch_of(term_) >= forked) replica_.skip_to({});
+    if (replica_.log().last() == LogIndex{} && end_of_erased() != Position{}) replica_.skip_to(end_of_erased());
     return true;
+}
+
+// This box may have said that it has finished the erasure, while the primary still has the entries. So a log that
+// begins afresh begins after them. The position is committed, and so is in this term's log, unless a fork has lost it.
+Position Backup::end_of_erased() const {
+    const Position through = replica_.saved().erasure().through;
+    const bool stands = epoch_of(through.term) >= lane_.plan_of(replica_.shard()).forked && through.term <= term_;
+    return stands ? through : Position{};
 }
 
 bool Backup::compare(Position position) {
@@ -60,7 +69,7 @@ void Backup::learn(LogIndex committed, std::uint64_t kept, std::uint64_t held_ba
 void Backup::on(const peer::Probe& probe) {
     bool has_it = is_open() && compare(probe.sent);
     if (!has_it && probe.skips) {
-        replica_.skip_to(probe.sent);
+        replica_.skip_to(std::max(probe.sent, end_of_erased()));
         has_it = has_begun_ = true;
         matched_ = probe.sent.index;
     }

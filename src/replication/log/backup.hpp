@@ -21,6 +21,7 @@ public:
 
 private:
     bool is_open();
+    [[nodiscard]] Position end_of_erased() const;
     // True if the log has this entry of the primary's, and so all before it.
     bool compare(Position position);
     void take(const Entry& entry, ByteView bytes);

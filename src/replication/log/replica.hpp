@@ -160,11 +160,7 @@ public:
     // Erasing. Call the first until it is true: then neither the latest snapshot nor the log in memory has anything
     // from before the end of that entry.
     bool leave_behind(Position through);
-    void on_purge() { saved_.on_purge(); }
-    // In this run, and since the last purge.
-    [[nodiscard]] bool has_stored_anything_through(Position position) const {
-        return saved_.has_stored_anything_through(position);
-    }
+    void follow(const Erasure& erasure) { saved_.follow(erasure); }
 
     // A handler that is not deterministic can fail on being replayed. Parking it then would take back a state whose
     // sends have left, so this loads the shard again, for a short while. False if the fault must stand.

@@ -72,10 +72,13 @@ public:
 
     // For erasing. The base is {0, 0} unless `save` was given it in this run.
     [[nodiscard]] Position base() const { return base_; }
-    void note_stored(Position position) { oldest_stored_ = std::min(oldest_stored_.value_or(position), position); }
-    void on_purge() { oldest_stored_.reset(); }
-    [[nodiscard]] bool has_stored_anything_through(Position position) const {
-        return oldest_stored_ && *oldest_stored_ <= position;
+    // The shard's latest in the map. Its number is 0 if there is none.
+    [[nodiscard]] const Erasure& erasure() const { return erasure_; }
+    void follow(const Erasure& erasure) { erasure_ = erasure; }
+    // For each entry too. A recovery may need erased ones, from a disk that has yet to be purged.
+    void note_stored(Position position) {
+        if (position <= erasure_.through && erasure_.number != 0) [[unlikely]]
+            lane_.store.take_back_purge(erasure_.number);
     }
 
 private:
@@ -92,7 +95,7 @@ private:
     LogIndex overdue_before_{};
     Position base_;
     std::optional<Position> installing_;
-    std::optional<Position> oldest_stored_;  // Of entries too.
+    Erasure erasure_;
 };
 
 }  // namespace tandem

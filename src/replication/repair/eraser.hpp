@@ -3,7 +3,6 @@
 #pragma once
 
 #include <functional>
-#include <set>
 
 #include "replication/repair/transfer.hpp"
 
@@ -15,21 +14,24 @@ public:
     Eraser(LaneContext& lane, Uploads& uploads, std::function<Replica*(ShardId)> find)
         : lane_(lane), uploads_(uploads), find_(std::move(find)) {}
 
-    // Only once the lane has a map. It keeps the lane's figures up to date.
+    // Only once the lane has a map.
     void sweep();
-    // A copy may be sent erased entries after a purge, by a box that has yet to erase them. Only the copy knows that,
-    // and its entries outlast it, so call this before one is dropped.
-    void note_relapses();
+    // Once the lane has the copies that the new map names.
+    void on_map();
+    // As in LaneFigures.
+    [[nodiscard]] ErasureNumber erased_through() const { return is_taken_back() ? lane_.store.purged() : done_; }
 
 private:
     void begin_round();
+    [[nodiscard]] bool is_taken_back() const { return lane_.store.purged() < purged_before_round_; }
 
     LaneContext& lane_;
     Uploads& uploads_;
     std::function<Replica*(ShardId)> find_;
     std::vector<Erasure> round_;  // It stays as it is, so that a run of erasures cannot keep it from ending.
     ErasureNumber round_number_ = 0;
-    std::set<ShardId> relapsed_;  // Their erasures need a purge, whatever the store has finished.
+    ErasureNumber purged_before_round_ = 0;
+    ErasureNumber done_ = 0;
 };
 
 }  // namespace tandem

@@ -125,16 +125,22 @@ void SimStore::skip_age_to(std::uint64_t age) {
 
 void SimStore::purge(const std::vector<Erasure>& erasures, ErasureNumber number) {
     is_purging_ = true;
-    operations_.emplace_back([this, erasures, number] {
+    purge_number_ = number;
+    operations_.emplace_back([this, erasures] {
         for (const Erasure& erasure : erasures) {
             const auto is_unwanted = [&](const Disk::StoredEntry& entry) { return entry.position <= erasure.through; };
             const auto files = disk_.shards.find(erasure.shard);
             if (files != disk_.shards.end()) std::erase_if(files->second.entries, is_unwanted);
             std::erase_if(disk_.dropped[erasure.shard], [&](Position each) { return each <= erasure.through; });
         }
-        disk_.purged[lane_] = number;
+        disk_.purged[lane_] = purge_number_;
         is_purging_ = false;
     });
+}
+
+void SimStore::take_back_purge(ErasureNumber number) {
+    disk_.purged[lane_] = std::min(disk_.purged[lane_], number - 1);
+    purge_number_ = std::min(purge_number_, number - 1);
 }
 
 void SimStore::flush() {

@@ -76,6 +76,7 @@ public:
     void purge(const std::vector<Erasure>& erasures, ErasureNumber number) override;
     [[nodiscard]] bool is_purging() const override { return is_purging_; }
     [[nodiscard]] ErasureNumber purged() const override { return disk_.purged[lane_]; }
+    void take_back_purge(ErasureNumber number) override;
 
     // At the end of each turn: starts the next journal write and file operation, if none is in flight.
     void flush();
@@ -124,6 +125,7 @@ private:
     bool is_surveyed_ = false;  // That takes as long as a file operation, and goes with the first.
     bool stuck_ = false;
     bool is_purging_ = false;
+    ErasureNumber purge_number_ = 0;
 };
 
 }  // namespace tandem::sim
