@@ -85,7 +85,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Field encoding](field-encoding.md)
 - [TypeScript: an engine that is rewound before each event](typescript.md)
 - [Calls to outside services](services.md)
-- [One byte an event finds a copy that differs](digests.md)
+- [Two bytes an event find a copy that differs](digests.md)
 - [What a process does, and in which entry, depends on no other handler](isolation.md)
 - [A handler's fault costs its own process](one-process-pays.md)
 - [A step that gets its node killed](killed-nodes.md)

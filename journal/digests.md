@@ -1,4 +1,4 @@
-# One byte an event finds a copy that differs
+# Two bytes an event find a copy that differs
 
 ## Problem
 
@@ -24,6 +24,28 @@ note it remembers, so a reload, a new primary or a dropped note needs no special
 
 The trail first held a copy of each event's name, and was walked to propose and again to check: 130 instructions an event.
 It now points to the name, which is copied only when its process ends or goes to rest, and a total that matches ends the check.
+
+## The second byte
+
+The table above was too kind to one byte. When it misses the event that differs, the next event that differs is blamed as if it were the first. A process parks only if both backups name it,
+so [12 of 1,267 runs](the-gate.md#a-failure-by-chance-in-the-digests) of a test failed. From protocol 9 on, a note ends with a second byte for each event.
+
+| Option | Misses, for each backup | Verdict |
+|---|---|---|
+| Park on the earlier of the two backups' accusations | 1 in 256 if the backups agree with each other | Reasoned. It is free, but the wrong alert stays |
+| A sum and a weighted sum for each 32 events | 1 in 256 if the difference spreads within the group, as when it changes how many events follow | Reasoned. It costs an eighth of a byte. Once later events are out of step, only bits that cover an event and nothing after it can place it |
+| The primary logs more bytes when a backup asks | None | Reasoned. It is free in the log, but needs new frames, a longer trail, and a verdict that waits for a second round. It is the way to win the byte back |
+| **Two bytes** | 1 in 65,536 | Chosen |
+
+The trail did not grow. The total is one-to-one in each digest, so the primary works the digests out again from consecutive totals, and no copy stores them.
+
+| Three runs in turn, on a busy machine | One byte | Two |
+|---|---|---|
+| Bytes of entries for each logged event, in the grid at 200,000 a second on five boxes | 21.8, 20.9, 22.1 | 22.1, 23.2, 23.5 |
+| Nanoseconds to record, propose and check an event, in a loop of only that | 8.3, 9.1, 9.1 | 10.4, 8.7, 10.0 |
+| The same to record it alone, as a backup does | 7.0, 7.7, 7.8 | 7.5, 7.6, 7.9 |
+
+**So the log grows by about 5%,** where the first section guessed 2% for a byte. Entries have become smaller since, and digests do not compress.
 
 ## States
 

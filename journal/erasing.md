@@ -51,8 +51,41 @@ A box without a copy purges at once. If it then joins the shard, a primary that 
 that, and the eraser asked it only between rounds. So a copy that was dropped during a round left its entries in past files, and the box said that it had finished.
 The simulator could not see this, since its disk forgot a dropped copy at once.
 
-The eraser now asks at every sweep and before copies are dropped, and remembers the answer itself. Three gaps remain:
+A first cure had the eraser ask at every sweep and before copies are dropped, and remember the answer itself. Three gaps remained:
 
 - That memory is lost if the host dies before the second purge begins. The store would have to note it on disk.
 - A box's figures are up to a second old, so the command can see it as finished just after it was sent such entries. It then purges again by itself.
 - The scrubber reads a snapshot at 2 MiB/s and keeps it open meanwhile, even if a purge has removed the file.
+
+## A joiner begins after the erasure
+
+| Option | Verdict |
+|---|---|
+| The command looks twice, and a box with a new copy does not count as finished | Reasoned. A joiner can pass the entries on, so no fixed number of looks is enough, and a map that keeps changing would never give a last one |
+| Every joiner of such a shard purges again | Reasoned. The map keeps its lines for good, so each repair would rewrite journals |
+| The primary withholds the entries | Reasoned. After a restart it does not yet know that they are committed, and a primary of 0.5.1 would still send them |
+| A copy begins at the erasure's position as soon as it is made | Reasoned, and unsafe. A claim knows a bad disk by its empty log |
+| **A backup with an empty log begins it there, when it first hears a primary** | Chosen. That is just what happens if the primary has erased first. It then fetches a snapshot from at or after that position |
+
+The map's position is committed, so it is in every later log unless a fork has lost it. A fork, and a claimant that splices a log from disks, can still need the erased entries.
+For those the memory moved from the eraser into the store. Storing such an entry takes the purge back, the journal's next write waits until the note on disk says so,
+and the lane sends its figures at once.
+
+The leak was harder to stage than to find. A primary trims its log in memory as soon as all members have it, and then a joiner gets only a clean snapshot. The story that fails
+restarts the members while one is away, so that the primary has the log from its first entry.
+
+The scrubber now opens a snapshot for each piece, and so also stops at once when the file is replaced.
+
+## A box that is down and answers
+
+Beside a box that was frozen for 0.5 s in each 0.9 s, [an erasure took 5 to 18 s](following-backups.md), and once over 30 s. The first guess was the spares' checkpoints, whose retries add up to 15.5 s. That was wrong.
+In the simulator, with the same lag after a split and with no backup or deploy, the four sound boxes finished within 0.6 s on all 12 seeds. The lagging box was taken down. It finished after 17 s on one seed, and not within 60 s on the others.
+
+A box that is down gets no entries, so it cannot save a state from after the erasure. Among five boxes nobody can replace it, so the map goes on naming it, and it must keep its files. Since it answers, the command waits for it.
+
+| Option (both reasoned) | Why not |
+|---|---|
+| It drops its copy | That may be the copy from which `tandem recover` would go on, and on its return it would count as a bad disk |
+| The command counts it as away | The promise is about running boxes, and this one runs |
+
+So the wait stays. The manual and the command's error now explain it.

@@ -149,4 +149,4 @@ Only the last comes near 20 minutes. It needs many clean runs on an idle machine
 
 The gate passed whole at a129a7a, in 29:19 with a warm cache. The next run failed `InARecord.IsReportedAtOnceAndALaterKillContradictsNothing`, whose process never parked. That came back in 12 of 1,267 further runs.
 In all twelve, one backup named the culprit and the other a bystander. A primary logs one byte of each event's digest, so each backup misses the right event once in 256, and a process parks only if both name it.
-That predicts 0.8%, and the byte is as old as the digests. Other tests that wait for such a parking run the same risk. **It is open.** A second byte would make it one in 30,000.
+That predicts 0.8%, and the byte is as old as the digests. Other tests that wait for such a parking run the same risk. [A second byte](digests.md#the-second-byte) has since made it one in 30,000.

@@ -39,7 +39,8 @@ std::vector<std::string> await_boxes(Session& session, std::uint64_t erasure) {
         if (steady_now() < deadline) continue;
         throw std::runtime_error(
             fmt::format("the process has ended, but these boxes are still erasing it: {}. They go on by themselves. To "
-                        "see them finish, run this again with a longer --timeout",
+                        "see them finish, run this again with a longer --timeout. One that is down must first return, "
+                        "so stop it if it cannot",
                         fmt::join(boxes.running, ", ")));
     }
 }
