@@ -68,6 +68,7 @@ protected:
     static Options with_one_shard() {
         Options options = with_spares(0, with_boxes(3));
         options.shards = 1;
+        options.entries_per_snapshot = 10'000;
         options.lane_tuning.load_bytes = 256;
         return options;
     }
@@ -90,10 +91,10 @@ TEST_F(SlowBackups, DoNotStopTimers) {
 TEST_F(SlowBackups, HoldNoInputsBackWhileTheyReplayTheirDisks) {
     story.workload.start();
     cluster.run_for(10s);
-    slow_down(100ms);
     for (const std::size_t place : {1, 2}) {
         for (const NodeId node : {0, 1}) cluster.host(story.member(place))->lane(0).kill_node(node);
     }
+    for (Duration passed{}; passed < 50ms; passed += 1ms, cluster.run_for(1ms)) slow_down(100ms);  // The new nodes.
     const std::uint64_t held_before = inputs_held_or_refused();
     cluster.run_for(1500ms);
     for (int input = 0; input < 20; ++input) story.workload.send(story.workload.client(0), story.cell);
