@@ -66,6 +66,19 @@ void LayerWriter::plan_reads() {
     for (const std::uint32_t place : std::exchange(on_disk_, {})) processes.prefetch(place);
 }
 
+// Records lie in the order in which they came to rest, so the processor cannot foresee the next.
+void LayerWriter::prefetch_ahead_of(std::size_t place) {
+    constexpr std::size_t lead = 12;
+    if (prefetched_until_ <= place) prefetched_ = 0;
+    for (prefetched_until_ = std::max(prefetched_until_, place); prefetched_ < lead; ++prefetched_) {
+        const std::optional<std::size_t> next = unsaved_.first_from(prefetched_until_);
+        if (!next) return;
+        if (!shard_.processes.is_on_disk(*next)) shard_.processes.prefetch(*next);
+        prefetched_until_ = *next + 1;
+    }
+    --prefetched_;
+}
+
 void LayerWriter::save_keys_through(KeyNumber last) {
     for (; next_key_ <= last && next_key_ < end_key_; ++next_key_)
         add([&](Buffer& out) { save_record(shard_.keys, next_key_, out); });
@@ -88,6 +101,7 @@ void LayerWriter::save_piece() {
         } else if (!on_disk_.empty()) {
             save_process(shard_.processes.take_as_stored(on_disk_));
         } else if (const std::optional<std::size_t> place = unsaved_.first_from(next_place_)) {
+            prefetch_ahead_of(*place);
             save_process(next_place_ = *place);
         } else if (!blocks_.empty()) {
             add([&](Buffer& out) { save_record(*blocks_.back(), out); });

@@ -137,9 +137,13 @@ void ProcessTable::sort_as_stored(std::vector<std::uint32_t>& places) const {
 }
 
 std::size_t ProcessTable::take_as_stored(std::vector<std::uint32_t>& places) const {
-    constexpr std::size_t look_ahead = 128;
-    const std::size_t later = places.rbegin()[static_cast<std::ptrdiff_t>(std::min(look_ahead, places.size() - 1))];
-    if (later < size() && rests(later)) records_.store()->prefetch_run(homes_[later].packed().address);
+    constexpr std::ptrdiff_t lead_in_memory = 12;
+    constexpr std::ptrdiff_t lead_on_disk = 128;
+    const auto ahead = [&](std::ptrdiff_t lead) { return places.rbegin()[std::min(lead, std::ssize(places) - 1)]; };
+    if (const std::size_t far = ahead(lead_on_disk + lead_in_memory); far < size()) prefetch_lines<1>(&homes_[far]);
+    if (const std::size_t later = ahead(lead_on_disk); later < size() && rests(later))
+        records_.store()->prefetch_run(homes_[later].packed().address);
+    if (const std::size_t soon = ahead(lead_in_memory); soon < size() && !is_on_disk(soon)) prefetch(soon);
     const std::size_t place = places.back();
     places.pop_back();
     return place;
