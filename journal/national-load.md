@@ -69,7 +69,25 @@ The allocator had 15% of the nodes' profile, so a larger cache looked like a sur
 ## Late timers after a death
 
 `tandem bench --load national --processes 41040000 --boxes 6 --nodes 4 --shards 192 --rate 500000 --seconds 30 --max-wait 60 --storms 1 --fault kill` failed its audit at d143f7a, with seed 1967702442: a timer was 30.134 s late.
-With `--patience 120`, only to diagnose it, two runs passed with timers 23.7 and 18.3 s late, and one without the kill had 3.1 s. So the timers do fire, and the kill is what delays them. **It is open.** None of these guesses has been tested:
+With `--patience 120`, only to diagnose it, two runs passed with timers 23.7 and 18.3 s late, and one without the kill had 3.1 s. So the timers did fire, and the kill was what delayed them.
 
-- A primary logs no Tick while every backup is behind, and a spare that wakes may have the whole fill to replay. Some inputs still pass meanwhile.
-- A node asks for a Tick once, and takes it to be on its way until 1,024 more timers have been set. If the host ever drops that request, nothing repeats it.
+A quarter of that load, with shards of the same size on a quarter of the nodes, had timers 12 to 19 s late in three runs of four, on a busy machine. Each primary then printed its door and its backups' progress twice a second. That showed a chain of three faults:
+
+| Fault | Cure |
+|---|---|
+| **Sound backups were loaded again,** up to five in a run, because their transcripts differed from the log's. A dump of both showed an audit's reply after a timer. When the guard sampled a timer or a message, the transcriber also wrote out the reply buffer, which still had an earlier input's reply. That could be of another shard, where an erasure would have missed it | Only an input's event logs a reply |
+| A backup that replayed its disk counted as *behind*. After a death it was the only backup, so its primary held inputs back for the whole replay | It counts as not ready, as a woken spare already did |
+| While inputs are held back for a lag, a trickle of them still passes. **No Tick did** | Ticks get up to a third of the node's time |
+
+Backups make transcripts of their own only while their primary's node is 100 ms late, so it took an overload to show the first. The reload hid it, since every answer stayed right.
+We had guessed the third, but with the waking spare as its cause. Our other guess, that the host had lost a request for a Tick, was wrong. So was the first guess at the difference, that one copy had found a handler too slow.
+
+## A storm of inputs
+
+It is bound by the nodes' cores, and ordinary readings on the same connections wait behind it. The profile is flat. Each change ran once beside the unchanged program, with six storms among 3 million meters, on a busy machine:
+
+| Change | Share of the nodes' samples | Kept |
+|---|---|---|
+| Snapshots and moves prefetch resting records | `memmove` fell from 8.4% to 4.9% | Yes |
+| glibc's thread cache holds 4,096 blocks | The allocator fell from 9.7% to 5.6% | No. Cached blocks would keep freed pages from going back to the system |
+| A table of hints in place of the search for a process's habit | 1.7% and 1.8% | No. The search was not the cost |

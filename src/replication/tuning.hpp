@@ -24,7 +24,7 @@ struct Tuning {
     Duration confirmed_interval{100'000};   // How often a primary lets its copies trim their outboxes.
     Duration replay_interval{280'000};      // The longest that a backup's node waits to be given what is committed.
     Duration lag_that_unseats{1'000'000};   // A primary whose node is this far behind yields to a backup that is ahead.
-    Duration lag_that_slows{500'000};       // With its node this far behind, or every backup's, inputs and timers wait.
+    Duration lag_that_slows{500'000};       // With its node this far behind, or every backup's, new work only trickles.
     Duration lag_of_many{100'000};          // With a quarter of the lane's nodes this far behind, most inputs wait.
     Duration input_lag{50'000};             // If inputs take longer to be run, fewer are logged at a time.
     Duration lag_that_stops{3'000'000};     // With its node this far behind, messages stay with their senders.
