@@ -3,26 +3,12 @@
 
 #include <map>
 
-#include "gateway/consumers.hpp"
-#include "protocol/client_frames.hpp"
+#include "gateway/binary/outlet.hpp"
 
 namespace tandem::gateway {
 
 class BinaryConsumers {
 public:
-    // The connection's session.
-    class Outlet {
-    public:
-        virtual ~Outlet() = default;
-
-        virtual void send_frame(const to_client::Any& frame) = 0;
-        virtual void refuse(CallId id, const Refusal& refusal) = 0;
-        virtual void describe_type_of(ByteView message) = 0;
-        virtual IsWanted while_client_waits() = 0;
-        // If so, `resume` is to be called once it is not.
-        virtual bool note_if_full() = 0;
-    };
-
     BinaryConsumers(Services& services, Outlet& outlet) : services_(services), outlet_(outlet) {}
 
     // These throw a Refusal. `outlet` shares the ownership of the session, which must outlive the call.

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <deque>
-#include <map>
 
 #include "gateway/binary/binary_consumers.hpp"
+#include "gateway/binary/binary_subscriptions.hpp"
 #include "gateway/dispatch/state_reader.hpp"
 #include "gateway/dispatch/weak_caller.hpp"
 #include "gateway/history_check.hpp"
@@ -37,7 +37,7 @@ Fault fault_of(const Refusal& refusal) {
 
 class BinarySession final : public Session,
                             public Caller,
-                            public BinaryConsumers::Outlet,
+                            public Outlet,
                             public std::enable_shared_from_this<BinarySession> {
 public:
     BinarySession(Connection& connection, Services& services) : Session(connection), services_(services) {}
@@ -79,7 +79,7 @@ public:
     void on_all_sent() override {
         services_.large_answer_bytes -= std::exchange(state_bytes_, 0);
         if (!std::exchange(was_full_, false)) return;
-        for (auto& [id, subscription] : subscriptions_) services_.feeds().resume(subscription);
+        subscriptions_.resume();
         consumers_.resume();
     }
 
@@ -152,31 +152,6 @@ public:
     }
 
 private:
-    class Subscription final : public FeedReader {
-    public:
-        Subscription(BinarySession& session, CallId id, bool knows_eras)
-            : session_(session), id_(id), knows_eras_(knows_eras) {}
-
-        void on_start(RecordNumber after) override { session_.send(to_client::Subscribed{id_, after}); }
-        void on_record(RecordNumber number, ByteView message) override {
-            session_.describe_type_of(message);
-            session_.send(to_client::Record{id_, number, message});
-        }
-        void on_missed(RecordNumber first, RecordNumber last) override {
-            session_.send(to_client::Missed{id_, first, last});
-        }
-        void on_reset(RecordNumber after) override { session_.send(to_client::Reset{id_, after}); }
-        void on_era(Era era) override {
-            if (knows_eras_) session_.send(to_client::NewEra{id_, era});
-        }
-        [[nodiscard]] bool is_full() const override { return session_.note_if_full(); }
-
-    private:
-        BinarySession& session_;
-        CallId id_;
-        bool knows_eras_;
-    };
-
     // A client of 0.5.1 would take them for damage, and its producer never expires.
     [[nodiscard]] bool knows_frames_of_0_6() const { return producer_expiry_ != WallTime::max(); }
 
@@ -365,16 +340,11 @@ private:
         require_reach(*token_, subscribe.process);
         checked_type_of(subscribe.process);
         on_frame(from_client::Unsubscribe{subscribe.id});
-        if (subscriptions_.size() >= limits::subscriptions) {
-            throw Refusal(fmt::format("a connection may have {} subscriptions", limits::subscriptions));
-        }
-        Subscription& added =
-            subscriptions_.try_emplace(subscribe.id, *this, subscribe.id, era.has_value()).first->second;
-        services_.feeds().add(added, std::string(subscribe.process), subscribe.after, era);
+        subscriptions_.add(subscribe, era);
     }
 
     void on_frame(const from_client::Unsubscribe& unsubscribe) {
-        if (auto removed = subscriptions_.extract(unsubscribe.id)) services_.feeds().remove(removed.mapped());
+        subscriptions_.stop(unsubscribe.id);
         consumers_.stop(unsubscribe.id);
     }
 
@@ -497,8 +467,7 @@ private:
     }
 
     void on_detach() override {
-        for (auto& [id, subscription] : subscriptions_) services_.feeds().remove(subscription);
-        subscriptions_.clear();
+        subscriptions_.stop_all();
         consumers_.stop_all();
         set_arriving_bytes(0);
         services_.large_answer_bytes -= std::exchange(state_bytes_, 0);
@@ -517,7 +486,7 @@ private:
     bool knows_history_ = false;
     std::optional<HistoryMark> told_mark_;  // Empty unless the client keeps marks.
     std::vector<const Schema*> sent_schemas_;
-    std::map<CallId, Subscription> subscriptions_;
+    BinarySubscriptions subscriptions_{services_, *this};
     BinaryConsumers consumers_{services_, *this};
     std::shared_ptr<Caller> read_caller_;  // It counts the pending reads, by being shared among them.
     Buffer frames_;                        // This turn's batch.
