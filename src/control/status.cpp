@@ -202,9 +202,12 @@ private:
         return answer->second.incarnation == map_.boxes[box].incarnation && answer->second.map_version != 0;
     }
     // One that is down but answers can hold a seat while it waits to be readmitted, unless its disk is stuck.
+    // A zone that is down for a cut answers the third, and may yet be out of the reach of etcd's leader.
     [[nodiscard]] bool can_be_seated(BoxId id) const {
         const Box& box = map_.boxes[id];
         if (box.state != BoxState::down) return box.state == BoxState::up;
+        const auto serves_there = [&](const Box& other) { return other.serves() && other.zone == box.zone; };
+        if (box.fault == BoxFault::unreachable && std::ranges::none_of(map_.boxes, serves_there)) return false;
         return figures_.contains(id) && box.fault != BoxFault::stuck_disk;
     }
     [[nodiscard]] bool is_filled(const etcd::Seat& seat) const {

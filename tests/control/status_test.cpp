@@ -74,6 +74,15 @@ TEST_F(StatusTest, ABoxThatIsDownButAnswersShouldHaveASeat) {
     EXPECT_EQ(status().at("healthy"), true);
 }
 
+TEST_F(StatusTest, AZoneThatIsDownForACutNeedsNoSeat) {
+    map->boxes[4].state = BoxState::down;
+    map->boxes[4].fault = BoxFault::unreachable;
+    map->boxes[4].zone = "north";
+    view.roster.unheard = {4};
+    EXPECT_EQ(status().at("healthy"), true);
+    EXPECT_EQ(status().at("can_lose"), 1);
+}
+
 TEST_F(StatusTest, ASeatThatTheStewardCannotHearDoesNotCount) {
     view.roster.unheard = {4};
     EXPECT_EQ(status().at("healthy"), false);

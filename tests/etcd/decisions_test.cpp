@@ -24,7 +24,10 @@ public:
             bytes, wire::Overloaded{[&](const frame::Poll& sent) { poll = sent; },
                                     [&](const frame::Announce& sent) { roster = sent.roster; }, [](const auto&) {}});
     }
-    void start_seat(const SeatStart& /*start*/) override { ++seats_started; }
+    void start_seat(const SeatStart& start) override {
+        ++seats_started;
+        last_start = start;
+    }
     void stop_seat() override { ++seats_stopped; }
     void take_step(const Step& step) override { steps.push_back(step); }
     void use_roster(const Roster& /*roster*/) override {}
@@ -38,6 +41,7 @@ public:
     frame::Poll poll;
     Roster roster;
     std::vector<Step> steps;
+    SeatStart last_start;
     int seats_started = 0;
     int seats_stopped = 0;
     Founding fenced_at = 0;
@@ -188,6 +192,18 @@ TEST_F(FiveSeats, BoxesThatOnlyTheStewardCannotHearAreNamedAndKeepTheirSeatsForA
     EXPECT_THAT(roster.unheard, testing::IsEmpty());
     EXPECT_FALSE(removes_within(55s, 3));
     EXPECT_TRUE(removes_within(10s, 3));
+}
+
+TEST_F(FiveSeats, ASuccessorIsToldNotToAskTheSeatsThatAreCutOffFromTheLeader) {
+    set_state(4, BoxState::down);
+    EXPECT_FALSE(removes_within(1s, 5));
+    EXPECT_FALSE(removes_within(500ms, 4));  // From now on a successor would be invited.
+    roster.seats[1].invited = 5;
+    Seats seats({.self = 1, .incarnation = 5}, *this);
+    Buffer bytes;
+    wire::put_frame<frame::Any>(bytes, frame::Announce{roster});
+    seats.on_frame(0, bytes.view(), now);
+    EXPECT_THAT(last_start.unheard, testing::ElementsAre(4));
 }
 
 TEST_F(FiveSeats, ASeatWithNoSuccessorStaysUntilItsBoxIsDrainedAndStoppedOrIsRemoved) {

@@ -111,6 +111,8 @@ def three_sites(stage: Stage) -> None:
             status = stage.ask_box(box, "/v1/status")
             stage.expect(not (status and status["in_touch"] and status["shards"]["stopped"]),
                          f"{box.name} says that it is in touch and that shards are stopped")
+        stage.until("etcd to have settled its seats, and the third site to say that it is healthy",
+                    lambda: (stage.ask_box(third[0], "/v1/status") or {}).get("healthy"))
     await_margin()
     faults.isolate(stage, *third, seconds=LONG_ENOUGH)
 

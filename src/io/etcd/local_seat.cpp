@@ -81,10 +81,11 @@ void LocalSeat::take_step(Step step) {
     });
 }
 
-void LocalSeat::meet(std::vector<Seat> seats) {
-    loop_.post([this, seats = std::move(seats)] {
+void LocalSeat::meet(Roster roster) {
+    loop_.post([this, roster = std::move(roster)] {
+        if (status_.state == SeatState::starting) tunnel_.shun_peers(roster.unheard);
         try {
-            lead_to(seats);
+            lead_to(roster.seats);
         } catch (const std::system_error& error) {
             give_up(error.what());
         }
@@ -126,6 +127,9 @@ void LocalSeat::launch(const SeatStart& start) {
     std::filesystem::remove(sockets_.folder() / peer_socket(config_.self));
     lead_to(start.seats);
     tunnel_.admit_peers(true);
+    // A new seat takes the list of members from the first that answers, and ends if it is not on that list. A seat that
+    // is cut off from the leader has not heard of it.
+    tunnel_.shun_peers(start.unheard);
     os::Command command = seat_command(config_, start, folder_, sockets_.folder());
     const os::File log(log_, O_WRONLY | O_CREAT | O_TRUNC);
     command.descriptors = {{log.fd(), STDOUT_FILENO}, {log.fd(), STDERR_FILENO}};
@@ -196,6 +200,7 @@ void LocalSeat::store_first_map() {
 }
 
 void LocalSeat::publish(const SeatStatus& status) {
+    if (status_.state == SeatState::starting && status.state != SeatState::starting) tunnel_.shun_peers({});
     if (status != status_) callbacks_.on_status(status_ = status);
 }
 

@@ -31,8 +31,8 @@ public:
     void start(SeatStart start);
     void stop();
     void take_step(Step step);
-    // Lets the seat reach these others.
-    void meet(std::vector<Seat> seats);
+    // Lets the seat reach the others.
+    void meet(Roster roster);
 
 private:
     void launch(const SeatStart& start);

@@ -13,8 +13,9 @@ namespace tandem::etcd {
 // A seat always starts with an empty disk: etcd would take an old one for a true voter, and could lose a swap by it.
 struct SeatStart {
     Founding founding = 0;
-    std::vector<Seat> seats;  // This box's own included.
-    Blob first_map;           // Set if the seat founds an etcd. It does not serve until it has stored this.
+    std::vector<Seat> seats;     // This box's own included.
+    Blob first_map;              // Set if the seat founds an etcd. It does not serve until it has stored this.
+    std::vector<BoxId> unheard;  // As in Roster.
 };
 
 struct SeatStatus {

@@ -195,7 +195,7 @@ void Seats::keep_seat(Instant now) {
     if (is_seated() || roster_.founding < latest_founding()) return;
     const auto mine = std::ranges::find(roster_.seats, config_.self, &Seat::box);
     if (mine == roster_.seats.end() || mine->invited != config_.incarnation || mine->member == seat_.member) return;
-    start_seat({.founding = roster_.founding, .seats = roster_.seats}, mine->member, now);
+    start_seat({.founding = roster_.founding, .seats = roster_.seats, .unheard = roster_.unheard}, mine->member, now);
 }
 
 void Seats::start_seat(const SeatStart& start, MemberId member, Instant now) {

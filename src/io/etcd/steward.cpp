@@ -67,6 +67,7 @@ void Steward::on_members(const std::optional<std::vector<ListedMember>>& members
         if (!seat.learner && seat.box != no_box) peers_[seat.box].failures = 0;
     }
     ++roster_.serial;
+    note_unheard();
     next_step_ = now;
     announce(true);
 }
@@ -89,11 +90,13 @@ Instant Steward::tick(Instant now) {
     return next_round_;
 }
 
-// So that no status calls the cluster healthy just before a seat is removed. True if the roster has changed.
+// So that no status calls the cluster healthy just before a seat is removed, and so that a new seat does not ask
+// those for the members. True if the roster has changed.
 bool Steward::note_unheard() {
     std::vector<BoxId> unheard;
     for (const Seat& seat : roster_.seats) {
-        if (peer(seat.box).unanswered >= rounds_of_silence) unheard.push_back(seat.box);
+        if (seat.box == no_box) continue;
+        if (is_silent(seat) || peer(seat.box).unanswered >= rounds_of_silence) unheard.push_back(seat.box);
     }
     if (unheard == roster_.unheard) return false;
     roster_.unheard = std::move(unheard);

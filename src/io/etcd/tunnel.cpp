@@ -67,6 +67,10 @@ void Tunnel::lead_to(BoxId box) {
     });
 }
 
+void Tunnel::shun_peers(std::vector<BoxId> boxes) {
+    loop_.post([this, boxes = std::move(boxes)] { shunned_ = boxes; });
+}
+
 void Tunnel::send(BoxId to, const auto& frame) {
     links_.send(to, frame);
     links_.flush();
@@ -117,7 +121,7 @@ void Tunnel::on(BoxId from, const tunnel_frame::Close& close) {
 void Tunnel::accept(Local::acceptor& acceptor, BoxId box) {
     acceptor.async_accept([this, &acceptor, box](error_code error, Local::socket socket) {
         if (error == asio::error::operation_aborted) return;
-        if (!error) open(std::move(socket), box, true);
+        if (!error && std::ranges::count(shunned_, box) == 0) open(std::move(socket), box, true);
         accept(acceptor, box);
     });
 }

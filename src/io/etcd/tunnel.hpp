@@ -51,6 +51,8 @@ public:
     void lead_to(BoxId box);
     // A new seat asks every other for its version, and would wait many seconds for one that hangs.
     void admit_peers(bool admitted) { admits_peers_ = admitted; }
+    // This box's seat gets no new connection to those, until the next call names others or none.
+    void shun_peers(std::vector<BoxId> boxes);
 
 private:
     using Local = boost::asio::local::stream_protocol;
@@ -79,6 +81,7 @@ private:
     std::list<Local::acceptor> acceptors_;
     std::map<Key, StreamPtr> streams_;
     std::map<BoxId, Instant> silent_until_;  // Calls to these fail at once.
+    std::vector<BoxId> shunned_;
     std::uint64_t next_stream_;
     std::atomic<bool> admits_peers_ = true;
 };
