@@ -11,6 +11,7 @@
 #include "cluster/liveness/roster.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "cluster/map/map_holder.hpp"
+#include "cluster/placement/stand_ins.hpp"
 
 namespace tandem {
 namespace {
@@ -309,8 +310,7 @@ void Agent::on_lane_report(LaneId lane, LaneReport report, Instant now) {
 void Agent::on_usage(const BoxUsage& usage) {
     const MapPtr& map = newest();
     if (!map || map->protocol < protocol_of_0_6) return;
-    const bool one_is_down = std::ranges::count(map->boxes, BoxState::down, &Box::state) > 0;
-    parts_->usages_in_outage_ = one_is_down ? parts_->usages_in_outage_ + 1 : 0;
+    parts_->usages_in_outage_ = may_need_stand_ins(*map) ? parts_->usages_in_outage_ + 1 : 0;
     if (parts_->usages_in_outage_ <= 2) return;  // These may count from before the take-overs.
     for (const BoxId box : parts_->coordinators_) parts_->post_.send(box, usage);
 }

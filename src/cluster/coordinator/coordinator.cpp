@@ -185,8 +185,7 @@ void Coordinator::plan_shards(Draft& draft, const std::vector<Condition>& condit
     const bool may_move = leads && has_homes && now - moved_ >= config_.tuning.move_gap;
     if (may_move && draft.map().failovers == draft.base().failovers) {
         planner.move_some();
-        const bool one_is_down = std::ranges::count(draft.map().boxes, BoxState::down, &Box::state) > 0;
-        if (one_is_down && usage_.has_sound_rates(draft.map()))
+        if (may_need_stand_ins(draft.map()) && usage_.has_sound_rates(draft.map()))
             choose_stand_ins(draft, planner, usage_.rates(), config_.tuning);
     }
     if (leads && has_homes) plan_splits(draft);

@@ -52,7 +52,7 @@ std::size_t ShardPlanner::in_zone_of(BoxId id, const Members& members) const {
 // Takes boxes in the shard's order of preference: first one for each zone, then two, and then any. Until a child is
 // whole, its parent's members come before all those.
 template <class Suits>
-void ShardPlanner::fill(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const {
+void ShardPlanner::take_in_order(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const {
     if (const Map& map = draft_.map(); map.is_being_born(shard)) {
         Members of_parent = map.shards[map.parent_of(shard)].members();
         std::erase_if(of_parent, [&](Member member) { return !suits(member.box) || has(members, member.box); });
@@ -69,28 +69,42 @@ void ShardPlanner::fill(ShardId shard, Members& members, std::size_t wanted, Sui
     }
 }
 
+// Those that it would have with no box down.
+Members ShardPlanner::usual_members(ShardId shard, std::size_t wanted) const {
+    Members usual;
+    take_in_order(shard, usual, wanted,
+                  [&](BoxId id) { return box(id).state == BoxState::up || box(id).state == BoxState::down; });
+    return usual;
+}
+
+// No zone takes a third member in place of a box that is away, unless the shard would have fewer than three. The shard
+// would stop if that zone were lost or taken down next, and the copy would have to be undone on the return.
+template <class Suits>
+void ShardPlanner::fill(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const {
+    if (members.size() >= wanted) return;
+    const Map& map = draft_.map();
+    const Members usual = usual_members(shard, std::max(wanted, map.members_per_shard()));
+    take_in_order(shard, members, wanted, [&](BoxId id) {
+        const bool crowds = in_zone_of(id, members) >= std::max(faulty_at_once, in_zone_of(id, usual));
+        return suits(id) && (!crowds || members.size() < copies_per_shard || map.is_being_born(shard));
+    });
+}
+
 BoxId ShardPlanner::home_of(ShardId shard) const {
     const Map& map = draft_.map();
     return map.is_being_born(shard) ? map.shards[map.parent_of(shard)].home : placement_.home(shard);
 }
 
-// Whether that box may hold a spare for one that is down. `usual` is the target with no box down. A third member in one
-// zone would cost a copy now and another on the return, and the shard could not lose that zone until the second is
-// done.
-bool ShardPlanner::may_stand_by(ShardId shard, BoxId id, const Members& target, const Members& usual) const {
-    if (target.size() < copies_per_shard || draft_.map().is_being_born(shard)) return true;
-    const bool has_room = !lacks_room_[id] || has(usual, id) || draft_.map().shards[shard].names(id);
-    return has_room && in_zone_of(id, target) < std::max(faulty_at_once, in_zone_of(id, usual));
-}
-
 Members ShardPlanner::target_of(ShardId shard) const {
+    const Map& map = draft_.map();
     const auto is_up = [&](BoxId id) { return box(id).state == BoxState::up; };
-    const std::size_t wanted = draft_.map().members_per_shard();
-    Members usual;
-    fill(shard, usual, wanted, [&](BoxId id) { return is_up(id) || box(id).state == BoxState::down; });
+    Members usual = usual_members(shard, map.members_per_shard());
     if (std::ranges::all_of(usual, is_up, &Member::box)) return usual;
     Members target;
-    fill(shard, target, wanted, [&](BoxId id) { return is_up(id) && may_stand_by(shard, id, target, usual); });
+    fill(shard, target, map.members_per_shard(), [&](BoxId id) {
+        const bool is_needed = target.size() < copies_per_shard || map.is_being_born(shard);
+        return is_up(id) && (is_needed || !lacks_room_[id] || has(usual, id) || map.shards[shard].names(id));
+    });
     return target;
 }
 
@@ -217,8 +231,6 @@ void ShardPlanner::reinforce(ShardId shard) {
     if (holders_among(members) < members.size() || age_of(plan.changed) < tuning_.report) return;
     add_joiners(shard, members, std::min(members.size() + 1, draft_.map().members_per_shard()));
     if (members == plan.members()) return;
-    // Its zone may be the one that is about to be taken down, and with three members there the shard would stop.
-    if (in_zone_of(members.back().box, plan.members()) >= faulty_at_once) return;
     TANDEM_RARE("map: a shard that cannot commit gets a joiner");
     open_epoch(plan, members, time_);
     store(shard, std::move(plan));

@@ -42,9 +42,11 @@ private:
     [[nodiscard]] bool is_slow_to_repair(const ShardPlan& plan) const;
     [[nodiscard]] bool slow_repairs_share_a_box() const;
     template <class Suits>
+    void take_in_order(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const;
+    [[nodiscard]] Members usual_members(ShardId shard, std::size_t wanted) const;
+    template <class Suits>
     void fill(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const;
     [[nodiscard]] std::size_t in_zone_of(BoxId id, const Members& members) const;
-    [[nodiscard]] bool may_stand_by(ShardId shard, BoxId id, const Members& target, const Members& usual) const;
     void take_back(ShardId shard, BoxId id, Members& members) const;
 
     void add_joiners(ShardId shard, Members& members, std::size_t wanted) const;

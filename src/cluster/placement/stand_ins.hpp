@@ -9,6 +9,11 @@
 
 namespace tandem {
 
+// Only then do the boxes report their rates.
+inline bool may_need_stand_ins(const Map& map) {
+    return std::ranges::count(map.boxes, BoxState::down, &Box::state) > 0;
+}
+
 // `rates` has each shard's events a second.
 void choose_stand_ins(Draft& draft, const ShardPlanner& planner, std::span<const std::uint64_t> rates,
                       const ClusterTuning& tuning);
