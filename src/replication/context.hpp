@@ -19,6 +19,7 @@
 #include "replication/committed_time.hpp"
 #include "replication/frames.hpp"
 #include "replication/headroom.hpp"
+#include "replication/log/snapshot_line.hpp"
 #include "replication/own_links.hpp"
 #include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
@@ -144,6 +145,7 @@ struct LaneContext {
     std::vector<Instant> node_heard_at;
     std::map<BinNumber, LentBin> lent_bins;
     HeldSnapshots held_snapshots;
+    SnapshotLine snapshot_line;
     std::size_t downloads = 0;  // Under way, for a repair or a move.
     std::size_t checkpoint_downloads = 0;
     Fifo<Unsynced> unsynced;

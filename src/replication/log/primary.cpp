@@ -353,8 +353,21 @@ void Primary::on(const from_node::Executed& executed) {
     }
 }
 
+// Digests must not overtake the pieces of a long transcript. A copy that ran ahead of those would be judged by them.
 void Primary::on(const from_node::Propose& propose) {
-    if (propose.generation == lead_generation_) log(event::Note{propose.payload});
+    if (propose.generation != lead_generation_) return;
+    Service* const serving = service();
+    const bool fits_one_entry = replica_.transcripts().unlogged_bytes() <= lane_.tuning.chunk_bytes / 2;
+    if (serving == nullptr || (fits_one_entry && serving->held_notes.empty())) return log(event::Note{propose.payload});
+    serving->held_notes.push_back({replica_.executed(), std::string(propose.payload)});
+}
+
+void Primary::log_held_notes(Service& service) {
+    const Transcripts& transcripts = replica_.transcripts();
+    for (auto& notes = service.held_notes; !notes.empty(); notes.pop_front()) {
+        if (transcripts.has_unlogged_lines() && notes.front().first > transcripts.logged_through()) return;
+        log(event::Note{notes.front().second});
+    }
 }
 
 void Primary::on(const from_node::Wake& wake) {
@@ -437,6 +450,7 @@ void Primary::sweep() {
     judge_own_fault();
     judge_differences();
     if (Service* serving = service()) {
+        log_held_notes(*serving);
         serving->admission.sweep(holds_acknowledgements(), !deferred_.empty());
         serving->large_emitters.note_transcripts_committed(replica_.transcripts().committed_through(), lane_.now);
     }

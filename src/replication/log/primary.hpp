@@ -103,6 +103,7 @@ private:
         bool has_forked = false;
         bool is_birth_logged = false;
         std::optional<SendNumber> child_awaits;  // It sends nothing until the log has that these are confirmed.
+        Fifo<std::pair<LogIndex, std::string>> held_notes;  // Each waits for the transcripts through that entry.
     };
 
     // The figures count it as so many events.
@@ -127,6 +128,7 @@ private:
     [[nodiscard]] LogIndex open_index() const { return replica_.log().last() + (draft_.empty() ? 1 : 2); }
     void follow_protocol();
     void log_outages();
+    void log_held_notes(Service& service);
     void reseed_child();
     void follow_splits();
     template <class Event>

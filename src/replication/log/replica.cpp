@@ -389,7 +389,9 @@ void Replica::order_snapshot() {
     if (!orders_.is_wanted()) return;
     feed();
     if (state_ != State::live || orders_.is_under_way()) return;
-    awaits_room_ = !lane_.has_room_for_snapshot_of(shard_);
+    const bool has_room = lane_.has_room_for_snapshot_of(shard_);
+    const bool is_awaited = orders_.is_copy_wanted() && lane_.awaits_copies_of(shard_);
+    awaits_room_ = !(is_awaited ? lane_.snapshot_line.take_turn(shard_, has_room, lane_.now) : has_room);
     if (awaits_room_) return TANDEM_RARE("a snapshot waits for room");
     // An earlier state is of no use to a joiner.
     if (orders_.is_copy_wanted() && supplied() >= log_.base().index) give_due();

@@ -15,6 +15,7 @@ void pace_reading(LaneContext& lane, std::span<Membership* const> memberships) {
     lane.unreplayed_bytes = 0;
     for (const Membership* each : memberships) {
         const Replica& replica = each->replica;
+        if (replica.awaits_half()) continue;  // Its parent may be among those that wait for a turn.
         if (!replica.is_node_busy() || replica.last_piece_at() + longest_hold > lane.now)
             lane.unreplayed_bytes += replica.unreplayed_bytes();
     }

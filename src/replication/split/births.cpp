@@ -82,7 +82,8 @@ bool Births::tend_child(Membership& child) {
         const Replica* const parent = lane_.find_replica(map.parent_of(shard));
         if (parent == nullptr || parent->state() == Replica::State::empty || has_waited(shard, wait_for_parent))
             fetch_instead(replica);
-    } else {
+    } else if (replica.state() != Replica::State::reading) {
+        // A node that awaits its half is loaded again whenever the log outruns it. That must not begin the wait anew.
         waiting_since_.erase(shard);
     }
     const auto& birth = replica.lineage().birth();
