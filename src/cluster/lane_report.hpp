@@ -12,6 +12,7 @@
 namespace tandem {
 
 // A peer owes this lane an answer, and has not given it for that long.
+// A lane that stands aside names only its own box, with the time for which its links have gone on failing.
 struct Stall {
     BoxId box = 0;
     Duration length{};

@@ -15,8 +15,13 @@ std::optional<LaneReport> Lane::take_report() {
     LaneReport report;
     for (const Membership* membership : memberships_) membership->add_to(report);
     report.stands_aside = lane_.own_links.stands_aside();
-    // Its stalls would count against the sound ends of its links.
-    if (!report.stands_aside) lane_.peers.add_to(report, lane_.now);
+    if (report.stands_aside) {
+        // Its other stalls would count against the sound ends of its links.
+        note_stall(report.stalls, lane_.self.box, lane_.own_links.sick_for());
+    } else {
+        lane_.peers.add_to(report, lane_.now);
+        std::erase_if(report.stalls, [&](const Stall& stall) { return stall.box == lane_.self.box; });
+    }
     return report;
 }
 

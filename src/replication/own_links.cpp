@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::chrono::milliseconds stall_of_a_bad_link{60};
 constexpr std::chrono::seconds loss_remembered{1};
-constexpr std::chrono::milliseconds padding_gap{125};  // With every heartbeat, it would itself stall a narrow link.
+constexpr std::chrono::milliseconds longest_respite{300};  // A link that is dialled anew works until its next loss.
+constexpr std::chrono::milliseconds padding_gap{125};      // With every heartbeat, it would itself stall a narrow link.
 
 }  // namespace
 
@@ -23,6 +24,10 @@ bool OwnLinks::has_bad_links(BoxId box) const {
     return link != links_.end() && lane_.now < link->second.other_end_bad_until;
 }
 
+Duration OwnLinks::sick_for() const {
+    return lane_.now - mostly_bad_at_ < longest_respite ? mostly_bad_at_ - first_mostly_bad_at_ : Duration{};
+}
+
 bool OwnLinks::take_turn_to_pad(BoxId box) {
     if (!wants_padding_ || lane_.now < links_[box].pad_at) return false;
     links_[box].pad_at = lane_.now + padding_gap;
@@ -31,8 +36,7 @@ bool OwnLinks::take_turn_to_pad(BoxId box) {
 
 void OwnLinks::sweep() {
     const Instant now = lane_.now;
-    std::size_t partners = 0;
-    std::size_t bad = 0;
+    std::vector<Instant> bad_at;
     std::size_t as_badly_off = 0;
     wants_padding_ = lane_.peers.has_stalled_link();
     for (const Endpoint partner : lane_.peers.partners()) {
@@ -40,15 +44,19 @@ void OwnLinks::sweep() {
         Link& link = links_[partner.box];
         if (lane_.peers.is_late(partner.box, now, lane_.tuning.heartbeat) && lane_.ports.is_losing_packets(partner)) {
             link.loses_until = now + loss_remembered;
-            if (lane_.peers.is_late(partner.box, now, stall_of_a_bad_link)) link.bad_until = link.loses_until;
+            if (lane_.peers.is_late(partner.box, now, stall_of_a_bad_link)) link.bad_at = now;
         }
-        wants_padding_ |= now < link.loses_until;
-        ++partners;
-        bad += now < link.bad_until ? 1 : 0;
+        // This kernel knows nothing of a large packet that was lost on its way here.
+        wants_padding_ |= now < link.loses_until || lane_.peers.is_late(partner.box, now, stall_of_a_bad_link);
+        bad_at.push_back(link.bad_at);
         as_badly_off += now < link.other_end_bad_until ? 1 : 0;
     }
     // A lost zone has up to half of the partners.
-    are_mostly_bad_ = lane_.map->protocol >= protocol_of_0_6 && bad > faulty_at_once && 4 * bad >= 3 * partners;
+    const std::size_t most = std::max(faulty_at_once + 1, bad_at.size() - bad_at.size() / 4);
+    std::ranges::sort(bad_at, std::greater<>{});
+    mostly_bad_at_ = most <= bad_at.size() ? bad_at[most - 1] : not_yet;
+    if (!stands_aside_) first_mostly_bad_at_ = mostly_bad_at_;
+    are_mostly_bad_ = lane_.map->protocol >= protocol_of_0_6 && now - mostly_bad_at_ < loss_remembered;
     // If the whole network is bad, clients and shards have nowhere better to go.
     const bool stands_aside = are_mostly_bad_ && as_badly_off < faulty_at_once;
     if (std::exchange(stands_aside_, stands_aside) == stands_aside) return;

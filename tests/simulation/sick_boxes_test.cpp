@@ -62,6 +62,37 @@ TEST(SickBoxes, OneThatLosesOnlyLargePacketsStaysOut) {
     EXPECT_TRUE(cluster.run_until([&] { return cluster.map().boxes[3].serves(); }, 5s));
 }
 
+// Three boxes have lately come and gone, so a silence gets a late verdict. The last of them still tells of its stalls.
+TEST_P(EitherWay, NoSoundBoxIsBlamedBesideADeadBoxAndOneThatLosesLargePackets) {
+    for (const Duration between : {100ms, 400ms}) {
+        Story story(boxes(5), on_every_box);
+        Cluster& cluster = story.cluster;
+        start_on_every_box(story);
+        for (const BoxId box : {3, 0, 4, 4}) {
+            cluster.pause(box, 1200ms);
+            cluster.run_for(1300ms);
+            ASSERT_TRUE(cluster.run_until([&] { return cluster.map().boxes[box].serves() && cluster.at_rest(); }));
+        }
+        for (int flap = 0; flap < 4 && has_spare(); ++flap) {
+            cluster.partition({4});
+            cluster.run_for(350ms);
+            cluster.network().heal_all();
+            cluster.run_for(400ms);
+        }
+        ASSERT_TRUE(cluster.run_until([&] { return cluster.map().boxes[4].serves(); }));
+        const std::uint32_t failovers = cluster.map().failovers;
+        story.workload.history().excuse({}, cluster.world().now());
+        cluster.power_off(1);
+        cluster.run_for(between);
+        cluster.network().set_weather(2, {.loses_large_packets = true});
+        cluster.run_for(5s);
+        EXPECT_EQ(cluster.map().failovers, failovers + 2);
+        EXPECT_FALSE(cluster.map().boxes[2].serves());
+        cluster.end_faults();
+        EXPECT_LT(story.finish(), 1s);
+    }
+}
+
 // A change in the product's timing may lead this seed elsewhere.
 TEST(SickBoxes, TheSoundEndOfALossyLinkIsNotReplaced) {
     EXPECT_THAT(run_trial(1667).problems, testing::IsEmpty());

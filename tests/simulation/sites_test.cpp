@@ -99,8 +99,8 @@ TEST_P(Sites, ACutBetweenTwoTakesOneOfThemOutUntilItHeals) {
 
 INSTANTIATE_TEST_SUITE_P(Boxes, Sites, testing::Values(5, 9, 24), testing::PrintToStringParamName());
 
-TEST(ACutBetweenSites, ThatMovesLetsTheSiteOnProbationBackIn) {
-    Story story(in_three_sites(6, 1), {.cells = 40, .gap = 20ms});
+Duration longest_wait_with_a_moving_cut(BoxId boxes) {
+    Story story(in_three_sites(boxes, 1), {.cells = 40, .gap = 20ms});
     Cluster& cluster = story.cluster;
     const auto cut_between = [&](BoxId one, BoxId other) {
         cluster.network().heal_all();
@@ -114,7 +114,7 @@ TEST(ACutBetweenSites, ThatMovesLetsTheSiteOnProbationBackIn) {
     start_site_load(story);
     for (int failure = 0; failure < 4; ++failure) {
         cluster.network().heal_all();
-        ASSERT_TRUE(cluster.run_until([&] { return boxes_serving(story) == 6 && cluster.at_rest(); }));
+        EXPECT_TRUE(cluster.run_until([&] { return boxes_serving(story) == boxes && cluster.at_rest(); }));
         cut_between(0, 1);
         cluster.run_for(1500ms);
     }
@@ -122,7 +122,12 @@ TEST(ACutBetweenSites, ThatMovesLetsTheSiteOnProbationBackIn) {
     cut_between(still_in, 2);
     cluster.run_for(10s);
     cluster.end_faults();
-    EXPECT_LT(story.finish(), 3s);
+    return story.finish();
+}
+
+TEST(ACutBetweenSites, ThatMovesLetsTheSiteOnProbationBackIn) {
+    EXPECT_LT(longest_wait_with_a_moving_cut(6), 800ms);
+    EXPECT_LT(longest_wait_with_a_moving_cut(9), 800ms);
 }
 
 TEST(ALostSite, LeavesNoThirdMemberInAnotherAndGetsItsOwnBackWithAnyDisks) {

@@ -34,15 +34,6 @@ bool takes_a_copy(const Map& map, BoxId box) {
     });
 }
 
-// Whether a shard that it holds would have too few holders without it.
-bool is_relied_on(const Map& map, BoxId box) {
-    return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
-        const Member* member = plan.find(box);
-        return member != nullptr && member->has_held &&
-               std::cmp_less_equal(std::ranges::count(plan.members(), true, &Member::has_held), copies_per_shard);
-    });
-}
-
 std::string evidence_of(const Trouble& trouble, const Map& map) {
     const std::string pair =
         fmt::format("{} waited on {} ", map.boxes[trouble.waiting].name, map.boxes[trouble.awaited].name);
@@ -88,6 +79,8 @@ bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
     if (report.fails_trial) witness.failed_trial = now;
     if (report.fails_trial && report.accused.size() < 2) witness.seemed_lossy = now;
     if (report.ready) witness.was_ready = now;
+    if (std::ranges::count(report.stalls, from, &Stall::box) > 0) witness.stood_aside = now;
+    if (report.accused.size() > faulty_at_once) witness.missed_many = now;
     if (report.lane_stall >= tuning_.stall) witness.lane_stalled = now;
     if (report.lane_stall >= witness.longest_lately || now - witness.longest_at >= stalls_remembered)
         std::tie(witness.longest_lately, witness.longest_at) = std::pair(report.lane_stall, now);
@@ -143,18 +136,13 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
     // Boxes that are short of processor time pause too, and such a pause explains none of their stalls.
     const bool is_slow = is_overloaded(map, now);
     const bool many_return = map.spares > 0 && is_noisy(map);
-    zone_verdict_ = zone_cuts_.judge(map, roster_, accusations_in(conditions),
-                                     is_slow ? tuning_.silence_if_noisy - tuning_.silence : 3 * tuning_.heartbeat, now);
+    judge_zones(map, conditions, is_slow ? tuning_.silence_if_noisy - tuning_.silence : 3 * tuning_.heartbeat, now);
     for (const BoxId box : roster_.boxes()) {
         Witness& witness = witnesses_[box];
-        if (zone_verdict_.finds(map.boxes[box], BoxFault::unreachable)) {
-            conditions[box].fault = BoxFault::unreachable;
-            conditions[box].evidence = fmt::format(" (its zone is cut off from {})", zone_verdict_.accuser);
-        }
         witness.silent_since = is_silent(box, map, conditions, now) ? std::min(witness.silent_since, now) : far_ahead;
         if (witness.silent_since == far_ahead) continue;
         // Nothing waits for the verdict on a box that every shard can do without.
-        const bool can_wait = is_slow || (many_return && !is_relied_on(map, box));
+        const bool can_wait = is_slow || (many_return && !is_relied_on(map, box, now));
         const Duration delay = can_wait ? tuning_.silence_if_noisy - tuning_.silence : Duration{};
         // A silence that gets no verdict explains no stall, or a lossy box would never be taken down for either.
         if (!witness.is_down && now - witness.silent_since < delay) continue;
@@ -178,6 +166,49 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
         condition.well_for = std::max(witness.received, witness.well_since) - witness.well_since;
     }
     return conditions;
+}
+
+// Those on probation for a silence or a cut, which reach every serving box again.
+std::vector<BoxId> Diagnosis::fit_to_return(const Map& map, const std::vector<Condition>& conditions) const {
+    const auto serves = [&](BoxId box) { return box < map.boxes.size() && map.boxes[box].serves(); };
+    std::vector<BoxId> boxes;
+    std::ranges::copy_if(roster_.boxes(), std::back_inserter(boxes), [&](BoxId box) {
+        const agent_frame::Report* const report = conditions[box].report;
+        const BoxFault fault = map.boxes[box].fault;
+        return (fault == BoxFault::silent || fault == BoxFault::unreachable) &&
+               witnesses_[box].well_since != far_ahead && report != nullptr && !report->fails_trial &&
+               std::ranges::none_of(report->accused, serves);
+    });
+    return boxes;
+}
+
+void Diagnosis::judge_zones(const Map& map, std::vector<Condition>& conditions, Duration patience, Instant now) {
+    zone_verdict_ =
+        zone_cuts_.judge(map, roster_, accusations_in(conditions), fit_to_return(map, conditions), patience, now);
+    for (const BoxId box : zone_verdict_.returning) conditions[box].is_let_in = true;
+    for (const BoxId box : roster_.boxes()) {
+        if (!zone_verdict_.finds(map.boxes[box], BoxFault::unreachable)) continue;
+        conditions[box].fault = BoxFault::unreachable;
+        conditions[box].evidence = fmt::format(" (its zone is cut off from {})", zone_verdict_.accuser);
+    }
+}
+
+// It is silent, or has said that its own links are bad. Its verdict may still be some way off.
+bool Diagnosis::is_ailing(BoxId box, Instant now) const {
+    const Witness& witness = witnesses_[box];
+    return witness.silent_since != far_ahead || now - witness.stood_aside < tuning_.out_of_touch;
+}
+
+// Whether a shard that it holds would have too few sound holders without it.
+bool Diagnosis::is_relied_on(const Map& map, BoxId box, Instant now) const {
+    const auto stands_in = [&](Member other) {
+        return other.box != box && other.has_held && !is_ailing(other.box, now);
+    };
+    return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
+        const Member* member = plan.find(box);
+        return member != nullptr && member->has_held &&
+               std::cmp_less(std::ranges::count_if(plan.members(), stands_in), copies_per_shard);
+    });
 }
 
 bool Diagnosis::is_overloaded(const Map& map, Instant now) const {
@@ -229,6 +260,7 @@ std::vector<Trouble> Diagnosis::find_troubles(const Map& map, const std::vector<
         trouble.length = std::min(trouble.length, now - explained);
         // If this box is the one that waits, its own links may be why the other's reports do not come.
         trouble.may_blame_waiter = trouble.waiting == roster_.self() || now - awaited.received < trouble.length;
+        if (is_ailing(trouble.awaited, now)) trouble.may_blame_waiter = false;
         if (trouble.length > LaneReport::worth_reporting) troubles.push_back(trouble);
     };
     for (const BoxId box : roster_.boxes()) {
@@ -243,6 +275,10 @@ std::vector<Trouble> Diagnosis::find_troubles(const Map& map, const std::vector<
         add({box, box, length, is_disk ? BoxFault::stuck_disk : BoxFault::stuck_lane});
         for (const Stall& stall : report->stalls) {
             if (stall.box != box && is_at_work(stall.box)) add({box, stall.box, stall.length});
+            // It stands aside. That counts double, since commits had waited before it did. If this box has just
+            // missed many too, the whole network was out.
+            if (stall.box == box && is_relied_on(map, box, now))
+                add({box, box, std::min(2 * stall.length, now - witnesses_[roster_.self()].missed_many)});
         }
     }
     return troubles;
@@ -303,7 +339,7 @@ void Diagnosis::excuse_takers(const Map& map, std::vector<Trouble>& troubles, In
         std::ranges::count_if(roster_.boxes(), [&](BoxId box) { return map.boxes[box].is_set_aside(); });
     for (const Trouble& each : troubles) {
         if (!takes_a_copy(map, each.awaited)) continue;
-        const bool is_harmless = each.is_own() && each.length >= stall_limit_ && !is_relied_on(map, each.awaited);
+        const bool is_harmless = each.is_own() && each.length >= stall_limit_ && !is_relied_on(map, each.awaited, now);
         if (is_harmless || std::cmp_greater_equal(std::min(set_aside_lately, still_out), faulty_at_once))
             witnesses_[each.awaited].excused = now;
     }

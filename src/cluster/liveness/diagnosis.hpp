@@ -2,7 +2,8 @@
 // A shard hides one late member by itself, so nothing here is urgent, and a wrong verdict costs no copy. A box is down
 // if
 //  - several of its neighbours, or all the cluster, cannot hear it;
-//  - its disk, a lane or its links have stood still for long, and for much longer than those of sound boxes.
+//  - its disk, a lane or its links have stood still for long, and for much longer than those of sound boxes;
+//  - it keeps standing aside for its bad links, and a shard cannot commit without it.
 #pragma once
 
 #include <deque>
@@ -56,6 +57,8 @@ private:
         Instant was_ready = long_ago;
         Instant failed_trial = long_ago;
         Instant seemed_lossy = long_ago;  // Several of its links were late, and at most one was cut.
+        Instant stood_aside = long_ago;
+        Instant missed_many = long_ago;  // It accused more boxes than are ever taken to be faulty.
         Instant at_fault = long_ago;
         Instant silent_since = far_ahead;
         Instant was_silent = long_ago;
@@ -82,6 +85,10 @@ private:
     Witness& witness_of(BoxId box);
     [[nodiscard]] bool has_reported_lately(const Witness& witness, Instant now) const;
     [[nodiscard]] bool is_overloaded(const Map& map, Instant now) const;
+    [[nodiscard]] bool is_ailing(BoxId box, Instant now) const;
+    [[nodiscard]] bool is_relied_on(const Map& map, BoxId box, Instant now) const;
+    [[nodiscard]] std::vector<BoxId> fit_to_return(const Map& map, const std::vector<Condition>& conditions) const;
+    void judge_zones(const Map& map, std::vector<Condition>& conditions, Duration patience, Instant now);
     [[nodiscard]] bool is_silent(BoxId box, const Map& map, const std::vector<Condition>& conditions,
                                  Instant now) const;
     [[nodiscard]] std::vector<Trouble> find_troubles(const Map& map, const std::vector<Condition>& conditions,

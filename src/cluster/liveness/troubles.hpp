@@ -7,13 +7,13 @@
 
 namespace tandem {
 
-// A box waits for another, and either may be to blame. Or it waits for its own disk or lane, and is both ends.
+// A box waits for another, and either may be to blame. Or its own disk, lane or links fail, and it is both ends.
 struct Trouble {
     BoxId waiting = 0;
     BoxId awaited = 0;
     Duration length{};
     BoxFault fault = BoxFault::unreachable;
-    bool may_blame_waiter = true;  // Not if the awaited box has not reported since.
+    bool may_blame_waiter = true;  // Not if the awaited box has not reported since, or is known to ail.
 
     [[nodiscard]] bool is_own() const { return waiting == awaited; }
     [[nodiscard]] bool involves(BoxId box) const { return waiting == box || awaited == box; }

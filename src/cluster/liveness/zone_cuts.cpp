@@ -58,7 +58,8 @@ ZoneStandings survey_zones(const Map& map, const Roster& roster, const Accusatio
 
 // Either end of a cut may go. Coordinators that choose differently are harmless, since only one swap wins, and what
 // the zone that has gone says no longer counts.
-ZoneVerdict find_zone_at_fault(const Map& map, const Roster& roster, const Accusations& accusations) {
+ZoneVerdict find_zone_at_fault(const Map& map, const Roster& roster, const Accusations& accusations,
+                               std::vector<BoxId> returning) {
     const auto has_accusation = [&](BoxId witness) { return accuses_a_zoned_box(map, accusations(witness)); };
     if (std::ranges::none_of(roster.boxes(), has_accusation)) return {};
     const ZoneStandings zones = survey_zones(map, roster, accusations);
@@ -66,17 +67,21 @@ ZoneVerdict find_zone_at_fault(const Map& map, const Roster& roster, const Accus
         return std::tuple(each.second.parted_from.size(), each.second.unheard_by.size(), ~each.second.serving);
     });
     const auto left = static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::serves)) - standing.serving;
-    if (standing.unheard_by.empty() || left < copies_per_shard || !roster.is_majority(left)) return {};
-    const bool is_silent = standing.unheard_by.size() + 1 == zones.size();
+    const auto is_enough = [&](std::size_t boxes) { return boxes >= copies_per_shard && roster.is_majority(boxes); };
+    // If the cut has moved, the zone that went for the last one takes the place of this one.
+    std::erase_if(returning,
+                  [&, leaving = zone](BoxId box) { return is_enough(left) || map.boxes[box].zone == leaving; });
+    if (standing.unheard_by.empty() || !is_enough(left + returning.size())) return {};
+    const bool is_silent = returning.empty() && standing.unheard_by.size() + 1 == zones.size();
     return {is_silent ? BoxFault::silent : BoxFault::unreachable, std::string(zone),
-            std::string(*standing.unheard_by.begin())};
+            std::string(*standing.unheard_by.begin()), std::move(returning)};
 }
 
 }  // namespace
 
-ZoneVerdict ZoneCuts::judge(const Map& map, const Roster& roster, const Accusations& accusations, Duration patience,
-                            Instant now) {
-    ZoneVerdict verdict = find_zone_at_fault(map, roster, accusations);
+ZoneVerdict ZoneCuts::judge(const Map& map, const Roster& roster, const Accusations& accusations,
+                            std::vector<BoxId> fit_to_return, Duration patience, Instant now) {
+    ZoneVerdict verdict = find_zone_at_fault(map, roster, accusations, std::move(fit_to_return));
     cut_since_ = verdict.fault == BoxFault::unreachable ? std::min(cut_since_, now) : far_ahead;
     if (verdict.fault != BoxFault::unreachable) return verdict;
     if (now - cut_since_ < patience) return {};

@@ -16,7 +16,8 @@ using Accusations = std::function<const std::vector<BoxId>*(BoxId witness)>;
 struct ZoneVerdict {
     BoxFault fault = BoxFault::none;  // `silent` if no other zone hears it, and otherwise `unreachable`.
     std::string zone;
-    std::string accuser;  // A zone that hears none of its boxes.
+    std::string accuser;           // A zone that hears none of its boxes.
+    std::vector<BoxId> returning;  // These are down, and too few would be left without them.
 
     [[nodiscard]] bool finds(const Box& box, BoxFault kind) const { return fault == kind && box.zone == zone; }
 };
@@ -24,8 +25,8 @@ struct ZoneVerdict {
 class ZoneCuts {
 public:
     // A cut counts once it has lasted for `patience`. By then a third zone has had its say, if it has any.
-    ZoneVerdict judge(const Map& map, const Roster& roster, const Accusations& accusations, Duration patience,
-                      Instant now);
+    ZoneVerdict judge(const Map& map, const Roster& roster, const Accusations& accusations,
+                      std::vector<BoxId> fit_to_return, Duration patience, Instant now);
 
 private:
     Instant cut_since_ = far_ahead;
