@@ -201,21 +201,24 @@ private:
         if (answer == figures_.end()) return view_.answered_only_ping.contains(box);
         return answer->second.incarnation == map_.boxes[box].incarnation && answer->second.map_version != 0;
     }
+    // Its whole zone is down for a cut. This box may reach it while etcd's leader does not, or the other way round.
+    [[nodiscard]] bool is_beyond_a_cut(const Box& box) const {
+        const auto serves_there = [&](const Box& other) { return other.serves() && other.zone == box.zone; };
+        return box.fault == BoxFault::unreachable && std::ranges::none_of(map_.boxes, serves_there);
+    }
     // One that is down but answers can hold a seat while it waits to be readmitted, unless its disk is stuck.
-    // A zone that is down for a cut answers the third, and may yet be out of the reach of etcd's leader.
     [[nodiscard]] bool can_be_seated(BoxId id) const {
         const Box& box = map_.boxes[id];
         if (box.state != BoxState::down) return box.state == BoxState::up;
-        const auto serves_there = [&](const Box& other) { return other.serves() && other.zone == box.zone; };
-        if (box.fault == BoxFault::unreachable && std::ranges::none_of(map_.boxes, serves_there)) return false;
-        return figures_.contains(id) && box.fault != BoxFault::stuck_disk;
+        return figures_.contains(id) && box.fault != BoxFault::stuck_disk && !is_beyond_a_cut(box);
     }
     [[nodiscard]] bool is_filled(const etcd::Seat& seat) const {
         if (seat.learner || seat.box >= map_.boxes.size()) return false;
         if (std::ranges::count(view_.roster.unheard, seat.box) > 0) return false;
         const auto answer = figures_.find(seat.box);
-        return answer == figures_.end() ? is_heard(seat.box) && map_.boxes[seat.box].serves()
-                                        : answer->second.seat == seat.member;
+        if (answer != figures_.end()) return answer->second.seat == seat.member;
+        const Box& box = map_.boxes[seat.box];
+        return is_heard(seat.box) && (box.serves() || is_beyond_a_cut(box));
     }
     [[nodiscard]] bool has_quorum() const { return view_.quorum && site_etcd_trouble_.empty(); }
     [[nodiscard]] bool is_current() const { return view_.in_touch && has_quorum() && doubted_.empty(); }

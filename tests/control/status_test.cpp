@@ -81,6 +81,11 @@ TEST_F(StatusTest, AZoneThatIsDownForACutNeedsNoSeat) {
     view.roster.unheard = {4};
     EXPECT_EQ(status().at("healthy"), true);
     EXPECT_EQ(status().at("can_lose"), 1);
+
+    // Now only etcd's leader reaches it.
+    view.roster.unheard.clear();
+    figures.erase(4);
+    EXPECT_EQ(status().at("etcd").at("seats").as_array().size(), 5);
 }
 
 TEST_F(StatusTest, ASeatThatTheStewardCannotHearDoesNotCount) {

@@ -203,7 +203,7 @@ TEST_F(FiveSeats, ASuccessorIsToldNotToAskTheSeatsThatAreCutOffFromTheLeader) {
     Buffer bytes;
     wire::put_frame<frame::Any>(bytes, frame::Announce{roster});
     seats.on_frame(0, bytes.view(), now);
-    EXPECT_THAT(last_start.unheard, testing::ElementsAre(4));
+    EXPECT_THAT(last_start.cut_off, testing::ElementsAre(4));
 }
 
 TEST_F(FiveSeats, ASeatWithNoSuccessorStaysUntilItsBoxIsDrainedAndStoppedOrIsRemoved) {

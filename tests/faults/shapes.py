@@ -95,6 +95,9 @@ def three_sites(stage: Stage) -> None:
         stage.await_spares()
         stage.until("the status to say that a zone may be lost", lambda: stage.ask("/v1/status")["can_lose_zone"])
 
+    def is_healthy(box: Box) -> bool:
+        return bool((stage.ask_box(box, "/v1/status") or {}).get("healthy"))
+
     await_margin()
     stage.until("the metric to say so too", lambda: stage.metric("can_lose_zone") > 0)
     first = stage.named(stage.ask("/v1/status")["coordinator"]).index
@@ -111,8 +114,8 @@ def three_sites(stage: Stage) -> None:
             status = stage.ask_box(box, "/v1/status")
             stage.expect(not (status and status["in_touch"] and status["shards"]["stopped"]),
                          f"{box.name} says that it is in touch and that shards are stopped")
-        stage.until("etcd to have settled its seats, and the third site to say that it is healthy",
-                    lambda: (stage.ask_box(third[0], "/v1/status") or {}).get("healthy"))
+        stage.until("etcd to have settled its seats, and both sites that serve to say that they are healthy",
+                    lambda: is_healthy(third[0]) and (is_healthy(lost[0]) or is_healthy(other[0])))
     await_margin()
     faults.isolate(stage, *third, seconds=LONG_ENOUGH)
 

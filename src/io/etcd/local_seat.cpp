@@ -81,11 +81,11 @@ void LocalSeat::take_step(Step step) {
     });
 }
 
-void LocalSeat::meet(Roster roster) {
-    loop_.post([this, roster = std::move(roster)] {
-        if (status_.state == SeatState::starting) tunnel_.shun_peers(roster.unheard);
+void LocalSeat::meet(std::vector<Seat> seats, std::vector<BoxId> cut_off) {
+    loop_.post([this, seats = std::move(seats), cut_off = std::move(cut_off)] {
+        if (status_.state == SeatState::starting) tunnel_.shun_peers(cut_off);
         try {
-            lead_to(roster.seats);
+            lead_to(seats);
         } catch (const std::system_error& error) {
             give_up(error.what());
         }
@@ -129,7 +129,7 @@ void LocalSeat::launch(const SeatStart& start) {
     tunnel_.admit_peers(true);
     // A new seat takes the list of members from the first that answers, and ends if it is not on that list. A seat that
     // is cut off from the leader has not heard of it.
-    tunnel_.shun_peers(start.unheard);
+    tunnel_.shun_peers(start.cut_off);
     os::Command command = seat_command(config_, start, folder_, sockets_.folder());
     const os::File log(log_, O_WRONLY | O_CREAT | O_TRUNC);
     command.descriptors = {{log.fd(), STDOUT_FILENO}, {log.fd(), STDERR_FILENO}};

@@ -31,8 +31,8 @@ public:
     void start(SeatStart start);
     void stop();
     void take_step(Step step);
-    // Lets the seat reach the others.
-    void meet(Roster roster);
+    // Lets the seat reach these others. While it starts, it is kept from those that are cut off.
+    void meet(std::vector<Seat> seats, std::vector<BoxId> cut_off);
 
 private:
     void launch(const SeatStart& start);

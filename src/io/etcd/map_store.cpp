@@ -54,7 +54,7 @@ void MapStore::start_seat(const SeatStart& start) {
 
 void MapStore::use_roster(const Roster& roster) {
     swapper_.use_roster(roster);
-    if (seats_.is_seated()) seat_.meet(roster);
+    if (seats_.is_seated()) seat_.meet(roster.seats, seats_.cut_off_seats());
 }
 
 void MapStore::note(std::string_view line) {

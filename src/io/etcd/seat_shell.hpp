@@ -15,7 +15,7 @@ struct SeatStart {
     Founding founding = 0;
     std::vector<Seat> seats;     // This box's own included.
     Blob first_map;              // Set if the seat founds an etcd. It does not serve until it has stored this.
-    std::vector<BoxId> unheard;  // As in Roster.
+    std::vector<BoxId> cut_off;  // As Seats::cut_off_seats.
 };
 
 struct SeatStatus {

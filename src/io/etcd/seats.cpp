@@ -115,6 +115,17 @@ bool Seats::is_needed_beside_silent_seats() const {
     return is_seated() && heard > 2 && 2 * (heard - 1) <= voters;
 }
 
+std::vector<BoxId> Seats::cut_off_seats() const {
+    std::vector<BoxId> cut_off = roster_.unheard;
+    // The map knows of a cut before the steward does.
+    for (const Seat& seat : roster_.seats) {
+        if (seat.box != roster_.steward && seat.box < boxes().size() &&
+            boxes()[seat.box].fault == BoxFault::unreachable)
+            cut_off.push_back(seat.box);
+    }
+    return cut_off;
+}
+
 // After an outage a seat can go on answering its host, even as the leader, while it hears no other seat.
 MemberId Seats::live_member() const {
     const bool is_behind = seat_.state == SeatState::serving && seat_.term < roster_.term;
@@ -195,7 +206,7 @@ void Seats::keep_seat(Instant now) {
     if (is_seated() || roster_.founding < latest_founding()) return;
     const auto mine = std::ranges::find(roster_.seats, config_.self, &Seat::box);
     if (mine == roster_.seats.end() || mine->invited != config_.incarnation || mine->member == seat_.member) return;
-    start_seat({.founding = roster_.founding, .seats = roster_.seats, .unheard = roster_.unheard}, mine->member, now);
+    start_seat({.founding = roster_.founding, .seats = roster_.seats, .cut_off = cut_off_seats()}, mine->member, now);
 }
 
 void Seats::start_seat(const SeatStart& start, MemberId member, Instant now) {

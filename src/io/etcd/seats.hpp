@@ -53,6 +53,8 @@ public:
     [[nodiscard]] bool can_pass_seat_on() const;
     // Whether the quorum would end with this box's seat, but not once the silent seats had been given up.
     [[nodiscard]] bool is_needed_beside_silent_seats() const;
+    // The boxes whose seats may not hear the leader, and so may not know the latest members.
+    [[nodiscard]] std::vector<BoxId> cut_off_seats() const;
     // Why this box's seat failed to start just now. Empty if it did not.
     [[nodiscard]] std::string trouble(Instant now) const { return now < unfit_until_ ? trouble_ : ""; }
     // Zero unless this box has a seat that is alive, and has not missed an election.
