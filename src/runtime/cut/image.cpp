@@ -23,11 +23,18 @@ std::string saved(const Table& table) {
     return std::string(out.view());
 }
 
+void put_process_item(Buffer& out, const ProcessType* type, ByteView record) {
+    put_item(out, item::Process{type == nullptr ? ModuleHash{} : type->module, record});
+}
+
 }  // namespace
 
 // A receiver may confirm, before this shard's cut, what it took after its own. So the outbox at the cut is not enough.
-Image::Image(ShardState& shard, RecordStore& store, CutContents contents)
-    : shard_(shard), contents_(std::move(contents)), saved_(store) {
+Image::Image(ShardState& shard, RecordStore& store, const Stopwatch& stopwatch, CutContents contents)
+    : shard_(shard),
+      contents_(std::move(contents)),
+      saved_(store),
+      patched_(saved_, stopwatch, std::bind_front(&Image::write, this)) {
     if (contents_.has_letters()) shard_.outbox.append_unconfirmed(sends_);
     most_send_bytes_ = sends_.size() + most_kept_send_bytes;
 }
@@ -64,7 +71,27 @@ void Image::seal(const std::vector<SendNumber>& taken) {
 }
 
 void Image::save_process(std::size_t place) {
-    if (first_process_unit_ + place < first_backlog_unit_) save(first_process_unit_ + place);
+    const std::uint64_t unit = first_process_unit_ + place;
+    if (unit >= first_backlog_unit_ || !must_save(unit)) return;
+    const ProcessTable& processes = shard_.processes;
+    if (processes.is_on_disk(place) && needs_process(place) && !patched_.contains(unit))
+        return saved_.add_pinned(unit, processes.name_at(place), processes.packed_at(place));
+    // Chosen fields are written by the running module, so they can change while their process does not.
+    contents_.fields.empty() ? patched_.before_change(unit) : save(unit);
+}
+
+// Patches lie outside the node's budget, and a state that is loaded again need not save the same bytes.
+void Image::before_process_rests(std::size_t place) {
+    if (patched_.contains(first_process_unit_ + place)) patched_.before_change(first_process_unit_ + place);
+}
+
+void Image::end_changes() {
+    patched_.end_changes([&](std::uint64_t unit) {
+        const std::size_t place = unit - first_process_unit_;
+        const bool is_awake = place < shard_.processes.size() && !shard_.processes.rests(place);
+        if (is_awake) shard_.processes.watch_again_for_cut(place);
+        return is_awake;
+    });
 }
 
 void Image::save_key(KeyNumber key) {
@@ -73,7 +100,7 @@ void Image::save_key(KeyNumber key) {
 }
 
 void Image::save(std::uint64_t unit) {
-    if (unit < first_wanted_ || saved_.contains(unit)) return;
+    if (!must_save(unit)) return;
     Buffer bytes;
     write(unit, bytes);
     saved_.add(unit, bytes.view());
@@ -83,6 +110,7 @@ bool Image::skip_to(CutCursor cursor) {
     if (cursor.unit < first_wanted_ || cursor.unit >= summary_.units) return false;
     first_wanted_ = cursor.unit;
     saved_.drop_below(first_wanted_);
+    patched_.drop_below(first_wanted_);
     return true;
 }
 
@@ -96,7 +124,7 @@ std::optional<CutCursor> Image::read(CutCursor from, std::size_t page_bytes, Buf
             prefetch(prefetched_ = std::max(prefetched_, at.unit));
         if (std::exchange(divided_unit_, std::nullopt) != at.unit) {
             unit_.clear_after_burst();
-            saved_.contains(at.unit) ? saved_.read(at.unit, unit_) : write(at.unit, unit_);
+            read_unit(at.unit, unit_);
         }
         const ByteView whole = unit_.view();
         const ByteView rest = whole.substr(std::min<std::size_t>(at.offset, whole.size()));
@@ -108,6 +136,12 @@ std::optional<CutCursor> Image::read(CutCursor from, std::size_t page_bytes, Buf
     return std::nullopt;
 }
 
+void Image::read_unit(std::uint64_t unit, Buffer& out) {
+    if (saved_.pinned(unit) != nullptr) return write_pinned(unit, out);
+    if (saved_.contains(unit)) return saved_.read(unit, out);
+    patched_.contains(unit) ? patched_.read(unit, out) : write(unit, out);
+}
+
 void Image::write(std::uint64_t unit, Buffer& out) {
     if (unit == tables_unit) return write_tables(out);
     if (unit < first_process_unit_) return write_key(first_key_ + (unit - first_key_unit), out);
@@ -116,10 +150,21 @@ void Image::write(std::uint64_t unit, Buffer& out) {
     const std::size_t place = unit - first_process_unit_;
     if (!needs_process(place)) return;
     if (!contents_.is_backup()) return processes.peek(place, [&](const Process& found) { write_scanned(found, out); });
-    const ProcessType* const type = processes.type_at(place);
     state_.clear_after_burst();
     processes.write_record(place, 0, state_);
-    put_item(out, item::Process{type == nullptr ? ModuleHash{} : type->module, state_.view()});
+    put_process_item(out, processes.type_at(place), state_.view());
+}
+
+void Image::write_pinned(std::uint64_t unit, Buffer& out) {
+    Buffer name;
+    saved_.read(unit, name);
+    shard_.processes.peek_at_pinned(name.view(), *saved_.pinned(unit), [&](const Process& process) {
+        if (!contents_.is_backup()) return write_scanned(process, out);
+        state_.clear_after_burst();
+        wire::put(state_, name.view());
+        write_body(process, 0, state_);
+        put_process_item(out, process.instance ? &process.instance.type() : nullptr, state_.view());
+    });
 }
 
 // One at rest has no mail and no letters.

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "runtime/state/record_store.hpp"
+#include "runtime/state/resting.hpp"
 
 namespace tandem::runtime {
 
@@ -26,11 +26,25 @@ public:
         addresses_.resize(std::max(addresses_.size(), unit + 1));
         addresses_[unit] = store_.add(open_, bytes);
     }
+    // For a process at rest, whose record is not read until the unit is. The unit's own bytes are only its name.
+    void add_pinned(std::uint64_t unit, ByteView name, RestingRecords::Packed record) {
+        add(unit, name);
+        pinned_.resize(addresses_.size());
+        pinned_[unit] = record;
+        store_.pin(record.address);
+    }
+    [[nodiscard]] const RestingRecords::Packed* pinned(std::uint64_t unit) const {
+        return unit < pinned_.size() && pinned_[unit].address.is_set != 0 ? &pinned_[unit] : nullptr;
+    }
     void read(std::uint64_t unit, Buffer& out) const { store_.read(addresses_[unit], out); }
-    void prefetch(std::uint64_t unit) const { store_.prefetch(addresses_[unit]); }
+    void prefetch(std::uint64_t unit) const {
+        store_.prefetch(addresses_[unit]);
+        if (pinned(unit) != nullptr) store_.prefetch(pinned_[unit].address);
+    }
     void drop_below(std::uint64_t unit) {
         for (; dropped_ < std::min(unit, addresses_.size()); ++dropped_) {
             if (contains(dropped_)) store_.release(std::exchange(addresses_[dropped_], {}));
+            if (pinned(dropped_) != nullptr) store_.release(std::exchange(pinned_[dropped_], {}).address);
         }
     }
 
@@ -38,6 +52,7 @@ private:
     RecordStore& store_;
     RecordStore::RunNumber open_ = 0;
     std::vector<RecordStore::Address> addresses_;  // By unit.
+    std::vector<RestingRecords::Packed> pinned_;   // The same.
     std::uint64_t dropped_ = 0;
 };
 

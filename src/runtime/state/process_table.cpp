@@ -19,6 +19,12 @@ void ProcessTable::watch_for_cut(ChangeWatcher* watcher) {
     if (watcher != nullptr) ensure(changes_before_cut_).insert_all(std::exchange(changes_, {}));
 }
 
+void ProcessTable::watch_again_for_cut(std::size_t place) {
+    if (!changes_.contains(place)) return;
+    changes_.erase(place);
+    ensure(changes_before_cut_).insert(place);
+}
+
 void ProcessTable::note_first_change(std::size_t place) {
     const bool is_first = !changes_before_cut_ || !changes_before_cut_->contains(place);
     if (watcher_ != nullptr && is_first) watcher_->before_process_changes(place);
@@ -71,6 +77,15 @@ void ProcessTable::unpack(std::size_t place, Process& process, Buffer& body) con
     process.name = name_at(place);
     process.place = static_cast<std::uint32_t>(place);
     records_.unpack(homes_[place].packed(), process, body);
+}
+
+void ProcessTable::peek_at_pinned(std::string_view name, RestingRecords::Packed packed,
+                                  const std::function<void(const Process&)>& look) const {
+    Buffer body;
+    Process process;
+    process.name = name;
+    records_.unpack(packed, process, body);
+    look(process);
 }
 
 // It calls no user code: the state is loaded by the process's next step, where a failure can park it.
@@ -149,16 +164,11 @@ std::size_t ProcessTable::take_as_stored(std::vector<std::uint32_t>& places) con
     return place;
 }
 
-// A cut knows processes by their places.
-void ProcessTable::tell_cut_of_all() {
-    std::vector<std::uint32_t> places(size());
-    std::iota(places.begin(), places.end(), 0U);
-    for (sort_as_stored(places); !places.empty();) cut_watcher_->before_process_changes(take_as_stored(places));
-}
-
 void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_moved) {
     constexpr std::size_t look_ahead = 16;
-    if (cut_watcher_ != nullptr) tell_cut_of_all();
+    // A cut knows processes by their places.
+    for (std::size_t place = 0; cut_watcher_ != nullptr && place < size(); ++place)
+        cut_watcher_->before_process_changes(place);
     other.records_.share(records_);
     const std::vector<Home> homes = std::exchange(homes_, {});
     const Directory names = std::exchange(names_, {});

@@ -87,7 +87,8 @@ public:
         const Habit& habit = habit_at(place);
         return habit.has_other_producers || (habit.only_producer && is_wanted(*habit.only_producer));
     }
-    // These three are for one that rests.
+    // These four are for one that rests.
+    [[nodiscard]] RestingRecords::Packed packed_at(std::size_t place) const { return homes_[place].packed(); }
     [[nodiscard]] const Habit& habit_at(std::size_t place) const {
         return records_.habit(homes_[place].packed().habit);
     }
@@ -106,6 +107,9 @@ public:
         unpack(place, process, body);
         look(std::as_const(process));
     }
+    // The same for a record that was this table's when it was pinned in the store.
+    void peek_at_pinned(std::string_view name, RestingRecords::Packed packed,
+                        const std::function<void(const Process&)>& look) const;
     template <class Look>
     void peek_at_each(Look&& look) const {
         peek_at_each([](std::size_t /*place*/) { return true; }, look);
@@ -155,6 +159,8 @@ public:
     PlaceSet take_changes();
     // From now on this one too hears of the next change at each place, and perhaps of later ones.
     void watch_for_cut(ChangeWatcher* watcher);
+    // The same again for one place. Only between entries.
+    void watch_again_for_cut(std::size_t place);
 
     // For a split. Neither of these tells a snapshot's watcher, so no snapshot that has begun can be finished or
     // extended. The first moves the processes in that range to an empty table, where they keep their order, their
@@ -220,7 +226,6 @@ private:
             note_first_change(place);
     }
     void note_first_change(std::size_t place);
-    void tell_cut_of_all();
     Process& add(std::string_view name);
     Process* wake_by_name(std::string_view name, std::uint64_t hash);
     Process& wake(std::size_t place);

@@ -45,6 +45,8 @@ public:
     // Appends the record. Throws std::runtime_error if the file gives back other bytes than it was given.
     void read(Address address, Buffer& out);
     void release(Address address);
+    // It then takes one more `release` to free the record.
+    void pin(Address address) { runs_[address.run].live += size_of(address); }
     // With its checksum.
     [[nodiscard]] std::size_t size_of(Address address) const;
 

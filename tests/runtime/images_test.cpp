@@ -1,0 +1,228 @@
+// What a copy keeps of a cut while its processes go on changing, and what that costs.
+#include <fmt/format.h>
+
+#include <random>
+
+#include "runtime/cut/patch.hpp"
+#include "runtime/family.hpp"
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+std::string noise_of(std::size_t size, std::mt19937& random, unsigned letters = 256) {
+    std::string noise(size, ' ');
+    for (char& byte : noise) byte = static_cast<char>(random() % letters);
+    return noise;
+}
+
+TEST(Patch, MakesTheWantedBytesAfterAnyEdits) {
+    std::mt19937 random(1);
+    for (int round = 0; round < 3000; ++round) {
+        const unsigned letters = std::array{1U, 2U, 256U}.at(round % 3);
+        const std::string wanted = noise_of(random() % (round < 500 ? 100 : 5000), random, letters);
+        std::string base = wanted;
+        for (auto edits = random() % 8; edits != 0; --edits) {
+            const std::size_t longest = random() % 4 == 0 ? 3000 : 3;
+            base.replace(random() % (base.size() + 1), random() % longest, noise_of(random() % longest, random));
+        }
+        Buffer patch;
+        ASSERT_TRUE(runtime::make_patch(base, wanted, 2 * wanted.size() + 16, patch));
+        Buffer made;
+        runtime::apply_patch(base, patch.view(), made);
+        ASSERT_TRUE(made.view() == wanted) << round;
+        runtime::apply_patch(base.substr(0, base.size() / 2), patch.view(), made);
+    }
+}
+
+TEST(Patch, IsSmallThoughMostBytesHaveMovedAndIsGivenUpIfAllHaveChanged) {
+    std::mt19937 random(1);
+    const std::string wanted = noise_of(16'000, random);
+    std::string base = wanted;
+    base.insert(12'000, noise_of(700, random)).erase(5000, 1).insert(20, "ab").at(9000) ^= 1;
+    Buffer small;
+    EXPECT_TRUE(runtime::make_patch(base, wanted, 500, small));
+    Buffer useless;
+    EXPECT_FALSE(runtime::make_patch(noise_of(16'000, random), wanted, 4000, useless));
+}
+
+// Two cuts are taken together. One is read at once, and the other must say the same whatever happens before it is read.
+class Images : public testing::Test {
+protected:
+    static constexpr int count = 400;
+    static constexpr std::int64_t ballast = 8000;
+    static constexpr CutId late{1};
+
+    void fill(const ColdOptions& cold = {}, Instant (*clock)() = nullptr) {
+        copy = std::make_unique<Family>(ByteView(), Position{}, WallTime(500'000h), cold, clock);
+        copy->log(copy->parent, event::UseProtocol{newest_protocol});
+        for (int key = 0; std::ssize(names) < count; ++key) {
+            if (const std::string name = fmt::format("w/{}", key); first_shard_of(name, shard_count) == 0)
+                run(names.emplace_back(name), {{grow, ballast}, {emit, 1, name}});
+        }
+    }
+
+    // The answer lasts until the next.
+    answer::Any ask(const auto& request) {
+        Buffer payload;
+        wire::put_frame<request::Any>(payload, request);
+        outputs_ = copy->log(copy->parent, event::Request{{}, 1, payload.view()});
+        answer::Any last;
+        const auto on_answer = [&](const output::Answer& answer) {
+            wire::for_each_frame<answer::Any>(answer.payload, [&](auto kind) { last = kind; });
+        };
+        wire::for_each_frame<output::Any>(outputs_, wire::Overloaded{on_answer, [](const auto& /*other*/) {}});
+        return last;
+    }
+    void run(const std::string& name, std::vector<Action> actions) {
+        ask(request::Input{name, producer_id("p"), ++seqs_[name], encode_message(Script{std::move(actions)})});
+    }
+
+    bool take(CutId cut, const CutContents& contents = {}) {
+        return is<answer::Done>(ask(request::OpenCut{cut, contents})) &&
+               is<answer::Cut>(ask(request::AdvanceCut{cut, CutStep::take})) &&
+               is<answer::Done>(ask(request::AdvanceCut{cut, CutStep::seal}));
+    }
+    std::optional<std::string> read(
+        CutId cut, const std::function<void()>& between_pages = [] {}) {
+        std::string stream;
+        for (std::optional<CutCursor> at = CutCursor{}; at; between_pages()) {
+            const answer::Any answer = ask(request::ReadCut{cut, *at, 100'000});
+            const auto* const page = std::get_if<answer::CutPage>(&answer);
+            if (page == nullptr) return std::nullopt;
+            stream += page->bytes;
+            at = page->next;
+        }
+        ask(request::AdvanceCut{cut, CutStep::drop});
+        return stream;
+    }
+    // Returns what `late` must say.
+    std::string take_both(const CutContents& contents = {}) {
+        constexpr CutId early{2};
+        EXPECT_TRUE(take(early, contents) && take(late, contents));
+        return read(early).value_or("lost");
+    }
+
+    void change_some() {
+        for (int change = 0; change < 100; ++change) {
+            const std::string& name = names[random_() % count];
+            const auto number = static_cast<std::int64_t>(random_() % 1000);
+            const std::vector<std::vector<Action>> scripts{
+                {{add, number}},       {{add, number << 30U}},
+                {{grow, number}},      {{emit, 1, noise_of(number, random_)}},
+                {{reply, 10}},         {{after, number}, {add, 1}},
+                {{watch, 0, names[0]}}};
+            if (number < 5) ask(request::Kill{name, producer_id(std::to_string(random_()))});
+            if (number >= 5) run(name, scripts[random_() % scripts.size()]);
+            ask(request::Read{names[random_() % count]});
+        }
+        copy->now += 1s;
+        copy->log(copy->parent, event::Tick{});
+    }
+    [[nodiscard]] const ProcessMemory& memory() const { return copy->workspace.records.memory(); }
+
+    std::unique_ptr<Family> copy;
+    std::vector<std::string> names;
+
+private:
+    std::mt19937 random_{1};
+    std::map<std::string, std::uint64_t> seqs_;
+    std::string outputs_;
+};
+
+TEST_F(Images, KeepNoWholeCopyOfAStateThatChangesLittle) {
+    fill();
+    const std::string expected = take_both();
+    for (int round = 0; round < 5; ++round) {
+        for (const std::string& name : names) run(name, {{add, 100}, {emit, 1}});
+    }
+    EXPECT_LT(memory().packed, 10 * ballast);
+    EXPECT_TRUE(read(late) == expected);
+}
+
+TEST_F(Images, KeepAWholeCopyOncePatchesHaveCostAsMuch) {
+    static int looks = 0;
+    fill({}, [] { return Instant(Duration(4 * ++looks)); });
+    const std::string expected = take_both();
+    const std::uint64_t before = memory().packed;
+    run(names[0], {{add, 1}});
+    EXPECT_EQ(memory().packed, before);
+    for (int change = 0; change < 8; ++change) run(names[0], {{add, 1}});
+    EXPECT_GT(memory().packed, before);
+    const int looks_so_far = looks;
+    run(names[0], {{add, 1}});
+    EXPECT_EQ(looks, looks_so_far);
+    EXPECT_TRUE(read(late) == expected);
+}
+
+TEST_F(Images, AreLostAndNotWrongIfAStateChangesUnannounced) {
+    fill();
+    take_both();
+    run(names[0], {{add, 1}});
+    static_cast<Worker*>(copy->parent.processes.find_to_read(names[0])->instance.object())->ballast.at(4000) = '!';
+    EXPECT_FALSE(read(late));
+}
+
+class ImagesOfEachKind : public Images, public testing::WithParamInterface<CutContents::Kind> {};
+
+TEST_P(ImagesOfEachKind, HoldThroughChangesSnapshotsAndAnotherCut) {
+    fill();
+    const std::string expected = take_both({GetParam()});
+    change_some();
+    ASSERT_TRUE(take(CutId{3}));
+    const auto change_and_save = [&] {
+        change_some();
+        copy->parent.processes.take_changes();
+    };
+    EXPECT_TRUE(read(late, change_and_save) == expected);
+}
+
+TEST_P(ImagesOfEachKind, HoldWhileTheirProcessesGoToDiskAndTheShardSplits) {
+    fill();
+    const std::string expected = take_both({GetParam()});
+    for (int second = 0; second < 10; ++second) {
+        if (second == 4) copy->workspace.records.set_budget(count * ballast / 2);
+        change_some();
+    }
+    ASSERT_GT(memory().on_disk, 0);
+    copy->divide();
+    EXPECT_TRUE(read(late) == expected);
+}
+
+TEST_P(ImagesOfEachKind, HoldThroughASplitOfProcessesThatAreAwake) {
+    fill();
+    const std::string expected = take_both({GetParam()});
+    change_some();
+    copy->divide();
+    for (std::size_t place = 0; place < copy->parent.processes.size(); ++place)
+        run(std::string(copy->parent.processes.name_at(place)), {{add, 1000}});
+    EXPECT_TRUE(read(late) == expected);
+}
+
+TEST_P(ImagesOfEachKind, LetAColdShardSplitWithoutReadingIt) {
+    const auto file = std::make_shared<HeapSpillFile>();
+    fill({file, count * ballast / 10, 16 * runtime::limits::kib});
+    const std::string expected = take_both({GetParam()});
+    const auto flip_old_pages = [&, size = file->contents.size()] {
+        for (char& byte : std::span(file->contents).first(size)) byte ^= 1;
+    };
+    const std::uint64_t before = memory().on_disk;
+    copy->workspace.records.set_budget(2 * count * ballast);  // So that nothing is written meanwhile.
+    flip_old_pages();
+    ASSERT_NO_THROW(copy->divide());
+    flip_old_pages();
+    copy->inherit();
+    for (runtime::ShardState* const half : {&copy->parent, &copy->child}) {
+        for (std::size_t place = 0; place < half->processes.size(); ++place) half->processes.at(place);
+    }
+    EXPECT_EQ(memory().on_disk, before);
+    EXPECT_TRUE(read(late) == expected);
+    EXPECT_EQ(memory().on_disk, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Cuts, ImagesOfEachKind,
+                         testing::Values(CutContents::Kind::backup, CutContents::Kind::states_and_mail),
+                         [](const auto& kind) { return kind.index == 0 ? "Backup" : "Scan"; });
+
+}  // namespace
+}  // namespace tandem::rig
