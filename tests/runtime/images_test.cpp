@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "protocol/cut_owner.hpp"
 #include "runtime/cut/patch.hpp"
 #include "runtime/family.hpp"
 #include "runtime/fixture.hpp"
@@ -161,6 +162,20 @@ TEST_F(Images, AreLostAndNotWrongIfAStateChangesUnannounced) {
     run(names[0], {{add, 1}});
     static_cast<Worker*>(copy->parent.processes.find_to_read(names[0])->instance.object())->ballast.at(4000) = '!';
     EXPECT_FALSE(read(late));
+}
+
+TEST_F(Images, ThatOneFollowerKeepsAbandoningLeaveRoomForOthersAndEndNoneOfTheirs) {
+    fill();
+    const CutId of_another = with_owner(late, 8);
+    ASSERT_TRUE(take(of_another));
+    for (std::uint64_t restart = 1; restart <= 30; ++restart) {
+        copy->now += 1s;
+        ASSERT_TRUE(take(with_owner(CutId{restart}, 7)));
+    }
+    for (std::uint64_t single = 1; single <= 6; ++single) EXPECT_EQ(take(CutId{single}), single <= 5);
+    EXPECT_TRUE(read(of_another));
+    for (const std::uint64_t restart : {28, 29, 30})
+        EXPECT_EQ(read(with_owner(CutId{restart}, 7)).has_value(), restart != 28);
 }
 
 class ImagesOfEachKind : public Images, public testing::WithParamInterface<CutContents::Kind> {};

@@ -12,6 +12,7 @@
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
 #include "module/stored_file.hpp"
+#include "protocol/cut_owner.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -91,7 +92,8 @@ CutId new_cut_id() {
 
 void post_cut(Exchange& exchange) {
     const std::uint64_t origin = exchange.services.map().latest_origin();
-    take_cut(exchange.services.calls(), new_cut_id(), {},
+    const auto owner = static_cast<CutOwner>(exchange.target.count("owner").value_or(0));
+    take_cut(exchange.services.calls(), with_owner(new_cut_id(), owner), {},
              [&services = exchange.services, reply = exchange.reply, origin](const TakenCut& cut) {
                  if (!cut.problem.empty()) return reply.problem(Status::service_unavailable, cut.problem);
                  std::vector<ErasureNumber> erasures(cut.units.size());

@@ -84,7 +84,7 @@ constexpr auto routes = std::to_array<Route>({
     of_the_map({verb::get, "/v1/tokens", list_tokens, admin, whole_cluster}),
     of_the_map({verb::delete_, "/v1/tokens/*", revoke_token, admin, whole_cluster}),
 
-    {verb::post, "/v1/cuts", post_cut, admin, whole_cluster, "follows"},
+    {verb::post, "/v1/cuts", post_cut, admin, whole_cluster, "follows owner"},
     {verb::post, "/v1/cuts/*/stored", note_stored_cut, admin, whole_cluster, "taken_ms every_ms"},
     {verb::post, "/v1/cuts/*", keep_cut, admin, whole_cluster},
     {verb::delete_, "/v1/cuts/*", drop_cut, admin, whole_cluster},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/cut_owner.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/cut/image.hpp"
 #include "runtime/deploy/deploy.hpp"
@@ -12,6 +13,8 @@ namespace {
 
 // Of each kind, so that readers cannot keep an operator from backing up.
 constexpr std::ptrdiff_t most_cuts = 8;
+// Two commands on one machine may follow into one place, and must not end each other's cuts.
+constexpr std::size_t most_cuts_of_one_owner = 2;
 constexpr std::size_t largest_page = limits::mib;
 
 }  // namespace
@@ -97,6 +100,15 @@ void Cuts::end(Cut& cut) const {
     cut.image.reset();
 }
 
+void Cuts::end_abandoned_for(CutId next) {
+    if (owner_of(next) == 0 || shard_.protocol < protocol_of_0_6) return;
+    std::vector<Cut*> owned;
+    for (Cut& cut : cuts_) {
+        if (cut.phase != Phase::ended && owner_of(cut.id) == owner_of(next)) owned.push_back(&cut);
+    }
+    if (owned.size() >= most_cuts_of_one_owner) end(*std::ranges::min(owned, {}, &Cut::expires));
+}
+
 Cuts::Cut* Cuts::find(ShardState& shard, CutId id) {
     if (!shard.cuts) return nullptr;
     const auto cut = std::ranges::find(shard.cuts->cuts_, id, &Cut::id);
@@ -116,6 +128,7 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::OpenCut& open) {
     if (!shard.cuts) shard.cuts = std::make_unique<Cuts>(shard);
     std::vector<Cut>& cuts = shard.cuts->cuts_;
     if (std::ranges::count(cuts, open.cut, &Cut::id) != 0) return turn.answer(client, answer::Done{});
+    shard.cuts->end_abandoned_for(open.cut);
     const bool is_backup = open.contents.is_backup();
     const auto is_rival = [&](const Cut& cut) { return cut.phase != Phase::ended && cut.is_backup == is_backup; };
     if (std::ranges::count_if(cuts, is_rival) >= most_cuts) {

@@ -72,6 +72,7 @@ private:
     void take(CutId id);
     void take_those_named_in(ByteView events);
     void end(Cut& cut) const;
+    void end_abandoned_for(CutId next);
 
     void before_process_changes(std::size_t place) override;
     void before_process_rests(std::size_t place) override;

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <sys/utsname.h>
 
 #include <boost/json.hpp>
 #include <csignal>
@@ -18,12 +19,12 @@ using namespace std::chrono_literals;
 
 using StoreCut = std::function<AddedCut(const LiveCut&)>;
 
-AddedCut take_and_store_cut(Session& session, ConnectionPool<rest::Client>& clients, Duration every,
+AddedCut take_and_store_cut(Session& session, ConnectionPool<rest::Client>& clients, Following following,
                             const StoreCut& store) {
     constexpr int most_cuts = 3;
     for (int cuts = 1;; ++cuts) {
         try {
-            LiveCut live(session, clients, every);
+            LiveCut live(session, clients, following);
             const AddedCut added = store(live);
             live.tell_cluster_it_is_stored();
             return added;
@@ -100,6 +101,12 @@ AddedCut back_up_to_bucket(Session& session, ObjectStore& store) {
     return added;
 }
 
+std::string host_name() {
+    utsname names{};
+    ::uname(&names);
+    return std::data(names.nodename);
+}
+
 class Follower {
 public:
     Follower(Session& session, ObjectStore& store, const BackupOptions& options)
@@ -130,7 +137,7 @@ public:
 
 private:
     AddedCut add_cut() {
-        const AddedCut added = take_and_store_cut(session_, clients_, every_, [&](const LiveCut& live) {
+        const AddedCut added = take_and_store_cut(session_, clients_, {every_, owner_}, [&](const LiveCut& live) {
             if (origin_ && *origin_ != live.cut().origin) throw AnotherClustersBackup(store_.name());
             return writer_.add(live.cut());
         });
@@ -158,6 +165,7 @@ private:
     ObjectStore& store_;
     const Duration every_;
     const Duration keep_;
+    const CutOwner owner_ = static_cast<CutOwner>(hash64(host_name() + ' ' + store_.name()));
     std::optional<std::uint64_t> origin_;  // Of a single backup in the same folder.
     ConnectionPool<rest::Client> clients_ = clients_of(session_);
     SeriesWriter writer_;

@@ -18,6 +18,11 @@ ClusterFile starting_at_current_box(const rest::Client& client) {
     return cluster;
 }
 
+std::string target_of_cut(Following following) {
+    if (following.every == Duration{}) return "/v1/cuts";
+    return fmt::format("/v1/cuts?follows=true&owner={}", following.owner);
+}
+
 }  // namespace
 
 ConnectionPool<rest::Client> clients_of(Session& session) {
@@ -28,10 +33,10 @@ ConnectionPool<rest::Client> clients_of(Session& session) {
     });
 }
 
-LiveCut::LiveCut(Session& session, ConnectionPool<rest::Client>& clients, Duration every)
+LiveCut::LiveCut(Session& session, ConnectionPool<rest::Client>& clients, Following following)
     : clients_(clients),
-      every_(every),
-      taken_(session.change({"POST", every == Duration{} ? "/v1/cuts" : "/v1/cuts?follows=true"}).json()),
+      every_(following.every),
+      taken_(session.change({"POST", target_of_cut(following)}).json()),
       cluster_(starting_at_current_box(session.client())),
       path_(fmt::format("/v1/cuts/{}", count_at(taken_, "cut"))),
       units_(boost::json::value_to<std::vector<std::uint64_t>>(taken_.at("units"))),
@@ -49,7 +54,7 @@ LiveCut::LiveCut(Session& session, ConnectionPool<rest::Client>& clients, Durati
             }};
     const Layout layout = rest::layout_from(units_.size(), taken_.at("splits"));
     for (ShardId shard = 0; shard < layout.size(); ++shard) cut_.ranges.push_back(layout.range_of(shard));
-    if (every == Duration{}) progress_.emplace("Backing up", std::reduce(units_.begin(), units_.end()));
+    if (every_ == Duration{}) progress_.emplace("Backing up", std::reduce(units_.begin(), units_.end()));
 }
 
 LiveCut::~LiveCut() {

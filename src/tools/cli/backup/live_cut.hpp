@@ -1,6 +1,7 @@
 // Takes a cut of a running cluster, and reads it through whichever boxes answer.
 #pragma once
 
+#include "protocol/cut_owner.hpp"
 #include "tools/cli/backup/cut.hpp"
 #include "tools/cli/backup/progress.hpp"
 #include "tools/cli/backup/threads.hpp"
@@ -16,11 +17,16 @@ struct CutLost : std::runtime_error {
     using std::runtime_error::runtime_error;
 };
 
+// Both are zero for a single backup.
+struct Following {
+    Duration every{};
+    CutOwner owner = 0;  // The same each time that the command is started.
+};
+
 // The cluster keeps the cut for as long as this lasts. Each shard can be read once.
 class LiveCut {
 public:
-    // `every` is the time between the cuts of a backup that follows, and zero for a single one.
-    LiveCut(Session& session, ConnectionPool<rest::Client>& clients, Duration every);
+    LiveCut(Session& session, ConnectionPool<rest::Client>& clients, Following following);
     LiveCut(const LiveCut&) = delete;
     LiveCut& operator=(const LiveCut&) = delete;
     ~LiveCut();
