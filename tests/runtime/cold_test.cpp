@@ -44,10 +44,10 @@ protected:
     void log(const auto& event) {
         for (Family* const copy : {&warm, &cold}) copy->log(copy->parent, event);
     }
-    void request(const auto& request) {
+    void request(const auto& request, std::uint64_t id = 1) {
         Buffer payload;
         wire::put_frame<request::Any>(payload, request);
-        log(event::Request{{}, 1, payload.view()});
+        log(event::Request{{}, id, payload.view()});
     }
     void run(const std::string& name, std::vector<Action> actions) {
         request(request::Input{name, producer_id("p"), ++seqs[name], encode_message(Script{std::move(actions)})});
@@ -127,6 +127,21 @@ TEST_F(KnownBugColdShard, ForgetsAProducerWithoutReadingAllItsProcessesInOneEntr
     file->reads = 0;
     request(request::ForgetProducer{producer_id("p")});
     EXPECT_LT(file->reads, count / 4);
+}
+
+TEST_F(ColdShard, IsCheckedForADeployWithoutMuchOfItBeingReadInOneEntry) {
+    for (const std::string& name : names) run(name, {{grow, 2 * ballast}});
+    pass(3s, 1s);
+    const auto requests_until_it_passes = [&](const auto& check) {
+        int requests = 1;
+        for (request(check, requests); !cold.parent.later.since_9.surveys.empty();) request(check, ++requests);
+        return requests;
+    };
+    const request::Check binding{second_version};
+    EXPECT_GE(requests_until_it_passes(request::DryCheck{binding}), 20);
+    EXPECT_GE(requests_until_it_passes(binding), 5);
+    EXPECT_TRUE(cold.parent.expects_deploy());
+    expect_copies_alike();
 }
 
 TEST_F(ColdShard, FetchesTheProcessesOfATickTogetherAndFiresEachOnce) {

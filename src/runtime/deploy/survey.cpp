@@ -69,6 +69,7 @@ CheckOutcome survey_a_slice(Turn& turn, Subscriber client, const request::Check&
             shard.processes.peek(place, [&](const Process& process) {
                 if (!has_passed || !has_rested_since(process, state.passed_survey->began, shard.now))
                     done = try_process(process);
+                done = std::max(done, work::of_reading(process.audited_size));
             });
             return done;
         });

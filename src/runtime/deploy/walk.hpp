@@ -15,6 +15,14 @@ inline std::int64_t of_converting(std::size_t bytes) {
     constexpr std::int64_t beside_the_bytes = 512;
     return beside_the_bytes + static_cast<std::int64_t>(bytes);
 }
+
+// Of a process that may be on disk. Whether it is differs from copy to copy, so it counts either way. A large state
+// counts for less than its reading would take, since it is seldom on disk and more slices keep a shard bound for
+// longer.
+inline std::int64_t of_reading(std::int64_t bytes) {
+    constexpr std::int64_t small_state = 2 * limits::kib;
+    return 2 * look + std::min(bytes, small_state) / 2 + bytes / 16;
+}
 }  // namespace work
 
 inline Walk begin_walk(const Turn& turn) {
