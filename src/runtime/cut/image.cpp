@@ -1,5 +1,6 @@
 #include "runtime/cut/image.hpp"
 
+#include "base/check.hpp"
 #include "module/schema/json.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/snapshot/snapshot.hpp"
@@ -23,8 +24,23 @@ std::string saved(const Table& table) {
     return std::string(out.view());
 }
 
-void put_process_item(Buffer& out, const ProcessType* type, ByteView record) {
-    put_item(out, item::Process{type == nullptr ? ModuleHash{} : type->module, record});
+// As put_item with an item::Process, into an empty buffer. The record is written where it stays, and the rest before
+// it.
+void put_process_item(Buffer& out, const ProcessType* type, const auto& write_record) {
+    constexpr std::size_t room = 32;
+    TANDEM_CHECK(out.empty());
+    out.reserve(room);
+    out.grow(room);
+    write_record();
+    const std::size_t record_end = out.size();
+    wire::put(out, wire::tag_of<item::Any, item::Process>, type == nullptr ? ModuleHash{} : type->module,
+              record_end - room);
+    const std::size_t fields_end = out.size();
+    wire::put(out, fields_end - room);
+    const std::size_t unused = room - (out.size() - record_end);
+    std::rotate_copy(out.data() + record_end, out.data() + fields_end, out.data() + out.size(), out.data() + unused);
+    out.truncate(record_end);
+    out.consume(unused);
 }
 
 }  // namespace
@@ -150,9 +166,7 @@ void Image::write(std::uint64_t unit, Buffer& out) {
     const std::size_t place = unit - first_process_unit_;
     if (!needs_process(place)) return;
     if (!contents_.is_backup()) return processes.peek(place, [&](const Process& found) { write_scanned(found, out); });
-    state_.clear_after_burst();
-    processes.write_record(place, 0, state_);
-    put_process_item(out, processes.type_at(place), state_.view());
+    put_process_item(out, processes.type_at(place), [&] { processes.write_record(place, 0, out); });
 }
 
 void Image::write_pinned(std::uint64_t unit, Buffer& out) {
@@ -160,10 +174,10 @@ void Image::write_pinned(std::uint64_t unit, Buffer& out) {
     saved_.read(unit, name);
     shard_.processes.peek_at_pinned(name.view(), *saved_.pinned(unit), [&](const Process& process) {
         if (!contents_.is_backup()) return write_scanned(process, out);
-        state_.clear_after_burst();
-        wire::put(state_, name.view());
-        write_body(process, 0, state_);
-        put_process_item(out, process.instance ? &process.instance.type() : nullptr, state_.view());
+        put_process_item(out, process.instance ? &process.instance.type() : nullptr, [&] {
+            wire::put(out, name.view());
+            write_body(process, 0, out);
+        });
     });
 }
 
