@@ -7,6 +7,7 @@
 
 #include "../../examples/grid/messages.hpp"
 #include "base/os/cpu_clock.hpp"
+#include "base/os/spill_file.hpp"
 #include "module/module.hpp"
 #include "runtime/node_core.hpp"
 
@@ -24,11 +25,12 @@ public:
         std::uint32_t entries = 0;
     };
 
-    BusyShard(std::uint32_t meters, std::uint32_t samples, Protocol protocol)
+    BusyShard(std::uint32_t meters, std::uint32_t samples, Protocol protocol, const ColdOptions& cold)
         : core_({.shard_count = 1,
                  .first_module = ModuleHash{1},
                  .modules = [](ModuleHash) { return Module::load(GRID_MODULE); },
-                 .clock = steady_now}),
+                 .clock = steady_now,
+                 .cold = cold}),
           inputs_(meters) {
         std::vector<double> weights(meters);
         for (double rank = 0; double& weight : weights) weight = std::pow(++rank, -0.99);
@@ -120,10 +122,13 @@ void read_whole_cut(BusyShard& shard, CutId cut, const CutContents& contents, st
     shard.ask(request::AdvanceCut{cut, CutStep::drop});
 }
 
-// The arguments are the meters, the samples of four bytes in each, and the protocol.
+// The arguments are the meters, the samples of four bytes in each, the protocol, and the MB of memory for states.
 void longest_entry(benchmark::State& state) {
     const auto protocol = static_cast<Protocol>(state.range(2));
-    BusyShard shard(static_cast<std::uint32_t>(state.range(0)), static_cast<std::uint32_t>(state.range(1)), protocol);
+    const ColdOptions cold{os::spill_file_in(std::filesystem::temp_directory_path()),
+                           static_cast<std::uint64_t>(state.range(3)) * 1'000'000};
+    BusyShard shard(static_cast<std::uint32_t>(state.range(0)), static_cast<std::uint32_t>(state.range(1)), protocol,
+                    cold);
     const auto measure = [&](const std::string& name, const auto& work) {
         shard.take_figures();
         work();
@@ -147,8 +152,9 @@ void longest_entry(benchmark::State& state) {
     }
 }
 BENCHMARK(longest_entry)
-    ->ArgsProduct({{400'000}, {32}, {protocol_of_true_answers, protocol_of_0_6}})
-    ->ArgsProduct({{4'000, 40'000}, {4096}, {protocol_of_true_answers, protocol_of_0_6}})
+    ->ArgsProduct({{400'000}, {32}, {protocol_of_true_answers, protocol_of_0_6}, {10'000}})
+    ->ArgsProduct({{4'000, 40'000}, {4096}, {protocol_of_true_answers, protocol_of_0_6}, {10'000}})
+    ->Args({17'000, 512, protocol_of_0_6, 4})
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 
