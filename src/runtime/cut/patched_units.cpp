@@ -11,7 +11,7 @@ constexpr std::size_t largest_patched_unit = limits::mib;     // Saving a larger
 constexpr std::size_t most_changing_bytes = 8 * limits::mib;  // In one entry.
 constexpr std::size_t least_gain = 4;
 // On a virtual machine that has not touched the memory before.
-constexpr std::chrono::nanoseconds cost_of_a_fresh_byte{4};
+constexpr std::chrono::nanoseconds cost_of_a_fresh_byte{8};
 
 }  // namespace
 
