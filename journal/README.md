@@ -67,6 +67,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Backlogs spill to a file that is only a cache](spilling.md)
 - [One consistent cut](cuts.md)
 - [Backups and restores](backups.md)
+- [What a backup keeps, and why it made clients wait](backups-without-a-pause.md)
 - [Erasing a process, and keeping the past for replays](erasing.md)
 - [A position names its history](eras.md)
 - [Clients as witnesses of a history that has gone back](clients-as-witnesses.md)

@@ -57,3 +57,13 @@ The machine's load was 66 to 112 on 32 cores, and only the first run of the new 
 - A copy whose handlers have differed may have other slices. That is harmless, since no handler can see whether a state has been converted, and each switch first finishes the walk of the one before.
 
 **Tests.** `LargeDeploy.*`, `LongJobs.*`, `Deploy.InSlices*`.
+
+## A cold shard
+
+With ten times more state than memory, a deploy cost 400 ms. A process that the check passed over counted only as a look, though it had to be read from disk first, so the second pass read a whole shard of 17,000 in one entry.
+Each now counts by its size, cold or not, since a slice must follow from the log. These are three runs each of `longest_entry/17000` on a busy machine.
+
+| | Longest entry of the check, processor ms | Its entries |
+|---|---|---|
+| Before | 21, 32 and 37 | 4 |
+| Now | 2.4, 2.5 and 3.9 | 55 |
