@@ -68,6 +68,8 @@ public:
     // For all saves that have yet to end. At first they count as awaited.
     virtual void set_urgency_of_saves(Urgency /*urgency*/) {}
     [[nodiscard]] virtual std::uint64_t unsaved_snapshot_bytes() const { return 0; }
+    // Only a reserve is left. The store still takes whatever it is given.
+    [[nodiscard]] virtual bool is_full() const { return false; }
     // The shard's log is committed and synced up to there. From protocol 9 on the disk remembers that, a little later.
     virtual void note_committed(ShardId /*shard*/, Position /*position*/) {}
     // Finds a snapshot and at least every entry after it that was synced before this call.

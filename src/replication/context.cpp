@@ -23,6 +23,23 @@ void LaneContext::announce(const peer::BeatReport& report) {
     send_to_all(*this, report);
 }
 
+void LaneContext::sweep_full_disks() {
+    tells_of_full_disk = store.is_full() && map->protocol >= protocol_of_0_6;
+    if (tells_of_full_disk) full_disks[self.box] = now;
+    std::erase_if(full_disks, [&](const auto& each) { return now - each.second > 5 * tuning.idle_heartbeat; });
+}
+
+bool LaneContext::lacks_disk_room_for(ShardId shard) const {
+    if (full_disks.empty()) return false;
+    const Members& members = plan_of(shard).members();
+    const auto is_full = [&](const Member& member) { return full_disks.contains(member.box); };
+    const auto has_room = [&](const Member& member) {
+        return !is_full(member) && (member.box == self.box || !peers.misses(member.box, now));
+    };
+    return std::ranges::any_of(members, is_full) &&
+           std::cmp_less(std::ranges::count_if(members, has_room), copies_per_shard);
+}
+
 bool LaneContext::awaits_copies_of(ShardId shard) const {
     return plan_of(shard).complete_count() < copies_per_shard || map->is_being_born(shard);
 }

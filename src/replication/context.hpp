@@ -53,6 +53,7 @@ struct LaneContext {
 
     [[nodiscard]] const ShardPlan& plan_of(ShardId shard) const { return map->shards[shard]; }
     void alert(std::string text);
+    void sweep_full_disks();
     // Any other member that can lead is to do so in its place.
     [[nodiscard]] bool shuns_the_lead() const {
         return map->boxes[self.box].state != BoxState::up || own_links.stands_aside();
@@ -90,6 +91,7 @@ struct LaneContext {
         if (peers.is_partner(to)) heartbeat->disk = own_disk.age_to_tell(to.box);
         wire::put_frame<peer::Any>(outbox, *heartbeat);
         if (own_links.are_mostly_bad()) wire::put_frame<peer::Any>(outbox, peer::BadLinks{});
+        if (tells_of_full_disk && peers.is_partner(to)) wire::put_frame<peer::Any>(outbox, peer::DiskIsFull{});
         if (peers.is_partner(to) && own_links.take_turn_to_pad(to.box))
             wire::put_frame<peer::Any>(outbox, peer::Padding{std::string(ethernet_bytes, ' ')});
     }
@@ -106,6 +108,9 @@ struct LaneContext {
         wire::put_frame<to_node::Any>(ports.node_outbox(node), frame);
     }
 
+    // Whether full disks leave the shard with too few members that have room. Any others it can do without, so it goes
+    // on until their hosts stop.
+    [[nodiscard]] bool lacks_disk_room_for(ShardId shard) const;
     // Whether clients or a split wait until more members have the shard on disk.
     [[nodiscard]] bool awaits_copies_of(ShardId shard) const;
     // Whether a snapshot of the shard may be taken or fetched now, beside those that the lane has in memory.
@@ -146,7 +151,9 @@ struct LaneContext {
     std::map<BinNumber, LentBin> lent_bins;
     HeldSnapshots held_snapshots;
     SnapshotLine snapshot_line;
-    std::size_t downloads = 0;  // Under way, for a repair or a move.
+    bool tells_of_full_disk = false;
+    std::map<BoxId, Instant> full_disks;  // When each was last said to be, for this box's too. Sweeps forget the old.
+    std::size_t downloads = 0;            // Under way, for a repair or a move.
     std::size_t checkpoint_downloads = 0;
     Fifo<Unsynced> unsynced;
     bool commit_awaits_disk = false;      // Some entry that is not committed has been given to the store lately.

@@ -289,9 +289,12 @@ struct BeatReport {
 // Follows each heartbeat while most of the sender's links are bad (own_links.hpp). From protocol 9 on.
 struct BadLinks {};
 
+// Follows each heartbeat to a partner while the sender's disk has only its reserve left. From protocol 9 on.
+struct DiskIsFull {};
+
 using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
                          Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
                          AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
-                         SelfContained, Weaned, Credit, BeatReport, BadLinks>;
+                         SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull>;
 
 }  // namespace tandem::peer

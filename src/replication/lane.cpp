@@ -56,6 +56,7 @@ void Lane::sweep() {
     }
     lane_.peers.sweep(*lane_.map, lane_.now);
     lane_.own_links.sweep();
+    lane_.sweep_full_disks();
     lane_.relays.sweep();
     lane_.own_disk.ask_if_due();
     const auto is_catching_up = [](const Membership* each) {

@@ -67,6 +67,8 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             if (frame.disk.now != 0) old_disks_.check(lane_, from.box, frame.disk);
         } else if constexpr (std::is_same_v<Frame, BadLinks>) {
             lane_.own_links.on_bad_links_of(from.box);
+        } else if constexpr (std::is_same_v<Frame, DiskIsFull>) {
+            lane_.full_disks[from.box] = lane_.now;
         } else if constexpr (std::is_same_v<Frame, AskAgeSeen>) {
             lane_.send(from, AgeSeen{lane_.store.witnessed(from.box)});
         } else if constexpr (std::is_same_v<Frame, AgeSeen>) {

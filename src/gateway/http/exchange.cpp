@@ -68,7 +68,8 @@ void Reply::problem(Status status, std::string_view detail, std::string_view mem
 
 void Reply::failure(Failure failure) const {
     if (failure == Failure::busy) {
-        return problem(Status::too_many_requests, "overloaded, so nothing was applied: send it again shortly");
+        return problem(Status::too_many_requests,
+                       "overloaded or short of disk space, so nothing was applied: send it again shortly");
     }
     problem(Status::service_unavailable, "the outcome is unknown: send it again, to any box");
 }

@@ -78,6 +78,8 @@ public:
           folder_{options.folder, options.cluster_id},
           past_(folder_, options.past),
           retention_(options.journal_bytes),
+          space_({std::bind_front(options.measure, options.folder), [this](FreeSpace space) { note_space(space); },
+                  completions_, keeper_, past_}),
           scrubber_(folder_, options.scrubbing) {
         // After the first high-water mark, which the format promises. Before any entry, which an earlier version would
         // take for damage if it did not refuse the folder.
@@ -85,6 +87,7 @@ public:
         keeper_.post(os::give_way);
         reader_.post(os::give_way);
         survey();
+        space_.start();
         begin_segment();
     }
 
@@ -140,6 +143,7 @@ public:
 
     HighWater& high_water() { return high_water_; }
     Purge& purge() { return purge_; }
+    SpaceWatch& space() { return space_; }
     PacedSaves& saves() { return saves_; }
     EntryFinder& finder() { return finder_; }
 
@@ -220,17 +224,18 @@ private:
         const Serial serial = journal_.segment();
         segments_[serial] = std::make_shared<Extent>(Extent{serial, 0, false});
         retention_.begin_segment(serial);
+        space_.note_largest_snapshot(tips_.largest_bytes());
+        space_.look_soon();
         // Segments grow with the journal, so a small cluster starts fast and stays small.
         const std::uint64_t wanted = std::min(retention_.lap_bytes() / segments_in_journal, counters().journal_bytes);
         keeper_.post([this, bytes = std::clamp(wanted, smallest_segment, largest_segment)] {
             completions_.post([this, next = segment_files_.prepare(bytes)](StoreListener&) { journal_.supply(next); });
-            completions_.post([this, space = free_space_of(folder_.path)](StoreListener&) { note_space(space); });
         });
     }
 
     void note_space(FreeSpace space) {
         retention_.note_space(space);
-        if (space == FreeSpace::nearly_gone) forget_sorted_copy();
+        if (space >= FreeSpace::nearly_gone) forget_sorted_copy();
     }
 
     void forget_sorted_copy() {
@@ -488,6 +493,7 @@ private:
     std::vector<ShardId> snapshots_to_scrub_;  // In this round.
     std::vector<Serial> segments_to_scrub_;
     Purge purge_{{folder_, journal_, completions_, keeper_, segment_files_, snapshots_, past_}};
+    SpaceWatch space_;
     StoreCounters counters_;
     std::exception_ptr failure_;
 
@@ -537,6 +543,10 @@ void DiskStore::set_urgency_of_saves(Urgency urgency) {
 
 std::uint64_t DiskStore::unsaved_snapshot_bytes() const {
     return parts_->saves().unsaved_bytes();
+}
+
+bool DiskStore::is_full() const {
+    return parts_->space().is_full();
 }
 
 void DiskStore::note_committed(ShardId shard, Position position) {

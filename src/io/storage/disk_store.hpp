@@ -5,8 +5,10 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 
+#include "io/storage/free_space.hpp"
 #include "io/storage/past_files.hpp"
 #include "io/storage/sync_times.hpp"
 #include "protocol/store.hpp"
@@ -24,6 +26,7 @@ struct StoreOptions {
     std::uint64_t journal_bytes = std::uint64_t{128} << 20U;  // As in BoxConfig.
     ScrubbingPace scrubbing;
     PastBounds past;
+    std::function<std::filesystem::space_info(const std::filesystem::path&)> measure = measure_space;
 };
 
 struct StoreCounters {
@@ -54,6 +57,7 @@ public:
     [[nodiscard]] bool is_worth_saving(ShardId shard) const override;
     void set_urgency_of_saves(Urgency urgency) override;
     [[nodiscard]] std::uint64_t unsaved_snapshot_bytes() const override;
+    [[nodiscard]] bool is_full() const override;
     void note_committed(ShardId shard, Position position) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     [[nodiscard]] std::optional<Position> inherited_reach(ShardId shard) const override;

@@ -93,7 +93,7 @@ std::uint64_t PastFiles::room(WallTime now) {
 
 void PastFiles::trim() {
     const WallTime now = wall_now();
-    const std::uint64_t most_bytes = room(now);
+    const std::uint64_t most_bytes = has_room_ ? room(now) : 0;
     for (; !kept_.empty() && (bytes_ > most_bytes || now - kept_.front().retired >= bounds_.age); kept_.pop_front()) {
         const File& oldest = kept_.front();
         bytes_ -= oldest.bytes;
@@ -105,7 +105,7 @@ void PastFiles::trim() {
 
 void PastFiles::add_spare(const File& file) {
     spares_.push_back(file);
-    if (recycles_ && std::ranges::count(spares_, file.kind, &File::kind) <= most_spares_of_a_kind) return;
+    if (recycles_ && has_room_ && std::ranges::count(spares_, file.kind, &File::kind) <= most_spares_of_a_kind) return;
     const auto oldest = std::ranges::find(spares_, file.kind, &File::kind);
     fs::remove(path_of(*oldest));
     spares_.erase(oldest);
@@ -126,6 +126,12 @@ std::optional<fs::path> PastFiles::take_spare(Kind kind, std::uint64_t bytes) {
 void PastFiles::set_recycling(bool recycles) {
     recycles_ = recycles;
     for (const File& spare : std::exchange(spares_, {})) add_spare(spare);
+}
+
+void PastFiles::set_has_room(bool has_room) {
+    if (std::exchange(has_room_, has_room) == has_room) return;
+    set_recycling(recycles_);
+    trim();
 }
 
 void PastFiles::note_cleansed(const File& file, std::vector<ShardId> shards) {

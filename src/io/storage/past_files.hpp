@@ -39,6 +39,8 @@ public:
     std::optional<std::filesystem::path> take_spare(Kind kind, std::uint64_t bytes);
     // A spare still holds its old bytes, so a purge must do without.
     void set_recycling(bool recycles);
+    // Without room it keeps no file, not even a spare.
+    void set_has_room(bool has_room);
 
     [[nodiscard]] const std::deque<File>& files() const { return kept_; }
     [[nodiscard]] std::filesystem::path path_of(const File& file) const { return path_in(folder_.past(), file); }
@@ -62,6 +64,7 @@ private:
     std::uint64_t grown_to_ = 0;
     WallTime grown_at_;
     bool recycles_ = true;
+    bool has_room_ = true;
     std::atomic<WallTime> since_;
 };
 

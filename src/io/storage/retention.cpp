@@ -18,6 +18,15 @@ void Retention::note_written(std::uint64_t bytes) {
     if (debt_ > 0) asks_due_ = std::min(asks_due_, 1.0);
 }
 
+// Deep in the reserve, another snapshot is more likely to stop the host than to make room.
+void Retention::note_space(FreeSpace space) {
+    space_ = space;
+    if (space != FreeSpace::in_reserve || now_ <= deadline_of(segments_.begin()->second)) return;
+    if (std::ranges::any_of(shards_, [](const auto& each) { return each.second.saves_in_flight != 0; })) return;
+    debt_ = 0;
+    asks_due_ = 1;
+}
+
 void Retention::inherit(const Survey& survey, const std::vector<SnapshotOutline>& snapshots) {
     for (const SnapshotOutline& outline : snapshots) {
         Shard& shard = shards_[outline.shard];
@@ -125,7 +134,7 @@ double Retention::share() const {
 }
 
 double Retention::least_share() const {
-    return std::max(overgrowth(), space_ == FreeSpace::nearly_gone ? share() : 0.0);
+    return std::max(overgrowth(), space_ >= FreeSpace::nearly_gone ? share() : 0.0);
 }
 
 void Retention::estimate_sizes() {

@@ -35,7 +35,8 @@ public:
     // What snapshots must be let write for each byte of the journal, however slow the disk is. It rises as the journal
     // outgrows its usual size, which so stays within about one and a half times that.
     [[nodiscard]] double least_share() const;
-    void note_space(FreeSpace space) { space_ = space; }
+    // On a full disk the journal may stand still, and so would its trimming. Each such call then allows one more turn.
+    void note_space(FreeSpace space);
 
     // Entries go to this segment from now on.
     void begin_segment(Serial serial);

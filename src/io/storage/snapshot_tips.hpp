@@ -42,6 +42,12 @@ public:
         return has_room && !tip.is_damaged ? tip.outline.position : Position{};
     }
 
+    [[nodiscard]] std::uint64_t largest_bytes() const {
+        std::uint64_t largest = 0;
+        for (const auto& [shard, tip] : tips_) largest = std::max(largest, tip.outline.bytes);
+        return largest;
+    }
+
     [[nodiscard]] std::vector<ShardId> shards() const {
         std::vector<ShardId> shards;
         for (const auto& [shard, tip] : tips_) {

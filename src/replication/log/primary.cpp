@@ -283,6 +283,7 @@ void Primary::on(Endpoint from, const peer::Request& request) {
     if (serving == nullptr) return defer(from, request);
     // Readers and operators are few. Held up with the inputs, they would never get through a flood of those.
     if (!request.is_input()) return full() ? refuse(from, request) : take(*serving, from, request);
+    if (lacks_disk_room_) return refuse(from, request);
     log_owed_tick(*serving);
     if (serving->admission.lets_in(request.kind, door(*serving))) return take(*serving, from, request);
     if (!serving->admission.hold(from, request)) refuse(from, request);
@@ -444,6 +445,7 @@ void Primary::log_outages() {
 
 void Primary::sweep() {
     replicator_->sweep();
+    lacks_disk_room_ = lane_.lacks_disk_room_for(replica_.shard());
     // Keeps an idle shard's clock and alarm from going back with the cluster's time.
     replica_.advance_clock_to(lane_.wall);
     if (replica_.time() > lane_.wall) tick_alarm_.aim();

@@ -161,6 +161,7 @@ private:
     LogIndex led_from_{};
     Instant lead_ordered_at_;
     bool has_served_ = false;
+    bool lacks_disk_room_ = false;
     std::optional<Service> service_;
     std::unique_ptr<Replicator> replicator_;
     // Messages and requests that came before the service began, and messages and probes that wait for the window. Each

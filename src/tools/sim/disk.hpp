@@ -34,6 +34,7 @@ struct Disk {
     Blob map;
     std::map<LaneId, Ages> ages;
     std::map<ShardId, Files> shards;
+    bool is_full = false;
     std::map<LaneId, ErasureNumber> purged;
     std::map<ShardId, std::vector<Position>> dropped;  // Entries of dropped copies, which past files still hold.
 
@@ -61,6 +62,7 @@ public:
     void note_snapshot_due(ShardId shard) override;
     [[nodiscard]] Position snapshot_to_extend(ShardId shard) const override;
     void extend_snapshot(ShardId shard, Position position, const BinPtr& increment) override;
+    [[nodiscard]] bool is_full() const override { return disk_.is_full; }
     void note_committed(ShardId shard, Position position) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     [[nodiscard]] std::optional<Position> inherited_reach(ShardId shard) const override;
