@@ -11,9 +11,10 @@
 #include "io/storage/paced_saves.hpp"
 #include "io/storage/purge.hpp"
 #include "io/storage/retention.hpp"
-#include "io/storage/scrubber.hpp"
+#include "io/storage/scrub_rounds.hpp"
+#include "io/storage/shard_reads.hpp"
 #include "io/storage/snapshot_tips.hpp"
-#include "protocol/held_snapshots.hpp"
+#include "io/storage/space_watch.hpp"
 
 namespace tandem::storage {
 namespace {
@@ -21,20 +22,8 @@ namespace {
 constexpr std::uint64_t smallest_segment = std::uint64_t{64} << 10U;
 constexpr std::uint64_t largest_segment = std::uint64_t{16} << 20U;
 constexpr std::uint64_t segments_in_journal = 16;
-// Of snapshots and entries that are read together. After a blackout every shard is asked for, and they must not all be
-// in memory.
-constexpr std::uint64_t most_bytes_in_batch = std::uint64_t{16} << 20U;
-// Later reads must scan the whole journal, so more of them share one scan.
-constexpr std::uint64_t most_bytes_in_scan = std::uint64_t{256} << 20U;
-// Further reads wait while the lane holds so much of the snapshots that it has lately been given.
-constexpr std::uint64_t most_bytes_handed_out = std::uint64_t{128} << 20U;
-constexpr std::chrono::seconds longest_wait_for_room{2};
-constexpr std::chrono::milliseconds between_looks_for_room{5};
 // No snapshot is asked for while so much waits for the disk. This is how a slow disk slows the nodes and the links too.
 constexpr std::uint64_t most_unsaved_bytes = std::uint64_t{8} << 20U;
-// It serves the reads that follow a start, and goes this long after the last of them. After 30 s the kernel would write
-// it back, in front of the journal.
-constexpr std::chrono::seconds life_of_sorted_copy{10};
 constexpr std::uint32_t first_format_with_high_water = 3;
 
 os::File open_folder(const Folder& folder) {
@@ -46,26 +35,6 @@ bool expects_high_water(const Folder& folder, const Listing& found) {
     const std::optional<std::uint32_t> format = folder.format();
     return format ? *format >= first_format_with_high_water : !found.segments.empty();
 }
-
-// A segment is not recycled while anyone besides the store holds its extent.
-using Lease = std::shared_ptr<Extent>;
-
-struct Read {
-    ShardId shard = 0;
-    std::uint64_t ticket = 0;
-    WriteNumber first_write = inherited_write;
-    Position high_water;
-    std::vector<Lease> leases;
-};
-
-// Reads of different shards, which share one scan.
-struct ReadBatch {
-    std::vector<Read> reads;
-    Selection selection;
-    std::vector<Extent> extents;
-    std::map<ShardId, Holdings> holdings;
-    ByShard<Position> furthest;
-};
 
 }  // namespace
 
@@ -99,7 +68,7 @@ public:
     }
 
     void save_snapshot(ShardId shard, Position position, BinPtr state) {
-        dispatch_read_of(shard);
+        reads_.dispatch_read_of(shard);
         purge_.note_stored(shard);
         tips_.replace(shard, position, state->view().size());
         save({shard, position, std::move(state), false});
@@ -109,7 +78,7 @@ public:
 
     void extend_snapshot(ShardId shard, Position position, BinPtr increment) {
         TANDEM_CHECK(snapshot_to_extend(shard) != Position{});
-        dispatch_read_of(shard);
+        reads_.dispatch_read_of(shard);
         tips_.extend(shard, position, increment->view().size());
         save({shard, position, std::move(increment), true});
     }
@@ -121,17 +90,10 @@ public:
                (retention_.is_ripe(shard) || due_.has(shard));
     }
 
-    void read(ShardId shard, std::uint64_t ticket) {
-        dispatch_read_of(shard);
-        Read& read = reads_.emplace_back(shard, ticket, first_write_[shard], high_water_.of(shard));
-        for (const auto& [serial, lease] : segments_) {
-            if ((lease->inherited && !surveyed_) || retention_.needs(shard, serial)) read.leases.push_back(lease);
-        }
-        completions_.doorbell().ring();  // Those asked for until the next `poll` go together.
-    }
+    void read(ShardId shard, std::uint64_t ticket) { reads_.add(shard, ticket, first_write_[shard]); }
 
     void drop(ShardId shard) {
-        dispatch_read_of(shard);
+        reads_.dispatch_read_of(shard);
         journal_.withdraw(shard);
         first_write_[shard] = journal_.next_write();
         retention_.drop(shard);
@@ -235,11 +197,7 @@ private:
 
     void note_space(FreeSpace space) {
         retention_.note_space(space);
-        if (space >= FreeSpace::nearly_gone) forget_sorted_copy();
-    }
-
-    void forget_sorted_copy() {
-        if (surveyed_ && std::exchange(has_sorted_copy_, false)) reader_.post([this] { finder_.forget_sorted(); });
+        if (space >= FreeSpace::nearly_gone) reads_.forget_sorted_copy();
     }
 
     void deliver(StoreListener& listener) {
@@ -250,11 +208,10 @@ private:
         }
         for (const auto& completion : completions) completion(listener);
         ask_for_snapshots(listener);
-        if (batches_in_flight_ == 0 && surveyed_ && !reads_.empty()) dispatch_reads_if_there_is_room();
+        reads_.advance();
         advance_copy();
         retire_segments();
         purge_.advance(surveyed_ && !copy_, segments_.begin()->first);
-        if (has_sorted_copy_ && batches_in_flight_ == 0 && steady_now() >= sorted_until_) forget_sorted_copy();
     }
 
     // Until it ends, nobody knows which shards need the inherited segments, and they all stay.
@@ -285,117 +242,8 @@ private:
         for (const SnapshotOutline& snapshot : snapshots) high_water_.note_found(snapshot.shard, snapshot.position);
         high_water_.settle(survey);
         surveyed_ = true;
-        scrub_next();
-    }
-
-    // So that it does not see what the caller is about to do.
-    void dispatch_read_of(ShardId shard) {
-        const auto read = std::ranges::find(reads_, shard, &Read::shard);
-        if (read == reads_.end()) return;
-        std::rotate(reads_.begin(), read, std::next(read));
-        dispatch_reads(surveyed_ && has_room_for_reads() ? bytes_of_a_batch() : 1);
-    }
-
-    [[nodiscard]] std::uint64_t bytes_of_a_batch() const {
-        return has_sorted_copy_ && finder_.has_sorted_all() ? most_bytes_in_batch : most_bytes_in_scan;
-    }
-    [[nodiscard]] bool has_room_for_reads() const {
-        return handed_out_.bytes_since(steady_now() - longest_wait_for_room) < most_bytes_handed_out;
-    }
-
-    void dispatch_reads_if_there_is_room() {
-        if (has_room_for_reads()) return dispatch_reads(bytes_of_a_batch());
-        if (std::exchange(awaits_room_, true)) return;
-        keeper_.post_after(between_looks_for_room,
-                           [this] { completions_.post([this](StoreListener&) { awaits_room_ = false; }); });
-    }
-
-    void dispatch_reads(std::uint64_t most_bytes) {
-        const auto batch = std::make_shared<ReadBatch>();
-        std::map<Serial, Extent> extents;
-        const std::uint64_t usual_entry_bytes =
-            counters().journal_bytes / std::max<std::size_t>(1, retention_.shard_count());
-        for (std::uint64_t bytes = 0; !reads_.empty() && bytes < most_bytes; reads_.pop_front()) {
-            const Read& read = batch->reads.emplace_back(std::move(reads_.front()));
-            bytes += tips_.of(read.shard).outline.bytes + usual_entry_bytes + 1;
-            batch->selection.shards[read.shard].first_write = read.first_write;
-            for (const Lease& lease : read.leases) extents[lease->serial] = *lease;
-        }
-        for (const auto& [serial, extent] : extents) batch->extents.push_back(extent);
-        ++batches_in_flight_;
-        keeper_.post([this, batch] {
-            for (const Read& read : batch->reads) batch->holdings[read.shard] = snapshots_.load(read.shard, shelf_);
-            reader_.post([this, batch] {
-                batch->furthest = finder_.find(batch->holdings, batch->extents, batch->selection);
-                completions_.post([this, batch](StoreListener& listener) { finish_reads(*batch, listener); });
-            });
-        });
-    }
-
-    void finish_reads(ReadBatch& batch, StoreListener& listener) {
-        --batches_in_flight_;
-        sorted_until_ = steady_now() + life_of_sorted_copy;
-        for (const Read& read : std::exchange(batch.reads, {})) {
-            Holdings& holdings = batch.holdings[read.shard];
-            holdings.may_lack_entries =
-                batch.furthest[read.shard] < std::max(read.high_water, high_water_.inherited(read.shard));
-            holdings.committed = high_water_.committed(read.shard);
-            if (holdings.bin) handed_out_.note(holdings.bin, holdings.snapshot.size(), steady_now());
-            listener.on_read(read.shard, read.ticket, std::move(holdings));
-        }
-    }
-
-    // One file at a time. A damaged one is found again in every round, until no shard needs it.
-    void scrub_next() {
-        while (!snapshots_to_scrub_.empty()) {
-            const ShardId shard = snapshots_to_scrub_.back();
-            snapshots_to_scrub_.pop_back();
-            if (tips_.of(shard).exists && !retention_.is_saving(shard)) return scrub_snapshot(shard);
-        }
-        while (!segments_to_scrub_.empty()) {
-            const Serial serial = segments_to_scrub_.back();
-            segments_to_scrub_.pop_back();
-            if (!retention_.shards_that_need(serial).empty()) return scrub_segment(serial);
-        }
-        keeper_.post([this] { past_.trim(); });
-        scrubber_.pause([this] {
-            completions_.post([this](StoreListener&) {
-                snapshots_to_scrub_ = tips_.shards();
-                for (const auto& [serial, lease] : segments_) segments_to_scrub_.push_back(serial);
-                scrub_next();
-            });
-        });
-    }
-
-    void scrub_snapshot(ShardId shard) {
-        const auto on_damage = [this, shard, checked = tips_.of(shard)](StoreListener& listener) {
-            if (tips_.of(shard).replaced != checked.replaced) return;
-            if (!checked.is_damaged) {
-                spdlog::warn("the snapshot of shard {} in {} is damaged, and is written again", shard,
-                             folder_.path.native());
-            }
-            tips_.note_damage(shard);
-            listener.on_snapshot_wanted(shard);
-        };
-        keeper_.post([=, this] { scrubber_.check(snapshots_.file_of(shard), after_scrubbing(on_damage)); });
-    }
-
-    // It takes no lease, since a segment that is recycled meanwhile is one that no shard needs.
-    void scrub_segment(Serial serial) {
-        const auto on_damage = [this, serial](StoreListener& listener) {
-            if (segments_.contains(serial)) note_damage(serial);
-            for (const ShardId shard : retention_.shards_that_need(serial)) listener.on_snapshot_wanted(shard);
-        };
-        scrubber_.check(*segments_.at(serial), after_scrubbing(on_damage));
-    }
-
-    Scrubber::Answer after_scrubbing(const Completions::Completion& on_damage) {
-        return [this, on_damage](bool is_sound) {
-            completions_.post([this, on_damage, is_sound](StoreListener& listener) {
-                if (!is_sound) on_damage(listener);
-                scrub_next();
-            });
-        };
+        reads_.on_surveyed();
+        scrub_rounds_.start();
     }
 
     void note_damage(Serial segment) {
@@ -477,21 +325,17 @@ private:
     Retention retention_;
     std::map<Serial, Lease> segments_;
     bool surveyed_ = false;
-    bool has_sorted_copy_ = true;  // Of the inherited segments.
-    Instant sorted_until_ = steady_now() + life_of_sorted_copy;
     ByShard<WriteNumber> first_write_;  // Since the shard was last dropped.
     SnapshotTips tips_;
     PacedSaves saves_{snapshots_, slack_, keeper_};
     DueSnapshots due_{std::random_device{}()};
-    std::deque<Read> reads_;  // Not yet dispatched. No two are of one shard.
-    unsigned batches_in_flight_ = 0;
-    HeldSnapshots handed_out_;
-    bool awaits_room_ = false;
+    ShardReads reads_{
+        {segments_, retention_, tips_, high_water_, shelf_, completions_, keeper_, snapshots_, reader_, finder_}};
     std::optional<Copy> copy_;
     std::size_t copied_into_next_write_ = 0;
     std::set<Serial> damaged_segments_;
-    std::vector<ShardId> snapshots_to_scrub_;  // In this round.
-    std::vector<Serial> segments_to_scrub_;
+    ScrubRounds scrub_rounds_{{folder_, segments_, retention_, tips_, [this](Serial serial) { note_damage(serial); },
+                               completions_, scrubber_, keeper_, snapshots_, past_}};
     Purge purge_{{folder_, journal_, completions_, keeper_, segment_files_, snapshots_, past_}};
     SpaceWatch space_;
     StoreCounters counters_;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <limits>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "io/storage/folder.hpp"
@@ -69,5 +70,8 @@ using BeforeReading = std::function<void(std::size_t)>;
 // A segment that is missing counts as empty.
 Scan scan_segment(const Folder& folder, Extent extent, const Selection& selection,
                   const BeforeReading& before_reading = {});
+
+// A segment is not recycled while anyone besides the store holds its extent.
+using Lease = std::shared_ptr<Extent>;
 
 }  // namespace tandem::storage
