@@ -119,6 +119,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Credit in place of refusals](credits.md)
 - [A flood of slow processes stalls some clients](held-backlogs.md)
 - [The full load falls behind on one machine, and not on another](falling-behind.md)
+- [A full disk pushes back](full-disks.md)
 - [Kafka: offsets as numbers, and a position in every shard](kafka.md)
 - [Streams buffer nothing in the gateway](output-streams.md)
 - [Many readers on one connection](many-readers.md)
