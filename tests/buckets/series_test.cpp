@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "memory_store.hpp"
 #include "module/module_file.hpp"
 #include "tools/cli/series/fetch.hpp"
 #include "tools/cli/series/series_writer.hpp"
@@ -12,51 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using enum BackupKind;
-
-class MemoryStore final : public ObjectStore {
-public:
-    [[nodiscard]] std::string name() const override { return "the store"; }
-
-    void put(const std::string& key, ByteView bytes) override {
-        step("put " + key, [&] { objects[key] = {std::string(bytes), now}; });
-    }
-    std::optional<std::string> get(const std::string& key) override {
-        std::optional<std::string> bytes;
-        step("get " + key, [&] { bytes = objects.contains(key) ? std::optional(objects[key].first) : std::nullopt; });
-        return bytes;
-    }
-    std::vector<Entry> list(const std::string& folder, std::string_view start) override {
-        std::vector<Entry> entries;
-        step("list " + folder, [&] {
-            for (const auto& [key, object] : objects) {
-                if (!key.starts_with(folder + std::string(start))) continue;
-                const std::string name = key.substr(0, key.find('/', folder.size())).substr(folder.size());
-                if (entries.empty() || entries.back().name != name) entries.push_back({name, object.second});
-            }
-        });
-        return entries;
-    }
-    void remove(const std::string& key) override {
-        step("remove " + key, [&] { objects.erase(key); });
-    }
-
-    std::map<std::string, std::pair<std::string, WallTime>> objects;
-    WallTime now = WallTime(500'000h);
-    // It is called before each request with "put KEY" or the like, and afterwards with "after put KEY".
-    std::function<void(const std::string&)> meddle = [](const std::string& /*step*/) {};
-
-private:
-    void step(const std::string& what, const std::function<void()>& work) {
-        meddle(what);
-        {
-            const std::lock_guard lock(mutex_);
-            work();
-        }
-        meddle("after " + what);
-    }
-
-    std::mutex mutex_;
-};
 
 class SeriesOfCuts : public testing::Test {
 protected:

@@ -1,7 +1,9 @@
 // Users' messages and states: as JSON, in the field encoding, and the descriptions of their types.
 #include <boost/json/parse.hpp>
 
+#include "gateway/http/text.hpp"
 #include "module/schema/json_reader.hpp"
+#include "module/schema/utf8.hpp"
 #include "schema/samples.hpp"
 #include "targets.hpp"
 
@@ -52,6 +54,20 @@ bool json_message(ByteView input) {
     return true;
 }
 
+// The input is the body of a service's answer. The asker can read the reply, or else the text of the refusal.
+bool service_reply(ByteView input) {
+    const Schema& schema = sample_schema();
+    const schema::Process& process = schema.processes().front();
+    TANDEM_CHECK(gateway::is_utf8(schema::with_stray_bytes_escaped(input)));
+    Buffer strict;
+    Buffer reply;
+    const bool is_an_input = !schema::message_from_json(schema, process.accepts.front(), input, strict);
+    const bool is_a_reply = !schema::reply_from_json(schema, process.accepts.front(), input, reply);
+    TANDEM_CHECK(!is_an_input || reply.view() == strict.view());
+    TANDEM_CHECK(is_a_reply ? decode_message<Everything>(reply.view()).has_value() : reply.empty());
+    return is_a_reply;
+}
+
 // The same as json_message, for a message from a binary client.
 bool fields(ByteView input) {
     const Schema& schema = sample_schema();
@@ -97,11 +113,17 @@ Seeds json_seeds() {
     return {std::string(samples::filled_json), R"({"text":"\ud83d\ude00\u0000","big":-1.0e3,"maybe":null})"};
 }
 
+Seeds service_reply_seeds() {
+    return {std::string(samples::filled_json), " ",
+            R"({"unknown":[{"text":1},"\u00e9"],"text":"a","tree":{"x":null}})"};
+}
+
 }  // namespace
 
 std::vector<Target> field_targets() {
     return {{"json_syntax", json_syntax, json_seeds},
             {"json_message", json_message, json_seeds},
+            {"service_reply", service_reply, service_reply_seeds},
             {"fields", fields, [] { return Seeds{encode_message(samples::filled())}; }},
             {"description", description,
              [] { return Seeds{wire::encode(sample_schema().encoded()) + encode_message(samples::filled())}; }}};

@@ -1,4 +1,5 @@
 // What travels between boxes, between a host and its nodes, and on the binary client protocol.
+#include "client/credits.hpp"
 #include "cluster/coordinator/changes.hpp"
 #include "cluster/frames.hpp"
 #include "control/control_frames.hpp"
@@ -7,6 +8,7 @@
 #include "io/etcd/tunnel.hpp"
 #include "io/net/hello.hpp"
 #include "io/net/packet.hpp"
+#include "io/net/records.hpp"
 #include "protocol/client_frames.hpp"
 #include "protocol/cut_items.hpp"
 #include "protocol/gateway_frames.hpp"
@@ -14,6 +16,7 @@
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
 #include "replication/frames.hpp"
+#include "runtime/execute/transcriber.hpp"
 #include "runtime/state/letters.hpp"
 #include "targets.hpp"
 
@@ -26,7 +29,7 @@ using Families =
     mp11::mp_list<peer::Any, agent_frame::Any, change::Any, errand::Any, etcd::frame::Any, event::Any, request::Any,
                   answer::Any, runtime::letter::Any, output::Any, to_node::Any, from_node::Any, from_gateway::Any,
                   to_gateway::Any, from_client::Any, to_client::Any, std::variant<net::Hello, net::Reply>,
-                  control_frame::Any, etcd::tunnel_frame::Any, item::Any, input_note::Any>;
+                  control_frame::Any, etcd::tunnel_frame::Any, item::Any, input_note::Any, runtime::line::Any>;
 constexpr std::size_t family_count = mp11::mp_size<Families>::value;
 
 // Whatever is read can be written, and then reads as the same.
@@ -94,11 +97,81 @@ bool client_batches(ByteView input) {
     return read_frames<from_client::Any>(input);
 }
 
+// What has proved authentic, and why the reader has stopped.
+std::pair<std::string, std::string> open_records(ByteView stream, std::size_t piece) {
+    net::RecordReader reader(net::TrafficSecret{});
+    Buffer plain;
+    for (std::size_t at = 0; at < stream.size() && reader.read(stream.substr(at, piece), plain);) at += piece;
+    return {std::string(plain.view()), reader.failure()};
+}
+
+// The input is the texts of TLS records, each with its type and padding. It is also the rubbish after those records,
+// and the data that a writer is given. How a stream is cut up makes no difference, and rubbish adds nothing to it.
+bool tls_records(ByteView input) {
+    constexpr ByteView key_update{"\x18\0\0\x01", 4};
+    net::TrafficKey key(net::TrafficSecret{}, net::TrafficKey::Use::seal);
+    std::string stream;
+    for (wire::Reader texts(input); !texts.done();) {
+        const auto text = texts.get<ByteView>();
+        std::string sealed = std::string(text) + std::string(net::TrafficKey::tag_bytes, '\0');
+        const std::string header{0x17, 3, 3, static_cast<char>(sealed.size() >> 8U), static_cast<char>(sealed.size())};
+        key.seal(header, {sealed.data(), text.size()});
+        stream += header + sealed;
+        if (text.starts_with(key_update)) key.update();
+    }
+    const std::size_t piece = 1 + input.size() % 23;
+    const auto whole = open_records(stream, stream.size());
+    TANDEM_CHECK(open_records(stream, piece) == whole);
+    TANDEM_CHECK(open_records(stream.append(input), piece).first == whole.first);
+
+    Buffer written;
+    net::RecordWriter(net::TrafficSecret{}).write("head", input, written);
+    TANDEM_CHECK(open_records(written.view(), piece).first == "head" + std::string(input));
+    return whole.second.empty();
+}
+
+Seeds tls_record_seeds() {
+    using namespace std::string_literals;
+    return {wire::encode("one\x17"s) + wire::encode("\x18\0\0\x01\x01\x16"s) + wire::encode("two\x17\0\0"s)};
+}
+
+// The input is a gateway's frames, and the client has a new input after each. Whatever credit they grant, each input
+// is sent once or is still in a line.
+bool credits(ByteView input) {
+    client::Credits<std::size_t> granted;
+    std::vector<int> ends;
+    const auto end = [&](std::size_t waiter) { ++ends.at(waiter); };
+    const auto send = [&](std::size_t waiter) {
+        auto* const limit = granted.limit_on("w/" + std::to_string(waiter));
+        limit == nullptr || limit->spend() ? end(waiter) : limit->line.push_back(waiter);
+    };
+    const auto on_credit = [&](const to_client::Credit& credit) {
+        granted.grant(credit, send);
+        ends.push_back(0);
+        send(ends.size() - 1);
+    };
+    const ByteView unread =
+        wire::for_each_frame<to_client::Any>(input, wire::Overloaded{on_credit, [](const auto&) {}});
+    granted.clear(end);
+    TANDEM_CHECK(std::ranges::count(ends, 1) == std::ssize(ends));
+    return unread.empty();
+}
+
+Seeds credit_seeds() {
+    using to_client::Credit;
+    constexpr std::uint64_t half = 1ULL << 31U;
+    const Credit none{0, half, 0};
+    return {frames_of<to_client::Any>(none, none, none, Credit{half, 2 * half, 1}, none, none, Credit{0, half, 2},
+                                      Credit{0, half})};
+}
+
 }  // namespace
 
 std::vector<Target> frame_targets() {
     return {{"frames", frames, one_frame_of_each_kind},
             {"packets", packets, [] { return Seeds{packet_of("one") + packet_of("") + packet_of("three")}; }},
+            {"tls_records", tls_records, tls_record_seeds},
+            {"credits", credits, credit_seeds},
             {"client_batches", client_batches, [] {
                  return Seeds{frames_of<from_client::Any>(from_client::Hello{}, from_client::Describe{"types"},
                                                           from_client::Input{}, from_client::Subscribe{})};

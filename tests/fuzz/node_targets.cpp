@@ -1,8 +1,11 @@
-// What a node makes of snapshots, entries, requests, a parent shard's seed and a backup's items.
+// What a node makes of snapshots, entries, requests, a parent shard's seed and a backup's items. A log that names no
+// protocol runs by the oldest rules, so the targets called new_... name the newest.
 #include <ranges>
 
 #include "module/module.hpp"
+#include "node_runs.hpp"
 #include "protocol/cut_items.hpp"
+#include "protocol/transcript.hpp"
 #include "runtime/rig.hpp"
 #include "runtime/state/letters.hpp"
 #include "targets.hpp"
@@ -11,36 +14,6 @@ namespace tandem::fuzz {
 namespace {
 
 using namespace std::chrono_literals;
-
-// The snapshot that a node takes after loading `start` and obeying the orders, unless it gives up on the shard.
-std::optional<std::string> snapshot_after(ByteView start, const std::string& orders, const ModuleSource& modules,
-                                          ShardId shard = 0) {
-    HeapShelf shelf;
-    const BinPtr loaded = shelf.shelve(start);
-    const BinPtr saved = shelf.take_bin();
-    NodeCore node({rig::shard_count, rig::first_version, modules, nullptr, &shelf});
-    Buffer reports;
-    node.receive(frames_of<to_node::Any>(to_node::Load{.shard = shard, .snapshot = loaded->contents()}) + orders +
-                     frames_of<to_node::Any>(to_node::TakeSnapshot{.shard = shard, .bin = saved->number()}),
-                 reports);
-    while (node.has_backlog()) node.work(reports);
-    std::optional<std::string> snapshot;
-    const auto keep = [&](const from_node::Snapshot&) { snapshot = saved->view(); };
-    wire::for_each_frame<from_node::Any>(reports.view(), wire::Overloaded{keep, [](const auto&) {}});
-    return snapshot;
-}
-
-std::string order_to_execute(std::uint64_t index, ByteView events, ShardId shard = 0) {
-    return frames_of<to_node::Any>(to_node::Execute{entry_of(index, events, shard)});
-}
-
-// A primary and a backup end in the same state, which loads. False if both give up.
-bool copies_agree(const std::string& orders, const ModuleSource& modules, ShardId shard = 0) {
-    const auto state = snapshot_after("", frames_of<to_node::Any>(to_node::Lead{shard}) + orders, modules, shard);
-    TANDEM_CHECK(state == snapshot_after("", orders, modules, shard));
-    TANDEM_CHECK(!state || snapshot_after(*state, "", modules, shard));
-    return state.has_value();
-}
 
 std::string with_checksum(std::string bytes) {
     return bytes += wire::encode(wire::Fixed64{hash64(bytes)});
@@ -126,6 +99,10 @@ bool requests(ByteView input) {
     return copies_agree(order_to_execute(1, events), echo_module) && reader.ok();
 }
 
+bool new_requests(ByteView input) {
+    return copies_agree_on_requests(input, echo_module);
+}
+
 Seeds request_seeds() {
     const std::string name = rig::name_on(0);
     std::string requests;
@@ -206,6 +183,37 @@ Seeds event_seeds() {
             wire::encode(frames_of<event::Any>(event::BeginFormat2{}, arrival, event::TickFormat2{})) + begin};
 }
 
+Seeds new_event_seeds() {
+    const std::string begin = wire::encode(begin_upgraded());
+    Seeds seeds = event_seeds();
+    seeds.resize(2);  // The others have what the newest protocol no longer logs.
+    for (std::string& seed : seeds) seed.insert(0, begin);
+    const auto alone = [](const auto& event) { return wire::encode(frames_of<event::Any>(event)); };
+    seeds.push_back(seeds[0] + alone(event::SplitInPlace{rig::shard_count, 0, {{0, 1000}}}) + alone(event::Release{}));
+    seeds.push_back(seeds[1] + alone(event::Outage{true}) + begin + alone(event::Forked{}) +
+                    wire::encode(preface_mark + wire::encode(Preface{1, wire::encode(TranscriptPiece{1})})));
+    return seeds;
+}
+
+// The input is as for `snapshot`. That shard splits in place, and the states of both halves load again.
+bool split_half(ByteView input) {
+    constexpr ShardId child = rig::shard_count;
+    const std::string split = order_to_execute(1, frames_of<event::Any>(event::SplitInPlace{child, 0, {{0, 1}}}));
+    const std::string inherit =
+        frames_of<to_node::Any>(to_node::Bequeath{0, child, true}, to_node::Load{child}) +
+        order_to_execute(1, begin_upgraded(), child) +
+        order_to_execute(2, frames_of<event::Any>(event::Inherit{{Term{1}, LogIndex{1}}}), child);
+    FedNode node(rig::test_module);
+    node.load(0, sealed_layers(input));
+    node.obey(split);
+    node.obey(inherit + order_to_execute(2, frames_of<event::Any>(event::Release{})));
+    return std::ranges::all_of(std::array<ShardId, 2>{0, child}, [&](ShardId shard) {
+        const auto saved = node.snapshot(shard);
+        TANDEM_CHECK(!saved || snapshot_after(*saved, "", rig::test_module, shard));
+        return saved.has_value();
+    });
+}
+
 // The input is as for `snapshot`, and reaches a new shard from its parent.
 bool split_seed(ByteView input) {
     constexpr ShardId child = rig::shard_count;
@@ -244,6 +252,7 @@ Seeds split_seeds() {
 }
 
 // The input is a shard's part of a backup. Whatever is restored can be saved, and that loads again.
+template <bool IsUpgraded>
 bool backup_items(ByteView input) {
     bool is_whole = true;
     ByteView stream = input;
@@ -251,7 +260,7 @@ bool backup_items(ByteView input) {
         const auto item = decode_item(next);
         is_whole = is_whole && item && is_restored_on(*item, Layout().range_of(0));
     }
-    std::string logged = frames_of<event::Any>(event::Begin{});
+    std::string logged = IsUpgraded ? begin_upgraded() : frames_of<event::Any>(event::Begin{});
     const auto add = [&](const auto& request) {
         logged += frames_of<event::Any>(event::Request{{}, logged.size(), frames_of<request::Any>(request)});
     };
@@ -280,7 +289,11 @@ std::vector<Target> node_targets() {
             {"requests", requests, request_seeds},
             {"events", events, event_seeds},
             {"split_seed", split_seed, split_seeds},
-            {"backup_items", backup_items, backup_seeds}};
+            {"backup_items", backup_items<false>, backup_seeds},
+            {"new_requests", new_requests, request_seeds},
+            {"new_events", events, new_event_seeds},
+            {"split_half", split_half, snapshot_seeds},
+            {"new_backup_items", backup_items<true>, backup_seeds}};
 }
 
 }  // namespace tandem::fuzz

@@ -6,6 +6,7 @@
 #include "cluster/map/map_of_0_4.hpp"
 #include "control/history/history_file.hpp"
 #include "control/history/incidents.hpp"
+#include "control/history/symptoms.hpp"
 #include "control/map_journal.hpp"
 #include "coordination/placed_map.hpp"
 #include "io/storage/block.hpp"
@@ -16,6 +17,7 @@
 #include "protocol/cut_items.hpp"
 #include "protocol/heap_shelf.hpp"
 #include "replication/repair/chain.hpp"
+#include "runtime/state/record_store.hpp"
 #include "support/temp_folder.hpp"
 #include "targets.hpp"
 #include "tools/cli/backup/archive.hpp"
@@ -89,6 +91,20 @@ bool map(ByteView input) {
     return decoded != nullptr;
 }
 
+Seeds new_map_seeds() {
+    Map whole = placed_map(5, 3);
+    whole.spares = most_spares;
+    MapOfProtocol9& tail = whole.later.since_9;
+    tail = {.erased = {{wire::Fixed64{7}, 9}},
+            .parting = {1, 2, {3}},
+            .revocations = {{"first"}, {{"token", 4, {{5}}}}},
+            .command_versions = {1, 2},
+            .services = {{"bank", "https://bank.example", {"Key: 1"}}},
+            .token_limits = {{"token", WallTime(1h), {"Reading"}, "c"}},
+            .restore = RestoreStage::loaded};
+    return {wire::encode(whole)};
+}
+
 // The input is the map that 0.4.0 stored, decompressed.
 bool map_of_0_4(ByteView input) {
     const auto converted = convert_map_of_0_4(input);
@@ -105,6 +121,7 @@ bool high_water(ByteView input) {
     return has_mark;
 }
 
+template <bool HasTail>
 Seeds high_water_seeds() {
     const support::TempFolder made;
     const storage::Folder folder{made.path(), place.cluster};
@@ -113,6 +130,11 @@ Seeds high_water_seeds() {
         storage::HighWater mark(folder, false, completions);
         mark.witness(2, {3, 4});
         mark.note_saved(1, {Term{2}, LogIndex{300}});
+        if (HasTail) {
+            mark.begin_to_keep_commits();
+            mark.note_committed(1, {Term{2}, LogIndex{200}});
+            mark.confide_in({2, 3});
+        }
         mark.add_segment(1, 4096);
     }
     return {std::string(storage::parse_any_block(os::read_file(folder.high_water(1))).value().payload)};
@@ -138,6 +160,64 @@ Seeds history_seeds() {
                                         .waits = {{at - 1s, at + 9s, 9s}},
                                         .fine = {{at, 2, 300, 1s}},
                                         .coarse = {{at, 2, 300, 1s}}})};
+}
+
+// The input is symptoms as boxes exchange them, and also what is taken for their file.
+bool symptoms(ByteView input) {
+    write_file(scratch() / "history.symptoms", input);
+    SymptomBook book(HistoryFile(scratch()).load_symptoms());
+    const auto news = wire::decode<Symptoms>(input);
+    if (!news) return false;
+    book.on_answer({*news});
+    book.on_turned_away(WallTime(30h));
+    history_json(wire::decode<ClusterHistory>(history_seeds()[0]).value(), WallTime(29h), WallTime(30h), book.all());
+    return true;
+}
+
+Seeds symptom_seeds() {
+    const WallTime at(29h + 30min);
+    return {wire::encode(Symptoms{{{at, at + 2s}}, {{at, {"b1", "b2"}}}, LastBackup{at, 5s}})};
+}
+
+// Each two bytes of the input add, release or read a cold process, or damage the file. A read gives what was added,
+// and fails only after damage.
+bool cold_file(ByteView input) {
+    const auto file = std::make_shared<HeapSpillFile>();
+    runtime::RecordStore store({file, 0, 128});
+    runtime::RecordStore::RunNumber open = 0;
+    std::vector<std::pair<runtime::RecordStore::Address, std::string>> kept;
+    bool is_sound = true;
+    const auto read_back = [&](const auto& record) {
+        try {
+            Buffer found;
+            store.prefetch(record.first);
+            store.read(record.first, found);
+            TANDEM_CHECK(found.view() == record.second);
+        } catch (const std::runtime_error&) {
+            TANDEM_CHECK(!is_sound);
+        }
+    };
+    for (std::size_t at = 0; at + 1 < input.size(); at += 2) {
+        const char deed = input[at];
+        const std::size_t number = static_cast<unsigned char>(input[at + 1]);
+        if (deed == '-' && !kept.empty()) {
+            std::swap(kept[number % kept.size()], kept.back());
+            store.release(kept.back().first);
+            kept.pop_back();
+        } else if (deed == '?' && !kept.empty()) {
+            read_back(kept[number % kept.size()]);
+        } else if (deed == '0') {
+            store.wipe_a_free_page();
+        } else if (deed == '!' && !file->contents.empty()) {
+            ++file->contents[number * file->contents.size() / 256];
+            is_sound = false;
+        } else {
+            const std::string record(number, static_cast<char>(at));
+            kept.emplace_back(store.add(open, record), record);
+        }
+    }
+    std::ranges::for_each(kept, read_back);
+    return is_sound;
 }
 
 const std::string& backed_up_item() {
@@ -185,7 +265,11 @@ bool module_file(ByteView input) {
 std::vector<Target> stored_targets() {
     return {{"journal", journal, journal_seeds},
             {"snapshot_file", snapshot_file, snapshot_file_seeds},
-            {"high_water", high_water, high_water_seeds},
+            {"high_water", high_water, high_water_seeds<false>},
+            {"new_high_water", high_water, high_water_seeds<true>},
+            {"symptoms", symptoms, symptom_seeds},
+            {"cold_file", cold_file, [] { return Seeds{"+!+!+\1+z+\xF0?\1-\3-\3+!00+z?\2"}; }},
+            {"new_map", map, new_map_seeds},
             {"history", history, history_seeds},
             {"backup_folder", backup_folder, backup_folder_seeds},
             {"map_of_0_4", map_of_0_4, [] { return Seeds{os::read_file(MAP_OF_0_4)}; }},

@@ -23,12 +23,15 @@ struct Target {
 std::vector<Target> frame_targets();
 std::vector<Target> stored_targets();
 std::vector<Target> node_targets();
+std::vector<Target> handler_targets();
+std::vector<Target> series_targets();
 std::vector<Target> field_targets();
 std::vector<Target> text_targets();
 
 inline std::vector<Target> all_targets() {
     std::vector<Target> all;
-    for (const auto& group : {frame_targets(), stored_targets(), node_targets(), field_targets(), text_targets()}) {
+    for (const auto& group : {frame_targets(), stored_targets(), node_targets(), handler_targets(), series_targets(),
+                              field_targets(), text_targets()}) {
         all.insert(all.end(), group.begin(), group.end());
     }
     return all;
@@ -41,9 +44,9 @@ std::string frames_of(const Frames&... frames) {
     return std::string(out.view());
 }
 
-inline std::string entry_of(std::uint64_t index, ByteView events, ShardId shard = 0) {
-    return wire::encode(
-        Entry{shard, {Term{1}, LogIndex{index}}, Term{index > 1 ? 1U : 0U}, WallTime(std::chrono::hours(1)), events});
+inline std::string entry_of(std::uint64_t index, ByteView events, ShardId shard = 0, Duration later = {}) {
+    return wire::encode(Entry{
+        shard, {Term{1}, LogIndex{index}}, Term{index > 1 ? 1U : 0U}, WallTime(std::chrono::hours(1)) + later, events});
 }
 
 }  // namespace tandem::fuzz

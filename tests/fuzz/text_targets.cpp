@@ -4,6 +4,7 @@
 #include "client/rest/layout_json.hpp"
 #include "client/rest/output_reader.hpp"
 #include "gateway/consumers.hpp"
+#include "gateway/http/accept.hpp"
 #include "gateway/http/identity.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/target.hpp"
@@ -12,6 +13,7 @@
 #include "io/config/box_config.hpp"
 #include "io/etcd/api.hpp"
 #include "targets.hpp"
+#include "tools/cli/moment.hpp"
 
 namespace tandem::fuzz {
 namespace {
@@ -72,6 +74,19 @@ Seeds consumer_id_seeds() {
     Buffer id;
     gateway::append_id("c", {{1'799'258'400'000'000, 7}, 1}, id);
     return {std::string(id.view())};
+}
+
+bool accept_header(ByteView input) {
+    boost::beast::http::fields headers;
+    headers.insert("Accept", input.substr(0, 16'384));  // A gateway takes no longer ones.
+    return gateway::accepts_lines_with(headers, "order", "any");
+}
+
+// An operator writes these, and so does a bucket in its listings.
+bool moment(ByteView input) try {
+    return cli::parse_moment(std::string(input), WallTime(std::chrono::hours(500'000))) > WallTime{};
+} catch (const std::runtime_error&) {
+    return false;
 }
 
 bool box_address(ByteView input) try {
@@ -136,6 +151,11 @@ std::vector<Target> text_targets() {
             {"quoted_text", quoted_text, [] { return Seeds{"a text of over sixteen bytes, \"é\"\r\n\\ \U0001F600"}; }},
             {"event_stream", event_stream, [] { return Seeds{"id: 7\ndata: {}\n\n: note\nevent: gap\ndata: 1\n\n"}; }},
             {"consumer_id", consumer_id, consumer_id_seeds},
+            {"accept_header", accept_header, [] { return Seeds{R"(a/b, application/x-ndjson; q=1;order="any")"}; }},
+            {"moment", moment,
+             [] {
+                 return Seeds{"2027-01-15T09:00:01.25+01:00", "90s"};
+             }},
             {"box_address", box_address,
              [] {
                  return Seeds{"b0=[::1]:7400", "b1=localhost:7404"};
