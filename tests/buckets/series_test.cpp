@@ -168,6 +168,16 @@ TEST_F(SeriesOfCuts, IsRefusedIfAnObjectThatItNeedsIsMissingDamagedOrMisplaced) 
     EXPECT_TRUE(restored() == state);
 }
 
+TEST_F(SeriesOfCuts, IsRefusedIfAStreamIsLongerThanItsPieces) {
+    SeriesWriter writer(store, following);
+    const WallTime taken = add(writer).taken;
+    const std::string key = list_series(store).front().cut_key(taken);
+    StoredCut cut = wire::decode<StoredCut>(get_sealed(store, key).value()).value();
+    ++cut.shards.back().size;
+    put_sealed(store, key, wire::encode(cut));
+    EXPECT_THROW(restored(), std::runtime_error);
+}
+
 TEST_F(SeriesOfCuts, IsPrunedOnlyWhenNoTimeThatIsKeptNeedsIt) {
     {
         SeriesWriter nightly(store, single);

@@ -68,7 +68,7 @@ void Subscriptions::extend_leases(Duration by) {
 void Subscriptions::expire(WallTime now, ProcessTable& processes) {
     std::vector<Subscriber> expired;
     for (const auto& [gateway, lease] : leases_) {
-        if (now - lease.renewed <= subscription_lease) continue;
+        if (lease.renewed >= now - subscription_lease) continue;
         for (const auto& [id, process] : lease.by_id) expired.push_back({gateway, id});
     }
     for (const Subscriber& subscriber : expired) remove(subscriber, processes);

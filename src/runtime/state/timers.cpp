@@ -98,6 +98,8 @@ void TimerSet::save_deadlines(Buffer& out) const {
 
 void TimerSet::load_deadlines(wire::Reader& in) {
     read_saved_timers(in, [this](TimerKey key, ByteView message) { add_deadline(key, message); });
+    // If two had one id, `save` would write a wrong count.
+    if (more_ && more_->due_by_id.size() != more_->messages.size() + more_->deadlines.size()) in.fail();
 }
 
 void TimerSet::save(Buffer& out) const {

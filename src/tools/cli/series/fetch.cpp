@@ -48,8 +48,10 @@ public:
         for (const StreamRecipe& shard : stored.shards) streams->starts.push_back(streams->starts.back() + shard.size);
 
         std::vector<RecipeComposer> composers = follow_chain(stored.shards.size());
-        for (std::size_t shard = 0; shard < composers.size(); ++shard)
-            plan_copies(composers[shard].finish(), streams->starts[shard]);
+        for (std::size_t shard = 0; shard < composers.size(); ++shard) {
+            const std::uint64_t end = plan_copies(composers[shard].finish(), streams->starts[shard]);
+            if (end != streams->starts[shard + 1]) fail(series_.cut_key(taken));
+        }
         make_copies(*streams);
         side_by_side(stored.shards.size(), [&](std::size_t shard) {
             RunningHash checksum;
@@ -123,7 +125,8 @@ private:
         fail(series_.cut_key(chain_.back().taken));
     }
 
-    void plan_copies(const Pieces& pieces, std::uint64_t to) {
+    // Returns where the last copy ends.
+    std::uint64_t plan_copies(const Pieces& pieces, std::uint64_t to) {
         for (const Piece& piece : pieces) {
             const Link& link = chain_.at(piece.source - Piece::this_cut);
             for (std::uint64_t at = piece.offset; at < piece.offset + piece.size;) {
@@ -136,6 +139,7 @@ private:
                 to += size;
             }
         }
+        return to;
     }
 
     // Each pack is fetched once, whichever shards need it.
