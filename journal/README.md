@@ -146,6 +146,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [What the benchmark measures, and how](benchmark-design.md)
 - [The baseline, and what changed since](baseline.md)
 - [The figures of 0.2.0 to 0.4.0](figures-before-0.5.0.md)
+- [The figures of 0.5.0, and of 0.6.0 in the making](figures-before-0.6.0.md)
 - [Paying for the fourth member](the-fourth-members-cost.md)
 - [The first long runs with four members](first-long-runs.md)
 - [Five million messages a second](five-million.md)
