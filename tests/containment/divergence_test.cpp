@@ -25,7 +25,7 @@ protected:
 
     // Both backups differ from the primary, so the process parks and each fetches the primary's state in turn.
     void await_repair() {
-        EXPECT_THAT(await_parking(culprit), HasSubstr("not deterministic"));
+        EXPECT_THAT(await_parking(culprit), HasSubstr("not deterministic")) << cluster.status();
         const auto repairs = [&] {
             const json::value alerts = cluster.status().at("alerts");
             return std::ranges::count_if(alerts.as_array(), [](const json::value& alert) {
