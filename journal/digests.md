@@ -47,6 +47,10 @@ The trail did not grow. The total is one-to-one in each digest, so the primary w
 
 **So the log grows by about 5%,** where the first section guessed 2% for a byte. Entries have become smaller since, and digests do not compress.
 
+The runtime's own test then blamed the wrong event twice in about 150,000 rounds. The cluster test takes 7 s of processor time, so it ran only 300 times, and failed once.
+In that run an alert named the culprit and two copies were repaired, but nothing parked. All five boxes had syncs of up to 470 ms just then, on a busy machine.
+A primary judges only differences from its own term, so a hand-over at that moment would explain it. The logs do not show whether there was one.
+
 ## States
 
 Outputs alone miss a bad value that sits in a state. Saving 16 KiB costs as much as several events, so audits are rationed
