@@ -99,27 +99,30 @@ TEST_P(Sites, ACutBetweenTwoTakesOneOfThemOutUntilItHeals) {
 
 INSTANTIATE_TEST_SUITE_P(Boxes, Sites, testing::Values(5, 9, 24), testing::PrintToStringParamName());
 
+void move_cut_to(Story& story, BoxId one, BoxId other) {
+    Network& network = story.cluster.network();
+    network.heal_all();
+    story.cluster.world().trace("z{} and z{} are cut apart", one % site_count, other % site_count);
+    for (const BoxId from : boxes_of_site(story, one)) {
+        for (const BoxId to : boxes_of_site(story, other)) {
+            network.cut(from, to);
+            network.cut(to, from);
+        }
+    }
+}
+
 Duration longest_wait_with_a_moving_cut(BoxId boxes) {
     Story story(in_three_sites(boxes, 1), {.cells = 40, .gap = 20ms});
     Cluster& cluster = story.cluster;
-    const auto cut_between = [&](BoxId one, BoxId other) {
-        cluster.network().heal_all();
-        for (const BoxId from : boxes_of_site(story, one)) {
-            for (const BoxId to : boxes_of_site(story, other)) {
-                cluster.network().cut(from, to);
-                cluster.network().cut(to, from);
-            }
-        }
-    };
     start_site_load(story);
     for (int failure = 0; failure < 4; ++failure) {
         cluster.network().heal_all();
         EXPECT_TRUE(cluster.run_until([&] { return boxes_serving(story) == boxes && cluster.at_rest(); }));
-        cut_between(0, 1);
+        move_cut_to(story, 0, 1);
         cluster.run_for(1500ms);
     }
     const BoxId still_in = cluster.map().boxes[boxes_of_site(story, 0).front()].serves() ? 0 : 1;
-    cut_between(still_in, 2);
+    move_cut_to(story, still_in, 2);
     cluster.run_for(10s);
     cluster.end_faults();
     return story.finish();
@@ -128,6 +131,50 @@ Duration longest_wait_with_a_moving_cut(BoxId boxes) {
 TEST(ACutBetweenSites, ThatMovesLetsTheSiteOnProbationBackIn) {
     EXPECT_LT(longest_wait_with_a_moving_cut(6), 800ms);
     EXPECT_LT(longest_wait_with_a_moving_cut(9), 800ms);
+}
+
+// A shard that is short of members takes back whatever box it can get, and is excused from then on.
+bool has_three_members_in_a_zone(const Map& map, std::set<ShardId>& excused) {
+    const auto zone_of = [&](Member member) -> const std::string& { return map.boxes[member.box].zone; };
+    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+        const Members& members = map.shards[shard].members();
+        const auto crowds = [&](Member member) { return std::ranges::count(members, zone_of(member), zone_of) > 2; };
+        if (excused.contains(shard) || std::ranges::none_of(members, crowds)) continue;
+        if (members.size() == most_members && std::ranges::count(members, true, &Member::has_held) > 3) return true;
+        excused.insert(shard);
+    }
+    return false;
+}
+
+// Such a shard would stop when that site is taken down next.
+void split_amid_moving_cuts(std::uint64_t seed) {
+    SCOPED_TRACE(seed);
+    Options options = in_three_sites(seed % 3 == 0 ? 12 : 9, seed);
+    options.shards = 6;
+    options.cluster_tuning.grace = 2s;
+    Story story(options, {.cells = 40, .gap = 30ms});
+    Cluster& cluster = story.cluster;
+    Random& random = cluster.world().random();
+    std::set<ShardId> excused;
+    const auto watch_for = [&](Duration length) {
+        EXPECT_FALSE(cluster.run_until([&] { return has_three_members_in_a_zone(cluster.map(), excused); }, length));
+    };
+    start_site_load(story);
+    for (int move = 0; move < 4; ++move) {
+        cluster.change(change::SplitShards{cluster.map().shard_count() + 3});
+        watch_for(random.between(0ms, 400ms));
+        const auto site = static_cast<BoxId>(random.below(site_count));
+        move_cut_to(story, site, site + 1);
+        watch_for(random.one_of<Duration>({100ms, 300ms, 500ms, 1s, 3s}));
+    }
+    watch_for(3s);
+    cluster.end_faults();
+    watch_for(5s);
+    EXPECT_LT(story.finish(), 2s);
+}
+
+TEST(ACutBetweenSites, LeavesNoThirdMemberInASiteThoughShardsSplitAndMove) {
+    for (std::uint64_t seed = 2; seed <= 5; ++seed) split_amid_moving_cuts(seed);
 }
 
 TEST(ALostSite, LeavesNoThirdMemberInAnotherAndGetsItsOwnBackWithAnyDisks) {

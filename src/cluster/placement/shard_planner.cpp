@@ -77,16 +77,22 @@ Members ShardPlanner::usual_members(ShardId shard, std::size_t wanted) const {
     return usual;
 }
 
-// No zone takes a third member in place of a box that is away, unless the shard would have fewer than three. The shard
-// would stop if that zone were lost or taken down next, and the copy would have to be undone on the return.
+// No zone takes a third member in place of a box that is away, unless the shard would have fewer than three, or is
+// a child that could not get its half. The shard would stop if that zone were lost or taken down next, and the copy
+// would have to be undone on the return.
 template <class Suits>
 void ShardPlanner::fill(ShardId shard, Members& members, std::size_t wanted, Suits&& suits) const {
     if (members.size() >= wanted) return;
     const Map& map = draft_.map();
+    const auto in_parent = [&](BoxId id) { return map.shards[map.parent_of(shard)].find(id); };
+    const bool needs_half = map.is_being_born(shard) && std::ranges::none_of(members, [&](Member member) {
+                                return in_parent(member.box) != nullptr && in_parent(member.box)->complete;
+                            });
     const Members usual = usual_members(shard, std::max(wanted, map.members_per_shard()));
     take_in_order(shard, members, wanted, [&](BoxId id) {
         const bool crowds = in_zone_of(id, members) >= std::max(faulty_at_once, in_zone_of(id, usual));
-        return suits(id) && (!crowds || members.size() < copies_per_shard || map.is_being_born(shard));
+        const bool may_have_half = needs_half && in_parent(id) != nullptr;
+        return suits(id) && (!crowds || members.size() < copies_per_shard || may_have_half);
     });
 }
 
@@ -185,7 +191,10 @@ void ShardPlanner::mend(ShardId shard) {
 // A former member lacks only what it missed, so it is better than any joiner.
 void ShardPlanner::take_back(ShardId shard, BoxId id, Members& members) const {
     const Members target = target_of(shard);
-    if (holders_among(members) >= copies_per_shard && !has(target, id)) return;
+    // Only a move makes room for it in its zone.
+    const bool crowds =
+        members.size() < member_limit() && in_zone_of(id, members) >= std::max(faulty_at_once, in_zone_of(id, target));
+    if (holders_among(members) >= copies_per_shard && (!has(target, id) || crowds)) return;
     auto leaving = std::ranges::find(members, false, &Member::has_held);
     if (leaving == members.end() &&
         std::cmp_greater(std::ranges::count(members, true, &Member::complete), copies_per_shard)) {
@@ -299,6 +308,15 @@ bool ShardPlanner::awaits_a_return(const ShardPlan& plan) const {
            });
 }
 
+// None of three members can make way for a joiner, so one from a zone that has room comes first.
+Members::const_iterator ShardPlanner::next_to_join(const Members& target, const Members& members) const {
+    const auto is_missing = [&](Member wanted) { return !has(members, wanted.box); };
+    const auto with_room = std::ranges::find_if(
+        target, [&](Member wanted) { return is_missing(wanted) && in_zone_of(wanted.box, members) < faulty_at_once; });
+    const bool comes_first = members.size() <= copies_per_shard && with_room != target.end();
+    return comes_first ? with_room : std::ranges::find_if(target, is_missing);
+}
+
 void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
     ShardPlan plan = draft_.map().shards[shard];
     const Members target = target_of(shard);
@@ -312,7 +330,7 @@ void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
 
     Members members = plan.members();
     const BoxId source = *plan.primary();
-    const auto missing = std::ranges::find_if(target, [&](Member wanted) { return !has(members, wanted.box); });
+    const auto missing = next_to_join(target, members);
     const std::string zone = missing == target.end() ? "" : box(missing->box).zone;
     const auto is_in_zone = [&](Member member) { return !zone.empty() && box(member.box).zone == zone; };
     // A zone with one member more would stop the shard if it were lost during the copy.
@@ -329,7 +347,8 @@ void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
                (!awaits_a_return(plan) || box(leaving->box).state == BoxState::draining)) {
         ++copying[source];
         ++copying[missing->box];
-        if (members.size() >= member_limit()) members.erase(leaving);
+        const bool makes_way = is_zone_full && is_in_zone(*leaving) && !has(target, leaving->box);
+        if (members.size() >= (makes_way ? copies_per_shard + 1 : member_limit())) members.erase(leaving);
         members.push_back(*missing);
     }
     const bool has_changed = members != plan.members();

@@ -52,6 +52,7 @@ private:
     void add_joiners(ShardId shard, Members& members, std::size_t wanted) const;
     void rank_members(ShardId shard, ShardPlan& plan) const;
     void mend(ShardId shard);
+    [[nodiscard]] Members::const_iterator next_to_join(const Members& target, const Members& members) const;
     void move(ShardId shard, std::vector<std::size_t>& copying);
     void store(ShardId shard, ShardPlan plan);
 
