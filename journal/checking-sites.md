@@ -27,7 +27,7 @@ In 19 recorded runs, with 200,000 inputs of the main load, no acknowledged input
 | While two sites are cut apart, the boxes that were taken down said that they were in touch and that every shard had stopped. That meets the rule of `TandemShardsStopped` | They hear of the others through the third site | Fixed by 195abda |
 | After the moved cut on nine boxes, a shard stayed stopped until the run ended, up to 40 s later, in four runs of six | By reading: `ShardPlanner::reinforce` may give a stuck shard a third member in the site that is then taken down | Fixed since by 52b7e0c. Inputs waited 1.3 to 2.6 s in four runs |
 | Once, `tandem erase` returned and named no box as away, while a past journal file still had the input. That box ran, but had been down as `unreachable` for 1.5 s. A split came 5 s before. The bytes were gone by the end of the run | Not found. Two more runs with narrow links and splits did not show it | Open |
-| While two sites are cut apart, etcd may invite and remove one seat every 3 s. The third site's status is then not healthy, while that of etcd's leader is | Not looked into | Open. No wait was traced to it |
+| While two sites are cut apart, etcd may invite and remove one seat every 3 s. The third site's status is then not healthy, while that of etcd's leader is | The new seat asked one that was cut off for the members | [Fixed since](sites.md#etcds-seats-during-a-cut) |
 
 Other waits over 5 s came with blackouts, with handlers that park or flood on purpose, with other moving cuts, or with stalls of the clients themselves. One of 6.7 s had neither. Most shards were marked as overloaded then, and the machine's load was 153.
 

@@ -141,9 +141,16 @@ Two of the next 37,301 seeds failed, from 900,000 at fee01ab. So did two of 30,0
 | 902842 | A timer waited 7.2 s in the backlog of two outages in a row, 13 s in all, on windows of 750 bytes | **None.** The test excuses each outage for as long again, and those times overlap. It was left as strict |
 | 1229001 | A copy differed from its primary, in a seed whose copies time their handlers differently. It was [the false alert of a new primary](slow-handlers.md) | That primary is loaded again, which alone cures this seed |
 
-**Still open:** 1303778 was the only failure of 11,998 seeds from 1,300,000 at 9862574. After splits and two deaths an acknowledgement waited 18 s.
-Its trace shows one member becoming complete and incomplete again and again. The seed shrinks the room for snapshots, which is the suspect.
-2009068 was the only failure of 9,328 from 2,000,000 at a129a7a. With no spares, a box restarted on an old disk during a split, and its copy of the parent stayed incomplete for 11 s. That is not diagnosed either.
+One of 11,998 seeds failed from 1,300,000 at 9862574, one of 9,328 from 2,000,000 at a129a7a, and two of 18,922 from 3,000,000 at 8e7a26b.
+
+| Seed | Finding | Cure |
+|---|---|---|
+| 1303778 | An acknowledgement waited 18 s. A far box needed copy after copy, and the room for snapshots always went to the shards that the lane looked at first | Copies that clients wait for take turns (`log/snapshot_line.hpp`) |
+| 2009068 | One waited 11 s. A child's copy was to wait 0.5 s for its half and then fetch a snapshot. But the log kept outrunning its idle node, and each reload began the wait anew | The wait goes on through a reload |
+| 3014449 | **A split never ended,** for the same reason. The child also held the turn to read, which its parent needed to make the half | The same, which alone cures this seed. Such a child now holds no turn either |
+| 3007449 | A false alert that a copy differed. The digests were logged before the last piece of a long transcript, so a backup that had run ahead of it was judged by them | Notes wait behind such a transcript |
+
+One of the next 37,644 failed, from 3,100,000: [a sound box was blamed for a lossy link](standing-aside.md#what-is-left).
 
 ## Checks that had been loosened
 

@@ -58,6 +58,35 @@ Two coordinators may choose different zones. Only one swap wins, and a zone that
 **Wrong guess: that all watched links could be counted.** Once some of a dead zone's boxes were down, the rings closed, and a new neighbour that has never been heard is never accused.
 Up to five of eight dead boxes were still up after 0.7 s. Only the links that do not depend on who serves count now.
 
+## A cut that moves
+
+With one site on probation, a cut between the other two got no verdict on a zone, since too few boxes would have been left. The rules for single links then took the boxes down one by one.
+The site on probation now counts as left if it reaches every serving box, and one map makes the exchange.
+
+| Longest wait | Before | Now |
+|---|---|---|
+| The simulator, with six and nine boxes | 2.5 and 2.4 s | Under 0.8 s |
+| Real boxes on a busy machine | 1.3 to 2.6 s, and once 5.6 | 0.3 to 0.5 s in four runs |
+
+A run with splits, deploys and backups then waited 3.2 s, until the cut moved again. In the simulator, five of 150 such runs **stopped a shard for as long as the cut lasted.**
+While a site is down a shard has four members, and three paths gave it a fifth in a site that had two already. That site was then taken down.
+
+| Path | Now | Runs that stopped, with this and the earlier cures |
+|---|---|---|
+| A split's child was exempt from the rule against a third member | Only for a box that may have its half, while no member does | 13 of 600 |
+| A move dropped the leaving member first only if the shard had five | Also if it has four, and the joiner's zone is full | None of 600, with waits of up to 1.2 s |
+| A former member was taken back into a full zone | It waits for a move | This was found by watching the maps, and had stopped none |
+
+**What is left.** A shard with fewer than three holders still takes back a former member of any zone, since that ends the wait for acknowledgements soonest. Until it has moved, that site cannot be lost.
+
+## etcd's seats during a cut
+
+A new seat takes the list of members from the first seat that answers it, and ends if it is not on that list. In the third site that could be a seat which was cut off from the leader. The steward then tried again every 3 s.
+While a seat starts, its host now keeps it from the seats that the steward does not hear, or whose boxes are down as `unreachable`. Nine boxes were healthy again 1.4 s after a cut had moved.
+
+The status also counted a seat as missing on a box that it could reach and the leader could not, or the other way round. A zone that is down for a cut now needs no seat, and those that the leader hears count.
+Handing etcd's lead to the third site would keep all five seats at work, but the steward does not know who reaches whom (reasoned).
+
 ## What is copied while a site is away
 
 The planner used to restore all five members, three of them in one zone. That stores half as much again on each survivor, and must be undone on the return.

@@ -77,8 +77,45 @@ At a129a7a and 7f9c44e, seed 302 waited 4.1 to 4.3 s in five runs of six, and 2.
 **The storms.** Four of six [earlier storms](checking-spares-and-splits.md) had waited 6.5 to 8.7 s. That did not come again at load averages of 70 to 120. Four storms with splits waited 1.1 to 1.5 s, and two on the program from before this change 1.5 and 2.3 s.
 In these the clients' own loop stalled for 0.7 s at most, where it had then stalled for most of each long wait. That points to the clients' starved process, and still does not prove it.
 
+## The box says so
+
+Seed 302 was played again with a log of each link's state. One run waited 4.0 s and one **7.9 s**, which breaks the bound. The first 1.2 s of that came before the faults, in a stall of all shards that is not explained.
+
+| Time | What happened |
+|---|---|
+| 0 | b1 died. Three boxes had lately come and gone, so its verdict was put off by 0.8 s |
+| 0.55 s | b2 stood aside, 0.15 s after it began to lose large packets, and so reported nothing |
+| 1.0 s | **The sound b4 was taken down, for having waited on b1.** It had been cut off just before. Its old stalls still added up, and made it the box with the most bad links |
+| 3.5 s | With three boxes left, b2 could neither stand aside nor be taken down. It gave way once b4 had been out for over 2 s |
+
+The HTTP clients then spent one or two seconds on each box that did not answer.
+
+**Wrong guess: that the kernel never timed out,** because small packets kept passing. It does, within about 50 ms. But a link that is dialled anew works until its next large packet, so the stalls came in pieces of 0.25 s, and took 1.7 s to add up to a verdict.
+
+| Change | Why |
+|---|---|
+| A stall with a box that is silent or stands aside never counts against the box that waited | It ends the wrong verdict |
+| A box that stands aside names itself in its report. It goes after 0.25 s of further losses, if a shard relies on it | With spares left nobody waits, and a verdict would only cost a probation |
+| Such a box does not count as a sound holder | The dead box's verdict is then not put off |
+| Links are tried with padding as soon as one is 60 ms late | The sick box's kernel knows nothing of packets that are lost on their way in. That had cost 0.15 s in one trace |
+
+These were measured only together, in single runs at load averages of 40 to 300. A wait of 1.1 s is the HTTP client's own patience with the dead box.
+
+| Longest wait | Before | Now |
+|---|---|---|
+| Seed 302: that pair of faults | 4.0 and 7.9 s | 1.1 and 1.1 s |
+| Seed 302: all twenty pairs | 7.9 s | 1.4 s |
+| Seed 314, with no spare | 3.6 s | 2.1 s |
+| Its five pairs with a loss of large packets | 3.6, 2.9, 2.2, 2.1 and 3.0 s | 2.0, 2.1, 1.1, 0.8 and 0.9 s |
+| The same pair in the simulator, with no spare, one and two | 1.3, 3.3 and 2.9 s | Under 1 s |
+
+**What failed.** At first a box's own word counted for the whole second in which it stands aside. A box that had recovered then went as soon as another died, which cost 2.7 s. Its links must now still be failing.
+
+Seed 314 stays out of the gate, where it would hold four cores for five minutes.
+
 ## What is left
 
+- A lossy box with too few bad links to stand aside can still get the sound end of one blamed. The simulator's seed 3104641 showed that once in 37,644 at 3a3afee. It cost a copy, and no long wait.
 - A single cut link waits for its verdict. Sending around it, as [relays](relays.md) do in a large cluster, would cure that.
 - A stuck lane on a live box waits half a second, [by choice](busy-or-dead.md#unseating-a-primary).
 - A box that runs a tenth of the time loses no packets. It is usually unseated at once, but sometimes stays until its verdict. The likely cause is the doubled patience of shards that have lately changed their primary.
