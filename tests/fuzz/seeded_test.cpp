@@ -1,6 +1,8 @@
 // The fuzz targets on a fixed set of mutations, so that every build runs them and they cannot rot.
 #include <gtest/gtest.h>
 
+#include "protocol/cut_items.hpp"
+#include "runtime/rig.hpp"
 #include "schema/samples.hpp"
 #include "targets.hpp"
 
@@ -29,6 +31,18 @@ TEST_P(Parser, TakesItsSeedsAndSurvivesTheirMutations) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, Parser, testing::ValuesIn(all_targets()), testing::PrintToStringParamName());
+
+// The target stops the program if the state that it has restored cannot be loaded again.
+TEST(FuzzedBackup, WithRecordsOfNumberZeroLeavesAStateThatLoads) {
+    Buffer records;
+    for (int count = 0; count < 2; ++count)
+        wire::put(records, wire::Fixed64{}, rig::name_on(0), 0U, 0U, 0U, ByteView());
+    Buffer items;
+    put_item(items, item::Consumer{{"c", "w/"}});
+    put_item(items, item::Backlog{"c", records.view()});
+    const std::vector<Target> targets = node_targets();
+    EXPECT_TRUE(std::ranges::find(targets, "new_backup_items", &Target::name)->run(items.view()));
+}
 
 }  // namespace
 }  // namespace tandem::fuzz

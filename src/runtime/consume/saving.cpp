@@ -147,10 +147,13 @@ bool restore_acknowledgement(ShardState& shard, const item::Acknowledged& saved)
 
 bool restore_backlog(Turn& turn, const item::Backlog& part) {
     Consumer* const consumer = find_consumer(turn.shard, part.consumer);
-    return consumer != nullptr && for_each_kept(part.records, [&](const KeptRecord& record, ByteView /*bytes*/) {
-               if (turn.shard_of(record.process) != turn.shard.id) return;
-               consumer->backlog.append(block_site(turn), record);
-           });
+    bool are_numbered = true;  // A record of number zero could not be read back.
+    const auto restore = [&](const KeptRecord& record, ByteView /*bytes*/) {
+        are_numbered &= record.number != 0;
+        if (are_numbered && turn.shard_of(record.process) == turn.shard.id)
+            consumer->backlog.append(block_site(turn), record);
+    };
+    return consumer != nullptr && for_each_kept(part.records, restore) && are_numbered;
 }
 
 void sort_backlogs(Turn& turn) {
