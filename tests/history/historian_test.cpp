@@ -232,5 +232,16 @@ TEST(HistoryFile, KeepsTheLastSecondAndSurvivesDamage) {
     EXPECT_EQ(file.load(), ClusterHistory{.served = history.served});
 }
 
+TEST(HistoryFile, DoesNotWarnOfTheEmptyFileThatAPowerCutLeaves) {
+    const support::TempFolder folder;
+    HistoryFile file(folder.path());
+    const ClusterHistory history{.served = {{WallTime(1s), WallTime(2s)}}};
+    file.save(history);
+    os::replace_file(folder / "history.last", "");
+    testing::internal::CaptureStdout();
+    EXPECT_EQ(file.load(), history);
+    EXPECT_EQ(testing::internal::GetCapturedStdout(), "");
+}
+
 }  // namespace
 }  // namespace tandem

@@ -28,6 +28,7 @@ Record read_sealed(const std::filesystem::path& file) {
     try {
         if (!std::filesystem::exists(file)) return {};
         const std::string bytes = os::read_file(file);
+        if (bytes.empty()) return {};  // The latest seconds are not synced, so a power cut may leave only the name.
         const auto found = wire::Reader(bytes).get<Sealed>();
         if (found.checksum == wire::Fixed64{hash64(found.history, format)}) {
             return wire::decode<Record>(found.history).value_or(Record{});
