@@ -104,6 +104,7 @@ private:
 
     ClusterTuning tuning_;
     const Roster& roster_;
+    Protocol protocol_ = first_rolling_protocol;
     std::vector<Witness> witnesses_;
     ZoneCuts zone_cuts_;
     ZoneVerdict zone_verdict_;
