@@ -146,3 +146,24 @@ It ran the gate's seeds, some of the new stories and the tests named below with 
 | `faults.growing`, and the other seeds of `two_sick` | Each has one recorded run: 3.3 s, 2.2 s and 1.6 s |
 | `Node.SixEndlessLoops...` | It needs 3.2 s of processor time within 5 s. At load averages of about 90 it passed 37 times, in up to 4.4 s, and failed once beside eleven more busy threads. That message was not kept, so the load is only the likely cause. As a `KnownBug` it never ran under sanitizers, and it still does not |
 | `Hiding.ABoxThatRestarts...UnderATenthOfItsState` | Its bound is unchanged. It passes on the gate's three seeds and fails on 2 of 12 others, by up to 3%. So any change to the simulator's draws can break it |
+
+# Checking the last changes before 0.6.0
+
+An independent review read every change to the tests, the gate and the benchmark's checks since `48fb76f`, and the product's changes since `cf16eea`. The scenarios of `tests/faults` and the tests of real clusters were read, and not run.
+
+**In short.** No assertion, limit, workload or seed was loosened. The reading found one fault of the product, which is cured.
+
+| Change | Verdict |
+|---|---|
+| `Node.SixEndlessLoops...` runs with the clusters, and not under sanitizers | Its loops and its 5 s are the same. Its conditions are kinder, since no compiler runs beside it, but the promise needs processor time to spare |
+| `faults.growing` can no longer count as skipped; `three_sites` demands health during its cut; a moving cut may cost 0.8 s, where it had 3 s | Stricter |
+| Five more fixed seeds; a fuzzed backup copy has no memory for its processes; the saved folders' protocol is checked | Stricter |
+| The benchmark does not take a failover during the fill for the announced fault | That failover counts as needless, and the real fault's waits now count as the fault's |
+| In a blackout from outside, each box's first failover belongs to the fault | A second one is needless. The first has no limit in time, as for a zone, so a needless one long afterwards is missed if that box had none before |
+| `long-tests.tsv` | It decides only the order |
+| The three new tests of `tests/storage` that use threads and real time | Each passed over 50 times, at load averages of 70 to 260 |
+| Four known issues became limits | Three lie [beyond the promises](../docs/promises.md#where-it-ends), and the large event stays within the 5 s. The README gave that event two seconds, and now gives the measured 2.5. An upgraded cluster can break promise 7 until `tandem spares 2`, which is a step of the upgrade |
+
+**The fault.** A lane that stands aside now names its own box among its stalls. A box of 0.5.1 does that too, whenever one of its lanes waits for another.
+So during a roll, a new coordinator would have taken an old box down for a lane that was busy for 250 ms, and just when a shard could not do without it. Such stalls now count only from protocol 9 on.
+The simulator cannot show this, since its old boxes run the new code. No frame had changed, but only what one means.
