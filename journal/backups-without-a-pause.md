@@ -60,6 +60,18 @@ Each death left a cut in one of the eight places for a minute.
 | End the cut with the command's connection | Reasoned. A proxy or a gateway that closes connections would end sound backups |
 | **A follower names itself by its host and its place, and may hold two cuts** | Built. The name is half of the cut's id, so no frame or format changed. Two, so that two commands on one machine do not end each other's |
 
+## An attempt to break it
+
+On four boxes, about 1,800 processes with states of up to 2 MiB passed money round. Their states grew, shrank and shifted, and they set timers, emitted, exited and were parked. Two scans and a backup read slowly all the time.
+Six runs of about a minute mixed in splits, deploys, deaths, erasures, a box that froze for 0.5 s, and a budget of one byte. Each cut was checked for its sum of money, each state's checksum and the acknowledged inputs.
+
+| What | Result |
+|---|---|
+| 63 backups | None failed. The 42 that were restored were right |
+| 129 whole scans | All sums and checksums were right. One scan, in a run with parking, lacked one acknowledged input, which had probably gone to a parked process's mail. A run with more parking lacked only inputs that had got no reply |
+| 4 scans that broke off | Three were beside an erasure, and one came after a split and a box's return. The manual allows both |
+| A build that reported each wrong checksum of a patch | It reported none, in two of those runs and in 33 more backups amid random faults |
+
 ## What is left
 
 - Deleting a producer still reads every cold process that knows it in one entry. It is a fenced command that must take effect once, and a walk over many entries could forget numbers that the producer had used anew.

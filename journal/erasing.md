@@ -76,6 +76,9 @@ restarts the members while one is away, so that the primary has the log from its
 
 The scrubber now opens a snapshot for each piece, and so also stops at once when the file is replaced.
 
+On real clusters of five to eight boxes, 154 erasures ran beside joins, drains, splits, blackouts, and boxes that returned with old or empty disks. No input was lost. When a command returned, no box had the bytes in a file unless the command had named it as away.
+Most took under 13 s. Three took 27 to 30 s while the machine's syncs took over a second, and at least three took over 20 s in a run whose syncs were not timed.
+
 ## A box that is down and answers
 
 Beside a box that was frozen for 0.5 s in each 0.9 s, [an erasure took 5 to 18 s](following-backups.md), and once over 30 s. The first guess was the spares' checkpoints, whose retries add up to 15.5 s. That was wrong.

@@ -29,6 +29,14 @@ Five boxes shared an ext4 file system of 2 GiB, of which a plain file took 500 M
 | When the disk was full | The hosts stopped, with nothing free | 182 MiB stayed free, every input got 429, and all five boxes had an alert |
 | When there was room again | No input was taken in 10 s | Inputs were taken after 0.56 s, and every total was right |
 
+## An attempt to break it
+
+Five boxes each had an ext4 file system of 2 GB. Under load, a plain file left 8%, 3% or nothing free on one, two, three or all of them. Two full disks did not stop the inputs, and with more, inputs resumed within 0.8 s of there being room.
+An erasure and a blackout worked while all were full, and all 11,100 inputs counted once. On file systems of 200 MiB the reserve could not always hold a journal's next file, and after a blackout etcd lacked its 200 MB.
+
+**Killing processes makes no room.** Three boxes were filled by a growing state, and all 1,240 processes were killed. Inputs were still refused 15 s later, since a journal within its target asks for no snapshot.
+In a like run, erasing 24 of the names, for six shards, gave back about 115 MiB on each box. Trimming below the target was not built: a full member that its shards do without would save snapshots without end.
+
 ## What bounds the full benchmark's disk
 
 [One run](falling-behind.md#measured) filled 79 GB in 165 s, where 0.5.0 took 40 to 69. It came before the journal followed the free space. To see what grows, five boxes ran the grid for 130 s, with 33 MB of state,
