@@ -49,7 +49,7 @@ Testbed::Testbed(const Options& options)
     : fault_(options.fault),
       folder_(options),
       network_(has_private_network(options) ? std::make_unique<Network>(options.boxes) : nullptr),
-      ports_(std::size_t{etcd_peer_port + 1} * options.boxes),
+      ports_(std::size_t{ports_per_box} * options.boxes),
       cluster_(plan(options)) {
     if (fault_ == Fault::disk) disk_.emplace(cluster_.data(box_with_loop_disk));
     if (options.zone_round_trip != Duration{}) network_->part_zones(options.zones, options.zone_round_trip);

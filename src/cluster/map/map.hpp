@@ -137,11 +137,11 @@ struct MapOfProtocol9 {
 };
 
 // What protocol 8 added. A coordinator of 0.5.0 would drop it, so it keeps its defaults until the upgrade.
-struct LaterMap {
+struct MapOfProtocol8 {
     std::vector<SetBack> set_back;
     std::vector<BoxId> interrupted_drains;  // These were taken down while draining, and go on with that if they return.
     wire::Tail<MapOfProtocol9> since_9;
-    friend bool operator==(const LaterMap&, const LaterMap&) = default;
+    friend bool operator==(const MapOfProtocol8&, const MapOfProtocol8&) = default;
 };
 
 struct Map {
@@ -170,7 +170,7 @@ struct Map {
     std::uint32_t nodes_planned_for = 0;  // How many there were when that was last considered.
     Protocol protocol = newest_protocol;
     std::vector<Erasure> erasures;  // The latest of each shard that has had one.
-    wire::Tail<LaterMap> later;
+    wire::Tail<MapOfProtocol8> later;
 
     // Of those that own a range.
     [[nodiscard]] std::uint32_t shard_count() const { return static_cast<std::uint32_t>(shards.size()) - standbys; }

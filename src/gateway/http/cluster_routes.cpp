@@ -45,7 +45,7 @@ void add_box(Exchange& exchange) {
     std::uint64_t port = 0;
     read_json_fields(exchange.body,
                      {{"name", &box.name}, {"address", &box.address}, {"port", &port}, {"zone", &box.zone, false}});
-    constexpr std::uint64_t highest_port = std::numeric_limits<std::uint16_t>::max() - etcd_peer_port;
+    constexpr std::uint64_t highest_port = std::numeric_limits<std::uint16_t>::max() - (ports_per_box - 1);
     if (port == 0 || port > highest_port) throw Refusal(fmt::format("port: expected 1 to {}", highest_port));
     box.port = static_cast<std::uint16_t>(port);
     // Every box's configuration will list it, and one that is refused there would keep them all from starting.

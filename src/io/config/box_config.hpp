@@ -12,8 +12,8 @@
 namespace tandem {
 
 // Added to a box's port.
-enum PortOffset : std::uint16_t { client_port = 0, link_port = 1, etcd_client_port = 2, etcd_peer_port = 3 };
-constexpr std::uint16_t ports_per_box = 4;
+enum PortOffset : std::uint16_t { client_port = 0, link_port = 1 };
+constexpr std::uint16_t ports_per_box = 4;  // The last two are only reserved.
 
 constexpr std::uint16_t most_nodes = 1024;
 constexpr LaneId most_lanes = 64;

@@ -67,7 +67,7 @@ struct StateOfProtocol9 {
 };
 
 // What protocol 8 added to a snapshot. It must keep its defaults until the shard runs that protocol.
-struct LaterState {
+struct StateOfProtocol8 {
     bool in_outage = false;  // Its primary can commit nothing, so no client can use what it keeps.
 
     RecentCommands commands;
@@ -75,7 +75,7 @@ struct LaterState {
     std::vector<ConsumerLife> consumers;  // By name. Filled only while a snapshot is saved or loaded.
     std::optional<LatestCheck> latest_check;
     wire::Tail<StateOfProtocol9> since_9;
-    friend bool operator==(const LaterState&, const LaterState&) = default;
+    friend bool operator==(const StateOfProtocol8&, const StateOfProtocol8&) = default;
 };
 
 // What most events touch comes first, so that it shares cache lines. The small tables lie within it, so that they share
@@ -125,7 +125,7 @@ struct ShardState {
     LatestDeploy latest_deploy;
     AllowedLosses losses;
     bool was_restored = false;
-    wire::Tail<LaterState> later;
+    wire::Tail<StateOfProtocol8> later;
     std::unique_ptr<Tables> tables;
     std::unique_ptr<Cuts> cuts;  // After the tables that it watches.
 

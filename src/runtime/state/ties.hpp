@@ -104,8 +104,9 @@ struct Ties {
         slice_used = 0;
         slice_ends = now + limits::slice_period;
     }
-    // A Tick shows that the node has caught up, so it may begin a slice in every period. Without one a process gets a
-    // slice for every two, or a node that has fallen behind could stay so. Those are made up for if Ticks are rare.
+    // A Tick shows that the node has caught up, so it may begin a slice in every period. Other events begin one only in
+    // every second period, which leaves a late node time to catch up. Slices that a process has missed meanwhile are
+    // made up for, as far back as `slice_arrears`.
     bool try_next_slice(WallTime now, bool in_tick) {
         if (now >= slice_ends + limits::slice_period) {
             slice_used = 0;
