@@ -14,7 +14,6 @@ using namespace std::chrono_literals;
 constexpr unsigned most_claim_doublings = 9;
 constexpr Duration longest_claim_wait = 240ms;
 constexpr Duration hand_home_gap = 20ms;
-constexpr Duration longest_wait_for_room = 3s;
 
 }  // namespace
 
@@ -172,9 +171,8 @@ void Membership::on_map() {
 }
 
 // A replay is put off for a moment, so that it takes no cores from the take-overs, and a box that only paused costs
-// none. It is put off for longer while clients wait for this copy's node, as they do in a storm.
+// none.
 void Membership::wake_if_named() {
-    const bool has_room = lane_.headroom.has_room_on(replica.node(), lane_.now);
     if (!is_to_execute(lane_.self.box) || TANDEM_PLANTED("spare-ignores-the-map")) {
         wake_at_ = is_member() ? lane_.now + lane_.tuning.wake_after : Instant{};
         executed_while_resting_.clear();
@@ -185,7 +183,7 @@ void Membership::wake_if_named() {
     } else if (replica.state() == Replica::State::live) {
         executed_while_resting_.clear();
         replica.wake();
-    } else if (!replica.has_state() || lane_.now >= wake_at_ + (has_room ? Duration{} : longest_wait_for_room)) {
+    } else if (!replica.has_state() || lane_.now >= wake_at_) {
         replica.wake();
     }
 }
