@@ -91,3 +91,6 @@ It is bound by the nodes' cores, and ordinary readings on the same connections w
 | Snapshots and moves prefetch resting records | `memmove` fell from 8.4% to 4.9% | Yes |
 | glibc's thread cache holds 4,096 blocks | The allocator fell from 9.7% to 5.6% | No. Cached blocks would keep freed pages from going back to the system |
 | A table of hints in place of the search for a process's habit | 1.7% and 1.8% | No. The search was not the cost |
+
+A site's loss wakes spares half a second later, in the middle of the storm. e2743eb put each replay off, by up to 3 s, while clients waited for its node. Three pairs of runs had 6 million meters on nine boxes, on a machine that other work kept full.
+The longest waits were 1.7, 2.0 and 0.5 s without it, and 20.8, 0.5 and 0.6 s with it. The worst run had a sync of 2 s. That shows nothing either way, so it was taken back. It deserves a trial on separate machines.
