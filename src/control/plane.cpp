@@ -295,6 +295,7 @@ void Control::Plane::post(std::function<void()> work) {
 void Control::Plane::turn() {
     if (!on_map_) return;
     links_.poll(*this);
+    const WallTime wall = own_clock();  // First, so that a stall in between makes the clock late and not early.
     const Instant now = steady_now();
     take_lane_reports(now);
     if (now >= usage_due_) {
@@ -302,7 +303,7 @@ void Control::Plane::turn() {
         agent_.on_usage(errands_.usage());
     }
     depart(now);
-    const Instant due = std::min(agent_.tick(now, own_clock()), store_.tick(now));
+    const Instant due = std::min(agent_.tick(now, wall), store_.tick(now));
     clock_offset_ = agent_.clock_offset();
     const bool may_serve = agent_.may_serve(now) && !began_again_ && !expulsions_.is_expelled();
     if (may_serve) clock_steps_.note(clock_offset_, now);  // Before that, it may be this box's clock alone.

@@ -79,7 +79,10 @@ private:
     Shelf& shelf() override { return shelf_; }
     Spill& spill() override { return spill_; }
     std::uint64_t random_seed() override { return std::uniform_int_distribution<std::uint64_t>()(entropy_); }
-    void on_packet(Endpoint from, ByteView packet) override { lane_.on_packet(from, packet, polling_); }
+    void on_packet(Endpoint from, ByteView packet) override {
+        lane_.note_packet_time(steady_now());
+        lane_.on_packet(from, packet, polling_);
+    }
     void on_link_fault(Endpoint peer, net::LinkFault fault) override;
 
     LaneId id_;

@@ -135,7 +135,8 @@ struct LaneContext {
     Routes routes;
     Instant now;
     WallTime wall;
-    Instant awake_since;  // When this lane last stalled. It cannot tell who else did meanwhile.
+    Instant last_packet_at;  // Later than `now` if one has come in this turn.
+    Instant awake_since;     // When this lane last stalled. It cannot tell who else did meanwhile.
 
     Buffer to_self;
     Buffer scratch;

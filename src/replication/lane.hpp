@@ -51,6 +51,8 @@ public:
     // Only maps that carry this host's incarnation, in order. Some may be skipped.
     void on_map(MapPtr map);
     void on_packet(Endpoint from, ByteView packet, Traffic traffic);
+    // Before each packet, from a shell whose turns take time.
+    void note_packet_time(Instant now) { lane_.last_packet_at = now; }
     void on_gateway_frames(ByteView frames);
     // Returns the start of a frame that has not arrived whole.
     ByteView on_node_frames(ByteView frames);

@@ -79,7 +79,7 @@ public:
 
     // What an entry logged now would show.
     [[nodiscard]] WallTime time() const { return clock_.read(lane_.wall, lane_.now); }
-    void advance_clock_to(WallTime time) { clock_.advance_to(time, lane_.now); }
+    void advance_clock_to(WallTime time) { clock_.advance_to(time, lane_.now, lane_.last_packet_at); }
 
     // The log.
     // Leaves a gap: it logs on from a committed entry that it lacks. What it logged before stays on the disk.

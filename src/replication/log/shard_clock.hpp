@@ -10,16 +10,21 @@ namespace tandem {
 
 class ShardClock {
 public:
-    void advance_to(WallTime time, Instant now) {
-        time_ = read(time, now);
-        since_ = now;
+    // `now` is when the lane's turn began. If the lane has stalled since, another box's `time` may be of a later
+    // moment, up to `heard_at`. Running on from `now` would count that stall twice, and fire timers early.
+    void advance_to(WallTime time, Instant now, Instant heard_at) {
+        const WallTime own = own_time(now);
+        time_ = std::max(time, own);
+        since_ = std::max({since_, now, time > own ? heard_at : now});
     }
 
     [[nodiscard]] WallTime read(WallTime cluster_time, Instant now) const {
-        return std::max(cluster_time, time_ + (now - since_) * 9 / 10);
+        return std::max(cluster_time, own_time(now));
     }
 
 private:
+    [[nodiscard]] WallTime own_time(Instant now) const { return time_ + std::max(now - since_, Duration{}) * 9 / 10; }
+
     WallTime time_;
     Instant since_;
 };
