@@ -59,10 +59,16 @@ inline std::string begin_upgraded() {
     return frames_of<event::Any>(event::Begin{}, event::UseProtocol{newest_protocol});
 }
 
-// A primary, and a backup with no memory for processes, end in the same state, which loads. False if both give up.
-inline bool copies_agree(const std::string& orders, const ModuleSource& modules, ShardId shard = 0) {
+inline ColdOptions all_cold() {
+    return {.memory_bytes = 0, .run_bytes = 64};
+}
+
+// A primary and a backup end in the same state, which loads. False if both give up. The backup must not be cold if the
+// orders bring saved states, since it would keep a needlessly long spelling of a number that the primary shortens.
+inline bool copies_agree(const std::string& orders, const ModuleSource& modules, ShardId shard = 0,
+                         const ColdOptions& backup = all_cold()) {
     const auto state = snapshot_after("", frames_of<to_node::Any>(to_node::Lead{shard}) + orders, modules, shard);
-    TANDEM_CHECK(state == snapshot_after("", orders, modules, shard, {.memory_bytes = 0, .run_bytes = 64}));
+    TANDEM_CHECK(state == snapshot_after("", orders, modules, shard, backup));
     TANDEM_CHECK(!state || snapshot_after(*state, "", modules, shard));
     return state.has_value();
 }

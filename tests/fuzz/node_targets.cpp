@@ -222,7 +222,7 @@ bool split_seed(ByteView input) {
         runtime::letter::Seed{.checksum = wire::Fixed64{hash64(seed)}, .total = seed.size(), .bytes = seed});
     const std::string orders = order_to_execute(1, frames_of<event::Any>(event::Begin{}), child) +
                                order_to_execute(2, frames_of<event::Any>(event::Message{0, 1, parcel}), child);
-    return copies_agree(orders, rig::test_module, child);
+    return copies_agree(orders, rig::test_module, child, ColdOptions{});
 }
 
 Seeds split_seeds() {
@@ -269,7 +269,10 @@ bool backup_items(ByteView input) {
     add(request::Restore{RestoreStep::finish});
     add(request::Restore{RestoreStep::release});
     add(request::List{.limit = 5});
-    return copies_agree(order_to_execute(1, logged), rig::test_module) && is_whole && stream.empty();
+    const std::string orders = order_to_execute(1, logged);
+    const auto cold = snapshot_after("", orders, rig::test_module, 0, all_cold());
+    TANDEM_CHECK(!cold || snapshot_after(*cold, "", rig::test_module));
+    return copies_agree(orders, rig::test_module, 0, ColdOptions{}) && is_whole && stream.empty();
 }
 
 Seeds backup_seeds() {
