@@ -306,6 +306,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [`init` and `up` overwrote a cluster's keys](bugs/init-overwrites-keys.md)
 - [`now()` stayed hours ahead, and nothing said so](bugs/clock-ahead-unreported.md)
 - [`now()` went back over a restore](bugs/clock-goes-back-over-a-restore.md)
+- [`now()` ran ahead after a backup had stalled](bugs/clock-ahead-after-a-stall.md)
 - [`recover` did not warn of a majority if a drained box was listed](bugs/recover-hides-a-majority.md)
 - [`recover` started a shard empty though a box that was not named had all of it](bugs/recover-skips-a-former-member.md)
 - [`recover` threw away half of a sound shard that was splitting](bugs/recover-drops-a-seed.md)
