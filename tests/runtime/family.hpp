@@ -12,14 +12,10 @@ struct Family {
     static constexpr ShardId child_id = shard_count;
 
     // The parent is shard 0, loaded from that snapshot.
-    Family(ByteView snapshot, Position position, WallTime time, const ColdOptions& cold = {},
-           Instant (*clock)() = nullptr)
+    Family(ByteView snapshot, Position position, WallTime time, const ColdOptions& cold = {})
         : now(time),
-          workspace(NodeOptions{.shard_count = shard_count,
-                                .first_module = first_version,
-                                .modules = test_module,
-                                .clock = clock,
-                                .cold = cold}) {
+          workspace(NodeOptions{
+              .shard_count = shard_count, .first_module = first_version, .modules = test_module, .cold = cold}) {
         parent.position = position;
         runtime::load_snapshot(parent, snapshot, workspace);
         child.id = child_id;

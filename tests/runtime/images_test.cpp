@@ -4,48 +4,11 @@
 #include <random>
 
 #include "protocol/cut_owner.hpp"
-#include "runtime/cut/patch.hpp"
 #include "runtime/family.hpp"
 #include "runtime/fixture.hpp"
 
 namespace tandem::rig {
 namespace {
-
-std::string noise_of(std::size_t size, std::mt19937& random, unsigned letters = 256) {
-    std::string noise(size, ' ');
-    for (char& byte : noise) byte = static_cast<char>(random() % letters);
-    return noise;
-}
-
-TEST(Patch, MakesTheWantedBytesAfterAnyEdits) {
-    std::mt19937 random(1);
-    for (int round = 0; round < 3000; ++round) {
-        const unsigned letters = std::array{1U, 2U, 256U}.at(round % 3);
-        const std::string wanted = noise_of(random() % (round < 500 ? 100 : 5000), random, letters);
-        std::string base = wanted;
-        for (auto edits = random() % 8; edits != 0; --edits) {
-            const std::size_t longest = random() % 4 == 0 ? 3000 : 3;
-            base.replace(random() % (base.size() + 1), random() % longest, noise_of(random() % longest, random));
-        }
-        Buffer patch;
-        ASSERT_TRUE(runtime::make_patch(base, wanted, 2 * wanted.size() + 16, patch));
-        Buffer made;
-        runtime::apply_patch(base, patch.view(), made);
-        ASSERT_TRUE(made.view() == wanted) << round;
-        runtime::apply_patch(base.substr(0, base.size() / 2), patch.view(), made);
-    }
-}
-
-TEST(Patch, IsSmallThoughMostBytesHaveMovedAndIsGivenUpIfAllHaveChanged) {
-    std::mt19937 random(1);
-    const std::string wanted = noise_of(16'000, random);
-    std::string base = wanted;
-    base.insert(12'000, noise_of(700, random)).erase(5000, 1).insert(20, "ab").at(9000) ^= 1;
-    Buffer small;
-    EXPECT_TRUE(runtime::make_patch(base, wanted, 500, small));
-    Buffer useless;
-    EXPECT_FALSE(runtime::make_patch(noise_of(16'000, random), wanted, 4000, useless));
-}
 
 // Two cuts are taken together. One is read at once, and the other must say the same whatever happens before it is read.
 class Images : public testing::Test {
@@ -54,8 +17,8 @@ protected:
     static constexpr std::int64_t ballast = 8000;
     static constexpr CutId late{1};
 
-    void fill(const ColdOptions& cold = {}, Instant (*clock)() = nullptr) {
-        copy = std::make_unique<Family>(ByteView(), Position{}, WallTime(500'000h), cold, clock);
+    void fill(const ColdOptions& cold = {}) {
+        copy = std::make_unique<Family>(ByteView(), Position{}, WallTime(500'000h), cold);
         copy->log(copy->parent, event::UseProtocol{newest_protocol});
         for (int key = 0; std::ssize(names) < count; ++key) {
             if (const std::string name = fmt::format("w/{}", key); first_shard_of(name, shard_count) == 0)
@@ -108,11 +71,10 @@ protected:
         for (int change = 0; change < 100; ++change) {
             const std::string& name = names[random_() % count];
             const auto number = static_cast<std::int64_t>(random_() % 1000);
-            const std::vector<std::vector<Action>> scripts{
-                {{add, number}},       {{add, number << 30U}},
-                {{grow, number}},      {{emit, 1, noise_of(number, random_)}},
-                {{reply, 10}},         {{after, number}, {add, 1}},
-                {{watch, 0, names[0]}}};
+            const std::vector<std::vector<Action>> scripts{{{add, number}},       {{add, number << 30U}},
+                                                           {{grow, number}},      {{emit, 1, std::string(number, 'x')}},
+                                                           {{reply, 10}},         {{after, number}, {add, 1}},
+                                                           {{watch, 0, names[0]}}};
             if (number < 5) ask(request::Kill{name, producer_id(std::to_string(random_()))});
             if (number >= 5) run(name, scripts[random_() % scripts.size()]);
             ask(request::Read{names[random_() % count]});
@@ -130,39 +92,6 @@ private:
     std::map<std::string, std::uint64_t> seqs_;
     std::string outputs_;
 };
-
-TEST_F(Images, KeepNoWholeCopyOfAStateThatChangesLittle) {
-    fill();
-    const std::string expected = take_both();
-    for (int round = 0; round < 5; ++round) {
-        for (const std::string& name : names) run(name, {{add, 100}, {emit, 1}});
-    }
-    EXPECT_LT(memory().packed, 10 * ballast);
-    EXPECT_TRUE(read(late) == expected);
-}
-
-TEST_F(Images, KeepAWholeCopyOncePatchesHaveCostAsMuch) {
-    static int looks = 0;
-    fill({}, [] { return Instant(Duration(4 * ++looks)); });
-    const std::string expected = take_both();
-    const std::uint64_t before = memory().packed;
-    run(names[0], {{add, 1}});
-    EXPECT_EQ(memory().packed, before);
-    for (int change = 0; change < 8; ++change) run(names[0], {{add, 1}});
-    EXPECT_GT(memory().packed, before);
-    const int looks_so_far = looks;
-    run(names[0], {{add, 1}});
-    EXPECT_EQ(looks, looks_so_far);
-    EXPECT_TRUE(read(late) == expected);
-}
-
-TEST_F(Images, AreLostAndNotWrongIfAStateChangesUnannounced) {
-    fill();
-    take_both();
-    run(names[0], {{add, 1}});
-    static_cast<Worker*>(copy->parent.processes.find_to_read(names[0])->instance.object())->ballast.at(4000) = '!';
-    EXPECT_FALSE(read(late));
-}
 
 TEST_F(Images, ThatOneFollowerKeepsAbandoningLeaveRoomForOthersAndEndNoneOfTheirs) {
     fill();

@@ -72,13 +72,6 @@ void Cuts::end_entry(ByteView sends) {
     }
 }
 
-void Cuts::end_changes() {
-    for (Cut& cut : cuts_) {
-        if (cut.image) cut.image->end_changes();
-        if (cut.image && cut.image->is_spoilt()) cut.image.reset();
-    }
-}
-
 bool Cuts::awaits_backup_cut(const ShardState& shard) {
     const auto is_awaited = [](const Cut& cut) { return cut.is_backup && cut.phase == Phase::open; };
     return shard.cuts && std::ranges::any_of(shard.cuts->cuts_, is_awaited);
@@ -136,7 +129,7 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::OpenCut& open) {
                            answer::Full{is_backup ? "too many backups are under way" : "too many scans are under way"});
     }
     cuts.push_back({{open.cut, is_backup, Phase::open, shard.now + cut_lease},
-                    std::make_unique<Image>(shard, turn.workspace.records, turn.workspace.stopwatch, open.contents)});
+                    std::make_unique<Image>(shard, turn.workspace.records, open.contents)});
     if (is_backup) finish_broadcasts(turn);
     turn.answer(client, answer::Done{});
 }
@@ -165,19 +158,12 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::ReadCut& read) {
     if (turn.outputs->size() > limits::answer_bytes) return turn.answer(client, answer::Busy{});
     Buffer page;
     const auto next = cut->image->read(read.from, std::clamp<std::size_t>(read.page_bytes, 1, largest_page), page);
-    if (cut->image->is_spoilt()) return turn.answer(client, answer::NotFound{});
     turn.answer(client, answer::CutPage{page.view(), next});
 }
 
 void Cuts::before_process_changes(std::size_t place) {
     for (const Cut& cut : cuts_) {
         if (cut.phase != Phase::open && cut.image) cut.image->save_process(place);
-    }
-}
-
-void Cuts::before_process_rests(std::size_t place) {
-    for (const Cut& cut : cuts_) {
-        if (cut.image) cut.image->before_process_rests(place);
     }
 }
 

@@ -35,8 +35,6 @@ public:
     [[nodiscard]] ByteView stamp() const { return stamp_.view(); }
     // With the entry's frames of output::Send.
     void end_entry(ByteView sends);
-    // Last of all, when no process is changed or put to rest any more.
-    void end_changes();
 
     // A backup has no place for a broadcast that is half handed out, so none may be while this holds.
     [[nodiscard]] static bool awaits_backup_cut(const ShardState& shard);
@@ -75,7 +73,6 @@ private:
     void end_abandoned_for(CutId next);
 
     void before_process_changes(std::size_t place) override;
-    void before_process_rests(std::size_t place) override;
     void before_key_changes(KeyNumber key) override;
     void before_key_expires(KeyNumber key) override { before_key_changes(key); }
 

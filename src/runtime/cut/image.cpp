@@ -46,11 +46,8 @@ void put_process_item(Buffer& out, const ProcessType* type, const auto& write_re
 }  // namespace
 
 // A receiver may confirm, before this shard's cut, what it took after its own. So the outbox at the cut is not enough.
-Image::Image(ShardState& shard, RecordStore& store, const Stopwatch& stopwatch, CutContents contents)
-    : shard_(shard),
-      contents_(std::move(contents)),
-      saved_(store),
-      patched_(saved_, stopwatch, std::bind_front(&Image::write, this)) {
+Image::Image(ShardState& shard, RecordStore& store, CutContents contents)
+    : shard_(shard), contents_(std::move(contents)), saved_(store) {
     if (contents_.has_letters()) shard_.outbox.append_unconfirmed(sends_);
     most_send_bytes_ = sends_.size() + most_kept_send_bytes;
 }
@@ -90,24 +87,9 @@ void Image::save_process(std::size_t place) {
     const std::uint64_t unit = first_process_unit_ + place;
     if (unit >= first_backlog_unit_ || !must_save(unit)) return;
     const ProcessTable& processes = shard_.processes;
-    if (processes.is_on_disk(place) && needs_process(place) && !patched_.contains(unit))
+    if (processes.is_on_disk(place) && needs_process(place))
         return saved_.add_pinned(unit, processes.name_at(place), processes.packed_at(place));
-    // Chosen fields are written by the running module, so they can change while their process does not.
-    contents_.fields.empty() ? patched_.before_change(unit) : save(unit);
-}
-
-// Patches lie outside the node's budget, and a state that is loaded again need not save the same bytes.
-void Image::before_process_rests(std::size_t place) {
-    if (patched_.contains(first_process_unit_ + place)) patched_.before_change(first_process_unit_ + place);
-}
-
-void Image::end_changes() {
-    patched_.end_changes([&](std::uint64_t unit) {
-        const std::size_t place = unit - first_process_unit_;
-        const bool is_awake = place < shard_.processes.size() && !shard_.processes.rests(place);
-        if (is_awake) shard_.processes.watch_again_for_cut(place);
-        return is_awake;
-    });
+    save(unit);
 }
 
 void Image::save_key(KeyNumber key) {
@@ -126,7 +108,6 @@ bool Image::skip_to(CutCursor cursor) {
     if (cursor.unit < first_wanted_ || cursor.unit >= summary_.units) return false;
     first_wanted_ = cursor.unit;
     saved_.drop_below(first_wanted_);
-    patched_.drop_below(first_wanted_);
     return true;
 }
 
@@ -154,8 +135,7 @@ std::optional<CutCursor> Image::read(CutCursor from, std::size_t page_bytes, Buf
 
 void Image::read_unit(std::uint64_t unit, Buffer& out) {
     if (saved_.pinned(unit) != nullptr) return write_pinned(unit, out);
-    if (saved_.contains(unit)) return saved_.read(unit, out);
-    patched_.contains(unit) ? patched_.read(unit, out) : write(unit, out);
+    saved_.contains(unit) ? saved_.read(unit, out) : write(unit, out);
 }
 
 void Image::write(std::uint64_t unit, Buffer& out) {

@@ -5,7 +5,7 @@
 
 #include "protocol/cut_items.hpp"
 #include "runtime/consume/saving.hpp"
-#include "runtime/cut/patched_units.hpp"
+#include "runtime/cut/saved_units.hpp"
 #include "runtime/state/shard_state.hpp"
 
 namespace tandem::runtime {
@@ -14,8 +14,8 @@ namespace tandem::runtime {
 // backlogs.
 class Image {
 public:
-    // At the cut's opening. The first three must outlive the image.
-    Image(ShardState& shard, RecordStore& store, const Stopwatch& stopwatch, CutContents contents);
+    // At the cut's opening. The shard and the store must outlive the image.
+    Image(ShardState& shard, RecordStore& store, CutContents contents);
 
     // The frames of output::Send of each entry between the opening and the cut. False if there are too many to keep.
     [[nodiscard]] bool keep_sends(ByteView sends);
@@ -26,12 +26,7 @@ public:
     void seal(const std::vector<SendNumber>& taken);
 
     void save_process(std::size_t place);
-    void before_process_rests(std::size_t place);
     void save_key(KeyNumber key);
-    // After each entry.
-    void end_changes();
-    // Nothing that it reads may be used, the last page included.
-    [[nodiscard]] bool is_spoilt() const { return patched_.is_spoilt(); }
 
     // False if the cursor is outside what is left. All before it is freed.
     bool skip_to(CutCursor cursor);
@@ -70,7 +65,6 @@ private:
     std::uint64_t first_wanted_ = 0;
     std::uint64_t prefetched_ = 0;  // The units before this one.
     SavedUnits saved_;
-    PatchedUnits patched_;
     Buffer unit_;  // The bytes of the one that is being read. A large one stays here until its last page.
     std::optional<std::uint64_t> divided_unit_;
     Buffer state_;

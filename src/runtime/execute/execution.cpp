@@ -184,7 +184,6 @@ void execute(Turn& turn, Entry entry) {
     if (turn.tries_loading) try_loading_all(turn);
     close_entry(turn);
     shard.residency.tend(turn.workspace.records);
-    if (shard.has_cuts) shard.cuts->end_changes();
 }
 
 }  // namespace tandem::runtime

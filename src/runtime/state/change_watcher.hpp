@@ -14,8 +14,6 @@ public:
 
     // Only for the first change at that place since ProcessTable::take_changes.
     virtual void before_process_changes(std::size_t place) = 0;
-    // Only a cut hears of this.
-    virtual void before_process_rests(std::size_t /*place*/) {}
     virtual void before_key_changes(KeyNumber key) = 0;
     virtual void before_key_expires(KeyNumber key) = 0;
 };

@@ -19,12 +19,6 @@ void ProcessTable::watch_for_cut(ChangeWatcher* watcher) {
     if (watcher != nullptr) ensure(changes_before_cut_).insert_all(std::exchange(changes_, {}));
 }
 
-void ProcessTable::watch_again_for_cut(std::size_t place) {
-    if (!changes_.contains(place)) return;
-    changes_.erase(place);
-    ensure(changes_before_cut_).insert(place);
-}
-
 void ProcessTable::note_first_change(std::size_t place) {
     const bool is_first = !changes_before_cut_ || !changes_before_cut_->contains(place);
     if (watcher_ != nullptr && is_first) watcher_->before_process_changes(place);

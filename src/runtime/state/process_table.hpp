@@ -159,8 +159,6 @@ public:
     PlaceSet take_changes();
     // From now on this one too hears of the next change at each place, and perhaps of later ones.
     void watch_for_cut(ChangeWatcher* watcher);
-    // The same again for one place. Only between entries.
-    void watch_again_for_cut(std::size_t place);
 
     // For a split. Neither of these tells a snapshot's watcher, so no snapshot that has begun can be finished or
     // extended. The first moves the processes in that range to an empty table, where they keep their order, their

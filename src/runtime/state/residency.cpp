@@ -73,7 +73,6 @@ bool Residency::rest(Process& process, RecordStore& store) {
     process.cannot_rest = !packed;
     if (!packed) return false;
     const std::size_t place = process.place;
-    if (table.cut_watcher_ != nullptr) table.cut_watcher_->before_process_rests(place);
     const SweepMark mark(shard_.next_expiry_of(process), shard_.served());
     shard_.timers.enqueue_exactly(process);
     shard_.digests.keep_name(process.name);
