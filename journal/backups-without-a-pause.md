@@ -27,22 +27,34 @@ In the third run the disk took only 200 to 650 MB/s, with syncs of up to 287 ms,
 | Write the earlier states to the node's file | Reasoned. The kernel's cache is new memory too, and the disk has no room in its time for 15 GB |
 | Touch the memory slowly before the cut | Reasoned. Memory would still double, and each cut would come ten seconds later |
 | Compress them | Reasoned. The grid's histories are random |
-| **Keep each as a patch to the process as it now is** | Built (`src/runtime/cut/patched_units.hpp`) |
+| Keep each as a patch to the process as it now is | Built in 43ff9ab, and taken out again. 67e132b has it whole |
 
-Just before a process changes, its patch is applied to give the state at the cut. When the entry ends, a new patch is made. So there is no chain, and a patch grows only with the bytes that differ.
-The patches are our own 70 lines, because zstd and LZ4 must first index the base, and here nearly all of it is found by comparing in step. They were not timed.
+**None was kept, and the target is missed.**
 
-Each change then costs two savings of the state, where only the first change cost one. That was about 7 µs for 16 KiB on a busy machine, most of it for reading the state from memory.
-So a process is timed, and gets a whole copy once its patches have taken as long as untouched memory for it would. That also bounds the cost for a state that is slow to save, and spreads the busy processes' copies over some seconds.
-States under 1 KiB or over 1 MiB, those that change by over a quarter, and those that come to rest are kept whole as before.
+## Patches
 
-A patch is right only if every change is announced, as snapshots already need. A checksum guards that: if it fails, the copy has lost the cut and the backup begins again.
-A trial build patched every process of any size and stopped at a wrong checksum. It passed the simulator's stories of cuts, the tests of backups and scans, and 50 s of faults, splits and deploys with a restore.
+Just before a process changed, its patch was applied to give the state at the cut. When the entry ended, a new patch was made. So there was no chain, and a patch grew only with the bytes that differed.
+Each change then cost two savings of the state, about 7 µs for 16 KiB. A process was therefore timed, and got a whole copy once its patches had used an *allowance* of so many ns for each byte.
+States under 1 KiB or over 1 MiB, those that changed by over a quarter, and those that came to rest were kept whole. A checksum guarded each result, and none was wrong in the tests or in 50 s of faults with a restore.
+
+Each row is one run at full size, on another new machine with no cores stolen. Only the allowance differed. Before the cut the longest wait was 84 to 118 ms, and the machine spent about 10 cores outside the kernel.
+
+| Memory | Run | Earlier states | Longest wait | Cores outside the kernel | Memory added, GiB |
+|---|---|---|---|---|---|
+| Untouched | The cut alone | Patches, 16 ns | 5.6 s | 18 to 24 | 6.7 |
+| Touched | The cut alone | **Whole** | **0.22 s** | 10 to 14 | 13.5 |
+| Touched | The cut alone | Patches, 8 ns | 3.5 s | 21 to 25 | 5.8 |
+| Touched | A backup, of 54 s | **Whole** | **0.52 s** | 10 to 14 | 12.7 |
+| Touched | A backup, of 65 s | Patches, 8 ns | 4.4 s | 18 to 25 | 10.6 |
+
+One more run, with 4 ns on untouched memory, failed with no figures, and its error was not kept.
+
+Nearly every event's process is saved twice on each of three copies, where the handler touches a few cache lines of it. That takes more cores than the machine has left.
 
 ## Wrong guesses
 
-- That patches would also be quicker where memory is cheap. At a tenth of the full size, on a busy machine with cheap memory, the nodes took 8.9 s of processor time in the 7 s around a cut, against 5.8 s with whole copies.
-- The first patches copied each record three times on its way into an item. It is now written in place.
+- That a change would cost about 4 µs, and all patches five cores. A run at a tenth of the size already showed two cores more, but the machine was so busy that we put it down to that.
+- That a single shard's benchmark would show the cost. With 100 readings in each entry it took 600 to 660 ms either way.
 
 ## A split during a backup
 
@@ -75,4 +87,5 @@ Six runs of about a minute mixed in splits, deploys, deaths, erasures, a box tha
 ## What is left
 
 - Deleting a producer still reads every cold process that knows it in one entry. It is a fenced command that must take effect once, and a walk over many entries could forget numbers that the producer had used anew.
-- Small states are kept whole. Few of the national load's meters change during a backup, but a load that changes all of them still needs their packed size again.
+- Touching the memory slowly before the cut is the next thing to try. It would bring the untouched case to the touched one's 0.2 s. To need no memory, a spare would have to serve the cut from its snapshot and log.
+- The backup reads 94 MB/s even on a sound disk. Eight pages of 1 MiB are under way at a time, each of which waits for a commit and then for its turn at the disk. Which of the two takes longer was not measured.

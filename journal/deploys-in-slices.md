@@ -67,3 +67,5 @@ Each now counts by its size, cold or not, since a slice must follow from the log
 |---|---|---|
 | Before | 21, 32 and 37 | 4 |
 | Now | 2.4, 2.5 and 3.9 | 55 |
+
+One run of the same load on a quiet machine then waited 127 ms in the deploy and 39 ms outside it. The deploy took 5.2 s. The old version was not run beside it.
