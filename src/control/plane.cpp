@@ -343,6 +343,8 @@ void Control::Plane::notice_newest_map() {
         // A box that was named as gone may have run on, and opened epochs above ours.
         if (map->boxes[box].state == BoxState::removed) listener_.shut_out(box, true);
     }
+    map_time_ = {};
+    for (const Box& box : map->boxes) map_time_ = std::max(map_time_, box.since);
     noticed_ = map;
     errands_.on_newest_map(map, now());
     const std::lock_guard lock(last_known_mutex_);
@@ -398,8 +400,7 @@ void Control::Plane::note_shards_time(WallTime time) {
 }
 
 Surroundings Control::Plane::surroundings(Instant moment) {
-    WallTime latest = shards_time_;
-    for (const Box& box : store_.seats().boxes()) latest = std::max(latest, box.since);
+    const WallTime latest = std::max(shards_time_, map_time_);
     return {.clock_error = own_clock() - now(),
             .cluster_clock_behind = std::max(latest - now(), Duration()),
             .cluster_clock_step = clock_steps_.recent(),

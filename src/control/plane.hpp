@@ -110,6 +110,7 @@ private:
     std::vector<std::optional<LaneReport>> reports_;  // By lane.
     std::atomic<Duration> clock_offset_;
     ClockSteps clock_steps_;
+    WallTime map_time_;     // When a box last changed its state.
     WallTime shards_time_;  // The latest that a copy on this box has had.
     std::atomic<Instant> in_touch_until_{};
     std::vector<std::atomic<Instant>> answered_pings_{std::size_t{std::numeric_limits<BoxId>::max()} + 1};

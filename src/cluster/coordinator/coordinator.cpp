@@ -26,14 +26,19 @@ constexpr Duration plan_gap = std::chrono::milliseconds(2);
 
 std::vector<BoxId> coordinators_of(const Map& map, const Roster& roster, Instant now) {
     std::vector<BoxId> coordinators;
-    // A box that has failed lately comes after those that have not.
-    std::vector<BoxId> boxes = roster.boxes();
-    std::ranges::stable_sort(boxes, {}, [&](BoxId box) { return map.boxes[box].strikes; });
+    const std::vector<BoxId>& boxes = roster.boxes();
+    // A box that has failed lately comes after those that have not. Every turn of every box asks, so nothing is sorted.
     const auto add = [&](const auto& suits) {
-        for (const BoxId box : boxes) {
-            if (coordinators.size() == coordinator_count) return;
-            if (suits(map.boxes[box]) && roster.hears_of(box, now) && std::ranges::count(coordinators, box) == 0)
-                coordinators.push_back(box);
+        while (coordinators.size() < coordinator_count) {
+            std::optional<BoxId> best;
+            for (const BoxId box : boxes) {
+                if (!suits(map.boxes[box]) || !roster.hears_of(box, now) || std::ranges::count(coordinators, box) > 0)
+                    continue;
+                if (!best || map.boxes[box].strikes < map.boxes[*best].strikes) best = box;
+                if (map.boxes[box].strikes == 0) break;
+            }
+            if (!best) return;
+            coordinators.push_back(*best);
         }
     };
     // If they were all lost with one zone, nobody would judge it for a second.

@@ -45,6 +45,7 @@ bool Roster::follow(const Map& map) {
         if (map.boxes[id].serves()) serving.push_back(id);
     }
     counted_ = enlisted_;
+    surely_in_touch_until_ = long_ago;
     if (boxes == boxes_ && serving == serving_ && map.boxes.size() <= size()) return false;
     boxes_ = std::move(boxes);
     serving_ = std::move(serving);
@@ -124,7 +125,19 @@ agent_frame::News Roster::digest(Instant now) {
         // One quiet box ages all that are as far away. There must be time to tell them apart before any counts as gone.
         news.wants_ages = news.wants_ages || now - heard_[box] > out_of_touch_ * 2 / 5;
     }
+    foresee_touch(now);
     return news;
+}
+
+void Roster::foresee_touch(Instant now) {
+    std::size_t heard = 0;
+    Instant oldest = now;
+    for (const BoxId box : counted_) {
+        if (!hears_of(box, now)) continue;
+        ++heard;
+        oldest = std::min(oldest, heard_[box]);
+    }
+    surely_in_touch_until_ = is_majority(heard) ? oldest + out_of_touch_ : long_ago;
 }
 
 std::string Roster::ages(Instant now) const {
@@ -156,6 +169,7 @@ bool Roster::hears_of(BoxId box, Instant now) const {
 }
 
 bool Roster::in_touch(Instant now) const {
+    if (now < surely_in_touch_until_) return true;
     return is_majority(
         static_cast<std::size_t>(std::ranges::count_if(counted_, [&](BoxId box) { return hears_of(box, now); })));
 }

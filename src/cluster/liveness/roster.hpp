@@ -47,6 +47,7 @@ public:
 
 private:
     void recount(Instant now);
+    void foresee_touch(Instant now);
     void find_neighbours(std::size_t size);
     void link_in_rings(const std::vector<BoxId>& boxes);
     void count_hops();
@@ -64,6 +65,7 @@ private:
     std::vector<std::size_t> hops_;  // From this box, through serving ones. Beyond the ripples' reach for the rest.
     wire::Fixed64 graph_{};
     Ripples ripples_;
+    Instant surely_in_touch_until_ = long_ago;  // Even if nothing more is heard. It spares each turn a count of all.
 };
 
 }  // namespace tandem
