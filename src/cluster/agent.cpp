@@ -8,7 +8,6 @@
 #include "cluster/coordinator/requester.hpp"
 #include "cluster/liveness/detector.hpp"
 #include "cluster/liveness/reporter.hpp"
-#include "cluster/liveness/ring.hpp"
 #include "cluster/liveness/roster.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "cluster/map/map_holder.hpp"
@@ -19,7 +18,6 @@ namespace {
 
 // Up to this many boxes get a new map straight from its proposer. Beyond that it spreads between neighbours.
 constexpr std::size_t direct_pushes = 32;
-constexpr std::uint64_t scouted_at_once = 8;
 constexpr std::chrono::seconds longest_journal_stall{3};
 constexpr std::chrono::seconds wait_for_clocks{2};
 constexpr std::chrono::hours latest_credible_clock{24 * 365 * 1000};
@@ -145,18 +143,9 @@ private:
     void scout(const agent_frame::News& news, Instant now) {
         const std::vector<BoxId>& boxes = roster_.boxes();
         if (boxes.empty()) return;
-        const BoxId current = boxes[place_to_scout(now) % boxes.size()];
+        const BoxId current = boxes[scout_ % boxes.size()];
         if (!is_neighbour(current)) send_heartbeat(current, news, true, now);
         if (is_neighbour(current) || !detector_.answers(current, now)) ++scout_;
-    }
-
-    // Each box that it tries costs a handshake. A large cluster that is slow to start would drown in those, and so
-    // never answer. There a box goes round a few others, and changes one of them each second.
-    [[nodiscard]] std::uint64_t place_to_scout(Instant now) const {
-        if (is_small()) return scout_;
-        const auto seconds = static_cast<std::uint64_t>((now - started_) / std::chrono::seconds(1));
-        const std::uint64_t turn = scout_ % scouted_at_once;
-        return mix(mix(config_.self, turn), (seconds + turn) / scouted_at_once);
     }
 
     void send_heartbeat(BoxId to, agent_frame::News news, bool wants_answer, Instant now) {

@@ -135,7 +135,7 @@ void LaneThread::cycle_on_the_beat() {
 
     std::this_thread::sleep_until(*beat.relay_step);
     turn(1U << from_log_links, Lane::Entries::leave_open);
-    flush_links(Hop::along_column);
+    flush_links();
 }
 
 // The messages and requests that have come become entries, which the nodes run and the partners are then sent.
@@ -172,8 +172,7 @@ void LaneThread::write_entries(const Pace::Beat& beat, bool has_closed) {
     }
     write_what_is_awaited();
     lane_.ship_batches();
-    // A lane that is short of cores sends these with its acknowledgements.
-    if (!beat.relay_step || !store_.is_writing()) log_links_.flush(lane_.partners());
+    log_links_.flush(lane_.partners());
     flush_nodes();  // The backups replay while the disk writes.
     if (lane_.is_copying()) copy_a_piece();
     acknowledge_writes_until(beat.release_step);
@@ -214,7 +213,7 @@ void LaneThread::release_outputs(const Pace::Beat& beat) {
     lane_.end_beat();
     // In a stretched beat, the answers to pings would be too late.
     gateway_.keep_beat(beat.relay_step ? Instant{} : beat.answer_step + pace_.beat());
-    flush_links(beat.relay_step ? std::optional(Hop::along_row) : std::nullopt);
+    flush_links();
     store_.flush();  // The spares' batches go to the disk now, while no commit needs it.
 }
 
@@ -237,12 +236,8 @@ void LaneThread::copy_a_piece() {
     cpu_time_ += os::cpu_time() - cpu_before;
 }
 
-void LaneThread::flush_links(std::optional<Hop> only) {
-    if (only && !lane_.is_in_a_hurry()) {
-        log_links_.flush_if([&](Endpoint to) { return lane_.sends_in(*only, to); });
-    } else {
-        log_links_.flush();
-    }
+void LaneThread::flush_links() {
+    log_links_.flush();
     flush_gateway();
     bulk_links_.flush();
 }

@@ -60,7 +60,7 @@ private:
     void turn(unsigned ready, Lane::Entries entries);
     void take_input(Source source);
     void adopt_maps();
-    void flush_links(std::optional<Hop> only = std::nullopt);
+    void flush_links();
     void flush_gateway();
     void flush_nodes();
     void tend_memory();

@@ -29,7 +29,7 @@ struct Starvation {
     double to_leave = 0;
 };
 constexpr Starvation usual_starvation{0.3, 0.1};
-constexpr Starvation starvation_for_last_level{0.4, 0.1};  // At that level a record waits a third of a second.
+constexpr Starvation starvation_for_last_level{0.6, 0.25};  // At that level a message waits most of a second.
 constexpr int calm_looks_before_shrinking = 8;
 constexpr int most_doublings = 3;
 
@@ -105,7 +105,7 @@ bool Pace::keeps_the_beat() const {
 Pace::Beat Pace::next_beat(Instant now, WallTime wall) {
     const Duration into = wall.time_since_epoch() % beat_;
     const bool is_stretched = stretch_ > 1;
-    const Duration release = is_stretched ? beat_ * 11 / 16 : beat_ * 5 / 6;
+    const Duration release = is_stretched ? beat_ * 9 / 16 : beat_ * 5 / 6;
     // The cluster's clock wobbles, which must not bring the same beat twice.
     const bool is_over = into >= release || now - into < last_start_ + beat_ / 2;
     const Instant start = last_start_ = now - into + (is_over ? beat_ : Duration{});
@@ -114,7 +114,7 @@ Pace::Beat Pace::next_beat(Instant now, WallTime wall) {
     if (ends_cycle) cycle_ended_ = start;
     const Instant released = start + release;
     if (is_stretched)
-        return {start, start + beat_ * 5 / 16, released, released, released, ends_cycle, start + beat_ * 13 / 16};
+        return {start, start + beat_ / 4, released, released, released, ends_cycle, start + beat_ * 13 / 16};
     return {start, start + beat_ * 5 / 12, start + beat_ * 2 / 3, released, released + beat_ / 16, ends_cycle};
 }
 

@@ -59,9 +59,6 @@ struct LaneContext {
         return map->boxes[self.box].state != BoxState::up || own_links.stands_aside();
     }
 
-    // From when a node counts as late.
-    [[nodiscard]] Duration lag_of_late_node() const { return peers.or_beats(tuning.lag_of_many, 7); }
-
     template <class Frame>
     void send(Endpoint to, const Frame& frame, Traffic traffic = Traffic::log) {
         if constexpr (peer::may_be_relayed<Frame>) {

@@ -64,7 +64,7 @@ void Lane::sweep() {
         return state == Replica::State::opening || (state == Replica::State::live && each->replica.lags());
     };
     lane_.is_loading = lane_.downloads != 0 || std::ranges::any_of(memberships_, is_catching_up);
-    lane_.headroom.judge(find_late_nodes(memberships_, lane_.figures.nodes.size(), lane_.lag_of_late_node()),
+    lane_.headroom.judge(find_late_nodes(memberships_, lane_.figures.nodes.size(), lane_.tuning.lag_of_many),
                          lane_.now);
     for (Membership* membership : memberships_) {
         membership->sweep();
@@ -85,7 +85,7 @@ void Lane::tend_roles() {
         is_unsettled |= membership->tend_role();
         if (!led && membership->primary) touch(membership->replica.shard());
     }
-    if (is_unsettled && !was_unsettled_) hurry_until_ = lane_.now + lane_.peers.or_beats(hurry, 4);
+    if (is_unsettled && !was_unsettled_) hurry_until_ = lane_.now + hurry;
     was_unsettled_ = is_unsettled;
     // A shard whose primaries have changed often waits longer than the watch on its peers does.
     const bool is_watchful = lane_.peers.misses_any(lane_.now) || is_in_a_hurry();
@@ -209,12 +209,6 @@ void Lane::end_beat() {
     // A cluster that relays is too large for each lane to tell every other.
     if (!lane_.map || lane_.map->protocol < protocol_of_0_6 || lane_.relays.are_in_use()) return;
     if (const auto report = beat_vote_.end_beat(lane_.wall)) lane_.announce(*report);
-}
-
-bool Lane::sends_in(Hop hop, Endpoint to) {
-    if (!lane_.relays.are_in_use()) return true;
-    const std::optional<Hop> usual = lane_.relays.hop_to(to.box);
-    return usual ? *usual == hop : !lane_.peers.is_partner(to);
 }
 
 Replica* Lane::replica_of(ShardId shard) {

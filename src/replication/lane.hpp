@@ -40,9 +40,6 @@ public:
     bool take_need_to_write() { return std::exchange(lane_.commit_awaits_disk, false); }
     // Once in each beat, while the disk writes: sends the spares their batches.
     void ship_batches();
-    // A stretched beat has a step for each hop of a relayed frame. A neighbour is sent a packet in only one of them,
-    // and any other partner in neither, since it gets two earlier in the beat.
-    bool sends_in(Hop hop, Endpoint to);
     // After the turn that lets out a beat's outputs. The lanes then agree on the length of the next ones.
     void end_beat();
     Duration agreed_beat(Duration shortest) { return beat_vote_.beat(shortest, lane_.wall); }

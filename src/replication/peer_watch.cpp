@@ -22,9 +22,7 @@ constexpr Duration greatest_distance = 100ms;
 }  // namespace
 
 PeerWatch::Peer& PeerWatch::of(Endpoint endpoint) {
-    const std::size_t place = std::size_t{endpoint.box} * lanes_ + endpoint.lane;
-    Peer& peer = peers_[place];
-    if (!std::exchange(peer.is_met, true)) met_.insert(std::ranges::lower_bound(met_, place), place);
+    Peer& peer = peers_[std::size_t{endpoint.box} * lanes_ + endpoint.lane];
     peer.endpoint = endpoint;
     return peer;
 }
@@ -253,8 +251,7 @@ bool PeerWatch::misses_any(Instant now) const {
 void PeerWatch::sweep(const Map& map, Instant now) {
     std::vector<Duration> latenesses;
     has_stalled_link_ = false;
-    for (const std::size_t place : met_) {
-        Peer& peer = peers_[place];
+    for (Peer& peer : peers_) {
         peer.lateness -= peer.lateness / lateness_fade;
         peer.stalled_lately -= peer.stalled_lately * tuning_.sweep_interval.count() / stall_memory.count();
         if (stall_of(peer, now) > LaneReport::worth_reporting) peer.stalled_lately += tuning_.sweep_interval;
@@ -268,7 +265,7 @@ void PeerWatch::sweep(const Map& map, Instant now) {
     if (latenesses.empty()) return;
     const auto middle = latenesses.begin() + (std::ssize(latenesses) - 1) / 2;
     std::ranges::nth_element(latenesses, middle);
-    patience_ = std::clamp(2 * *middle, or_beats(tuning_.least_patience, 2), longest_patience);
+    patience_ = std::clamp(2 * *middle, tuning_.least_patience, longest_patience);
 }
 
 Duration PeerWatch::stall_of(const Peer& peer, Instant now) const {
@@ -279,8 +276,7 @@ Duration PeerWatch::stall_of(const Peer& peer, Instant now) const {
 // Stalls add up, or a link that passes a heartbeat now and then, and nothing else, would never be reported.
 // Between stalls a link is reported as briefly as can be, which takes no box down but shows which has most such links.
 void PeerWatch::add_to(LaneReport& report, Instant now) const {
-    for (const std::size_t place : met_) {
-        const Peer& peer = peers_[place];
+    for (const Peer& peer : peers_) {
         if (const Duration length = stall_of(peer, now); length > LaneReport::worth_reporting) {
             note_stall(report.stalls, peer.endpoint.box, std::max(length, peer.stalled_lately));
         } else if (peer.stalled_lately > LaneReport::worth_reporting) {

@@ -32,9 +32,6 @@ public:
     // The lane sends each partner a packet in every beat of this length. Zero while it keeps no beat.
     void keep_beat(Duration beat) { beat_ = beat; }
     [[nodiscard]] bool keeps_a_beat() const { return beat_ != Duration{}; }
-    [[nodiscard]] Duration beat() const { return beat_; }
-    // The longer of the two. A timeout that suits the usual beats would pass in every stretched one (host/pace.hpp).
-    [[nodiscard]] Duration or_beats(Duration usual, int beats) const { return std::max(usual, beats * beat_); }
     // A longer wait between two turns is a stall of this lane.
     [[nodiscard]] Duration longest_rest() const { return std::max(tuning_.heartbeat, beat_); }
     void excuse(Duration own_stall, Instant now);
@@ -70,7 +67,6 @@ public:
 private:
     struct Peer {
         Endpoint endpoint;
-        bool is_met = false;
         bool is_partner = false;
         bool is_relay = false;
         bool owes = false;  // An echo of `asked_at`, or of a later stamp. Not kept for partners.
@@ -117,7 +113,6 @@ private:
     LaneId lanes_ = 1;
     std::uint64_t map_version_ = 0;
     std::vector<Peer> peers_;
-    std::vector<std::size_t> met_;  // The places of those that it has ever dealt with: few, in a large cluster.
     std::vector<Endpoint> partners_;
     std::vector<Endpoint> relays_;
     std::vector<Endpoint> watched_;  // Both of those.

@@ -61,7 +61,7 @@ TEST(Pace, AStretchedBeatEndsWithAStepForRelaying) {
     Pace pace;
     pace.set_cluster_size(400);
     EXPECT_FALSE(pace.next_beat(Instant{9s}, WallTime{9s}).relay_step);
-    for (int look = 0; look < 10; ++look) pace.note_starvation(0.35);
+    for (int look = 0; look < 10; ++look) pace.note_starvation(0.5);
     ASSERT_EQ(pace.beat(), 36ms);
     const Pace::Beat beat = pace.next_beat(Instant{18s}, WallTime{18s});
     EXPECT_GT(beat.relay_step, beat.release_step);

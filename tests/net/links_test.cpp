@@ -71,18 +71,6 @@ TEST_F(LinksTest, MoreThanTheLargestPacketInOneTurnGoesAsSeveral) {
     EXPECT_FALSE(sender.links.is_congested({1, 0}));
 }
 
-TEST_F(LinksTest, AnOutboxThatAFlushPassesOverGoesOnFilling) {
-    Station& sender = start(0);
-    Station& receiver = start(1);
-    sender.links.outbox({1, 0}).append("a");
-    sender.links.outbox({0, 0}).append("own");
-    sender.links.flush_if([](Endpoint to) { return to.box == 0; });
-    EXPECT_EQ(sender.links.counters().packets_sent, 1);
-    sender.send({1, 0}, "b");
-    ASSERT_TRUE(run_until([&] { return !receiver.packets.empty(); }));
-    EXPECT_THAT(receiver.packets, ElementsAre("ab"));
-}
-
 TEST_F(LinksTest, ServicesAndLanesAreKeptApart) {
     Station& log = start(0);
     Station& own_other_lane = add_to_last_box(Service::log, 1);

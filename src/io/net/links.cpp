@@ -72,13 +72,12 @@ public:
         return peer.outbox;
     }
 
-    void flush(std::vector<Buffer*>& open_outboxes, const auto& is_due) {
-        std::erase_if(opened_, [&](Peer* peer) {
-            if (!is_due(peer->endpoint)) return false;
+    void flush(std::vector<Buffer*>& open_outboxes) {
+        for (Peer* const peer : opened_) {
             open_outboxes[place_of(peer->endpoint)] = nullptr;
             send_outbox(*peer);
-            return true;
-        });
+        }
+        opened_.clear();
     }
 
     void flush(std::span<const Endpoint> only) {
@@ -286,11 +285,7 @@ Buffer& Links::open_outbox(Endpoint to) {
 }
 
 void Links::flush() {
-    peers_->flush(open_outboxes_, [](Endpoint /*any*/) { return true; });
-}
-
-void Links::flush_if(const std::function<bool(Endpoint)>& is_due) {
-    peers_->flush(open_outboxes_, is_due);
+    peers_->flush(open_outboxes_);
 }
 
 void Links::flush(std::span<const Endpoint> only) {

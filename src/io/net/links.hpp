@@ -5,7 +5,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -65,7 +64,6 @@ public:
     void flush();
     // The same for some peers only. The others' outboxes go on filling.
     void flush(std::span<const Endpoint> only);
-    void flush_if(const std::function<bool(Endpoint)>& is_due);
     // Gives back the memory of earlier packets, for links that will be silent for long. Not from inside a handler.
     void shrink_buffers();
     // Bytes that were flushed but that the kernel has not taken yet.

@@ -36,7 +36,7 @@ void Channels::open_channels() {
         const auto [place, fresh] = channels_.try_emplace(send.to);
         Channel& channel = place->second;
         if (fresh) {
-            channel.patience = first_patience();
+            channel.patience = lane_.tuning.channel_probe_after;
             channel.probe_at = sent_at + channel.patience;
         }
         wire::put(channel.unconfirmed, Queued{send.number, send.payload});
@@ -143,13 +143,13 @@ void Channels::restart(ShardId to, Channel& channel) {
 }
 
 void Channels::renew_patience(Channel& channel) const {
-    channel.patience = first_patience();
+    channel.patience = lane_.tuning.channel_probe_after;
     channel.probe_at = lane_.now + channel.patience;
 }
 
 void Channels::probe_overdue() {
     in_flight_.drop_confirmed();
-    if (in_flight_.oldest_sent_at() <= lane_.now - first_patience()) open_channels();
+    if (in_flight_.oldest_sent_at() <= lane_.now - lane_.tuning.channel_probe_after) open_channels();
     for (auto& [to, channel] : channels_) {
         if (lane_.now < channel.probe_at) continue;
         lane_.send_to_primary(to, peer::ChannelProbe{shard_, to, channel.last_sent, lane_.now});

@@ -60,7 +60,6 @@ private:
     void take_waiting(Channel& channel, SendNumber confirmed) const;
     void transmit(ShardId to, Channel& channel);
     void restart(ShardId to, Channel& channel);
-    [[nodiscard]] Duration first_patience() const { return lane_.peers.or_beats(lane_.tuning.channel_probe_after, 8); }
     void renew_patience(Channel& channel) const;
 
     LaneContext& lane_;

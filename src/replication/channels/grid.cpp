@@ -38,12 +38,6 @@ std::vector<BoxId> Grid::neighbours() const {
     return boxes;
 }
 
-std::optional<Hop> Grid::hop_to(BoxId box) const {
-    const Place goal = place_of(box);
-    if ((goal.row == self_.row) == (goal.column == self_.column)) return std::nullopt;
-    return goal.row == self_.row ? Hop::along_row : Hop::along_column;
-}
-
 std::vector<BoxId> Grid::ways_to(BoxId box) const {
     const Place goal = place_of(box);
     std::vector<BoxId> ways;

@@ -2,14 +2,11 @@
 // column, and any other box is a neighbour of one of those.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "cluster/map/map.hpp"
 
 namespace tandem {
-
-enum class Hop : std::uint8_t { along_row, along_column };
 
 class Grid {
 public:
@@ -21,8 +18,6 @@ public:
     [[nodiscard]] std::vector<BoxId> neighbours() const;
     // The neighbours through which that box can be reached, with the shortest ways first. It may itself be one.
     [[nodiscard]] std::vector<BoxId> ways_to(BoxId box) const;
-    // Empty unless that box is a neighbour.
-    [[nodiscard]] std::optional<Hop> hop_to(BoxId box) const;
 
 private:
     struct Place {

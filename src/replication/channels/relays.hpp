@@ -23,7 +23,6 @@ public:
     void sweep();
 
     [[nodiscard]] bool are_in_use() const { return !next_hops_.empty(); }
-    [[nodiscard]] std::optional<Hop> hop_to(BoxId box) const { return grid_.hop_to(box); }
     template <class Frame>
     void send(Endpoint to, const Frame& frame) {
         encoded_.clear();

@@ -76,7 +76,7 @@ void Admission::on_executed(LogIndex through) {
     for (; !unrun_.empty() && unrun_.front().entry <= through; unrun_.pop_front()) {
         const auto [entry, at, inputs] = unrun_.front();
         for (std::size_t place = 0; place < lines_.size(); ++place) lines_[place].unrun -= inputs[place];
-        if (lane_.now - at > lane_.peers.or_beats(tuning.input_lag, 3)) {
+        if (lane_.now - at > tuning.input_lag) {
             if (at > slowed_at_) slow_down();
         } else if (is_holding() || allowance_ < tuning.first_inputs) {
             // What these inputs cause reaches other nodes only some commits later, so a quick rise would overshoot.

@@ -74,7 +74,7 @@ public:
     [[nodiscard]] bool is_node_busy() const { return executed_ < fed_; }
     // The node owes this copy an entry, and has said nothing of any shard. One that is overworked still reports.
     [[nodiscard]] bool is_node_silent() const {
-        return std::min(lag(), lane_.now - lane_.node_heard_at[node_]) > lane_.lag_of_late_node();
+        return std::min(lag(), lane_.now - lane_.node_heard_at[node_]) > lane_.tuning.lag_of_many;
     }
 
     // What an entry logged now would show.

@@ -98,10 +98,7 @@ void Replicator::choose_batched() {
     const auto is_near = [&](const Follower& follower) {
         return lane_.map->boxes[follower.box].zone == lane_.map->boxes[lane_.self.box].zone;
     };
-    // A batch of a single beat's entries would only add a packet and a write.
-    const bool has_several_beats = 2 * lane_.peers.beat() <= lane_.tuning.spare_batch;
-    const bool can_batch =
-        has_several_beats && std::ranges::all_of(followers_, is_near) && std::ranges::all_of(followers_, is_prompt);
+    const bool can_batch = std::ranges::all_of(followers_, is_near) && std::ranges::all_of(followers_, is_prompt);
     const bool do_three_suffice = lane_.now >= spare_needed_until_ &&
                                   (lane_.peers.keeps_a_beat() || lane_.tuning.batches_every_spare_off_the_beat);
     const std::size_t least_prompt = copies_per_shard - (do_three_suffice ? 1 : 0);
@@ -249,7 +246,7 @@ void Replicator::choose_vanguard() {
 LogIndex Replicator::replayable_by(const Follower& follower) const {
     LogIndex committed = replica_.log().committed();
     // A backup that ran ahead of the transcripts would be loaded again if it then differed. It may, if none are coming.
-    if (replica_.state() == Replica::State::live && replica_.lag() < lane_.lag_of_late_node())
+    if (replica_.state() == Replica::State::live && replica_.lag() < lane_.tuning.lag_of_many)
         committed = std::min({committed, replica_.executed(), replica_.transcripts().settled_through()});
     if (follower.box == vanguard_) return committed;
     // What only the primary has run waits a moment for its transcript, which may say where a process overran.
