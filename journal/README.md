@@ -158,6 +158,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A build with a profile and link-time optimization](tuned-build.md)
 - [What a packet costs a lane](cost-of-a-packet.md)
 - [What a box costs when it has little to do](fixed-costs.md)
+- [Four hundred boxes on one machine](four-hundred-on-one-machine.md)
 - [What each client interface costs](client-interfaces.md)
 - [Relays in a large cluster](relays.md)
 - [On separate machines](separate-machines.md)

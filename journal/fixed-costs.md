@@ -4,7 +4,7 @@
 Five boxes with 1,000 messages a second took 2.7 cores, where the target is one.
 
 All figures are from a 32-core Intel Xeon virtual machine that was busy with other work, at load averages of 15 to 250. Processor times repeat to about a fifth. Waits do not
-repeat at all, so few are given. Figures by thread are from `/proc/PID/task/TID/schedstat`, over 3 to 5 s, and each is one run. 400 boxes were not run for this page.
+repeat at all, so few are given. Figures by thread are from `/proc/PID/task/TID/schedstat`, over 3 to 5 s, and each is one run. [400 boxes](four-hundred-on-one-machine.md) have a page of their own.
 
 ## The roofline
 

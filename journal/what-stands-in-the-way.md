@@ -56,3 +56,37 @@ These are estimates from the profile.
 | The lane runs its gateway | 0.3 beyond the gateway's rest | A slow request would then hold up commits |
 | No checksum inside a sealed record | 0.1 | It also covers a packet's way through memory |
 | [The tuned build](tuned-build.md) | Up to 1 | It exists, and is off |
+
+## The small clusters, and the other targets
+
+These profiles are cores by thread, with thousands of wake-ups a second in brackets. Each is 2 s of one run near 8e7a26b, on a calm EPYC.
+
+| Shape | Lanes | Journals | Nodes | Gateways | etcd and its tunnel | All |
+|---|---|---|---|---|---|---|
+| A quiet cluster | 0.85 (21) | 0.87 (37) | 0.06 (3) | 0.06 (2) | 0.14 (3) | 2.04 |
+| Five large boxes | 2.44 (14) | 0.78 (21) | 3.16 (9) | 1.25 (7) | 0.19 (3) | 8.12 |
+
+**The quiet cluster** had a p50 of 5.0 ms. The kernel has 1.26 cores of its lanes and journals, mostly in waking threads and calling on the virtual disk, and our own code there has 0.17. So no tuning reaches one core.
+A record needs three commits in a row, each of two syncs, and 2.5 ms would leave 0.4 ms for a sync with all its wake-ups. Only [one sync](one-sync.md) would help both figures.
+
+**On five large boxes the wait is the beat,** which the lanes lengthen when commits miss it. That is the likely reason why some machines show 37 ms. On this one they mostly stayed at 4.5 ms. A shorter beat cannot hold a node's run and two syncs. Nothing was changed.
+
+| Beat | p50, ms | Cores |
+|---|---|---|
+| By the vote | 21.5, 21.5, 24.1 | 7.8, 7.9, 8.1 |
+| Held at 4.5 ms | 22.5, 23.0 | 7.8, 8.2 |
+| Held at 6 ms | 25.6, 26.1 | 7.2, 7.5 |
+
+The rest is reasoned from the pages that it names, with no new profile but the first row's.
+
+| Target | What stands in the way |
+|---|---|
+| 400 boxes on one machine | [Its cores and its one disk](four-hundred-on-one-machine.md), and then the hand-overs that late commits cause |
+| A death in 100 ms, where it costs about 148 | Clients leave a silent gateway after 50 ms, and their inputs then have the whole usual way to go. With a steady p99 of 74 ms, that alone is 124. [The take-over](fixed-costs.md#where-a-deaths-time-goes) lets out its first output after 60 to 70 ms |
+| 19 GiB, where a kill takes 20 | Three executing copies of 5.1 GB are 14.2 GiB. A thousand nodes and 25 hosts take [2.8 GiB when idle](fixed-costs.md), which leaves 2 for logs and snapshots. [One executing backup](spares.md) would save a fifth |
+| 5 M/s for 60 s, through a death | The journals need 950 MB/s, and the disk has [spells of 430 to 530](falling-behind.md) |
+| A sick box beside a dead one in 1 s, where it costs 1.1 to 1.4 | [An HTTP client's own patience](standing-aside.md#the-box-says-so) with the dead box makes it 1.1 s |
+| Five times Ra's messages for a core-second | Not profiled on the relay. On five boxes the grid's nodes alone take 1.6 µs for a message, and five times [Ra's best](peers.md) allows 0.9 for everything |
+
+**Past capacity,** the benchmark had no figure for commands, since the load's own wait behind its readings. `--operator` now asks on a connection of its own. At first it asked 50 times a second, and in one starved run waited 16 s.
+The likely reason is that a connection with over 32 inputs open counts as part of the flood. It now asks ten times, and the same flags gave 0.59 s beside readings that waited 5.2, in a minute with more cores to spare.
