@@ -151,13 +151,15 @@ It ran the gate's seeds, some of the new stories and the tests named below with 
 
 An independent review read every change to the tests, the gate and the benchmark's checks since `48fb76f`, and the product's changes since `cf16eea`. The scenarios of `tests/faults` and the tests of real clusters were read, and not run.
 
-**In short.** No assertion, limit, workload or seed was loosened. The reading found one fault of the product, which is cured.
+**In short.** No assertion, limit, workload or seed is looser than at `48fb76f`. The reading found one fault of the product, which is cured.
 
 | Change | Verdict |
 |---|---|
 | `Node.SixEndlessLoops...` runs with the clusters, and not under sanitizers | Its loops and its 5 s are the same. Its conditions are kinder, since no compiler runs beside it, but the promise needs processor time to spare |
 | `faults.growing` can no longer count as skipped; `three_sites` demands health during its cut; a moving cut may cost 0.8 s, where it had 3 s | Stricter |
-| Five more fixed seeds; a fuzzed backup copy has no memory for its processes; the saved folders' protocol is checked | Stricter |
+| Five more fixed seeds; the saved folders' protocol is checked | Stricter |
+| The fuzzed backup copy has no memory for its processes. That was then taken back for `split_seed` and `backup_items` | Those two compare warm copies as before, and the rest are stricter. A cold copy keeps a needlessly long spelling of a number, which Tandem never writes. So no target compares a cold copy with a warm one after a restore |
+| The tests of a cut's patches | They came and went with [that code](backups-without-a-pause.md) |
 | The benchmark does not take a failover during the fill for the announced fault | That failover counts as needless, and the real fault's waits now count as the fault's |
 | In a blackout from outside, each box's first failover belongs to the fault | A second one is needless. The first has no limit in time, as for a zone, so a needless one long afterwards is missed if that box had none before |
 | `long-tests.tsv` | It decides only the order |
