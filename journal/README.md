@@ -187,6 +187,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Checking spares and splits in place](checking-spares-and-splits.md)
 - [Checking cold processes](checking-cold-processes.md)
 - [Checking sites, batches and sick boxes](checking-sites.md)
+- [The last check of 0.6.0](checking-0.6.0.md)
 
 ## Bugs that 0.5.1 fixes
 

@@ -1,6 +1,6 @@
 # `now()` ran ahead after a backup had stalled
 
-**Found by** a model checking 0.6.0 on an overworked machine. 0.5.1 has it too.
+**Found by** a model [checking 0.6.0](../checking-0.6.0.md) on an overworked machine. 0.5.1 has it too.
 
 **How it showed.** No clock was stepped. At a failover, `now()` of some shards jumped 1.06 s ahead of real time, so their timers were early by as much. The gap then closed by 0.1 s a second.
 
