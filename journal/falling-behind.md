@@ -96,3 +96,9 @@ Each now waits while the lane holds 128 MiB. Releasing a count at the right plac
 
 **Spares' requests take turns.** With the bound on snapshots in memory, a lane whose spares all asked at once had most checkpoints refused by their takers or declined by itself, and each retry came in step with the others.
 In the simulator up to 13 of 16 spares had no snapshot after 3 s. With at most three requests open, all had one, on 16 seeds of 16.
+
+## A box's return on a shared disk
+
+With 25 boxes on one disk, a return costs more than the death. One traced run of `--full --kills 3 --state-bytes 8192` at 5022177 waited 481, 877 and 797 ms, each within two seconds of the restart.
+Commits were late then in shards that had no member on that box too, while the nodes kept up and the cluster used fewer cores. The box was still reading its old journal, which it does on several threads and with no pace.
+So the likely cause is that it takes the disk from the others, and boxes with disks of their own would not feel it. Pacing that read was not tried. It must stay fast after a blackout, and the store begins it before the box knows which case it is in.
