@@ -192,6 +192,7 @@ bool Replica::run_draft(const Entry& entry) {
     wire::put(lane_.scratch, entry);
     lane_.order(node_, to_node::Execute{lane_.scratch.view()});
     fed_ = entry.position.index;
+    transcripts_.on_fed_without_transcript(fed_);  // Another primary may be the one to log it.
     return true;
 }
 
