@@ -34,6 +34,9 @@ A backup that had run ahead took over while the transcript of that entry was log
 It was then loaded again, and adopted those records. A new primary now logs nothing from its node until what it ran ahead has been compared. The same 600 seeds then passed, and one seed in 16 keeps that clock.
 Two of 1,500 new seeds then showed such a primary raising a false alert that its copy differed. It is now simply loaded again.
 
+**That cure had missed drafts,** which reach the node by another way. Seed 5004393, one of 12,000 new ones, showed it only after the gate had passed. A primary ran a draft and resigned, its successor logged another transcript
+of that entry, and the first led again before it knew of the commit. A draft now counts as having run ahead too. With it, the trace is the same up to that take-over, and then passes. So did 11,159 new seeds that all had the fickle clock.
+
 By reasoning, a Park could also have named an innocent event, since it counts steps and a second run may stop elsewhere. So a process that has overrun gets no more mail in that entry.
 
 ## Endless loops

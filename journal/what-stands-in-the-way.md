@@ -90,3 +90,22 @@ The rest is reasoned from the pages that it names, with no new profile but the f
 
 **Past capacity,** the benchmark had no figure for commands, since the load's own wait behind its readings. `--operator` now asks on a connection of its own. At first it asked 50 times a second, and in one starved run waited 16 s.
 The likely reason is that a connection with over 32 inputs open counts as part of the flood. It now asks ten times, and the same flags gave 0.59 s beside readings that waited 5.2, in a minute with more cores to spare.
+
+## With no disk
+
+Several rows above blame the one disk by reasoning. So each shape ran once at 5022177 with `--dir` on a tmpfs, on an idle Xeon of 32 cores. Every audit passed. **Nothing is durable there, so these meet no target.** They show only what is left without the disk.
+
+| Shape | With its data in memory | So what stands in the way |
+|---|---|---|
+| 5 M/s for 20 s, with a kill | Carried on 23.3 cores. The p99 was 98 ms, and the longest wait 209 | The disk, for the rate and the death. The cores, for the p99 |
+| 15 M/s offered for 10 s | 5.3 M/s carried. The operator's p99 was 168 ms, and the longest 754 | Mostly the disk |
+| 400 boxes, with a kill | Held on 21.8 cores, with a longest wait of 414 ms and no sound box down | The disk |
+| Full size, with a kill | 13.5 cores and 20.4 GiB. The p50 was 34 ms, the p99 46, and the death 119 | The disk, for the p99. The packets and the beat, for the rest |
+| Two deaths | 146 ms | The disk |
+| Three kills and returns | Deaths of 109 to 118 ms, and returns of 80 to 112 | The disk. [On it](falling-behind.md#a-boxs-return-on-a-shared-disk) the same returns cost 481 to 877 ms |
+| A backup | 156 ms, against 65 outside it, and 10.7 GiB more | The disk, and [untouched memory](backups-without-a-pause.md) |
+| Five large boxes | 8.3 cores, and a p50 of 19.5 ms | Not the disk, for the cores |
+| A quiet cluster | 1.15 cores, and a p50 of 1.5 ms | Its syncs |
+
+**The relay** was profiled once on that machine's disk, at 10.3 million messages a second on 22.8 cores. For each message, nodes take 1.13 µs over three executions, lanes 0.60 and gateways 0.38. Half of the lanes' part is encryption, LZ4 and copies.
+The target allows 0.9 µs for all, so the nodes alone are over it, and the hosts alone too.
