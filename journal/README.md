@@ -147,6 +147,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The baseline, and what changed since](baseline.md)
 - [The figures of 0.2.0 to 0.4.0](figures-before-0.5.0.md)
 - [The figures of 0.5.0, and of 0.6.0 in the making](figures-before-0.6.0.md)
+- [Measuring 0.6.0 on one machine](measuring-0.6.0.md)
 - [Paying for the fourth member](the-fourth-members-cost.md)
 - [The first long runs with four members](first-long-runs.md)
 - [Five million messages a second](five-million.md)
