@@ -33,4 +33,5 @@ One more run of `40-million` stopped on a full disk, probably because a run befo
 - **No short run has a box return,** so nobody had seen that one now costs 0.5 to 3.6 s on a shared disk, against 0.12 s. It showed only in the twenty kills, after the code was frozen. Run three kills beside the last release early.
 - **Large states wait about 25 ms longer,** and readers of small records carry a fifth less. Neither was traced.
 - **The grid's p99 is longer:** 68, 74 and 127 ms on calm hosts, against 57, 59 and 63. The five members write more to the one disk, whose slowest sync was 8 to 21 ms against 4 to 7. That may be the cause.
+- **Services made 21,100 and 22,500 calls a second,** where one run at a129a7a had 30,400. That was another machine, and the two did not run in turn.
 - We guessed that the stolen cores were all the first touch of memory. With the memory touched, up to 14 were still stolen in some runs.
