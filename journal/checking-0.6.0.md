@@ -56,6 +56,11 @@ In 38 runs, with 295,000 inputs of the main load, 47,000 attempts at services an
 
 The 21 scripts on backups held again at 9f071d6, after cuts had changed.
 
+## After the last fix
+
+Eight of the storms and all the scripts ran again with new seeds at 5022177, and once more at a0c6a8d. Every storm held. The three that judge the 5 s bound waited at most 1.2 s, and the others up to 22 s.
+Both times 199 of the 201 scripts held. One failure was the restore's limit. The other was the client that gives up after 40 s behind about as much slow mail. It got the right reply when given 150 s, and passed unchanged once on an idle machine.
+
 ## Fuzzing
 
 The targets that log entries had never logged `UseProtocol`, so they ran only the oldest rules. Seventeen targets were added to `tests/fuzz`, and most of those for nodes compare a cold backup with a warm primary.
