@@ -14,7 +14,8 @@ constexpr Protocol first_rolling_protocol = 6;    // Earlier programs ran only b
 constexpr Protocol protocol_of_new_splits = 7;    // A shard logs only the splits that are new to it.
 constexpr Protocol protocol_of_true_answers = 8;  // The cures of 0.5.1 that change a replay, a frame or a format.
 constexpr Protocol protocol_of_0_6 = 9;           // All that 0.6.0 changes in a replay, a frame or a format.
-constexpr Protocol newest_protocol = 9;
+constexpr Protocol protocol_of_0_6_1 = 10;        // The cures of 0.6.1 that change a replay, a frame or a format.
+constexpr Protocol newest_protocol = 10;
 
 // A program runs its newest protocol and the one before.
 constexpr bool can_run(Protocol newest_of_program, Protocol of_cluster) {
