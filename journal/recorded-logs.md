@@ -27,3 +27,12 @@ So digests alone would have been far from enough.
 
 **What it lacks.** No log has an orphan's split, or the requests `Renew`, `ReleaseReplies`, `FindReply`, `NextTable` and `AdoptTable`. The rules of 0.4.0 and 0.5.0 are left to `tests/formats` and `tests/runtime`.
 The lines for snapshots hash their bytes. A new form of state must either still write the old one for this test, or drop those lines and lose the third row above.
+
+## The logs of 0.6.0
+
+They were recorded before protocol 10 changed anything. The script gained what that protocol was going to touch: named and unnamed calls to a service, of which one is refused and one stays open, numbers with `after` and a position,
+a consumer that is full, a part, and a keyed skip of all. That gave 2,579 entries in seven shards.
+
+The recorder had never met a log of protocol 9, and failed twice. A snapshot that is ordered during a split comes some entries later, so its bin must be kept. And the child of a split in place has no seed in its log, so its parent's log must run first.
+
+Two tests went with protocol 8, which no box of this version can run: that a fourth member executes until the upgrade, and that a module which reads its caller waits for it.

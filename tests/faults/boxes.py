@@ -145,13 +145,12 @@ class Box:
 def found_cluster(build: Path, folder: Path, shape: Shape, lanes: int, previous: Path | None = None) -> list[Box]:
     program = (previous or build / "bin/tandem").resolve()
     # Only a module of the earlier SDK runs on both programs.
-    spares = min(shape.spares, 1) if previous else shape.spares  # 0.5.1 allows no more.
     module = previous.with_name("walk.so") if previous else build / "tests/faults/walk.so"
     places = [f"--box=b{box}={network.address(box)}:{PORT}" for box in range(shape.boxes)]
     zones = [f"--zone=b{box}=zone{box % shape.zones}" for box in range(shape.boxes) if shape.zones]
     shards = [f"--shards={shape.shards}"] if shape.shards else []
     subprocess.run([program, "init", "--dir", folder, "--nodes", "2", "--lanes", str(lanes), *places,
-                    *zones, *shards, "--spares", str(spares), "--module", module],
+                    *zones, *shards, "--spares", str(shape.spares), "--module", module],
                    check=True, stdout=subprocess.DEVNULL)
     for config in folder.glob("b*.toml"):
         others = re.sub(r"(?m)^journal_bytes\b.*\n", "", config.read_text())

@@ -162,7 +162,7 @@ TEST_P(SavedFolders, OpenWhole) {
     if (!is_of_0_4()) expect_what_format_3_added();
     expect_ledgers();
     // Only the release before this one can still go back, so only it waits for `tandem upgrade`.
-    EXPECT_EQ(client().get("/v1/status").at("protocol"), newest_protocol - (GetParam() == "folders-0.5.1" ? 1 : 0));
+    EXPECT_EQ(client().get("/v1/status").at("protocol"), newest_protocol - (GetParam() == "folders-0.6.0" ? 1 : 0));
     EXPECT_THAT(serialize(client().get("/v1/tokens")), HasSubstr("consoles"));
     for (const BoxId box : cluster().boxes()) {
         const std::string identity = os::read_file(cluster().data(box) / "lane-0/identity");
@@ -194,9 +194,10 @@ std::string name_of_archive(const testing::TestParamInfo<std::string>& info) {
 }
 
 // 0.4.0 and 0.5.0 wrote the first two.
-INSTANTIATE_TEST_SUITE_P(Format, SavedFolders, testing::Values("format-2", "format-3", "folders-0.5.1"),
+INSTANTIATE_TEST_SUITE_P(Format, SavedFolders,
+                         testing::Values("format-2", "format-3", "folders-0.5.1", "folders-0.6.0"), name_of_archive);
+INSTANTIATE_TEST_SUITE_P(Format, SavedBackups, testing::Values("backup-0.5.0", "backup-0.5.1", "backup-0.6.0"),
                          name_of_archive);
-INSTANTIATE_TEST_SUITE_P(Format, SavedBackups, testing::Values("backup-0.5.0", "backup-0.5.1"), name_of_archive);
 
 }  // namespace
 }  // namespace tandem::support

@@ -19,13 +19,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void for_each_event(ByteView log, const std::function<void(const event::Any&)>& visit) {
-    Buffer scratch;
-    for_each_entry(log, [&](const Entry& entry, ByteView /*bytes*/) {
-        wire::for_each_frame<event::Any>(unpack_events(entry.events, scratch).value(), visit);
-    });
-}
-
 // Goes on as the shard's primary, with what a short run cannot bring about. The other shards are silent meanwhile.
 class Epilogue {
 public:

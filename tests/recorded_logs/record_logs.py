@@ -16,6 +16,7 @@ import time
 from collections import Counter
 from contextlib import contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Iterator
 
@@ -86,6 +87,19 @@ class Cluster:
         return ids
 
 
+class Bank(BaseHTTPRequestHandler):
+    """The service. It refuses one wager, and leaves one open."""
+
+    def do_POST(self) -> None:
+        wager = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["idempotency_key"]
+        self.send_response({"refused": 402, "open": 503}.get(wager, 200))
+        self.end_headers()
+        self.wfile.write('{"hash":7,"remark":"payé"}'.encode())
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
 @contextmanager
 def running(cluster: Cluster) -> Iterator[Cluster]:
     try:
@@ -114,12 +128,37 @@ def send_inputs(cluster: Cluster) -> None:
     cluster.call("DELETE", "producers/guest")
 
 
+def wager(cluster: Cluster) -> None:
+    """The answers to the gateway's requests for calls have their keys."""
+    names = ("", "", "invoice 1", "refused", "open")
+    cluster.send(*((f"dealer/{4 + n}", "Wager", {"idempotency_key": name}) for n in range(3) for name in names))
+    time.sleep(0.5)
+
+
+def send_by_position(cluster: Cluster, first: int) -> None:
+    """As the bridge from Kafka does, with a gap, a repeat and a refusal."""
+    for seq, after, kind in [(3, 0, "Echo"), (9, 7, "Echo"), (5, 3, "Echo"), (3, 0, "Echo"), (8, 5, "Nonsense")]:
+        cluster.call("POST", "inputs", {"to": "player/9", "type": kind, "body": {}, "producer": "topic",
+                                        "seq": first + seq, "after": after and first + after, "position": first})
+    cluster.call("PUT", "producers/topic/position", {"from": first, "to": first + 10})
+
+
+def fill_a_consumer(cluster: Cluster) -> None:
+    """Its quota turns inputs away."""
+    cluster.call("PUT", "consumers/tight", {"prefix": "player/tight", "quota_bytes": 1})
+    cluster.send(("player/tight", "Play", {}))
+    cluster.send(("player/tight", "Echo", {}), *((f"player/tight{n}", "Echo", {}) for n in range(4)))
+    cluster.call("DELETE", "consumers/tight")
+
+
 def look_around(cluster: Cluster) -> None:
     for path in ("processes", "processes?sort=mail", "processes?parked=true", "processes/dealer/1", "producers",
                  "processes/dealer/1?state=false", "processes/dealer/1/log", "producers/croupier?prefix=player/",
                  "producers/croupier?process=dealer/1", "consumers", "tables/odds", "states?prefix=player/&mail=true"):
         cluster.call("GET", path)
     cluster.call("POST", "consumers/auditor/ack", {"id": cluster.follow("consumers/auditor/output", 20)[-1]})
+    cluster.call("POST", "consumers/auditor/ack?part=1/2",
+                 {"id": cluster.follow("consumers/auditor/output?part=1/2", 1)[-1]})
 
 
 def park_and_press(cluster: Cluster) -> None:
@@ -132,6 +171,8 @@ def park_and_press(cluster: Cluster) -> None:
     look_around(cluster)
     cluster.tandem("resume", "--skip", "player/20")
     cluster.tandem("kill", "player/doomed")
+    cluster.send(("player/skipped", "Trip", {}), ("player/skipped", "Echo", {}))
+    cluster.call("POST", "resume?prefix=player/skipped", {"skip": True}, "skip all")
 
 
 def first_life(cluster: Cluster, next_module: Path, backup: Path) -> None:
@@ -143,6 +184,9 @@ def first_life(cluster: Cluster, next_module: Path, backup: Path) -> None:
     deal(cluster)
     send_inputs(cluster)
     cluster.tandem("kill", "dealer/3")
+    wager(cluster)
+    send_by_position(cluster, 0)
+    fill_a_consumer(cluster)
     deal(cluster)
     cluster.call("PUT", "tables/odds", {"value": 7})
     deal(cluster)
@@ -154,6 +198,7 @@ def first_life(cluster: Cluster, next_module: Path, backup: Path) -> None:
     cluster.tandem("deploy", next_module, "--drop", "gamblers::Suit.trumps")
     cluster.call("DELETE", "consumers/passing")
     cluster.send(("player/saved", "Echo", {}), ("player/saved", "Trip", {}), ("player/saved", "Play", {"moves": 2}))
+    wager(cluster)
     deal(cluster)
     cluster.tandem("backup", "--to", backup)
     deal(cluster)
@@ -168,6 +213,8 @@ def restored_life(cluster: Cluster, backup: Path) -> None:
     cluster.tandem("release")
     cluster.tandem("resume", "--skip", "player/saved")
     send_inputs(cluster)
+    wager(cluster)
+    send_by_position(cluster, 10)
     cluster.call("POST", "processes/dealer/1/inputs/Open", {"rounds": 4}, "again")
     cluster.tandem("split", "--to", 3)
     cluster.follow("processes/player/25/output?after=0", 2)
@@ -181,6 +228,9 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=7400, help="the first of twelve")
     options = parser.parse_args()
     program = options.build / "bin/tandem"
+    bank = ThreadingHTTPServer(("127.0.0.1", 0), Bank)
+    threading.Thread(target=bank.serve_forever, daemon=True).start()
+    set_bank = ("service", "set", "bank", "--url", f"http://127.0.0.1:{bank.server_port}")
     with tempfile.TemporaryDirectory() as name:
         scratch = Path(name)
         one, two = modules = [scratch / f"gamblers{version}.so" for version in (1, 2)]
@@ -188,8 +238,10 @@ def main() -> None:
             subprocess.run(["strip", "--strip-debug", "-o", module, options.build / "tests/upgrade" / module.name],
                            check=True)
         with running(Cluster(program, scratch / "first", one, 2, options.port)) as first:
+            first.tandem(*set_bank)
             first_life(first, two, scratch / "backup")
         with running(Cluster(program, scratch / "restored", two, 2, options.port)) as restored:
+            restored.tandem(*set_bank)
             restored_life(restored, scratch / "backup")
         recording = scratch / options.version
         for data in (first.data, restored.data):

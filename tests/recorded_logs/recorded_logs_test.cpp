@@ -41,5 +41,13 @@ TEST(RecordedLogs, ARestoredClusterOf051ReplaysAsItDid) {
     expect_same_replay("0.5.1/restored", 3);
 }
 
+TEST(RecordedLogs, AClusterOf060ReplaysAsItDid) {
+    expect_same_replay("0.6.0/first", 4);
+}
+
+TEST(RecordedLogs, ARestoredClusterOf060ReplaysAsItDid) {
+    expect_same_replay("0.6.0/restored", 3);
+}
+
 }  // namespace
 }  // namespace tandem::recorded

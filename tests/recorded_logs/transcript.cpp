@@ -22,30 +22,63 @@ std::uint64_t index_of(const Entry& entry) {
     return static_cast<std::uint64_t>(entry.position.index);
 }
 
+// Empty unless that log makes the child by a split in place.
+ByteView log_through_split(ByteView log, ShardId child) {
+    ByteView through;
+    for_each_entry(log, [&](const Entry& /*entry*/, ByteView bytes) {
+        for_each_event(bytes, [&](const event::Any& event) {
+            const auto* const split = std::get_if<event::SplitInPlace>(&event);
+            if (split != nullptr && split->child == child && through.empty()) through = {log.begin(), bytes.end()};
+        });
+    });
+    return through;
+}
+
 }  // namespace
+
+void for_each_event(ByteView log, const std::function<void(const event::Any&)>& visit) {
+    Buffer scratch;
+    for_each_entry(log, [&](const Entry& entry, ByteView /*bytes*/) {
+        wire::for_each_frame<event::Any>(unpack_events(entry.events, scratch).value(), visit);
+    });
+}
 
 Transcriber::Transcriber(const std::filesystem::path& cluster, ShardId shard, ByteView log)
     : primary_(options_for(cluster, shelf_)), backup_(options_for(cluster, shelf_)), last_{.shard = shard} {
+    load(cluster, shard, log);
+    order(primary_, to_node::Lead{shard});
+    for_each_entry(log, [&](const Entry& entry, ByteView /*bytes*/) { run(entry); });
+}
+
+// The child of a split in place needs its half, so the nodes first run its parent's log up to there.
+void Transcriber::load(const std::filesystem::path& cluster, ShardId shard, ByteView log) {
     to_node::Load load{.shard = shard};
     for_each_entry(log, [&](const Entry& entry, ByteView /*bytes*/) {
         if (auto park = park_in(entry)) load.parks.push_back(std::move(*park));
     });
-    order(backup_, load);
-    order(primary_, load);
-    order(primary_, to_node::Lead{shard});
-    for_each_entry(log, [&](const Entry& entry, ByteView /*bytes*/) { run(entry); });
+    order_both(load);
+    for (ShardId parent = 0; parent < shard; ++parent) {
+        const std::string whole = os::read_file(cluster / fmt::format("{}.log", parent));
+        const ByteView before = log_through_split(whole, shard);
+        if (before.empty()) continue;
+        this->load(cluster, parent, before);
+        for_each_entry(before, [&](const Entry& /*entry*/, ByteView bytes) { order_both(to_node::Execute{bytes}); });
+        order_both(to_node::Bequeath{parent, shard, true});
+    }
 }
 
 void Transcriber::run(const Entry& entry) {
     const std::string bytes = wire::encode(entry);
     last_ = entry;
     last_.events = {};
-    order(primary_, to_node::Execute{bytes});
-    order(backup_, to_node::Execute{bytes});
-    if (index_of(entry) % entries_between_snapshots != 0) return;
-    const BinPtr bin = shelf_.take_bin();
-    order(backup_, to_node::TakeSnapshot{entry.shard, bin->number()});
-    write_line("snapshot", bin->view());
+    order_both(to_node::Execute{bytes});
+    if (index_of(entry) % entries_between_snapshots != 0 || snapshot_) return;
+    snapshot_ = shelf_.take_bin();
+    order(backup_, to_node::TakeSnapshot{entry.shard, snapshot_->number()});
+}
+
+void Transcriber::order_both(const to_node::Any& order) {
+    for (NodeCore* const node : {&primary_, &backup_}) this->order(*node, order);
 }
 
 void Transcriber::order(NodeCore& node, const to_node::Any& order) {
@@ -63,6 +96,9 @@ void Transcriber::hear(ByteView reports) {
     };
     wire::for_each_frame<from_node::Any>(
         reports, wire::Overloaded{[&](const from_node::Executed& executed) { write_outputs(executed.outputs); },
+                                  [&](const from_node::Snapshot& /*taken*/) {
+                                      write_line("snapshot", std::exchange(snapshot_, {})->view());
+                                  },
                                   [&](const from_node::Wake& wake) { agenda_ = wake.agenda; },
                                   [&](const from_node::Faulted& faulted) { fail(faulted.reason); },
                                   [&](const from_node::Damaged& damaged) { fail(damaged.detail); },

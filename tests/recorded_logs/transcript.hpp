@@ -17,9 +17,12 @@ struct Start {
     ModuleHash module{};
 };
 
+void for_each_event(ByteView log, const std::function<void(const event::Any&)>& visit);
+
 class Transcriber {
 public:
-    // Runs the entries of `log`, which begins where the shard does.
+    // Runs the entries of `log`, which begins where the shard does. The logs of the earlier shards must be in
+    // `cluster`.
     Transcriber(const std::filesystem::path& cluster, ShardId shard, ByteView log);
 
     // Runs one more. Throws if a copy cannot go on, or differs from the digests that the log holds.
@@ -33,6 +36,8 @@ public:
     [[nodiscard]] const std::string& agenda() const { return agenda_; }
 
 private:
+    void load(const std::filesystem::path& cluster, ShardId shard, ByteView log);
+    void order_both(const to_node::Any& order);
     void order(NodeCore& node, const to_node::Any& order);
     void hear(ByteView reports);
     void write_outputs(ByteView outputs);
@@ -41,6 +46,7 @@ private:
     HeapShelf shelf_;
     NodeCore primary_;
     NodeCore backup_;
+    BinPtr snapshot_;  // Of one that was ordered. During a split it comes some entries later.
     Entry last_;
     std::string agenda_;
     std::string transcript_;

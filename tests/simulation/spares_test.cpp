@@ -214,19 +214,6 @@ TEST(Spares, TheirNumberChangesWhileTheClusterRuns) {
     EXPECT_THAT(office.cluster.change(change::SetSpares{3}), testing::Optional(HasSubstr("2 spares at most")));
 }
 
-TEST(Spares, TheFourthMemberExecutesUntilTheUpgradeAndAFifthComesOnlyAfterIt) {
-    Options options = one_shard(1);
-    options.protocol = protocol_of_0_6 - 1;
-    Office office(options);
-    EXPECT_EQ(office.executing(), 4);
-    EXPECT_THAT(office.cluster.change(change::SetSpares{2}), testing::Optional(HasSubstr("tandem upgrade")));
-    ASSERT_EQ(office.cluster.change(change::Upgrade{}), std::nullopt);
-    ASSERT_EQ(office.cluster.change(change::SetSpares{2}), std::nullopt);
-    office.rest();
-    EXPECT_EQ(office.cluster.map().shards[0].complete_count(), 5);
-    EXPECT_EQ(office.executing(), 3);
-}
-
 TEST(Spares, WithOneBackupASpareDecidesWhetherAProcessIsDeterministic) {
     Office office;
     ASSERT_EQ(office.cluster.change(change::SetSpares{2, true}), std::nullopt);

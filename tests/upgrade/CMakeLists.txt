@@ -17,6 +17,5 @@ endif()
 include(gamblers.cmake)
 tandem_test(upgrade tandem_test_cluster ALONE Lifetime.*)
 tandem_give_strings(upgrade_test ${definitions} OTHER_MODULE="$<TARGET_FILE:switchgear1>"
-                    DOORS="$<TARGET_FILE:doors_with_callers>"
                     PREVIOUS_GAMBLERS1="${folder}/gamblers1.so" PREVIOUS_GAMBLERS2="${folder}/gamblers2.so")
-add_dependencies(upgrade_test bank doors_with_callers switchgear1 gamblers1 gamblers2)
+add_dependencies(upgrade_test bank switchgear1 gamblers1 gamblers2)

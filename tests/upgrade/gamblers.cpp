@@ -61,6 +61,11 @@ struct Drum {
 };
 TANDEM_FIELDS(Drum, period_ms)
 
+struct Wager {
+    std::string idempotency_key;
+};
+TANDEM_FIELDS(Wager, idempotency_key)
+
 struct Purpose {
     tandem::Asker asker;
 };
@@ -77,6 +82,7 @@ enum class Suit { none = 0, trumps = 4000 + VERSION };
 struct Dealer {
     std::uint32_t dealt = 0;
     Suit suit = Suit::none;
+    std::uint32_t settled = 0;
 
     void on(Context& ctx, const Open& open) {
         ++dealt;
@@ -90,8 +96,11 @@ struct Dealer {
     static void on(Context& ctx, const Flood& flood) {
         for (std::uint32_t sent = 0; sent < flood.letters; ++sent) ctx.send(flood.to, Noise{std::string(500'000, 'x')});
     }
+    static void on(Context& ctx, const Wager& wager) { ctx.ask("bank/pay", wager, 1h, Toil{}); }
+    void on(Context& /*ctx*/, const Word& /*receipt*/, const Toil& /*purpose*/) { ++settled; }
+    void on(Context& /*ctx*/, tandem::Timeout /*timeout*/, const Toil& /*purpose*/) {}
 };
-TANDEM_FIELDS(Dealer, dealt, suit)
+TANDEM_FIELDS(Dealer, dealt, suit, settled)
 
 struct Player {
     std::uint64_t hash = VERSION;
@@ -179,7 +188,8 @@ TANDEM_FIELDS(Player, hash, timer)
 TANDEM_MODULE(types) {
     using namespace gamblers;  // NOLINT(google-build-using-namespace)
     types.table<Odds>("odds");
-    types.process<Dealer, Open, Word, Drum, Flood>("dealer");
+    types.process<Dealer, Open, Word, Drum, Flood, Wager, Toil>("dealer");
+    types.service<Wager, Word>("bank");
     types.process<Player, Play, Word, Toil, Trip, Purpose, Quit, Echo, Noise>("player")
         .starts_on<Play, Toil, Trip, Echo>();
 }

@@ -73,15 +73,6 @@ TEST_F(MixedCluster, BothProgramsReplayEveryKindOfEventAlike) {
     EXPECT_TRUE(eventually([&] { return cluster.status().at("parked") == 0; }));
 }
 
-TEST_F(MixedCluster, AModuleThatReadsItsCallerWaitsForTheUpgrade) {
-    for (BoxId box = 0; box < 4; ++box) roll(box);
-    if (std::string_view(PREVIOUS_PROGRAM) != tandem_program()) {
-        EXPECT_THAT(cluster.tandem({"deploy", "--check", DOORS}), fails_with("ctx.caller() only after"));
-    }
-    run({"upgrade"});
-    EXPECT_THAT(cluster.tandem({"deploy", "--check", DOORS}).err, testing::Not(testing::HasSubstr("ctx.caller()")));
-}
-
 TEST_F(MixedCluster, ABackupOfThePreviousReleaseIsRestoredThoughADeployWouldRefuseItsModules) {
     const TempFolder backup;
     cluster.send("dealer/1", "Open", "{}");
