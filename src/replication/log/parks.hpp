@@ -43,6 +43,7 @@ public:
     }
 
     [[nodiscard]] std::vector<Pending>& uncommitted() { return uncommitted_; }
+    [[nodiscard]] const std::vector<Pending>& uncommitted() const { return uncommitted_; }
     // The committed parks of steps after the saved snapshot, and the last entry that had any.
     [[nodiscard]] const std::vector<event::Park>& verdicts() const { return verdicts_; }
     [[nodiscard]] LogIndex latest_verdict() const { return latest_verdict_; }

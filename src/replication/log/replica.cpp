@@ -110,7 +110,7 @@ void Replica::cut_after(LogIndex index) {
     transcripts_.cut_after(index);
     parks_.cut_after(index);
     lineage_.cut_after(index);
-    if (fed_ > index) {
+    if (fed_ > index || (state_ == State::live && transcripts_.has_followed_one_that_was_cut())) {
         TANDEM_RARE("former primary discards its state");
         reload();
     }
@@ -131,6 +131,15 @@ void Replica::settle_transcripts() {
     if (transcripts_.settle()) return save_committed_increment();
     TANDEM_RARE("a copy has made other records than the log has");
     reload();
+}
+
+LogIndex Replica::settled_through() const {
+    LogIndex settled = std::min(log_.committed(), transcripts_.settled_through());
+    for (const Parks::Pending& pending : parks_.uncommitted()) {
+        if (pending.given_to == load_generation_ && pending.logged_at > log_.committed())
+            settled = std::min(settled, pending.park.step.index - 1);
+    }
+    return settled;
 }
 
 bool Replica::give_to_node(Parks::Pending& pending) {
@@ -226,8 +235,12 @@ void Replica::give_due(std::size_t most_bytes) {
     for (std::size_t bytes = 0; fed_ < due_ && bytes < most_bytes; fed_ = fed_ + 1) {
         const ByteView entry = stored_ ? stored_->chain.entries[stored_->next++] : log_.between(fed_, fed_ + 1);
         to_node::Execute execute{entry};
-        if (fed_ < transcribed) execute.transcript = transcripts_.logged(fed_ + 1, scratch);
-        if (!execute.transcript) transcripts_.on_fed_without_transcript(fed_ + 1);
+        if (fed_ < transcribed) {
+            execute.transcript = transcripts_.logged(fed_ + 1, scratch);
+            transcripts_.on_fed_with_transcript(fed_ + 1);
+        } else {
+            transcripts_.on_fed_without_transcript(fed_ + 1);
+        }
         lane_.order(node_, execute);
         bytes += entry.size();
         if (stored_ && stored_->next == stored_->chain.entries.size()) stored_.reset();

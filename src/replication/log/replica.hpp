@@ -224,9 +224,11 @@ private:
     void give_due(std::size_t most_bytes = std::numeric_limits<std::size_t>::max());
     // The node needs nothing from the log up to here.
     [[nodiscard]] LogIndex supplied() const { return stored_ ? stored_->chain.end.index : fed_; }
+    // Up to here, the node has run the log as every later primary will: all that steered it is committed.
+    [[nodiscard]] LogIndex settled_through() const;
     [[nodiscard]] bool is_taken_committed() const {
         const auto& taken = orders_.taken();
-        return taken && taken->position.index <= std::min(log_.committed(), transcripts_.settled_through());
+        return taken && taken->position.index <= settled_through();
     }
     void save_committed_increment();
     void order_snapshot();

@@ -32,11 +32,16 @@ public:
 
     // The node. `made` is as in from_node::Executed.
     void on_fed_without_transcript(LogIndex index) { fed_without_through_ = index; }
+    void on_fed_with_transcript(LogIndex index) { followed_through_ = index; }
     void on_executed(LogIndex index, ByteView made);
     // Compares what the node has made with what is committed. If they differ, the node must be loaded again.
     [[nodiscard]] bool settle();
-    // Up to here, the node's records and replies are those of the committed log.
-    [[nodiscard]] LogIndex settled_through() const { return unsettled_.empty() ? all : unsettled_.front() - 1; }
+    // Up to here, the node's records and replies are those of the committed log. A new primary's node also follows
+    // transcripts that are not committed, and the next primary may log others.
+    [[nodiscard]] LogIndex settled_through() const {
+        return std::min(compared_through(), followed_through_ > committed_through_ ? committed_through_ : all);
+    }
+    [[nodiscard]] bool has_followed_one_that_was_cut() const { return followed_through_ > logged_through(); }
 
     // For a primary, which logs what its node has made.
     [[nodiscard]] bool has_unlogged() const {
@@ -48,7 +53,7 @@ public:
     [[nodiscard]] std::size_t unlogged_bytes() const;
     // As a backup its node ran ahead of transcripts that are logged, and has yet to be compared with them. Its state
     // may be one that the log does not lead to, so nothing that comes of it may be logged.
-    [[nodiscard]] bool is_in_doubt() const { return std::min(executed_, settled_through()) < doubted_through_; }
+    [[nodiscard]] bool is_in_doubt() const { return std::min(executed_, compared_through()) < doubted_through_; }
     // Call it on becoming the primary. Another's pieces may have followed those that this copy logged when it last led.
     void begin_logging();
     // Appends the preface of the next entry, if it needs one. That entry must then be logged.
@@ -74,6 +79,7 @@ private:
     };
     using Pieces = boost::iterator_range<std::deque<Piece>::const_iterator>;
 
+    [[nodiscard]] LogIndex compared_through() const { return unsettled_.empty() ? all : unsettled_.front() - 1; }
     [[nodiscard]] Pieces pieces_of(LogIndex of) const;
     [[nodiscard]] bool is_logged_as(LogIndex of, ByteView lines) const;
 
@@ -82,6 +88,7 @@ private:
     LogIndex committed_through_;
     LogIndex executed_;
     LogIndex fed_without_through_{};
+    LogIndex followed_through_{};
     LogIndex doubted_through_{};
     Fifo<LogIndex> unsettled_;  // The entries whose transcripts the node has made,
     std::deque<Made> made_;     // and those of them that are not empty.

@@ -26,8 +26,7 @@ std::optional<ShardId> Replica::half_set_aside() const {
 
 // A half is as a snapshot is. It may be of a tail that will be cut, or have other records than the log will.
 bool Replica::has_settled_half() const {
-    const LogIndex settled = std::min(log_.committed(), transcripts_.settled_through());
-    return half_set_aside() && half_.at.index <= settled;
+    return half_set_aside() && half_.at.index <= settled_through();
 }
 
 void Replica::on(const from_node::Divided& divided) {
