@@ -2,7 +2,7 @@
 #include "cluster/health.hpp"
 #include "gateway/dispatch/deployer.hpp"
 #include "protocol/plain_ids.hpp"
-#include "simulation/story.hpp"
+#include "simulation/bank_cluster.hpp"
 
 namespace tandem::sim {
 namespace {
@@ -309,6 +309,32 @@ TEST(Recovering, AChildServesWheneverInItsSplitItIsDestroyed) {
         while (cluster.shard_of(name) != 1) name += 'w';
         EXPECT_TRUE(disaster.starts(name)) << delay.count();
         EXPECT_TRUE(cluster.run_until([&] { return cluster.map().shards[1].birth == Birth::whole; })) << delay.count();
+    }
+}
+
+// Protocol 9 takes the child's birth for a split, so there the child sends itself a seed.
+TEST(Recovering, AChildThatStartsEmptyDeliversItsOwnMessagesAndCanBeCut) {
+    for (const Protocol protocol : {protocol_of_0_6, newest_protocol}) {
+        Options options = bank_options(5, 1, 1);
+        options.protocol = protocol;
+        Bank bank(options);
+        Cluster& cluster = bank.cluster;
+        ASSERT_EQ(cluster.change(change::SplitShards{2}), std::nullopt);
+        cluster.run_for(1s);
+        bank.settle();
+        for (BoxId box = 0; box < cluster.box_count(); ++box) {
+            cluster.power_off(box);
+            cluster.machine(box).disk.shards.erase(1);
+        }
+        cluster.end_faults();
+        ASSERT_TRUE(cluster.run_until([&] { return !cluster.map().lost.empty(); }));
+        ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
+        bank.settle();
+        bank.tell_all(bank.client, bank::Pay{accounts, 5});
+        cluster.run_for(2s);
+        const bank::Books books = bank.scan();
+        books.expect_balanced();
+        EXPECT_TRUE(books.is_at_rest()) << protocol;
     }
 }
 

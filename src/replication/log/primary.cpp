@@ -28,6 +28,12 @@ std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer:
     return is_due ? std::optional(revive.command) : std::nullopt;
 }
 
+// Before protocol 10 an orphan sends itself a seed, which it then ignores. Until that is taken, the shard's channel to
+// itself is blocked and its split does not end. Nothing else that a child sends itself lacks an edition.
+bool is_own_seed(const peer::Message& message, const Parcel& parcel, const Ownership& ownership) {
+    return message.from == message.to && ownership.edition == message.to && message.to != 0 && parcel.edition == 0;
+}
+
 }  // namespace
 
 Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(replica), tick_alarm_(lane, replica) {
@@ -236,8 +242,10 @@ void Primary::take(Service& service, const peer::Message& message) {
     // In each case the sender keeps the message, and its next probe brings it again. Execution never waits for a
     // send, so leaving messages with their senders cannot deadlock a cycle.
     const bool gap = message.since_previous != 0 && message.number - message.since_previous > highest;
-    if (gap || full() || (lane_.map->stands_still(replica_.shard()) && !service.ownership.is_unborn) ||
-        (parcel.edition != service.ownership.edition && !TANDEM_PLANTED("any-edition-is-taken"))) {
+    const ShardId shard = replica_.shard();
+    const bool is_untimely = (lane_.map->stands_still(shard) && !service.ownership.is_unborn) ||
+                             (parcel.edition != service.ownership.edition && !TANDEM_PLANTED("any-edition-is-taken"));
+    if (gap || full() || (is_untimely && !is_own_seed(message, parcel, service.ownership))) {
         TANDEM_RARE("message left with its sender");
         ++lane_.figures.frames_dropped;
         return;

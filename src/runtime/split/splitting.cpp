@@ -55,7 +55,9 @@ void follow_splits(Turn& turn, const Splits& splits, bool is_orphan, Manner mann
     const bool starts_empty = is_orphan && !was_born;
     const bool may_fork = was_born || (starts_empty && shard.protocol >= protocol_of_true_answers);
     if (starts_empty) run_first_module(shard, turn.workspace);
-    const bool has_split = may_fork && edition != before.edition_of(shard.id);
+    // An orphan's edition also changes by its birth, to its own id. Protocol 9 takes that for a split.
+    const bool has_child = edition > shard.id || shard.protocol < protocol_of_0_6_1;
+    const bool has_split = may_fork && has_child && edition != before.edition_of(shard.id);
     if (shard.cuts) shard.cuts->end_unsealed();
     if (has_split) {
         begin_bequest(turn, edition);
