@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/consumer_requests.hpp"
+#include "protocol/cut_requests.hpp"
 #include "protocol/entry.hpp"
 #include "protocol/shelf.hpp"
 #include "protocol/transcript.hpp"
@@ -143,6 +144,15 @@ struct Leading {
     WallTime time;     // The shard's, which a snapshot may hold though no entry after it does.
     Ownership ownership;
     SendNumber last_sent = 0;
+    std::vector<CutId> unsealed_cuts;
+};
+
+// Only while leading: that entry has changed which cuts are taken and not sealed. It comes before the entry's outputs.
+struct UnsealedCuts {
+    ShardId shard = 0;
+    Generation generation = 0;
+    LogIndex index{};
+    std::vector<CutId> cuts;
 };
 
 // Only while leading: this child has its parent's half, or may send more than before.
@@ -276,7 +286,7 @@ struct Divided {
 };
 
 using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,
-                         Differs, Inherited, WantsSplit, ClockMoved, EndedNames, SnapshotWaits, Divided>;
+                         Differs, Inherited, WantsSplit, ClockMoved, EndedNames, SnapshotWaits, Divided, UnsealedCuts>;
 
 }  // namespace from_node
 }  // namespace tandem

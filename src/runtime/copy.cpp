@@ -93,6 +93,8 @@ std::uint32_t Copy::execute(const Entry& entry, std::optional<ByteView> transcri
         stop_damaged(error.what(), out);
     }
     if (stopped_) return turn.steps;
+    if (leading_ && (state_.has_cuts || !unsealed_cuts_.empty())) [[unlikely]]
+        report_unsealed_cuts(out);
     // An entry that only carries transcripts needs none itself, or there would be no end of them.
     reports_.executed(generation_, entry.position.index,
                       turn.has_events ? workspace_.transcriber.written() : std::nullopt);
@@ -129,8 +131,10 @@ void Copy::lead(Generation generation, Buffer& out) {
     append_seed(state_, outputs);
     state_.outbox.append_unconfirmed(outputs);
     state_.subscriptions.append_reminders(outputs);
-    reports_.put(out, from_node::Leading{state_.id, generation_, state_.taken.list(), outputs.view(), state_.now,
-                                         ownership_of(state_, workspace_), state_.outbox.last_number()});
+    unsealed_cuts_ = Cuts::unsealed(state_);
+    reports_.put(out,
+                 from_node::Leading{state_.id, generation_, state_.taken.list(), outputs.view(), state_.now,
+                                    ownership_of(state_, workspace_), state_.outbox.last_number(), unsealed_cuts_});
     state_.digests.propose_again();
     wake_ = proposal_due_ = never;
     census_due_ = state_.now;
@@ -173,6 +177,14 @@ void Copy::report_as_primary(Buffer& out) {
     }
     if (state_.now >= census_due_ || restore_of(state_) != restore_in_census_) report_census(out);
     ask_for_tick(out);
+}
+
+// Not through `reports_`, which would first report this entry's outputs or lose them.
+void Copy::report_unsealed_cuts(Buffer& out) {
+    std::vector<CutId> cuts = Cuts::unsealed(state_);
+    if (std::exchange(unsealed_cuts_, cuts) == cuts) return;
+    wire::put_frame<from_node::Any>(
+        out, from_node::UnsealedCuts{state_.id, generation_, state_.position.index, std::move(cuts)});
 }
 
 void Copy::propose_pace(const Pace& pace, Buffer& out) {

@@ -57,6 +57,7 @@ private:
     static constexpr WallTime never = WallTime::max();
 
     void report_as_primary(Buffer& out);
+    void report_unsealed_cuts(Buffer& out);
     void propose_pace(const Pace& pace, Buffer& out);
     void report_census(Buffer& out);
     void ask_for_tick(Buffer& out);
@@ -70,9 +71,10 @@ private:
     bool stopped_ = false;  // Has faulted, or is damaged.
     bool has_new_places_ = false;
     std::vector<event::Park> parks_;
-    WallTime wake_ = never;          // The Wake that the host holds.
-    WallTime proposal_due_ = never;  // Never while the digests have all been proposed.
-    WallTime census_due_ = never;    // Never while the figures are unchanged.
+    std::vector<CutId> unsealed_cuts_;  // As the host was last told.
+    WallTime wake_ = never;             // The Wake that the host holds.
+    WallTime proposal_due_ = never;     // Never while the digests have all been proposed.
+    WallTime census_due_ = never;       // Never while the figures are unchanged.
     std::size_t parked_in_census_ = 0;
     from_node::Census::Restore restore_in_census_{};
     Planner planner_;

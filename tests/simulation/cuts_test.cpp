@@ -188,5 +188,72 @@ TEST(AbandonedCut, EndsWithItsLeaseAndMakesRoom) {
     EXPECT_TRUE(bank.read(bank.take(Kind::states)));
 }
 
+// The gateway's word has reached the shard of the first account, and no other.
+struct HalfTakenCut : testing::Test {
+    HalfTakenCut() {
+        bank.tell_all(bank.client, bank::Deposit{1});
+        while (bank.cluster.shard_of(other) == early) other += '0';
+        take_early(CutId{(bank.cuts + 1) << 8U});
+    }
+
+    void take_early(CutId id) {
+        for (ShardId shard = 0; shard < bank.cluster.options().shards; ++shard)
+            bank.client.call(shard, request::OpenCut{id, {Kind::states}}, [](const answer::Any& /*done*/) {});
+        bank.await(bank.client);
+        EXPECT_TRUE(bank.is_answered<answer::Cut>(early, request::AdvanceCut{id, CutStep::take}));
+    }
+
+    void deposit_in_turn() {
+        teller.send(first, encode_message(bank::Deposit{100}),
+                    [this](const answer::Any& /*saved*/) { teller.send(other, encode_message(bank::Deposit{100})); });
+    }
+
+    void expect_second_only_with_first() {
+        const std::optional<Streams> streams = bank.read(bank.take(Kind::states));
+        ASSERT_TRUE(streams);
+        bank::Books books = Bank::books_in(streams.value_or(Streams()));
+        EXPECT_GE(books.accounts[first].deposited, books.accounts[other].deposited);
+        bank.await(teller);
+    }
+
+    Bank bank{bank_options(5, 10, 1)};
+    Client& teller = bank.cluster.add_client("careful teller");
+    const std::string first = bank::account_name(0);
+    const ShardId early = bank.cluster.shard_of(first);
+    std::string other = bank::account_name(1);
+};
+
+TEST_F(HalfTakenCut, HasNoInputWithoutThoseThatWereAcknowledgedBeforeItWasSent) {
+    deposit_in_turn();
+    bank.cluster.run_for(100ms);
+    expect_second_only_with_first();
+}
+
+TEST_F(HalfTakenCut, KeepsThatOrderThroughATakeOver) {
+    const BoxId primary = bank.cluster.primary_of(first).value_or(0);
+    bank.cluster.host(primary)->lane(0).kill_node(0);
+    primary == 0 ? bank.cluster.pause(primary, 150ms) : bank.cluster.crash(primary);
+    deposit_in_turn();
+    bank.cluster.run_for(200ms);
+    expect_second_only_with_first();
+}
+
+TEST_F(HalfTakenCut, HoldsAnswersOnlyBrieflyAndIsThenTakenAgain) {
+    const ExpectRarePath rare_path("dispatch: a cut is taken again");
+    deposit_in_turn();
+    EXPECT_TRUE(bank.cluster.run_until([&] { return teller.unanswered() == 0; }, 400ms));
+    expect_second_only_with_first();
+}
+
+TEST_F(HalfTakenCut, IsGivenLongerOnEachTry) {
+    for (const std::uint64_t id : {1, 2}) {
+        deposit_in_turn();
+        bank.await(teller);
+        take_early(CutId{id});
+    }
+    bank.cluster.run_for(800ms);
+    EXPECT_TRUE(bank.is_answered<answer::Done>(early, request::AdvanceCut{CutId{2}, CutStep::seal, {}}));
+}
+
 }  // namespace
 }  // namespace tandem::sim

@@ -1,7 +1,7 @@
 // The one way out of a shard. Whatever reveals its state waits here until the entry behind it is committed, together
 // with that entry's transcript (protocol/transcript.hpp). So the log proves that an event has run before anything
 // that it did can be seen. An acknowledgement also waits until its entry is saved, in three unbroken logs, which holds
-// up nothing else.
+// up nothing else. Every answer waits while a cut is being taken (cut_wait.hpp).
 #pragma once
 
 #include "base/check.hpp"
@@ -24,6 +24,7 @@ public:
         LogIndex committed{};
         LogIndex transcribed{};  // Never beyond `committed`.
         LogIndex saved{};
+        LogIndex answerable{};  // Later answers wait for a cut, unless they are its own.
     };
 
     void hold(LogIndex cause, ByteView outputs) { uncommitted_.add(cause, outputs); }
@@ -37,12 +38,16 @@ public:
 
     // Calls `let_out` with each output and Confirmation that may leave, in the order they came.
     template <class Exit>
-    void release_through(const Limits& limits, Exit&& let_out) {
+    void release_through(const Limits& limits, const auto& is_of_cut, Exit&& let_out) {
         const auto when_saved = [&](LogIndex cause, const output::Answer& answer) {
             cause <= limits.saved || !answer.acknowledges ? let_out(answer) : unsaved_.add(cause, answer);
         };
+        const auto when_answerable = [&](LogIndex cause, const output::Answer& answer) {
+            cause <= limits.answerable || is_of_cut(answer) ? when_saved(cause, answer) : amid_cut_.add(cause, answer);
+        };
         unsaved_.release_through(limits.saved, when_saved, let_out);
-        uncommitted_.release_through(limits.transcribed, when_saved, let_out);
+        amid_cut_.release_through(limits.answerable, when_saved, let_out);
+        uncommitted_.release_through(limits.transcribed, when_answerable, let_out);
         for (; !confirmations_.empty() && confirmations_.front().cause <= limits.committed;
              confirmations_.pop_front()) {
             let_out(confirmations_.front().confirmation);
@@ -50,7 +55,7 @@ public:
     }
 
     // The primary stops taking inputs when this is large, which is what bounds the gate.
-    [[nodiscard]] std::size_t bytes() const { return uncommitted_.bytes() + unsaved_.bytes(); }
+    [[nodiscard]] std::size_t bytes() const { return uncommitted_.bytes() + amid_cut_.bytes() + unsaved_.bytes(); }
     [[nodiscard]] bool holds_outputs_after(LogIndex index) const { return uncommitted_.latest_cause() > index; }
 
 private:
@@ -107,6 +112,7 @@ private:
     };
 
     Queue uncommitted_;
+    Queue amid_cut_;
     Queue unsaved_;
     Fifo<HeldConfirmation> confirmations_;
 };

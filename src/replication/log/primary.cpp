@@ -204,6 +204,7 @@ void Primary::on(const from_node::Leading& leading) {
     if (TANDEM_PLANTED("channels-forgotten")) service.highest_taken.clear();
     // The previous primary may or may not have let these out. Receivers drop the repeats.
     service.gate.hold(led_from_, leading.outputs);
+    service.cut_wait.follow(led_from_, leading.unsealed_cuts, lane_.now);
     service.last_sent_before = leading.last_sent;
     // Left to their timeouts, which double, a few faults in a row would cost the shard's other processes many seconds.
     if (std::exchange(has_served_, true)) lane_.announce({replica_.shard(), term(), true});
@@ -327,7 +328,8 @@ void Primary::take(Service& service, Endpoint from, const peer::Request& request
         !request.is_input() && wire::Reader(*payload).varint() == wire::tag_of<request::Any, request::WhichModules>;
     log(event::Request{from, request.id, *payload}, is_probe ? 0 : 1);
     const LogIndex entry = open_index();
-    if (request.is_input()) service.admission.on_logged(from, request, entry, holds_acknowledgements());
+    request.is_input() ? service.admission.on_logged(from, request, entry, holds_acknowledgements())
+                       : service.cut_wait.on_logged(entry, from, request.id, *payload);
     if (!uncommitted_requests_.empty() && uncommitted_requests_.back().first == entry) uncommitted_requests_.pop_back();
     uncommitted_requests_.push_back({entry, replica_.time()});
 }
@@ -379,6 +381,22 @@ void Primary::log_held_notes(Service& service) {
     }
 }
 
+void Primary::on(const from_node::UnsealedCuts& unsealed) {
+    Service* const serving = service();
+    if (serving != nullptr && unsealed.generation == lead_generation_)
+        serving->cut_wait.follow(unsealed.index, unsealed.cuts, lane_.now);
+}
+
+// The seal then finds no cut, and the gateway tries again.
+void Primary::drop_overdue_cuts(Service& service) {
+    constexpr Endpoint nobody{std::numeric_limits<BoxId>::max()};
+    for (const CutId cut : service.cut_wait.take_overdue(lane_.now)) {
+        Buffer payload;
+        wire::put_frame<request::Any>(payload, request::AdvanceCut{cut, CutStep::drop});
+        log(event::Request{nobody, 0, payload.view()});
+    }
+}
+
 void Primary::on(const from_node::Wake& wake) {
     if (wake.generation == lead_generation_) tick_alarm_.on(wake);
 }
@@ -409,7 +427,8 @@ void Primary::release() {
     const LogIndex run = std::min(committed, replica_.executed());
     const LogIndex safe = std::min(run, replica_.transcripts().settled_through());
     serving->gate.release_through(
-        {run, safe, replicator_->saved()},
+        {run, safe, replicator_->saved(), serving->cut_wait.answerable_through(safe)},
+        [&](const output::Answer& answer) { return serving->cut_wait.lets_pass(answer); },
         wire::Overloaded{[&](const output::Send& send) { serving->channels.send(send); },
                          [&](const output::Recall& recall) { serving->channels.recall(recall.to); },
                          [&](const output::Answer& answer) { lane_.answer(answer); },
@@ -418,6 +437,7 @@ void Primary::release() {
                                  confirmation.sender,
                                  peer::Confirm{confirmation.sender, replica_.shard(), confirmation.number});
                          }});
+    serving->cut_wait.forget_through(safe);
     if (safe >= led_from_) serving->channels.count_from(serving->last_sent_before);
     if (serving->split_at && *serving->split_at <= safe) {
         serving->split_at.reset();
@@ -461,6 +481,7 @@ void Primary::sweep() {
     judge_differences();
     if (Service* serving = service()) {
         log_held_notes(*serving);
+        drop_overdue_cuts(*serving);
         serving->admission.sweep(holds_acknowledgements(), !deferred_.empty());
         serving->large_emitters.note_transcripts_committed(replica_.transcripts().committed_through(), lane_.now);
     }

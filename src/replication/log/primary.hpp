@@ -4,6 +4,7 @@
 
 #include "replication/channels/channels.hpp"
 #include "replication/log/admission.hpp"
+#include "replication/log/cut_wait.hpp"
 #include "replication/log/gate.hpp"
 #include "replication/log/large_emitters.hpp"
 #include "replication/log/letter_window.hpp"
@@ -42,6 +43,7 @@ public:
     void on(const from_node::WantsSplit& wants) { wish_ = wants.wish; }
     void on(const from_node::Leading& leading);
     void on(const from_node::Executed& executed);
+    void on(const from_node::UnsealedCuts& unsealed);
     void on(const from_node::Wake& wake);
     void on(const from_node::Propose& propose);
     void on(const from_node::Faulted& /*faulted*/) { replicator_->probe_all(); }
@@ -92,6 +94,7 @@ private:
         Channels channels;
         Admission admission;
         Gate gate;
+        CutWait cut_wait;
         LetterWindow window;
         LargeEmitters large_emitters;
         ByShard<SendNumber> highest_taken;
@@ -129,6 +132,7 @@ private:
     void follow_protocol();
     void log_outages();
     void log_held_notes(Service& service);
+    void drop_overdue_cuts(Service& service);
     void reseed_child();
     void follow_splits();
     template <class Event>

@@ -77,6 +77,15 @@ bool Cuts::awaits_backup_cut(const ShardState& shard) {
     return shard.cuts && std::ranges::any_of(shard.cuts->cuts_, is_awaited);
 }
 
+std::vector<CutId> Cuts::unsealed(const ShardState& shard) {
+    std::vector<CutId> ids;
+    if (!shard.cuts) return ids;
+    for (const Cut& cut : shard.cuts->cuts_) {
+        if (cut.phase == Phase::taken) ids.push_back(cut.id);
+    }
+    return ids;
+}
+
 void Cuts::end_unsealed() {
     for (Cut& cut : cuts_) {
         if (cut.phase < Phase::sealed) end(cut);

@@ -3,8 +3,10 @@
 //
 //   open   The shard keeps what it sends, confirmed or not.
 //   take   Its state before this entry is its part of the cut. Its parcels now bear the cut's stamp, and a shard that
-//          gets one takes the cut first. So no cut holds the effect of a letter without its cause.
-//   seal   Stamps end. Of the sends that it kept, those that their receivers had not taken are the ones in flight.
+//          gets one takes the cut first. So no cut holds the effect of a letter without its cause. Its answers wait,
+//          since a client would pass on no stamp.
+//   seal   Stamps end, and answers leave. Of the sends that it kept, those that their receivers had not taken are the
+//          ones in flight.
 #pragma once
 
 #include <memory>
@@ -38,6 +40,9 @@ public:
 
     // A backup has no place for a broadcast that is half handed out, so none may be while this holds.
     [[nodiscard]] static bool awaits_backup_cut(const ShardState& shard);
+
+    // Those that are taken and not sealed. The primary holds its answers meanwhile (replication/log/cut_wait.hpp).
+    [[nodiscard]] static std::vector<CutId> unsealed(const ShardState& shard);
 
     // For a split. A sealed cut outlasts one, since it saves each process before that leaves.
     void end_unsealed();
