@@ -96,6 +96,18 @@ TEST_F(PlantCluster, TakesAnInputThatSkipsNumbersOnlyIfItHasMissedNone) {
     EXPECT_EQ(cluster.client().get("/v1/producers/log/position").at("position"), 0);
 }
 
+TEST_F(PlantCluster, HoldsAnInputThatSkipsNumbersToTheRulesForAllOthers) {
+    const auto send = [&](std::string_view producer, std::uint64_t seq) {
+        const std::string line = fmt::format(
+            R"({{"to":"home/a","type":"Reading","body":{{}},"producer":"{}","seq":{},"after":0}})", producer, seq);
+        return std::string(cluster.client().ask({"POST", "/v1/inputs", line}).at("status").as_string());
+    };
+    EXPECT_EQ(send("tandem-until-1000000000-x", 7), "expired");
+    EXPECT_EQ(send("log", UINT64_MAX), "refused");
+    EXPECT_EQ(send("log", UINT64_MAX - 1), "saved");
+    EXPECT_EQ(send("log", UINT64_MAX - 1), "duplicate");
+}
+
 TEST_F(PlantCluster, DividesAConsumerAmongReadersThatAcknowledgeApart) {
     ASSERT_EQ(cluster.tandem({"consumer", "set", "orders", "--prefix", "home/"}).status, 0);
     std::array<std::size_t, 3> counts{};

@@ -161,6 +161,31 @@ TEST_F(Answers, ADeferredReplyDoesNotReachTheInputThatHasItsNumberAfterADeletion
     EXPECT_TRUE(has(poll(old_question), Kind::forgotten));
 }
 
+TEST_F(Answers, ADeferredReplyIsFoundHoweverFarTheNumbersHaveSkipped) {
+    constexpr std::uint64_t far = std::uint64_t{1} << 32U;
+    std::vector<answer::Any> questions;
+    std::uint64_t after = 0;
+    for (const std::uint64_t seq : {std::uint64_t{7}, far + 7, 5 * far}) {
+        questions.push_back(submit(seq, deferring, {.skips = input_note::Skips{std::exchange(after, seq)}}));
+    }
+    rig.run(c, {{settle, 0}, {settle, 1}, {settle, 2}});
+    for (std::int64_t each = 0; each < 3; ++each) EXPECT_EQ(report_in(poll(questions[each])), (Report{each, ""}));
+}
+
+TEST_F(Answers, AnInputThatSkipsNumbersAndIsRefusedUsesUpNone) {
+    const std::string odd = encode_message(AddEven{{1}});
+    ASSERT_TRUE(is<answer::Refused>(rig.ask(request::Input{a, producer, 9, odd}, {.skips = input_note::Skips{}})));
+    EXPECT_EQ(report_in(submit(1, asking)), (Report{1, ""}));
+}
+
+TEST_F(Answers, AFullConsumerTurnsAwayOnlyTheInputsThatWouldStartAProcess) {
+    rig.run(beside_a, {});
+    rig.ask(0, request::PutConsumer{{.name = "all", .prefix = "w/", .quota_bytes = 4000}});
+    rig.run(a, {{emit, 1, std::string(1500, 'x')}});
+    EXPECT_TRUE(is<answer::Saved>(rig.input(beside_a, AddEven{{2}})));
+    EXPECT_TRUE(is<answer::Busy>(rig.input(name_on(0, 2), AddEven{{2}})));
+}
+
 TEST_F(Answers, NorDoesTheReplyToAnInputThatWaitedAsMail) {
     park_with_mail();
     submit(1, refusing);

@@ -118,6 +118,15 @@ TEST_F(Lives, AKillStopsAProcessThatSendsToItselfAndNoRollCall) {
     EXPECT_THAT(rig.records(a), SizeIs(1));
 }
 
+TEST_F(Lives, ASkipOfTheFirstEventUndoesTheStart) {
+    rig.run(job, {{fail}});
+    rig.run(c, {{send_random, 0, job}});  // It starts no job.
+    resume(job);
+    EXPECT_FALSE(runs(job));
+    EXPECT_THAT(rig.records(job), IsEmpty());
+    EXPECT_TRUE(is<answer::NotFound>(rig.input(job, Report{})));
+}
+
 TEST_F(Lives, AnInputThatTheModuleCannotDecodeStartsNone) {
     EXPECT_THAT(refusal(rig.input(job, AddEven{{1}})), HasSubstr("SavedAs"));
     EXPECT_FALSE(runs(job));

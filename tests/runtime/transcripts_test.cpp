@@ -188,6 +188,30 @@ TEST_F(Reruns, TheOperatorChoosesIfLaterEventsHadRunToo) {
     EXPECT_EQ(reply_to(0, {{keep_unsteady}, {reply}, {emit, 1}}), released);
 }
 
+TEST_F(Reruns, EveryInputThatWasTakenSinceWaitsAsMailHoweverMuchThatIs) {
+    const std::vector<Action> bulky{{add, 1, std::string(500'000, 'x')}};
+    reply_to(1, fickle);
+    for (std::uint64_t seq = 2; seq <= 20; ++seq) reply_to(seq, bulky);
+    park_on_replay();
+    EXPECT_EQ(rig.summary(a).mail, 20);
+    rig.ask(request::RunAgain{a, rig.fresh_key()});
+    rig.work_off();
+    reply_to(21, bulky);
+    EXPECT_EQ(rig.state(a).total, 21);
+}
+
+TEST_F(Transcripts, AnInputThatWasTurnedAwayIsNotTakenOnAReplayThatHasRoom) {
+    const std::string feeder = "w/{g}1";
+    const std::string parked = "w/{g}2";
+    rig.run(parked, {{fail}});
+    whim() = 12;
+    rig.run(feeder, {{send_whim, 0, parked}, {add, 0, std::string(500'000, 'x')}});
+    ASSERT_TRUE(is<answer::Busy>(rig.run(parked, {{add, 1}})));
+    whim() = 0;
+    rig.restart(first_shard_of(parked, shard_count));
+    EXPECT_EQ(rig.summary(parked).mail, 1);
+}
+
 TEST_F(Reruns, TheOperatorChoosesIfTheEventsTimerHadFired) {
     rig.run(a, {{follow_whim, 0, b}, {after, 10}, {send, 0, c}, {add, 1}});
     rig.pass(200ms);

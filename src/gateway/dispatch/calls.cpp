@@ -86,7 +86,9 @@ bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> call
     payload_.clear();
     wire::put_frame<request::Any>(payload_, input);
     notes.follows = input.seq != 0;
-    const std::string_view unsent_producer = input.seq > 1 ? std::exchange(notes.producer, {}) : std::string_view();
+    // A shard that does not know the producer answers Gap, and is then told its name. An input that skips gets no Gap.
+    const std::string_view unsent_producer =
+        input.seq > 1 && !notes.skips ? std::exchange(notes.producer, {}) : std::string_view();
     notes.put(payload_);
     ++caller->open_inputs_;
     const Slot slot = enqueue(shard, std::move(caller), tag);

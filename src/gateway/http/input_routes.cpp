@@ -27,6 +27,7 @@ struct JsonInput {
                     std::string_view seq_field) {
         if (producer.empty()) throw Refusal(fmt::format("{}: must not be empty", producer_field));
         if (seq == 0) throw Refusal(fmt::format("{}: a producer numbers its inputs from 1", seq_field));
+        if (seq == UINT64_MAX) throw Refusal(fmt::format("{}: must be below {}", seq_field, UINT64_MAX));
         const WallTime expiry = expiry_of_producer(producer);
         if (expiry != WallTime::max() && producer.size() > longest_listed_producer) {
             throw Refusal(

@@ -27,6 +27,12 @@ inline std::uint64_t next_random(std::uint64_t& state) {
     return bits ^ (bits >> 31U);
 }
 
+inline void cancel_timer(ShardState& shard, Process& process, std::uint64_t id) {
+    const bool had_deadlines = process.has_deadlines();
+    if (process.timers) process.timers->cancel(id);
+    if (had_deadlines) index_deadlines(shard, process);
+}
+
 struct Handled {
     bool malformed = false;   // The message could not be decoded, so nothing ran.
     bool exits = false;       // The handler called exit(). Its instance is already gone.
@@ -53,9 +59,6 @@ public:
     void finish() {
         if (later_) [[unlikely]]
             do_what_was_put_off();
-        if (const Occasion* const occasion = turn_.workspace.occasion) [[unlikely]] {
-            if (occasion->answered != 0) do_cancel(occasion->answered);
-        }
     }
 
     abi::Refusal send(ByteView to, ByteView message) {
@@ -253,11 +256,7 @@ private:
         observe(Effect::scheduled, key.due - shard_.now, message);
     }
 
-    void do_cancel(std::uint64_t id) {
-        const bool had_deadlines = process_.has_deadlines();
-        if (process_.timers) process_.timers->cancel(id);
-        if (had_deadlines) index_deadlines(shard_, process_);
-    }
+    void do_cancel(std::uint64_t id) { cancel_timer(shard_, process_, id); }
 
     void do_watch(ByteView name) {
         if (shard_.in_format_2) return begin_watch(turn_, process_, name, 0, true);

@@ -116,6 +116,19 @@ bool is_part_of_ask(const Turn& turn, const ProcessType& type, const ProcessType
     return occasion->ending->kind != abi::Ending::Kind::timeout || type.is_purpose(accepted);
 }
 
+// Ends the ask that the event answers, and charges the event to the process's slice.
+void spend(Turn& turn, Process& process, const Event& event) {
+    const Occasion* const occasion = turn.workspace.occasion;
+    if (occasion != nullptr && occasion->answered != 0) cancel_timer(turn.shard, process, occasion->answered);
+    if (process.ties && process.ties->slice != 0 && event.cause != Cause::input) ++process.ties->slice_used;
+}
+
+// Earlier protocols did so on every copy. A copy that follows a logged failure never did, so its primary must not.
+[[gnu::cold]] bool spent_when_malformed(Turn& turn, const Event& original) {
+    const Protocol protocol = turn.shard.protocol;
+    return protocol < protocol_of_0_6 || (protocol < protocol_of_0_6_1 && may_discard(turn, original));
+}
+
 // `event` is `original` in the version that the process accepts.
 bool run_accepted(Turn& turn, Process& process, const Event& original, const Event& event,
                   const ProcessType::Accepted& accepted) {
@@ -155,9 +168,13 @@ bool run_accepted(Turn& turn, Process& process, const Event& original, const Eve
         park_on(turn, process, original, std::move(turn.workspace.refusal));
         return true;
     }
-    if (process.ties && process.ties->slice != 0 && event.cause != Cause::input) ++process.ties->slice_used;
-    if (!handled.malformed) account(turn, process, event, handled);
-    return !handled.malformed;
+    if (handled.malformed) [[unlikely]] {
+        if (spent_when_malformed(turn, original)) spend(turn, process, event);
+        return false;
+    }
+    spend(turn, process, event);
+    account(turn, process, event, handled);
+    return true;
 }
 
 // Brings a part of the event to the version that the process accepts. Empty if the event is dropped or parked instead.

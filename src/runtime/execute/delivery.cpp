@@ -62,6 +62,12 @@ bool deliver(Turn& turn, Process& process, const Event& event) {
     return is_well_formed;
 }
 
+void deliver_taken_input(Turn& turn, Process& process, const Event& input, bool must_wait) {
+    run_or_keep(turn, process, input, [&] {
+        must_wait ? keep_mail(turn, process, input, MailEnd::back) : run_or_park(turn, process, input);
+    });
+}
+
 bool will_keep(Turn& turn, Process& process, Cause cause) {
     const Protocol protocol = turn.shard.protocol;
     if (protocol >= protocol_of_0_6 && process.rate.begins_surge(turn.shard.now)) begin_trial(turn, process);
@@ -94,6 +100,13 @@ void handle_first_mail(Turn& turn, Process& process) {
     const ByteView reply = turn.workspace.reply.view();
     if (mail.cause == Cause::input && !reply.empty()) keep_reply(turn, process, mail.producer, mail.seq, reply);
     reconsider(turn, process);
+}
+
+void skip_first_mail(Turn& turn, Process& process) {
+    note_dropped(turn, process, take_mail(process).view());
+    if (turn.shard.protocol < protocol_of_0_6_1 || !process.instance || process.events != 0) return;
+    undo_start(turn, process);
+    turn.killed = true;
 }
 
 void end_process(Turn& turn, Process& process) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/rare.hpp"
 #include "protocol/notice.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
@@ -55,11 +56,19 @@ bool is_ready_for(const ShardState& shard, const Process* process, ByteView mess
     return accepted != nullptr && !must_be_vetted(shard, *accepted);
 }
 
+// Why an input that is no repeat is not taken.
+using Objection = std::variant<answer::Busy, answer::Modules, answer::Refused, answer::NotFound, answer::Full>;
+
+bool is_final(const Objection& objection) {
+    return !std::holds_alternative<answer::Busy>(objection) && !std::holds_alternative<answer::Modules>(objection);
+}
+
 class Arrival {
 public:
     Arrival(Turn& turn, Subscriber client, const request::Input& input, const InputNotes& notes)
         : turn_(turn),
           shard_(turn.shard),
+          transcriber_(turn.workspace.transcriber),
           client_(client),
           input_(input),
           notes_(notes),
@@ -72,25 +81,10 @@ public:
 
     void take() {
         if (!(input_.seq == 0 ? has_new_key() : has_next_number())) return;
-        if (line_.must_wait()) return answer(answer::Busy{});
-        if (notes_.read_by && notes_.read_by != running_module(shard_)) return answer_for_other_module();
-        if (!notes_.outdated.empty()) return answer(answer::Refused{notes_.outdated});
-        if (!shard_.in_format_2 && !finds_room()) return;
-        if (input_.message.empty() && input_.seq != 0) return take_blank();
-        if (process_ != nullptr && process_->has_holds()) query_holds(turn_, *process_);
-        if (is_overloaded() || has_inputs_ahead() || must_await_switch(shard_, input_)) {
-            return answer(answer::Busy{});
-        }
-        if (!is_ready_for(shard_, process_, input_.message)) {
-            if (shard_.consumers && has_full_backlog_for(turn_, input_.process)) return answer(answer::Busy{});
-            if (const schema::Problem problem = check_input(turn_, input_)) return answer(answer::Refused{*problem});
-            if (const schema::Problem problem = decode_on_trial()) return answer(answer::Refused{*problem});
-            if (!finds_it_running() && !starts_on(turn_, *shard_.type_of(input_.process), input_.message)) {
-                return answer(answer::NotFound{});
-            }
-            process_ = &shard_.processes.find_or_add(input_.process);
-        }
-        apply();
+        const std::optional<Objection> objection = judge();
+        if (transcriber_.settles_inputs(shard_.protocol)) return obey_log(objection);
+        if (objection) return turn_away(*objection, /*was_tried=*/false);
+        only_uses_number() ? take_blank() : try_to_apply();
     }
 
 private:
@@ -99,11 +93,72 @@ private:
         turn_.answer(client_, answer);
     }
 
+    // For an input that is no repeat. If there is no objection, its process has a record afterwards.
+    std::optional<Objection> judge() {
+        if (line_.must_wait()) return answer::Busy{};
+        if (notes_.read_by && notes_.read_by != running_module(shard_)) return objection_to_other_module();
+        if (!notes_.outdated.empty()) return answer::Refused{notes_.outdated};
+        if (auto objection = shard_.in_format_2 ? std::nullopt : look_for_room()) return objection;
+        if (only_uses_number()) {
+            if (schema::Problem problem = check_name(turn_, input_.process)) return refusal(std::move(*problem));
+            process_ = &shard_.processes.find_or_add(input_.process);
+            return std::nullopt;
+        }
+        if (process_ != nullptr && process_->has_holds()) query_holds(turn_, *process_);
+        if (is_overloaded() || has_inputs_ahead() || must_await_switch(shard_, input_)) return answer::Busy{};
+        if (!is_ready_for(shard_, process_, input_.message)) {
+            if (shard_.consumers && would_feed_full_backlog()) return answer::Busy{};
+            if (schema::Problem problem = check_input(turn_, input_)) return refusal(std::move(*problem));
+            if (schema::Problem problem = decode_on_trial()) return refusal(std::move(*problem));
+            if (!finds_it_running() && !starts_on(turn_, *shard_.type_of(input_.process), input_.message))
+                return answer::NotFound{};
+            process_ = &shard_.processes.find_or_add(input_.process);
+        }
+        if (!line_.has_missed_its_turn()) return std::nullopt;
+        tidy_unless_started();
+        return answer::Refused{"when its turn came, the input was invalid or did not start its process"};
+    }
+
+    answer::Refused refusal(std::string why) { return {turn_.workspace.refusal = std::move(why)}; }
+
+    void turn_away(const Objection& objection, bool was_tried) {
+        transcriber_.note_turned_away(shard_.protocol, is_final(objection), was_tried);
+        std::visit([&](const auto& each) { answer(each); }, objection);
+    }
+
+    // A handler that is not deterministic can leave this copy with another objection than the primary's, or with none.
+    // Clients have acted on the primary's answer, so that counts.
+    void obey_log(const std::optional<Objection>& own) {
+        const line::TurnedAway* const logged = transcriber_.find_turned_away();
+        if (logged == nullptr) {
+            if (own) process_ = &shard_.processes.find_or_add(input_.process);
+            return only_uses_number() ? take_blank() : apply_as_logged();
+        }
+        if (own && is_final(*own) == logged->is_final) return turn_away(*own, logged->was_tried);
+        if (!own && logged->was_tried && !process_->is_parked()) return try_to_apply();
+        TANDEM_RARE("a copy turns away an input on the log's word");
+        if (!own) tidy_unless_started();
+        if (logged->is_final) line_.on_answer(answer::Refused{});
+        answer(answer::Busy{});
+    }
+
+    void tidy_unless_started() {
+        if (!process_->instance) shard_.processes.tidy(*process_);
+    }
+
+    [[nodiscard]] bool only_uses_number() const { return input_.message.empty() && input_.seq != 0; }
+
+    // A running process is pressed once it has fed the consumer. One that has yet to start would escape that.
+    [[nodiscard]] bool would_feed_full_backlog() const {
+        return (shard_.protocol < protocol_of_0_6_1 || !finds_it_running()) &&
+               has_full_backlog_for(turn_, input_.process);
+    }
+
     // Whether an input runs before it is acknowledged, unless its process is parked. Earlier it could join any mail.
     [[nodiscard]] bool protocol_runs_inputs_at_once() const { return shard_.protocol >= protocol_of_true_answers; }
 
     [[nodiscard]] bool is_overloaded() const {
-        if (turn_.workspace.transcriber.bytes_so_far() > limits::transcript_bytes) return true;
+        if (transcriber_.bytes_so_far() > limits::transcript_bytes) return true;
         return process_ != nullptr && (process_->pressed || process_->awaits_deploy() ||
                                        (process_->ties && process_->ties->has_had_its_inputs()));
     }
@@ -144,9 +199,9 @@ private:
     }
 
     // Converting it would keep the other module's defaults, and its meaning of each enumerator's number.
-    void answer_for_other_module() {
-        if (shard_.prepared != nullptr && notes_.read_by == shard_.prepared->hash()) return answer(answer::Busy{});
-        answer(answer::Modules{running_module(shard_)});
+    [[nodiscard]] Objection objection_to_other_module() const {
+        if (shard_.prepared != nullptr && notes_.read_by == shard_.prepared->hash()) return answer::Busy{};
+        return answer::Modules{running_module(shard_)};
     }
 
     // A reply is kept, so it can wait here while large answers leave. Sent all at once, they would overflow a link.
@@ -159,7 +214,7 @@ private:
         must_wait ? answer(answer::Withheld{}) : answer(acknowledgement);
     }
 
-    // These three answer the input if they return false.
+    // These three answer the input if they return false. What they look at, no handler can change.
     bool has_new_key() {
         const Keys::Use* use = shard_.keys.find(input_.process, key_);
         if (use == nullptr) use = shard_.keys.find(input_.process, KeyId{input_.producer});  // As 0.4.0 kept it.
@@ -195,7 +250,10 @@ private:
             answer(answer::Refused{*problem});
         } else if (skips.after >= next || position_of(shard_, input_.producer, skips.reach) < skips.position) {
             answer(answer::Gap{std::max(skips.after, next)});
-        } else {
+        } else if (shard_.protocol >= protocol_of_0_6_1) {
+            skips_ = true;
+            return true;
+        } else {  // The numbers are gone even if the input is then turned away.
             if (process_ == nullptr) process_ = &shard_.processes.find_or_add(input_.process);
             process_->producers.skip_through(input_.producer, input_.seq - 1);
             return true;
@@ -238,27 +296,24 @@ private:
         return differs_from(digest_) && (notes_.former_digest == 0 || differs_from(notes_.former_digest));
     }
 
-    bool finds_room() {
+    std::optional<Objection> look_for_room() {
         if (input_.seq == 0) {
-            const std::optional<std::string> full = shard_.keys.explain_full(input_.process);
-            if (full) answer(answer::Full{*full});
-            return !full;
+            std::optional<std::string> full = shard_.keys.explain_full(input_.process);
+            if (!full) return std::nullopt;
+            return answer::Full{turn_.workspace.refusal = std::move(*full)};
         }
-        if (process_ == nullptr) return true;
-        if (input_.seq == 1 && process_->producers.size() >= limits::producers_per_process) {
-            answer(answer::Full{"the process knows too many producers: delete some with DELETE /v1/producers/NAME"});
-            return false;
-        }
-        if (!process_->producers.is_full_of_replies(input_.producer, shard_.protocol)) return true;
-        if (notes_.follows) {
-            answer(answer::Busy{});
-        } else {
-            process_->producers.make_room(input_.producer, shard_.protocol);  // The gateway has had them all.
-        }
-        return !notes_.follows;
+        if (process_ == nullptr) return std::nullopt;
+        Producers& producers = process_->producers;
+        if (producers.size() >= limits::producers_per_process && producers.numbering(input_.producer).seq == 0)
+            return answer::Full{"the process knows too many producers: delete some with DELETE /v1/producers/NAME"};
+        if (!producers.is_full_of_replies(input_.producer, shard_.protocol)) return std::nullopt;
+        if (notes_.follows) return answer::Busy{};
+        producers.make_room(input_.producer, shard_.protocol);  // The gateway has had them all.
+        return std::nullopt;
     }
 
     void use_up_number() {
+        if (skips_) process_->producers.skip_through(input_.producer, input_.seq - 1);
         process_->producers.advance(input_.producer, digest_);
         if (shard_.protocol >= protocol_of_0_6)
             process_->producers.note_acknowledged(input_.producer, notes_.acknowledged);
@@ -267,24 +322,29 @@ private:
     }
 
     void take_blank() {
-        if (const schema::Problem problem = check_name(turn_, input_.process)) return answer(answer::Refused{*problem});
-        process_ = &shard_.processes.find_or_add(input_.process);
         use_up_number();
         if (shard_.protocol >= protocol_of_0_6 && is_blank()) shard_.later.since_9.blanks.add(input_);
         answer(answer::Saved{});
     }
 
-    void apply() {
-        if (line_.has_missed_its_turn()) {
-            if (!process_->instance) shard_.processes.tidy(*process_);
-            return answer(answer::Refused{"when its turn came, the input was invalid or did not start its process"});
-        }
+    [[nodiscard]] Event as_event() const { return {Cause::input, notes_.caller, input_.message, key_.low, input_.seq}; }
+
+    void try_to_apply() {
         turn_.workspace.reply.clear();
-        if (!deliver(turn_, *process_, {Cause::input, notes_.caller, input_.message, key_.low, input_.seq})) {
-            if (!process_->instance) shard_.processes.tidy(*process_);
-            return answer(answer::Refused{check_input(turn_, input_).value_or(unloadable)});
+        if (!deliver(turn_, *process_, as_event())) {
+            tidy_unless_started();
+            return turn_away(refusal(check_input(turn_, input_).value_or(unloadable)), /*was_tried=*/true);
         }
-        if (process_->awaits_deploy()) return answer(answer::Busy{});
+        process_->awaits_deploy() ? turn_away(answer::Busy{}, /*was_tried=*/true) : count_as_taken();
+    }
+
+    void apply_as_logged() {
+        turn_.workspace.reply.clear();
+        deliver_taken_input(turn_, *process_, as_event(), /*must_wait=*/has_inputs_ahead());
+        count_as_taken();
+    }
+
+    void count_as_taken() {
         const ByteView reply = turn_.workspace.reply.view();
         if (input_.seq == 0) {
             shard_.keys.add(input_.process, key_, digest_, reply, shard_.served());
@@ -300,6 +360,7 @@ private:
 
     Turn& turn_;
     ShardState& shard_;
+    Transcriber& transcriber_;
     Subscriber client_;
     const request::Input& input_;
     const InputNotes& notes_;
@@ -307,6 +368,7 @@ private:
     Process* process_;
     KeyId key_;  // For a numbered input, the low half is its producer.
     InputDigest digest_ = 0;
+    bool skips_ = false;  // If the input is taken, the numbers before it are used up too.
 };
 
 }  // namespace

@@ -21,17 +21,34 @@ bool is_bare_number(std::uint64_t ticket) {
     return (ticket & ticket_flag) == 0;
 }
 
+// The numbers that end in the ticket's low half lie 2^32 apart. Only the notice tells which of them is meant.
+std::optional<std::uint64_t> find_ticket(const Producers& producers, Claim claim) {
+    for (std::uint64_t from = 1; from != 0;) {
+        const std::optional<std::uint64_t> kept = producers.first_reply_from(claim.producer, from);
+        if (!kept) break;
+        const std::uint64_t seq = *kept + static_cast<std::uint32_t>(claim.ticket - *kept);
+        if (seq < *kept) break;
+        const std::optional<Notice> notice = unseal<Notice>(producers.reply(claim.producer, seq));
+        if (notice && notice->seq == claim.ticket) return seq;
+        from = seq + 1;
+    }
+    return std::nullopt;
+}
+
 // Zero for a key.
-std::uint64_t seq_of(const Process* process, Claim claim) {
+std::uint64_t seq_of(const ShardState& shard, const Process* process, Claim claim) {
     if (is_bare_number(claim.ticket)) return claim.ticket;
     if ((claim.ticket & key_flag) != 0 || process == nullptr) return 0;
+    if (shard.protocol >= protocol_of_0_6_1) {
+        if (const std::optional<std::uint64_t> seq = find_ticket(process->producers, claim)) return *seq;
+    }
     const std::uint64_t latest = process->producers.numbering(claim.producer).seq;
     return latest - static_cast<std::uint32_t>(latest - claim.ticket);
 }
 
 // `process` is the one with that name, or null.
 ByteView kept_reply(const ShardState& shard, ByteView name, const Process* process, Claim claim) {
-    const std::uint64_t seq = seq_of(process, claim);
+    const std::uint64_t seq = seq_of(shard, process, claim);
     ByteView kept;
     if (seq == 0) {
         kept = shard.keys.reply(name, claim.producer);
@@ -127,7 +144,7 @@ void keep_deferred_reply(Turn& turn, Process& process, Claim claim, ByteView rep
     if (!owes(process, claim) || !is_awaited(turn.shard, process, claim)) return;
     if (process.ties) process.ties->claims.erase(claim);
     const std::string replied = seal(Notice{Kind::replied, reply, {}, is_bare_number(claim.ticket) ? 0 : claim.ticket});
-    const std::uint64_t seq = seq_of(&process, claim);
+    const std::uint64_t seq = seq_of(turn.shard, &process, claim);
     if (seq == 0) return turn.shard.keys.set_reply(process.name, claim.producer, replied);
     process.producers.replace_reply(claim.producer, seq, replied, turn.shard.served());
 }

@@ -37,6 +37,7 @@ void Transcriber::begin_entry(const Turn& turn) {
     written_.clear_after_burst();
     scratch_.clear_after_burst();
     script_.clear();
+    turned_away_.clear();
     lines_ = {};
     next_ = 0;
     may_have_lines_ = false;
@@ -54,6 +55,8 @@ void Transcriber::begin_entry(const Turn& turn) {
 
 std::optional<ByteView> Transcriber::written() {
     if (mode_ != Mode::writing) return std::nullopt;
+    for (const line::TurnedAway& input : turned_away_) wire::put_frame<line::Any>(written_, input);
+    turned_away_.clear();
     constexpr std::size_t fewest_compressed = 64 * limits::kib;
     return written_.size() < fewest_compressed ? written_.view() : pack_events(written_.view(), scratch_);
 }
@@ -71,14 +74,26 @@ void Transcriber::read_script(ByteView logged) {
         const auto begin_nameless_part = [&](const line::AtAddressee& at) {
             begin_part({static_cast<std::uint32_t>(at.place.run + 1), at.place});
         };
-        const wire::Overloaded read{begin_part, begin_nameless_part, [](const auto& /*other*/) {}};
-        if (!wire::read_frame<line::Any>(reader, read) || script_.empty())
+        const auto list = [&](const line::TurnedAway& input) { turned_away_.push_back(input); };
+        const wire::Overloaded read{begin_part, begin_nameless_part, list, [](const auto& /*other*/) {}};
+        if (!wire::read_frame<line::Any>(reader, read) || (script_.empty() && turned_away_.empty()))
             throw std::runtime_error("a transcript is malformed");
+        if (!turned_away_.empty()) continue;
         ByteView& lines = script_.back().lines;
         lines = {lines.data(), reader.rest().data()};
         script_.back().end = transcript.size() - reader.rest().size();
     }
     std::ranges::sort(by_place_);
+}
+
+const line::TurnedAway* Transcriber::find_turned_away() const {
+    const auto found = std::ranges::lower_bound(turned_away_, place_.run, {}, &line::TurnedAway::run);
+    return found == turned_away_.end() || found->run != place_.run ? nullptr : &*found;
+}
+
+void Transcriber::note_turned_away(Protocol protocol, bool is_final, bool was_tried) {
+    if (mode_ == Mode::writing && protocol >= protocol_of_0_6_1)
+        turned_away_.push_back({place_.run, is_final, was_tried});
 }
 
 void Transcriber::name_addressee(Turn& turn) {

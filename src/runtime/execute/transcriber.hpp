@@ -62,7 +62,14 @@ struct PutOff {
 // After this event the process was held back for the time that it had taken (flow/overruns.hpp). It comes last.
 struct Overran {};
 
-using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure, PutOff, Overran>;
+// The input of this logged run was new, and was not taken. These come last, under no heading. From protocol 10 on.
+struct TurnedAway {
+    std::uint64_t run = 0;
+    bool is_final = false;   // Its client will not send it again.
+    bool was_tried = false;  // It was given to its process, which could not decode it or put it off.
+};
+
+using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure, PutOff, Overran, TurnedAway>;
 
 }  // namespace line
 
@@ -132,6 +139,14 @@ public:
     // Whether the log shows that a primary has been through the present event with no failure.
     [[nodiscard]] bool has_run_well() const { return mode_ == Mode::following && !logs_a_failure(); }
 
+    // Whether the log has settled what becomes of each new input. All are then taken but those that it turned away.
+    [[nodiscard]] bool settles_inputs(Protocol protocol) const {
+        return mode_ == Mode::following && protocol >= protocol_of_0_6_1;
+    }
+    // These two are for the input of the present run.
+    [[nodiscard]] const line::TurnedAway* find_turned_away() const;
+    void note_turned_away(Protocol protocol, bool is_final, bool was_tried);
+
 private:
     enum class Mode : std::uint8_t { off, writing, following };
 
@@ -168,6 +183,7 @@ private:
     Overruns overruns_;
     std::vector<Part> script_;
     std::vector<std::pair<line::Place, std::size_t>> by_place_;  // Sorted, with each part's place in `script_`.
+    std::vector<line::TurnedAway> turned_away_;                  // By run.
     Buffer written_;
     Buffer scratch_;  // A long transcript is logged compressed. This has the form that it was not made or given in.
 };

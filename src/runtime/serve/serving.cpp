@@ -237,7 +237,7 @@ private:
         }
         const bool has_failed_event = parked->why == Parked::Why::event || earlier != nullptr;
         if (failed != FailedEvent::run_once) forget_earlier_run(shard_, process.name);
-        if (failed == FailedEvent::skip && has_failed_event) note_dropped(turn_, process, take_mail(process).view());
+        if (failed == FailedEvent::skip && has_failed_event) skip_first_mail(turn_, process);
         unpark(turn_, process);
         return std::nullopt;
     }

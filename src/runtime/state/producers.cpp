@@ -178,6 +178,13 @@ ByteView Producers::reply(ProducerId producer, std::uint64_t seq) const {
     return seq <= other->forgotten_through ? forgotten_notice() : ByteView{};
 }
 
+std::optional<std::uint64_t> Producers::first_reply_from(ProducerId producer, std::uint64_t seq) const {
+    const Other* const other = find(producer);
+    if (other == nullptr) return std::nullopt;
+    const auto found = std::ranges::lower_bound(other->replies, seq, {}, &Reply::seq);
+    return found == other->replies.end() ? std::nullopt : std::optional(found->seq);
+}
+
 void Producers::keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now, Protocol protocol) {
     constexpr std::array room{limits::kept_reply_bytes, limits::kept_deferred_reply_bytes, limits::kept_notice_bytes};
     if (seq > numbering(producer).seq) return;

@@ -70,6 +70,8 @@ public:
 
     // Empty if there was none. The Notice `forgotten` or `perhaps_refused` if there may have been one.
     [[nodiscard]] ByteView reply(ProducerId producer, std::uint64_t seq) const;
+    // The lowest number from that one on for which a reply is kept.
+    [[nodiscard]] std::optional<std::uint64_t> first_reply_from(ProducerId producer, std::uint64_t seq) const;
     // Does nothing unless `seq` is used up, and above that of every reply kept.
     void keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now, Protocol protocol);
     // Does nothing unless one is kept for that number.

@@ -1,0 +1,9 @@
+# A skipped first event left its process running
+
+**Found by** a model testing lives. The only message that may start a meter threw, and an operator skipped it. The meter then took readings with a default state.
+
+**Cause.** Starting is a step of its own, so that a parked process has a state to show. The skip dropped the event and left that step.
+
+**Fix.** From protocol 10 on, a skip undoes the start of a process that has had no event. It is as if the event had never come, so watchers are told nothing and wait for the next life.
+
+**Test.** `Lives.ASkipOfTheFirstEventUndoesTheStart`.
