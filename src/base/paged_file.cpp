@@ -5,11 +5,12 @@
 namespace tandem {
 
 std::uint64_t PagedFile::write(ByteView page) {
-    const std::uint64_t offset = free_offsets_.empty() ? file_bytes_ : free_offsets_.back();
+    // A write that fails may leave a part of the page, so its place stays among those that are to be wiped.
+    if (free_offsets_.empty()) free_offsets_.push_back(std::exchange(file_bytes_, file_bytes_ + page_bytes()));
+    wiped_ = std::min(wiped_, free_offsets_.size() - 1);
+    const std::uint64_t offset = free_offsets_.back();
     file_->write(offset, page);
-    if (free_offsets_.empty()) return std::exchange(file_bytes_, file_bytes_ + page_bytes());
     free_offsets_.pop_back();
-    wiped_ = std::min(wiped_, free_offsets_.size());
     return offset;
 }
 

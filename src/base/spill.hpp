@@ -1,6 +1,10 @@
 // Keeps pages of bytes for a while: in memory up to a bound, and beyond that in a file. Where a page lies never shows
 // in what is read back, so it cannot make copies differ. The file is only a cache, and need not survive its process.
+// A page that cannot be written stays in memory beyond the bound, until it can.
 #pragma once
+
+#include <atomic>
+#include <unordered_set>
 
 #include "base/paged_file.hpp"
 
@@ -27,10 +31,24 @@ public:
     // Leaves nothing in the file of the pages that are gone.
     void wipe_free_pages() { file_.wipe_free_pages(); }
 
+    // Of the pages that the file has not taken. A signal handler may read it.
+    [[nodiscard]] const std::atomic<std::size_t>& unwritten_bytes() const { return unwritten_bytes_; }
+    // Offers it some of those again. Call it often: after a failure it does nothing for a while.
+    void write_unwritten() {
+        if (!unwritten_.empty()) [[unlikely]]
+            write_some_unwritten();
+    }
+
 private:
+    void write_some_unwritten();
+    void set_unwritten(Page& page, bool is_unwritten);
+
     PagedFile file_;
     std::size_t memory_bytes_;
     std::size_t bytes_in_memory_ = 0;
+    std::unordered_set<Page*> unwritten_;
+    std::atomic<std::size_t> unwritten_bytes_ = 0;
+    std::uint32_t writes_to_skip_ = 0;
 };
 
 class Spill::Page {
@@ -45,6 +63,11 @@ public:
     void append_to(Buffer& out) const;
 
 private:
+    friend Spill;
+
+    bool try_to_write(ByteView page);
+    void free_memory();
+
     Spill& spill_;
     std::vector<char> in_memory_;  // Empty if it is in the file.
     std::uint64_t offset_ = 0;

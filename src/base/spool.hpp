@@ -1,5 +1,5 @@
 // A queue that, however long it grows, itself holds only its first record and a few pages. A Spill keeps the rest.
-// Any call may throw what the Spill's file does, and the queue is then fit only to be destroyed.
+// Any call may throw if the Spill's file cannot be read, and the queue is then fit only to be destroyed.
 #pragma once
 
 #include <functional>

@@ -107,7 +107,7 @@ public:
             handler_time_ = handler_time_.load() + CpuSamples::interval;
         }
         const std::chrono::nanoseconds cpu = os::cpu_time();
-        const long resident = resident_kib(statm_);
+        const long resident = resident_kib(statm_) - static_cast<long>(*activity_->unspilled_bytes / 1024);
         if (const std::uint64_t serial = activity_->serial; serial != watched_.serial) {
             watched_ = {serial, cpu, resident};
         }

@@ -53,6 +53,7 @@ struct Activity {
     std::atomic<Running> running = Running::runtime;
     std::size_t state_bytes = 0;  // Being destroyed, loaded or saved, which earns more time and memory.
     Duration cpu_limit = usual_cpu_limit;
+    const std::atomic<std::size_t>* unspilled_bytes = nullptr;  // Kept for a full disk, and so not charged to a step.
 
     ShardId shard = 0;
     Generation generation = 0;

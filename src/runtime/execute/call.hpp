@@ -55,6 +55,30 @@ public:
           handled_(handled),
           holds_effects_(holds_effects) {}
 
+    // Makes one of the handler's calls. An error of the node must not pass through the handler, which could catch it or
+    // be blamed for it. So it is kept, and that call and all later ones do nothing.
+    template <class Act>
+    [[gnu::always_inline]] abi::Refusal shield(const Act& act) {
+        if (later_ && later_->node_error) [[unlikely]]
+            return nullptr;
+        try {
+            if constexpr (std::is_void_v<decltype(act(*this))>) {
+                act(*this);
+            } else {
+                return act(*this);
+            }
+        } catch (const std::exception& error) {
+            ensure(later_).node_error = error.what();
+        }
+        return nullptr;
+    }
+
+    // Once the handler has ended, in whatever way. The copy then stops as damaged, and nothing of the entry leaves.
+    void throw_node_error() const {
+        if (later_ && later_->node_error) [[unlikely]]
+            throw std::runtime_error(*later_->node_error);
+    }
+
     // For a handler that has returned.
     void finish() {
         if (later_) [[unlikely]]
@@ -177,6 +201,7 @@ private:
     struct Later {
         std::vector<std::function<void()>> effects;
         Names watches;  // They wait to see whether the event sends to the process as well.
+        std::optional<std::string> node_error;
     };
 
     static std::string owned(ByteView bytes) { return std::string(bytes); }

@@ -184,6 +184,7 @@ void execute(Turn& turn, Entry entry) {
     if (turn.tries_loading) try_loading_all(turn);
     close_entry(turn);
     shard.residency.tend(turn.workspace.records);
+    turn.workspace.spill.write_unwritten();
 }
 
 }  // namespace tandem::runtime

@@ -11,6 +11,13 @@ Call& call_of(abi::Context* context) {
     return *static_cast<Call*>(context->node);
 }
 
+template <auto Act, class... Arguments>
+[[gnu::always_inline]] inline abi::Refusal shielded(abi::Context* context, Arguments&&... arguments) {
+    return call_of(context).shield([&](Call & call) __attribute__((always_inline)) {
+        return (call.*Act)(std::forward<Arguments>(arguments)...);
+    });
+}
+
 // Empty after a clean crash.
 [[gnu::noinline]] std::optional<abi::Status> call_recoverably(Workspace& workspace, Process& process,
                                                               abi::Context& context, ByteView message) {
@@ -41,42 +48,51 @@ std::string take_what_was_thrown(Workspace& workspace) {
 
 }  // namespace
 
+// Those without a shield use no file, and no table of the shard.
 constinit const abi::Calls node_calls{
     .send = [](abi::Context* context, abi::Bytes to,
-               abi::Bytes message) { return call_of(context).send(from_abi(to), from_abi(message)); },
-    .emit = [](abi::Context* context, abi::Bytes message) { return call_of(context).emit(from_abi(message)); },
-    .reply = [](abi::Context* context, abi::Bytes message) { return call_of(context).reply(from_abi(message)); },
+               abi::Bytes message) { return shielded<&Call::send>(context, from_abi(to), from_abi(message)); },
+    .emit = [](abi::Context* context, abi::Bytes message) { return shielded<&Call::emit>(context, from_abi(message)); },
+    .reply = [](abi::Context* context,
+                abi::Bytes message) { return shielded<&Call::reply>(context, from_abi(message)); },
     .after =
         [](abi::Context* context, std::int64_t delay_us, abi::Bytes message, std::uint64_t* timer) {
-            return call_of(context).schedule(Duration(delay_us), from_abi(message), from_abi(message), *timer);
+            return shielded<&Call::schedule<>>(context, Duration(delay_us), from_abi(message), from_abi(message),
+                                               *timer);
         },
-    .cancel = [](abi::Context* context, std::uint64_t timer) { call_of(context).cancel(timer); },
+    .cancel = [](abi::Context* context, std::uint64_t timer) { shielded<&Call::cancel>(context, timer); },
     .random = [](abi::Context* context) { return call_of(context).random(); },
     .exit = [](abi::Context* context) { call_of(context).exit(); },
-    .watch = [](abi::Context* context, abi::Bytes name) { return call_of(context).watch(from_abi(name)); },
+    .watch = [](abi::Context* context, abi::Bytes name) { return shielded<&Call::watch>(context, from_abi(name)); },
     .ask =
         [](abi::Context* context, abi::Bytes to, abi::Bytes message, std::int64_t timeout_us, abi::Bytes purpose,
            std::uint64_t* timer) {
-            return call_of(context).ask(from_abi(to), from_abi(message), Duration(timeout_us), from_abi(purpose),
-                                        *timer);
+            return shielded<&Call::ask>(context, from_abi(to), from_abi(message), Duration(timeout_us),
+                                        from_abi(purpose), *timer);
         },
     .every =
         [](abi::Context* context, std::int64_t period_us, abi::Bytes message, std::uint64_t* timer) {
-            return call_of(context).every(Duration(period_us), from_abi(message), *timer);
+            return shielded<&Call::every>(context, Duration(period_us), from_abi(message), *timer);
         },
     .defer = [](abi::Context* context, abi::Asker* asker) { *asker = call_of(context).defer(); },
     .reply_to = [](abi::Context* context, const abi::Asker* asker,
-                   abi::Bytes message) { return call_of(context).reply_to(*asker, from_abi(message)); },
-    .refuse = [](abi::Context* context, abi::Bytes why) { return call_of(context).turn_down(from_abi(why)); },
-    .log = [](abi::Context* context, abi::Bytes line) { call_of(context).log(from_abi(line)); },
-    .broadcast = [](abi::Context* context, abi::Bytes prefix,
-                    abi::Bytes message) { return call_of(context).broadcast(from_abi(prefix), from_abi(message)); },
+                   abi::Bytes message) { return shielded<&Call::reply_to>(context, *asker, from_abi(message)); },
+    .refuse = [](abi::Context* context, abi::Bytes why) { return shielded<&Call::turn_down>(context, from_abi(why)); },
+    .log = [](abi::Context* context, abi::Bytes line) { shielded<&Call::log>(context, from_abi(line)); },
+    .broadcast =
+        [](abi::Context* context, abi::Bytes prefix, abi::Bytes message) {
+            return shielded<&Call::broadcast>(context, from_abi(prefix), from_abi(message));
+        },
     .after_delivered =
         [](abi::Context* context, std::int64_t time_us, abi::Bytes message, std::uint64_t* timer) {
-            return call_of(context).after_delivered(WallTime(Duration(time_us)), from_abi(message), *timer);
+            return shielded<&Call::after_delivered>(context, WallTime(Duration(time_us)), from_abi(message), *timer);
         },
-    .table = [](abi::Context* context, std::uint32_t fingerprint,
-                const void** value) { return call_of(context).table(fingerprint, *value); },
+    .table =
+        [](abi::Context* context, std::uint32_t fingerprint, const void** value) {
+            *value = nullptr;
+            const abi::Refusal refusal = shielded<&Call::table>(context, fingerprint, *value);
+            return refusal == nullptr && *value == nullptr ? "the node has failed" : refusal;
+        },
     .scratch = &thread_scratch,
     .caller = [](abi::Context* context) { return to_abi(call_of(context).caller()); },
 };

@@ -32,7 +32,9 @@ struct Workspace {
           programs(options.modules, chores),
           table_values(options.seal),
           spill(options.spill),
-          records(options.cold) {}
+          records(options.cold) {
+        activity.unspilled_bytes = &spill.unwritten_bytes();
+    }
 
     Layout first_layout;
     Stopwatch stopwatch;
