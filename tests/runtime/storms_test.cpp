@@ -61,14 +61,14 @@ TEST_F(Storms, ABroadcastGivesWayOnALateNodeAndOutlastsARestart) {
     EXPECT_EQ(woken(), many);
 }
 
-TEST_F(Storms, ASmallBroadcastPassesALargeOneButKeepsItsSendersOrder) {
+TEST_F(Storms, ASmallBroadcastPassesALargeOneButKeepsTheOrderAtItsReceivers) {
     give_each({});
     const std::string& last = members.back();
     rig.run(c, {{broadcast, 0, "w/member"}, {add, 5}});
     rig.run(b, {{broadcast, 0, last}, {emit, 1, "another's"}});
     rig.run(c, {{broadcast, 0, last}, {emit, 1, "the same's"}});
     rig.work_off();
-    EXPECT_THAT(rig.records(last), ElementsAre(Report{0, "another's"}, Report{5, "the same's"}));
+    EXPECT_THAT(rig.records(last), ElementsAre(Report{5, "another's"}, Report{5, "the same's"}));
     EXPECT_EQ(rig.state(members.front()).total, 0);
     restart_from_snapshots();
     rig.pass(1s, 10ms);

@@ -44,6 +44,11 @@ void deliver_if_alive(Turn& turn, const letter::Message& message) {
     if (process != nullptr && process->is_alive()) receive_broadcast(turn, message);
 }
 
+void hand_within_run(Turn& turn, Pending& broadcast, std::size_t place) {
+    if (broadcast.receivers.note_delivery(place))
+        deliver_if_alive(turn, {broadcast.receivers.name_at(place), broadcast.from, broadcast.message});
+}
+
 void hand_to(Turn& turn, Pending& broadcast, std::size_t place) {
     if (!broadcast.receivers.note_delivery(place)) return;
     const std::string_view name = broadcast.receivers.name_at(place);
@@ -53,12 +58,17 @@ void hand_to(Turn& turn, Pending& broadcast, std::size_t place) {
     finish_run(turn, name);
 }
 
-// Gives the process what that sender has broadcast before `later`, or all of it.
-void catch_up(Turn& turn, ByteView from, ByteView to, const Pending* later) {
+bool keeps_order_of_arrival(const ShardState& shard) {
+    return shard.protocol >= protocol_of_0_6_1;
+}
+
+// Gives the process the broadcasts before `later`, or all of them, that must come before a letter from that sender.
+void catch_up(Turn& turn, ByteView from, ByteView to, const Pending* later, decltype(hand_to)& hand = hand_to) {
     for (Pending& broadcast : turn.shard.broadcasts->pending) {
         if (&broadcast == later) return;
-        if (broadcast.from != from) continue;
-        if (const auto place = broadcast.receivers.find(to, broadcast.passed)) hand_to(turn, broadcast, *place);
+        if (!to.starts_with(broadcast.prefix) || !(keeps_order_of_arrival(turn.shard) || broadcast.from == from))
+            continue;
+        if (const auto place = broadcast.receivers.find(to, broadcast.passed)) hand(turn, broadcast, *place);
     }
 }
 
@@ -106,8 +116,10 @@ void on_broadcast(Turn& turn, const letter::Broadcast& broadcast) {
     ShardState& shard = turn.shard;
     Receivers receivers = receivers_of(shard.processes, broadcast);
     if (broadcast.is_for_own_group()) {  // The sender's run goes on.
-        for (std::size_t place = 0; place < receivers.size(); ++place)
+        for (std::size_t place = 0; place < receivers.size(); ++place) {
+            if (shard.broadcasts) catch_up_within_run(turn, receivers.name_at(place));
             deliver_if_alive(turn, {receivers.name_at(place), broadcast.from, broadcast.message});
+        }
         return;
     }
     const wire::Fixed64 salt{static_cast<std::uint64_t>(shard.position.index) << 32U | turn.logged_runs};
@@ -135,8 +147,16 @@ WallTime handed_out_before(const ShardState& shard) {
     return std::ranges::min_element(shard.broadcasts->pending, {}, &Pending::sent)->sent;
 }
 
-void catch_up_on_broadcasts(Turn& turn, ByteView from, ByteView to) {
+void catch_up_before_letter(Turn& turn, ByteView from, ByteView to) {
     catch_up(turn, from, to, nullptr);
+}
+
+void catch_up_before_run(Turn& turn, ByteView process) {
+    if (keeps_order_of_arrival(turn.shard) && !turn.shard.hold) catch_up(turn, {}, process, nullptr);
+}
+
+void catch_up_within_run(Turn& turn, ByteView process) {
+    if (keeps_order_of_arrival(turn.shard)) catch_up(turn, {}, process, nullptr, hand_within_run);
 }
 
 void step_broadcasts(Turn& turn, std::span<const Broadcasts::Share> shares) {

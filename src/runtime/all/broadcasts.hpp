@@ -1,7 +1,7 @@
 // A broadcast reaches each live process under a prefix once, in order with its sender's other messages.
 // It travels as those do: directly within the sender's group, and otherwise as one letter on the channel to each shard.
-// The shard hands it out over half a second or more, so that other work goes on. When a process gets it follows from
-// its name and the Ticks alone, and is at once if the same sender writes to it again.
+// The shard hands it out over half a second or more, so that other work goes on. Nothing that reaches the shard later
+// reaches a process sooner, since that could end or begin its life. So any other event first brings its turn forward.
 #pragma once
 
 #include <deque>
@@ -51,8 +51,13 @@ void finish_broadcasts(Turn& turn);
 // Every broadcast that was sent before this has been handed out, if it has arrived.
 [[nodiscard]] WallTime handed_out_before(const ShardState& shard);
 
-// These are only for a shard that has Broadcasts. The first comes before any other letter's run.
-void catch_up_on_broadcasts(Turn& turn, ByteView from, ByteView to);
+// These are only for a shard that has Broadcasts. The first three give a process the broadcasts that it has yet to get.
+// Before protocol 10, only a letter did that, and only for those of its own sender.
+void catch_up_before_letter(Turn& turn, ByteView from, ByteView to);
+// Before the run of anything else that may give the process an event or end it.
+void catch_up_before_run(Turn& turn, ByteView process);
+// Before a letter within its group. The present run goes on.
+void catch_up_within_run(Turn& turn, ByteView process);
 void step_broadcasts(Turn& turn, std::span<const Broadcasts::Share> shares);
 // The primary's choice for a Tick at that time. Returns whether it would have liked to wake more than `most`.
 bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most,

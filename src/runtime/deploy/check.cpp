@@ -67,7 +67,9 @@ public:
             process.timers->for_each([&](ByteView waiting) { message("a timer of", process.name, waiting); });
         }
         if (!process.ties) return work_;
-        process.ties->mail.for_each([&](const Event& mail) { message("the mail of", process.name, mail.message); });
+        process.ties->mail.for_each([&](const Event& mail) {
+            if (mail.cause != Cause::watch) message("the mail of", process.name, mail.message);
+        });
         if (is_current_ && !process.ties->watching.empty()) message("a watch of", process.name, exited_message({}));
         return work_;
     }

@@ -11,8 +11,18 @@ using Item = Worklist::Item;
 
 [[gnu::always_inline]] inline void begin_letters_run(Turn& turn, const auto& letter) {
     if (turn.shard.broadcasts) [[unlikely]]
-        catch_up_on_broadcasts(turn, letter.from, letter.to);
+        catch_up_before_letter(turn, letter.from, letter.to);
     begin_logged_run(turn, letter.to, weight_of(letter));
+}
+
+[[gnu::cold]] void catch_up_before_request(Turn& turn, ByteView payload) {
+    using namespace request;  // NOLINT(google-build-using-namespace)
+    if (is_any_of<Fenced>(payload)) {
+        wire::Reader reader(payload);
+        reader.varint();
+        payload = reader.get<Fenced>().command;
+    }
+    if (is_any_of<Input, AnswerCall, Kill, Erase, Guarded>(payload)) catch_up_before_run(turn, addressee_of(payload));
 }
 
 [[gnu::noinline]] void run_other_letter(Turn& turn, ByteView frame) {
@@ -44,6 +54,8 @@ bool run_letters_and_requests(Turn& turn, wire::Reader& events) {
             begin_letters_run(turn, letter);
             receive_message(turn, letter);
         } else if (item.kind == Item::Kind::request) {
+            if (shard.broadcasts) [[unlikely]]
+                catch_up_before_request(turn, item.body);
             begin_logged_run(turn, item.to, item.body.size());
             serve(turn, {item.origin, item.request, item.body});
         } else {

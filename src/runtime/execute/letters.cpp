@@ -74,6 +74,8 @@ bool receive_lone_message(Turn& turn) {
     if (!reader.ok() || !reader.done()) return false;
     turn.workspace.letter.swap(local.letters);
     local.letters.clear();
+    if (turn.shard.broadcasts) [[unlikely]]
+        catch_up_within_run(turn, message.to);
     receive(turn, message);
     return true;
 }
@@ -100,6 +102,8 @@ void receive_local_letter(Turn& turn) {
     first.clear();
     first.append(letters.view().substr(0, letters.size() - reader.rest().size()));
     letters.consume(first.size());
+    if (turn.shard.broadcasts) [[unlikely]]
+        catch_up_within_run(turn, addressee_of(first.view()));
     receive_letter(turn, first.view());
 }
 

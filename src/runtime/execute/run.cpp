@@ -101,6 +101,7 @@ void finish_long_run(Turn& turn, std::string_view process) {
 }
 
 void run_timers(Turn& turn, std::string_view process) {
+    if (turn.shard.broadcasts) catch_up_before_run(turn, process);
     begin_run(turn, hash64(process, turn.logged_runs), limits::steps_per_event, limits::send_bytes_per_timer_run);
     keep_at(turn, process, [&](Process& found) {
         const bool fired = fire_timer(turn, found);
@@ -112,6 +113,7 @@ void run_timers(Turn& turn, std::string_view process) {
 }
 
 void run_backlog(Turn& turn, std::string_view process, std::int64_t steps, std::size_t bytes) {
+    if (turn.shard.broadcasts) catch_up_before_run(turn, process);
     const Process* const author = turn.shard.processes.find(process);
     const std::size_t first_letter = author != nullptr && author->ties ? author->ties->first_unsent_weight() : 0;
     begin_run(turn, turn.logged_runs++, steps, std::max(bytes, first_letter));

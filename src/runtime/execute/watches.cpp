@@ -29,6 +29,22 @@ bool has_life_to_watch(const Turn& turn, const Process& process) {
     return turn.shard.protocol >= protocol_of_true_answers ? process.is_running() : process.is_alive();
 }
 
+void apply_watch(Turn& turn, Process& process, const letter::Watch& letter) {
+    auto& watchers = process.ties->watchers;
+    const std::string watcher(letter.from);
+    if (letter.life == Life::none) {
+        watchers.erase(watcher);
+        turn.shard.endings.forget_told(process.name, watcher);  // The news, if any, came too late.
+    } else if (letter.life == Life::latest && !has_life_to_watch(turn, process) && !watchers.contains(watcher) &&
+               turn.shard.endings.is_news(process.name, watcher)) {
+        TANDEM_RARE("a watch on a process that has just ended");
+        tell_watcher(turn, process, watcher, letter.id);
+        reconsider(turn, process);
+    } else {
+        watchers[watcher] = letter.id;
+    }
+}
+
 }  // namespace
 
 // A repeat is sent too: only the watched process knows whether it is still the same life.
@@ -62,20 +78,22 @@ void end_watches(Turn& turn, Process& process) {
 
 void on_watch(Turn& turn, const letter::Watch& letter) {
     Process& process = turn.shard.processes.find_or_add(letter.to);
-    auto& watchers = ensure(process.ties).watchers;
-    const std::string watcher(letter.from);
-    if (letter.life == Life::none) {
-        watchers.erase(watcher);
-        turn.shard.endings.forget_told(process.name, watcher);  // The news, if any, came too late.
-    } else if (letter.life == Life::latest && !has_life_to_watch(turn, process) && !watchers.contains(watcher) &&
-               turn.shard.endings.is_news(process.name, watcher)) {
-        TANDEM_RARE("a watch on a process that has just ended");
-        tell_watcher(turn, process, watcher, letter.id);
-        reconsider(turn, process);
+    if (ensure(process.ties).mail.empty() || turn.shard.protocol < protocol_of_0_6_1) {
+        apply_watch(turn, process, letter);
     } else {
-        watchers[watcher] = letter.id;
+        keep_mail(turn, process, {Cause::watch, letter.from, wire::encode(letter.life), {}, letter.id}, MailEnd::back);
     }
     turn.shard.processes.tidy(process);
+}
+
+void apply_kept_watch(Turn& turn, Process& process, const Event& mail) {
+    apply_watch(turn, process, {process.name, mail.sender, mail.seq, wire::Reader(mail.message).get<Life>()});
+}
+
+void apply_first_watches(Turn& turn, Process& process) {
+    const Spool<Event>& mail = process.ties->mail;
+    while (!mail.empty() && mail.front().cause == Cause::watch)
+        apply_kept_watch(turn, process, take_mail(process).view());
 }
 
 // The watcher may have exited while the news was on its way. It must not be started again by it, nor its next life

@@ -1,5 +1,6 @@
 // A watch belongs to one life of the watched process, and to one life of the watcher. It is for the life that is
 // running; failing that, for one that has just ended, unless the watcher has been told of it; or else for the next.
+// It waits behind the process's mail, in which its own sender may have ended one life and begun another.
 #pragma once
 
 #include "runtime/execute/turn.hpp"
@@ -13,6 +14,9 @@ void begin_watch(Turn& turn, Process& watcher, std::string_view watched, std::ui
 void end_watches(Turn& turn, Process& process);
 
 void on_watch(Turn& turn, const letter::Watch& letter);
+void apply_kept_watch(Turn& turn, Process& process, const Event& mail);
+// Call when the first piece of mail has been dealt with.
+void apply_first_watches(Turn& turn, Process& process);
 void on_exited(Turn& turn, const letter::Exited& letter);
 // Whether this life of the watcher asked for the Exited with that id. If so, the caller must now have it handled.
 bool accept_exit(Turn& turn, Process& watcher, std::string_view watched, std::uint64_t id);

@@ -5,6 +5,7 @@
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/execute/run.hpp"
+#include "runtime/execute/watches.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/guards.hpp"
 
@@ -61,6 +62,11 @@ bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes) {
 }  // namespace
 
 void kill_process(Turn& turn, Process& process) {
+    if (process.ties && turn.shard.protocol >= protocol_of_0_6_1) {
+        process.ties->mail.for_each([&](const Event& mail) {
+            if (mail.cause == Cause::watch) apply_kept_watch(turn, process, mail);
+        });
+    }
     end_process(turn, process);
     if (!process.ties) return;
     if (process.ties->inputs_in_mail != 0) {

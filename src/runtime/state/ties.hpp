@@ -17,7 +17,8 @@
 namespace tandem::runtime {
 
 // Only mail is a `broadcast`. When its turn comes, it is handled as a message or dropped.
-enum class Cause : std::uint8_t { input, message, timer, exit, broadcast };
+// Only mail is a `watch` too, from protocol 10 on, and never the first piece. It runs no handler (execute/watches.hpp).
+enum class Cause : std::uint8_t { input, message, timer, exit, broadcast, watch };
 
 // Something for a process to handle. `Text` borrows its bytes on the hot path, and owns them when taken from the mail.
 template <class Text>
@@ -26,7 +27,7 @@ struct BasicEvent {
     Text sender;  // For an input, the name of the token that sent it, if that is logged.
     Text message;
     ProducerId producer{};  // This and `seq` are for an input.
-    std::uint64_t seq = 0;  // In the mail, an exit that no watch has accepted yet has the id of its letter here.
+    std::uint64_t seq = 0;  // In the mail, the id of a watch's letter, or of an exit's that has yet to be accepted.
 
     [[nodiscard]] BasicEvent<ByteView> view() const { return {cause, sender, message, producer, seq}; }
     [[nodiscard]] ByteView sending_process() const { return cause == Cause::input ? ByteView() : ByteView(sender); }
