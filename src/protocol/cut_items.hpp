@@ -105,7 +105,7 @@ struct Positions {
 };
 
 using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
-                         ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts>;
+                         ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts, CallKeyBasis>;
 
 }  // namespace item
 

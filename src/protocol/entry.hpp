@@ -161,9 +161,14 @@ struct Inherit {
 // Three members of this shard's latest child have saved it, so this shard may take snapshots again.
 struct Release {};
 
+// Follows each UseProtocol from `protocol_of_0_6_1` on. A shard keeps the first, unless a restore brings another.
+struct OfferSalt {
+    wire::Fixed64 salt{};  // For the keys of calls to services.
+};
+
 using Any =
     std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick, Divergence,
-                 Split, UseProtocol, NewSplits, Outage, Reseed, Forked, SplitInPlace, Inherit, Release>;
+                 Split, UseProtocol, NewSplits, Outage, Reseed, Forked, SplitInPlace, Inherit, Release, OfferSalt>;
 
 }  // namespace event
 

@@ -2,6 +2,7 @@
 // journal/services.md has the design.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,22 @@ struct ServiceCall {
     bool is_out = false;  // It has been handed out, and is not yet known to have failed.
 };
 
+// What the keys of calls follow from, besides the calls themselves. From `protocol_of_0_6_1` on.
+struct CallKeyBasis {
+    // One type that the field which names a request's calls has had: that in this message of this module.
+    struct NameForm {
+        std::string service;
+        std::string request;  // The struct's present name.
+        ModuleHash module{};
+        std::uint32_t fingerprint = 0;
+        friend bool operator==(const NameForm&, const NameForm&) = default;
+    };
+
+    std::optional<wire::Fixed64> salt;  // For the services that have none yet.
+    std::vector<NameForm> name_forms;   // Oldest first.
+    friend bool operator==(const CallKeyBasis&, const CallKeyBasis&) = default;
+};
+
 namespace request {
 
 // Hands out calls that are due. A call stays in the shard until it ends, so one whose answer is lost comes again.
@@ -35,7 +52,7 @@ struct TakeCalls {
     ByteView service;
     std::uint32_t most = 0;
     std::vector<wire::Fixed64> under_way;  // The low halves of the keys of the calls that the gateway is making.
-    wire::Fixed64 salt{};                  // For keys. The first that a shard is given stays, also through restores.
+    wire::Fixed64 salt{};  // For keys, unless the shard has one. The first stays, also through restores.
     std::uint64_t quota_bytes = 0;
     ByteView trouble;  // The latest failure, for ListCalls.
 };

@@ -5,10 +5,14 @@ target_link_libraries(tandem_http_service PUBLIC tandem_config tandem_os OpenSSL
 tandem_add_module(payers payers.cpp)
 tandem_add_module(payers_with_fees payers.cpp)
 target_compile_definitions(payers_with_fees PRIVATE WITH_FEES)
+tandem_add_module(payers_without_market payers.cpp)
+target_compile_definitions(payers_without_market PRIVATE WITHOUT_MARKET)
 
-tandem_test(services tandem_test_kit tandem_test_cluster tandem_http_service UNITS ServiceAsks.*:ServiceDeclarations.*)
+tandem_test(services tandem_test_kit tandem_test_cluster tandem_http_service tandem_gateway
+            UNITS ServiceAnswers.*:ServiceAsks.*:ServiceDeclarations.*)
 tandem_give_strings(services_test PAYERS="$<TARGET_FILE:payers>" PAYERS_WITH_FEES="$<TARGET_FILE:payers_with_fees>")
-add_dependencies(services_test payers payers_with_fees)
+tandem_give_strings(services_test PAYERS_WITHOUT_MARKET="$<TARGET_FILE:payers_without_market>")
+add_dependencies(services_test payers payers_with_fees payers_without_market)
 
 add_executable(services_benchmark EXCLUDE_FROM_ALL benchmark.cpp)
 target_link_libraries(services_benchmark PRIVATE tandem_test_cluster tandem_http_service)

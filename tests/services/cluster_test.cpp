@@ -113,6 +113,28 @@ TEST(Services, GetTheSameKeysFromARestoredClusterOnceItIsReleased) {
     EXPECT_TRUE(market.is_consistent());
 }
 
+TEST(Services, GetTheSameKeysFromTheRestoreOfABackupThatDidNotKnowThem) {
+    Market market;
+    const HttpService service([&](const ServiceRequest& request) { return market.pay(request); });
+    const TempFolder backup;
+    const auto deploy_and_pay = [&](TestCluster& cluster) {
+        ASSERT_EQ(cluster.tandem({"deploy", PAYERS}).status, 0);
+        for (int payer = 0; payer < 10; ++payer) cluster.send(fmt::format("payer/{}", payer), "Pay", "{}");
+        set_market(cluster, service.url());
+        EXPECT_TRUE(eventually([&] { return total_of(cluster, "paid") == 10; }));
+    };
+    {
+        TestCluster first({.module = PAYERS_WITHOUT_MARKET, .boxes = 3});
+        ASSERT_EQ(first.tandem({"backup", "--to", backup.path()}).status, 0);
+        deploy_and_pay(first);
+    }
+    TestCluster second({.module = PAYERS, .boxes = 3, .shards = 7});
+    ASSERT_EQ(second.tandem({"restore", "--from", backup.path()}).status, 0);
+    ASSERT_EQ(second.tandem({"release"}).status, 0);
+    deploy_and_pay(second);
+    EXPECT_EQ(market.keys(), 10U);
+}
+
 TEST(Services, NeverGetAKeyAgainFromALaterLifeOfTheSameName) {
     Market market;
     const HttpService service([&](const ServiceRequest& request) { return market.pay(request); });

@@ -125,7 +125,9 @@ inline void define(tandem::Types& types) {
     types.process<Payer, Pay, PayLater, CallOff, Receipt, Invoice>("payer");
     types.process<Careful, Pay, Receipt, Invoice>("careful");
     types.process<Buyer, Order, Receipt, Invoice>("buyer");
+#ifndef WITHOUT_MARKET
     types.service<Payment, Receipt>("market");
+#endif
     types.service<Payment, Receipt>("bank");
     types.service<Order, Receipt>("shop");
 }

@@ -8,6 +8,7 @@
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
 #include "module/numbered_enums.hpp"
+#include "module/schema/call_names.hpp"
 #include "module/schema/evolution.hpp"
 #include "module/stored_file.hpp"
 
@@ -49,6 +50,17 @@ DeployResult check_enums(const StoredModule& running, const StoredModule& next, 
     return problem ? DeployResult{DeployResult::Kind::refused, *problem} : DeployResult{};
 }
 
+schema::Problem check_call_names(Services& services, const StoredModule& running, const StoredModule& next) {
+    if (services.calls().speaks(protocol_of_0_6_1)) return std::nullopt;
+    const schema::Schema to(next.description);
+    const schema::Service* const service = request_with_retyped_name(schema::Schema(running.description), to);
+    if (service == nullptr) return std::nullopt;
+    return fmt::format(
+        "the idempotency key of {} can change its type only after `tandem upgrade`, or its calls to {} would get "
+        "other keys",
+        service->request.name, service->name);
+}
+
 void deploy(Services& services, const Reply& reply, DeployOrder order, const StoredModulePtr& next,
             ModuleOrigin origin = ModuleOrigin::user) {
     if (!services.calls().speaks(protocol_of_0_6) && schema::Schema(next->description).reads_caller())
@@ -59,6 +71,10 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
     if (next->name != modules.current) order.assumes = modules;
     const StoredModulePtr running =
         services.control.module(modules.deploying.empty() ? modules.current : modules.deploying);
+    // Going back to a module, or restoring one, must always be possible.
+    const bool is_new = origin == ModuleOrigin::user && std::ranges::count(modules.known, next->name) == 0;
+    if (const schema::Problem problem = running && is_new ? check_call_names(services, *running, *next) : std::nullopt)
+        return reply.problem(Status::conflict, *problem);
     std::vector<std::string> changes;
     if (running)
         changes = schema::list_changes(schema::Schema(running->description), schema::Schema(next->description));

@@ -54,7 +54,8 @@ struct Conversion {
     Origin origin = Origin::module;
     std::size_t most_bytes = SIZE_MAX;
     Edition edition = Edition::current;
-    bool vets = false;  // It is a problem if a SavedAs changes a value in loading it.
+    bool vets = false;     // It is a problem if a SavedAs changes a value in loading it.
+    bool narrows = false;  // A value that fits may leave an optional, and go into a smaller integer.
 };
 
 // These append to `out`, and leave it as it was if there is a problem.

@@ -5,7 +5,15 @@
 
 namespace tandem::schema {
 
-// The field's encoded bytes. They are empty if the module lacks the message, or the message lacks the field.
-ByteView field_of_message(const Schema& schema, ByteView message, std::string_view name);
+struct FieldValue {
+    TypeId type = 0;
+    ByteView bytes;
+};
+
+// Empty if the module lacks the message, or the message lacks the field.
+std::optional<FieldValue> field_of_message(const Schema& schema, ByteView message, std::string_view name);
+
+// Whether it is an empty string, a zero or nothing, once it is taken out of the optionals and variants around it.
+bool holds_nothing(const Schema& schema, FieldValue value);
 
 }  // namespace tandem::schema

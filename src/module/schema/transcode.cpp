@@ -21,6 +21,17 @@ private:
     void value(Input& in, TypeId from_id, Width from_width, TypeId to_id, Width to_width) {
         const Type& from = from_.type(from_id);
         const Type& to = to_.type(to_id);
+        if (rules_.narrows && from.kind == Kind::optional && to.kind != Kind::optional) {
+            if (!in.flag()) throw BadValue("it is empty");
+            return value(in, from.parts[0].type, Width::compact, to_id, to_width);
+        }
+        if (rules_.narrows && is_integer(from) && is_integer(to) && from.name == to.name) {
+            const std::uint64_t bits = renumbered(from_id, to_id, read_integer(in, from, from_width));
+            const bool is_negative = from.kind == Kind::signed_integer && static_cast<std::int64_t>(bits) < 0;
+            if (is_negative ? static_cast<std::int64_t>(bits) < lowest(to) : bits > highest(to))
+                throw BadValue(explain_change(from, to));
+            return write_integer(out_, to, to_width, bits);
+        }
         require_convertible(from_id, to_id);
         if (to.kind == Kind::optional) {
             optional(in, from_id, from_width, to);

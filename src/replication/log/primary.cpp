@@ -224,7 +224,9 @@ void Primary::on_map() {
 }
 
 void Primary::follow_protocol() {
-    if (protocol_ != lane_.map->protocol) log(event::UseProtocol{protocol_ = lane_.map->protocol});
+    if (protocol_ == lane_.map->protocol) return;
+    log(event::UseProtocol{protocol_ = lane_.map->protocol});
+    if (protocol_ >= protocol_of_0_6_1) log(event::OfferSalt{wire::Fixed64{lane_.map->origin}});
 }
 
 void Primary::on(Endpoint from, const peer::Message& message) {

@@ -120,6 +120,7 @@ std::vector<BacklogPart> backlog_parts(const ShardState& shard) {
     });
     if (shard.protocol >= protocol_of_0_6) add_ready(item::Positions{shard.later.since_9.positions});
     for (const AcknowledgedParts& acknowledged : shard.later.since_9.acknowledged_parts) add_ready(acknowledged);
+    if (shard.protocol >= protocol_of_0_6_1) add_ready(shard.later.since_9.since_10.call_keys);
     return parts;
 }
 

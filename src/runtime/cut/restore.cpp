@@ -12,6 +12,8 @@
 #include "runtime/execute/inputs.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/outside/call_keys.hpp"
+#include "runtime/outside/call_queues.hpp"
 #include "runtime/outside/positions.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/estate.hpp"
@@ -46,6 +48,8 @@ public:
         hold_.postponement = hold_.served - bounded(head.served);
         if (shard_.protocol >= protocol_of_0_6 && restores_behind(shard_.era) == 0) jump_ids(shard_.id_offset());
         shard_.era = std::max(shard_.era, era_after_restore(head.era, shard_.now));
+        // They came from loading the backup's modules, and not from what its cluster did.
+        shard_.later.since_9.since_10.call_keys.name_forms.clear();
         return head.state_format == snapshot_format && read_whole(head.allowed_losses, [&](wire::Reader& in) {
                    shard_.losses.running = in.get<AllowedLoss>();
                });
@@ -147,6 +151,8 @@ public:
         return true;
     }
 
+    bool operator()(const CallKeyBasis& saved) { return restore_call_keys(turn_, saved); }
+
     bool operator()(const auto& /*of_a_scan*/) { return false; }
 
 private:
@@ -221,7 +227,9 @@ schema::Problem take_step(Turn& turn, const request::Restore& restore) {
             return check_unused(shard, restore.backup);
         case RestoreStep::begin:
             if (schema::Problem problem = check_unused(shard, restore.backup)) return problem;
-            if (!shard.hold || awaits_backup(shard)) ensure(shard.hold) = {restore.backup, shard.served()};
+            if (shard.hold && !awaits_backup(shard)) return std::nullopt;
+            ensure(shard.hold) = {restore.backup, shard.served()};
+            forget_salts_of_queues(shard);
             return std::nullopt;
         case RestoreStep::abandon:
             if (awaits_backup(shard)) release(shard);

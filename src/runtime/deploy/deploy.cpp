@@ -11,6 +11,7 @@
 #include "runtime/deploy/walk.hpp"
 #include "runtime/execute/step.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/outside/call_keys.hpp"
 #include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
@@ -59,6 +60,7 @@ void switch_to_prepared(Turn& turn) {
     ShardState& shard = turn.shard;
     // No state may skip a module. A gateway ends one deploy before it begins the next, so this is rarely needed.
     while (!convert_more_states(turn)) continue;
+    keep_forms_of_names(turn, *shard.prepared);
     shard.program = std::exchange(shard.prepared, nullptr);
     shard.losses.running = std::exchange(shard.losses.prepared, {});
     std::erase(shard.ran, shard.program->hash());

@@ -68,6 +68,11 @@ public:
 
     void operator()(const event::UseProtocol& use) { shard_.protocol = std::max(shard_.protocol, use.protocol); }
 
+    void operator()(const event::OfferSalt& offer) {
+        std::optional<wire::Fixed64>& salt = shard_.later.since_9.since_10.call_keys.salt;
+        if (!salt) salt = offer.salt;
+    }
+
     void operator()(const event::Outage& outage) { shard_.later.in_outage = outage.lasts; }
 
     void operator()(const event::Split& split) { on_split(turn_, split); }

@@ -6,9 +6,9 @@
 #include <tandem/encoding.hpp>
 
 #include "base/rare.hpp"
-#include "module/schema/field.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/delivery.hpp"
+#include "runtime/outside/call_keys.hpp"
 #include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
@@ -23,7 +23,6 @@ constexpr std::size_t fresh_page_bytes = 64 * limits::kib;
 constexpr std::size_t revisited_page_bytes = 256 * limits::kib;
 constexpr std::uint32_t most_passed_over = 512;  // In one request, or many failing calls would slow every other.
 constexpr std::uint64_t open_call_mark = 1;
-constexpr std::uint64_t counter_seed = 0x63616C6C73U;
 
 constexpr std::size_t most_bytes_counted = limits::mib;
 
@@ -32,12 +31,10 @@ Duration pause_after(std::uint32_t failures) {
     return std::min<Duration>(repeats * repeats * 50ms, 30s);
 }
 
-std::string_view service_of(std::string_view to) {
-    return to.substr(0, to.find('/'));
-}
-
-ProducerId counter_of(std::string_view service) {
-    return ProducerId{hash64(service, counter_seed)};
+// A queue keeps its first salt.
+void give_salt(Consumer& fresh, wire::Fixed64 salt) {
+    if (fresh.spec.prefix == call_queue_prefix)
+        fresh.spec.prefix += fmt::format("{:x}", static_cast<std::uint64_t>(salt));
 }
 
 Consumer& call_queue(ShardState& shard, std::string_view service, std::string_view suffix) {
@@ -81,36 +78,6 @@ std::optional<ServiceCall> open_call_in(ShardState& shard, const KeptRecord& rec
     const bool is_open =
         call && shard.now < call->deadline && open_ask(shard.processes.find_to_read(record.process), record.number);
     return is_open ? call : std::nullopt;
-}
-
-CallKey key_from(const auto&... parts) {
-    Buffer identity;
-    wire::put(identity, parts...);
-    const XXH128_hash_t hash = XXH3_128bits(identity.data(), identity.size());
-    return {wire::Fixed64{hash.high64}, wire::Fixed64{hash.low64}};
-}
-
-// What the author has named the call by, if anything. An empty string, a zero and an empty optional are all zero bytes.
-std::optional<ByteView> name_given_to_call(const Process& asker, ByteView request) {
-    for (const std::string_view field : {"idempotency_key", "idempotencyKey"}) {
-        const ByteView name = schema::field_of_message(asker.instance.type().program->schema(), request, field);
-        if (name.find_first_not_of('\0') != ByteView::npos) return name;
-    }
-    return std::nullopt;
-}
-
-// A restored process that makes again what it had made after the backup's cut should come to the same key. Only a name
-// that the author gives makes that certain. Otherwise the key follows from how many calls the process has made, which
-// is kept as a producer's number is, and so outlasts an exit.
-CallKey next_key(Turn& turn, Process& asker, const Consumer& fresh, TimerKey timer, ByteView to, ByteView request) {
-    if (const std::optional<ByteView> name = name_given_to_call(asker, request)) return key_from(asker.name, to, *name);
-    const ProducerId counter = counter_of(service_of(to));
-    asker.producers.advance(counter, /*digest=*/1);
-    const std::uint64_t count = asker.producers.numbering(counter).seq;
-    if (count == 1) turn.shard.producer_names.add(counter, fmt::format("calls to {}", service_of(to)), protocol_of_0_6);
-    // Until the shard has its salt, the timer's random id keeps the key apart from those of other clusters.
-    const std::uint64_t stand_in = fresh.spec.prefix == call_queue_prefix ? timer.id : 0;
-    return key_from(fresh.spec.prefix, stand_in, asker.name, count, to, request);
 }
 
 class CallTaker {
@@ -253,7 +220,8 @@ bool queue_call(Turn& turn, Process& asker, TimerKey timer, ByteView to, ByteVie
     Consumer& fresh = queues.fresh;
     if (fresh.backlog.records() == 0 && !fresh.life.streams.empty())
         turn.answer(fresh.life.streams.front().reader, answer::CallsWait{service_of(to), turn.shard.id});
-    const ServiceCall call{next_key(turn, asker, fresh, timer, to, request), to, request, timer.due};
+    if (const auto& salt = turn.shard.later.since_9.since_10.call_keys.salt) give_salt(fresh, *salt);
+    const ServiceCall call{next_key(turn, asker, fresh.spec.prefix, timer, to, request), to, request, timer.due};
     append_call(turn, fresh, asker.name, timer.id, wire::encode(call));
     const std::uint64_t quotas = queues.quotas_filled(turn);
     if (quotas != 0) hold_for_room(fresh, asker, quotas);
@@ -265,16 +233,22 @@ std::string_view service_counted_by(const ShardState& shard, ProducerId producer
     for (const auto& [name, queue] : shard.consumers->by_name) {
         if (!queue.is_call_queue()) continue;
         const std::string_view service = std::string_view(name).substr(call_queue_name.size());
-        if (counter_of(service) == producer) return service;
+        if (counts_calls_to(service, producer)) return service;
     }
     return {};
+}
+
+void forget_salts_of_queues(ShardState& shard) {
+    if (!shard.consumers || shard.protocol < protocol_of_0_6_1) return;
+    for (auto& [name, queue] : shard.consumers->by_name) {
+        if (queue.is_call_queue()) queue.spec.prefix.resize(call_queue_prefix.size());
+    }
 }
 
 void serve_calls(Turn& turn, Subscriber client, const request::TakeCalls& take) {
     if (turn.shard.protocol < protocol_of_0_6) return turn.answer(client, answer::Busy{});
     Consumer& fresh = call_queue(turn.shard, take.service, "");
-    if (fresh.spec.prefix == call_queue_prefix)
-        fresh.spec.prefix += fmt::format("{:x}", static_cast<std::uint64_t>(take.salt));
+    give_salt(fresh, turn.shard.later.since_9.since_10.call_keys.salt.value_or(take.salt));
     if (take.quota_bytes != 0) fresh.spec.quota_bytes = take.quota_bytes;
     fresh.spec.types.assign(take.trouble.empty() ? 0 : 1, std::string(take.trouble));
     fresh.life.streams.assign(1, {.reader = client, .last_read = turn.shard.served()});

@@ -17,6 +17,9 @@ bool queue_call(Turn& turn, Process& asker, TimerKey timer, ByteView to, ByteVie
 // Empty unless the producer's numbers are the counts of calls to a service. To forget those would repeat keys.
 std::string_view service_counted_by(const ShardState& shard, ProducerId producer);
 
+// For a restore, whose cluster may have begun with services that the backup lacks.
+void forget_salts_of_queues(ShardState& shard);
+
 void serve_calls(Turn& turn, Subscriber client, const request::TakeCalls& take);
 void serve_calls(Turn& turn, Subscriber client, const request::AnswerCall& outcome);
 void serve_calls(Turn& turn, Subscriber client, const request::ListCalls& list);

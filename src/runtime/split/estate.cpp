@@ -30,6 +30,7 @@ void load_estate(Turn& turn, ByteView estate) {
     const Era era = shard.era;
     const IdOffset id_offset = shard.id_offset();
     const bool in_outage = shard.later.in_outage;
+    const std::optional<wire::Fixed64> salt = shard.later.since_9.since_10.call_keys.salt;
     load_snapshot(shard, estate, turn.workspace);
     if (shard.id >= turn.layout().size()) throw std::runtime_error("a parent's state does not name this shard");
     shard.outbox = std::move(outbox);
@@ -41,6 +42,8 @@ void load_estate(Turn& turn, ByteView estate) {
     shard.later.since_9.states_tried_at = {};  // That was a place in the parent's log.
     shard.era = era_after(std::max(shard.era, era), shard.now);
     shard.later.since_9.id_offset = std::max(shard.id_offset(), id_offset);
+    // The parent may have set this half aside before it heard of the upgrade.
+    if (auto& inherited = shard.later.since_9.since_10.call_keys.salt; !inherited) inherited = salt;
     shard.has_expiring = true;
     shard.cuts.reset();
     for (Tally& tally : shard.tallies) tally = {tally.type};  // The parent keeps the counts so far.

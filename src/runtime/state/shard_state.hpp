@@ -39,6 +39,12 @@ struct LocalLetters {
 
 using Tally = from_node::Census::OfType;
 
+// It must keep its defaults until the shard runs that protocol, so that a box of 0.6.0 can load the snapshot.
+struct StateOfProtocol10 {
+    CallKeyBasis call_keys;
+    friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
+};
+
 // It must keep its defaults until the shard runs that protocol, so that a box of 0.5.1 can load the snapshot.
 struct StateOfProtocol9 {
     ErasureMark latest_erasure;
@@ -63,6 +69,7 @@ struct StateOfProtocol9 {
     bool has_restored_positions = false;
     std::vector<AcknowledgedParts> acknowledged_parts;
     Walk sweep_walk;  // A copy for snapshots of ShardState's, which every entry looks at.
+    wire::Tail<StateOfProtocol10> since_10;
     friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
 };
 

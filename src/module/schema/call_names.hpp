@@ -1,0 +1,23 @@
+// The field by which an author names a call to a service.
+#pragma once
+
+#include <array>
+
+#include "module/schema/schema.hpp"
+
+namespace tandem::schema {
+
+// The first that holds something counts.
+inline constexpr std::array<std::string_view, 2> fields_that_name_calls{"idempotency_key", "idempotencyKey"};
+
+// Empty if the request has no such field.
+std::optional<TypeId> type_of_call_name(const Schema& schema, const Message& request);
+
+// The request of `from` that `to` has as `later`: that of the same name, or else the service's only one that `to` has
+// lost, if `later` is its only new one. Null if there is none.
+const Service* earlier_request(const Schema& from, const Schema& to, const Service& later);
+
+// The first request whose calls' names have another type in `to`. Null if there is none.
+const Service* request_with_retyped_name(const Schema& from, const Schema& to);
+
+}  // namespace tandem::schema

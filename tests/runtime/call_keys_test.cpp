@@ -1,0 +1,228 @@
+// Services remember keys, so a call's key must outlast upgrades, deploys and restores.
+#include <fmt/format.h>
+
+#include "runtime/versions.hpp"
+
+namespace tandem::rig {
+namespace {
+
+struct Receipt {};
+TANDEM_FIELDS(Receipt)
+struct ForBill {};
+TANDEM_FIELDS(ForBill)
+
+// A request of that name, in a namespace of its own, whose calls are named by that type.
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define REQUEST(space, Request, ...)        \
+    namespace space {                       \
+    struct Request {                        \
+        __VA_ARGS__ idempotency_key{};      \
+    };                                      \
+    TANDEM_FIELDS(Request, idempotency_key) \
+    }
+// NOLINTEND(bugprone-macro-parentheses)
+
+namespace by_enum {
+enum class Month : std::uint8_t { none, may, june };
+}
+namespace by_longer_enum {
+enum class Month : std::uint8_t { none, april, may, june };
+}
+namespace by_struct {
+struct Invoice {
+    int year = 0;
+};
+TANDEM_FIELDS(Invoice, year)
+}  // namespace by_struct
+namespace by_wider_struct {
+struct Invoice {
+    int year = 0;
+    int copy = 0;
+};
+TANDEM_FIELDS(Invoice, year, copy)
+}  // namespace by_wider_struct
+
+REQUEST(by_text, Payment, std::string)
+REQUEST(by_optional, Payment, std::optional<std::string>)
+REQUEST(by_optional, Charge, std::optional<std::string>)
+REQUEST(by_unsigned, Payment, std::uint32_t)
+REQUEST(by_signed, Payment, std::int64_t)
+REQUEST(by_optional_number, Payment, std::optional<std::int64_t>)
+REQUEST(by_enum, Payment, Month)
+REQUEST(by_longer_enum, Payment, Month)
+REQUEST(by_struct, Payment, Invoice)
+REQUEST(by_wider_struct, Payment, Invoice)
+
+// It passes on each request as it is.
+struct Payer {
+    template <class Request>
+    requires requires(Request request) { request.idempotency_key; }
+    static void on(Context& ctx, const Request& request) { ctx.ask("market/pay", request, 1h, ForBill{}); }
+    static void on(Context& /*ctx*/, const Receipt& /*receipt*/, const ForBill& /*bill*/) {}
+    static void on(Context& /*ctx*/, Timeout /*timeout*/, const ForBill& /*bill*/) {}
+};
+TANDEM_FIELDS(Payer)
+
+template <class Request>
+void paying_by(Types& types) {
+    types.process<Payer, Request, Receipt, ForBill>("p");
+    types.service<Request, Receipt>("market");
+}
+
+constexpr ShardId home = 0;
+constexpr wire::Fixed64 origin{0xABCDEF};
+
+class CallKeys : public Versions {
+protected:
+    template <class Request>
+    void begin_with(Protocol protocol = newest_protocol) {
+        std::destroy_at(&rig);
+        std::construct_at(&rig, version<&paying_by<Request>>(), false, protocol);
+        take_calls(origin);
+    }
+
+    // The keys of the calls that are new.
+    std::vector<std::string> take_calls(wire::Fixed64 salt) {
+        const auto taken = std::get<answer::CallsTaken>(rig.ask(home, request::TakeCalls{"market", 100, {}, salt}));
+        std::vector<std::string> keys;
+        for (wire::Reader in(taken.calls); !in.done();) {
+            const CallKey key = wire::Reader(in.get<KeptRecord>().message).get<ServiceCall>().key;
+            keys.push_back(fmt::format("{:016x}{:016x}", static_cast<std::uint64_t>(key.high),
+                                       static_cast<std::uint64_t>(key.low)));
+        }
+        return keys;
+    }
+
+    // It deploys the request's module, unless that runs.
+    template <class Request>
+    std::string key_of(const Request& request, wire::Fixed64 gateways_salt = origin) {
+        const ModuleHash module = version<&paying_by<Request>>();
+        prepare(module);
+        for (ShardId shard = 0; shard < shard_count; ++shard) rig.ask(shard, request::Switch{module, deploys});
+        EXPECT_TRUE(is<answer::Saved>(
+            rig.ask(request::Input{p, producer_id(std::to_string(deploys)), 0, encode_message(request)})));
+        const std::vector<std::string> keys = take_calls(gateways_salt);
+        return keys.at(keys.size() - 1);  // Earlier calls may be handed out again, and come first.
+    }
+
+    template <class Request>
+    std::string first_key_of(const Request& request, Protocol protocol) {
+        begin_with<Request>(protocol);
+        return key_of(request);
+    }
+
+    std::string back_up() {
+        constexpr CutId cut{7};
+        rig.ask(home, request::OpenCut{cut});
+        rig.ask(home, request::AdvanceCut{cut, CutStep::take});
+        rig.ask(home, request::AdvanceCut{cut, CutStep::seal});
+        return std::string(std::get<answer::CutPage>(rig.ask(home, request::ReadCut{cut, {}, 1'000'000})).bytes);
+    }
+
+    // Into a new cluster, which has a salt and a first module of its own.
+    void restore(const std::string& backup, const std::vector<ModuleHash>& modules) {
+        std::destroy_at(&rig);
+        std::construct_at(&rig, version<&paying_by<by_signed::Payment>>());
+        rig.log(home, event::OfferSalt{wire::Fixed64{1}});
+        take_calls(wire::Fixed64{1});
+        rig.ask(home, request::Restore{RestoreStep::begin});
+        for (const ModuleHash module : modules) {
+            prepare(module);
+            for (ShardId shard = 0; shard < shard_count; ++shard) rig.ask(shard, request::Switch{module, deploys});
+        }
+        ASSERT_TRUE(is<answer::Done>(rig.ask(home, request::RestorePart{{}, 0, backup})));
+        rig.ask(home, request::Restore{RestoreStep::finish});
+        rig.ask(home, request::Restore{RestoreStep::release});
+        take_calls(wire::Fixed64{1});
+    }
+};
+
+// The code of 0.6.0 gave these. Never change one.
+TEST_F(CallKeys, AreThoseThatTheFirstReleaseWithServicesGave) {
+    for (const Protocol protocol : {protocol_of_0_6, newest_protocol}) {
+        EXPECT_EQ(first_key_of(by_text::Payment{"A7"}, protocol), "74ca7bf8758dcc682a346796f174dde3");
+        EXPECT_EQ(first_key_of(by_optional::Payment{"A7"}, protocol), "715c9fa1abb07fdfc0feeabed578d571");
+        EXPECT_EQ(first_key_of(by_unsigned::Payment{7}, protocol), "a655166c3ab0578e0127338066e0d7db");
+        EXPECT_EQ(first_key_of(by_signed::Payment{7}, protocol), "24ad000e4599dfccbfc3461addaf6c6c");
+        EXPECT_EQ(first_key_of(by_optional_number::Payment{7}, protocol), "043927b91ae5d36e007c2996f0b1c755");
+        EXPECT_EQ(first_key_of(by_enum::Payment{by_enum::Month::may}, protocol), "96779657e5c3ed56fe841459fad37463");
+        EXPECT_EQ(first_key_of(by_struct::Payment{{2027}}, protocol), "77ca2c43dcb97438c452ff9aca3c4847");
+        EXPECT_EQ(first_key_of(by_optional::Payment{}, protocol), "4ed85e3378eccc7d3b525128bf106839");
+        EXPECT_EQ(first_key_of(by_signed::Payment{}, protocol), "dd8a2d3531f33a3cefcbee3c9b9fb33f");
+        EXPECT_EQ(first_key_of(by_text::Payment{}, protocol), "54230d73b007e45bbb7321786617401e");
+        EXPECT_EQ(key_of(by_text::Payment{}), "4748b8d685929030873bf24b07a161f8");
+    }
+    EXPECT_EQ(first_key_of(by_optional::Payment{""}, protocol_of_0_6), "d1f88a7157987d377d38545900b41ca6");
+}
+
+TEST_F(CallKeys, AnOptionalThatHoldsABlankIsNoNameAndShiftsNoOtherKey) {
+    const std::string unnamed = first_key_of(by_optional::Payment{}, protocol_of_0_6);
+    const std::string blank = first_key_of(by_optional::Payment{""}, newest_protocol);
+    EXPECT_NE(key_of(by_optional::Payment{""}), blank);
+    EXPECT_EQ(key_of(by_optional::Payment{}), unnamed);
+    const std::string zero = first_key_of(by_optional_number::Payment{0}, newest_protocol);
+    EXPECT_NE(key_of(by_optional_number::Payment{0}), zero);
+}
+
+TEST_F(CallKeys, ANameKeepsItsKeyWhenADeployChangesItsType) {
+    const auto expect_one_key = [&](const auto& first, const auto&... later) {
+        const std::string key = first_key_of(first, newest_protocol);
+        const auto expect_same = [&](const auto& request) {
+            EXPECT_EQ(key_of(request), key) << typeid(request).name();
+            restart_from_snapshots();
+        };
+        (expect_same(later), ...);
+        expect_same(first);
+    };
+    expect_one_key(by_text::Payment{"A7\xFF"}, by_optional::Payment{"A7\xFF"});
+    expect_one_key(by_optional::Payment{"A7"}, by_text::Payment{"A7"});
+    expect_one_key(by_text::Payment{"A7"}, by_optional::Charge{"A7"});
+    expect_one_key(by_unsigned::Payment{7}, by_signed::Payment{7}, by_optional_number::Payment{7});
+    expect_one_key(by_enum::Payment{by_enum::Month::may}, by_longer_enum::Payment{by_longer_enum::Month::may});
+    expect_one_key(by_struct::Payment{{2027}}, by_wider_struct::Payment{{2027, 0}});
+}
+
+TEST_F(CallKeys, ANameThatOnlyTheNewTypeHoldsHasAKeyOfItsOwnAndKeepsIt) {
+    const std::string may = first_key_of(by_enum::Payment{by_enum::Month::may}, newest_protocol);
+    EXPECT_NE(key_of(by_longer_enum::Payment{by_longer_enum::Month::april}), may);
+
+    const std::string one = first_key_of(by_unsigned::Payment{1}, newest_protocol);
+    const std::string negative = key_of(by_signed::Payment{-1});  // It has the bytes of the first.
+    EXPECT_NE(negative, one);
+    EXPECT_EQ(key_of(by_optional_number::Payment{-1}), negative);
+}
+
+TEST_F(CallKeys, TheTypeThatANameHadAtTheUpgradeCounts) {
+    first_key_of(by_text::Payment{"A7"}, protocol_of_0_6);
+    const std::string latest = key_of(by_optional::Payment{"A7"});
+    const std::string backup = back_up();
+    rig.log(home, event::UseProtocol{newest_protocol});
+    EXPECT_EQ(key_of(by_optional::Payment{"A7"}), latest);
+    EXPECT_EQ(key_of(by_text::Payment{"A7"}), latest);
+
+    restore(backup, {version<&paying_by<by_text::Payment>>(), version<&paying_by<by_optional::Payment>>()});
+    EXPECT_EQ(key_of(by_optional::Payment{"A7"}), latest);
+}
+
+TEST_F(CallKeys, ABackupKeepsTheEarlierTypesOfNames) {
+    const std::string key = first_key_of(by_text::Payment{"A7"}, newest_protocol);
+    key_of(by_optional::Payment{"other"});
+    restore(back_up(), {version<&paying_by<by_text::Payment>>(), version<&paying_by<by_optional::Payment>>()});
+    EXPECT_EQ(key_of(by_optional::Payment{"A7"}), key);
+}
+
+TEST_F(CallKeys, ABackupFromBeforeTheServiceHasItsSaltAndSoHasACallBeforeAnyGatewayAsks) {
+    const std::string key = first_key_of(by_text::Payment{}, protocol_of_0_6);
+    std::destroy_at(&rig);
+    std::construct_at(&rig);
+    rig.log(home, event::OfferSalt{origin});
+    const std::string backup = back_up();
+    EXPECT_EQ(key_of(by_text::Payment{}), key);
+
+    restore(backup, {first_version});
+    rig.log(home, event::OfferSalt{wire::Fixed64{1}});
+    EXPECT_EQ(key_of(by_text::Payment{}, wire::Fixed64{1}), key);
+}
+
+}  // namespace
+}  // namespace tandem::rig
