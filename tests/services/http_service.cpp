@@ -25,7 +25,8 @@ void answer_each(auto& stream, const HttpService::Answer& answer) {
         if (error) return;
         const ServiceResponse response = answer({std::string(request.target()), std::string(request["Idempotency-Key"]),
                                                  std::string(request["Authorization"]), request.body()});
-        if (response.status == 0) return;
+        if (response.bytes) asio::write(stream, asio::buffer(*response.bytes), error);
+        if (response.status == 0 || response.bytes) return;
         const std::string text = fmt::format("HTTP/1.1 {} Any\r\nContent-Length: {}\r\n{}\r\n{}", response.status,
                                              response.body.size(), response.headers, response.body);
         asio::write(stream, asio::buffer(text), error);

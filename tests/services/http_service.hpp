@@ -24,7 +24,8 @@ struct ServiceRequest {
 struct ServiceResponse {
     int status = 200;  // Zero hangs up with no answer.
     std::string body;
-    std::string headers;  // Whole lines.
+    std::string headers;               // Whole lines.
+    std::optional<std::string> bytes;  // In place of all the above. The connection then ends.
 };
 
 class HttpService {

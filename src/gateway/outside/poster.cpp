@@ -6,11 +6,15 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/json/parse.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <csignal>
 #include <deque>
 #include <optional>
 #include <span>
 
+#include "base/hash.hpp"
 #include "base/os/priority.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/outside/curl_library.hpp"
@@ -23,10 +27,20 @@ using std::chrono::milliseconds;
 constexpr long connecting_ms = 5000;
 constexpr long most_idle_connections = 4096;
 
+constexpr std::size_t most_doubts = 100'000;
+
+// What the answer's headers have said. libcurl reports success for some answers that end within those.
+struct AnswerHead {
+    bool is_whole = false;
+    bool frames_body = false;  // Otherwise the body ends with the connection, and nothing shows that it was cut.
+    bool announces_json = false;
+};
+
 struct Transfer {
     CURL* handle = nullptr;
     Post post;
     PostResult result;
+    AnswerHead head;
     std::vector<curl_slist> headers;  // They point into `post`, and so cost no allocation for each line.
 };
 
@@ -36,6 +50,27 @@ std::size_t take_body(char* bytes, std::size_t /*one*/, std::size_t count, void*
     if (result.is_too_large) return 0;
     result.text.append(bytes, count);
     return count;
+}
+
+std::size_t take_header(char* bytes, std::size_t /*one*/, std::size_t count, void* transfer) {
+    AnswerHead& head = static_cast<Transfer*>(transfer)->head;
+    const std::string_view line(bytes, count);
+    if (line.starts_with("HTTP/")) head = {.frames_body = !line.starts_with("HTTP/1")};  // It may follow a 1xx.
+    head.is_whole |= line == "\r\n" || line == "\n";
+    head.frames_body |= boost::istarts_with(line, "Content-Length:") ||
+                        (boost::istarts_with(line, "Transfer-Encoding:") && boost::icontains(line, "chunked"));
+    head.announces_json |= boost::istarts_with(line, "Content-Encoding:") ||
+                           (boost::istarts_with(line, "Content-Type:") && boost::icontains(line, "json"));
+    return count;
+}
+
+bool may_be_cut_short(const Transfer& transfer, long status) {
+    const std::string& body = transfer.result.text;
+    if (transfer.head.frames_body || status / 100 != 2 || status == 204 || status == 205) return false;
+    if (body.empty()) return transfer.head.announces_json;
+    boost::json::error_code error;
+    std::ignore = boost::json::parse(body, error, {}, {.max_depth = 256});
+    return error == boost::json::error::incomplete;
 }
 
 // A node that the host starts must not inherit it.
@@ -103,6 +138,12 @@ public:
     }
 
 private:
+    // About a call's latest answer.
+    struct Doubt {
+        std::optional<std::uint64_t> body;  // A hash of one that may have been cut short.
+        bool is_undecodable = false;        // The next is taken as it comes, since its header may be a mistake.
+    };
+
     static int on_socket(CURL* /*handle*/, curl_socket_t socket, int what, void* loop, void* /*unused*/) {
         Loop& self = *static_cast<Loop*>(loop);
         if (what == CURL_POLL_REMOVE) {
@@ -142,6 +183,8 @@ private:
         curl_.easy_setopt(handle, CURLOPT_PRIVATE, &transfer);
         curl_.easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
         curl_.easy_setopt(handle, CURLOPT_WRITEFUNCTION, &take_body);
+        curl_.easy_setopt(handle, CURLOPT_HEADERDATA, &transfer);
+        curl_.easy_setopt(handle, CURLOPT_HEADERFUNCTION, &take_header);
         curl_.easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, &open_private_socket);
         curl_.easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
         curl_.easy_setopt(handle, CURLOPT_PROXY, "");
@@ -156,8 +199,13 @@ private:
         Transfer& transfer = idle_transfer();
         transfer.post = std::move(post);
         transfer.result = {transfer.post.id};
+        transfer.head = {};
         list_headers(transfer);
         CURL* const handle = transfer.handle;
+        // With any value, libcurl decodes what the service compresses all the same.
+        const auto doubt = doubts_.find(transfer.post.key_header);
+        const bool decodes = doubt == doubts_.end() || !doubt->second.is_undecodable;
+        curl_.easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, decodes ? "identity" : nullptr);
         if (const std::string& ca = transfer.post.place->ca; !ca.empty()) {
             // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
             curl_blob blob{const_cast<char*>(ca.data()), ca.size(), CURL_BLOB_NOCOPY};
@@ -182,15 +230,33 @@ private:
         if (!results_.empty()) poster_.on_results_(std::exchange(results_, {}));
     }
 
+    // Empty if the answer counts. One that may be damaged counts if the service repeats it, since it is then what the
+    // service means, and its asker must not wait for ever.
+    std::string why_no_answer(const Transfer& transfer, CURLcode code, long status) {
+        const std::string& key = transfer.post.key_header;
+        if (doubts_.size() > most_doubts) doubts_.clear();  // Calls that end unanswered leave theirs behind.
+        if (code == CURLE_BAD_CONTENT_ENCODING) doubts_[key] = {.is_undecodable = true};
+        if (code != CURLE_OK && !transfer.result.is_too_large) return curl_.easy_strerror(code);
+        if (!transfer.head.is_whole || status < 200) return "the answer ended within its headers";
+        if (!transfer.result.is_too_large && may_be_cut_short(transfer, status)) {
+            const std::uint64_t body = hash64(transfer.result.text);
+            if (std::exchange(doubts_[key].body, body) != body) return "the answer seems to have ended within its body";
+        }
+        doubts_.erase(key);
+        return {};
+    }
+
     void end(Transfer& transfer, CURLcode code) {
         PostResult& result = transfer.result;
-        if (code == CURLE_OK || result.is_too_large) {
+        long status = 0;
+        curl_.easy_getinfo(transfer.handle, CURLINFO_RESPONSE_CODE, &status);
+        if (std::string why = why_no_answer(transfer, code, status); why.empty()) {
+            result.status = status;
             curl_off_t seconds = 0;
-            curl_.easy_getinfo(transfer.handle, CURLINFO_RESPONSE_CODE, &result.status);
             curl_.easy_getinfo(transfer.handle, CURLINFO_RETRY_AFTER, &seconds);
             result.retry_after = std::chrono::seconds(std::clamp<curl_off_t>(seconds, 0, 60));
         } else {
-            result.text = curl_.easy_strerror(code);
+            result.text = std::move(why);
         }
         results_.push_back(std::move(result));
         curl_.multi_remove_handle(multi_, transfer.handle);
@@ -205,6 +271,7 @@ private:
     std::vector<Transfer*> idle_;
     std::vector<Post> new_posts_;
     std::vector<PostResult> results_;
+    boost::unordered_flat_map<std::string, Doubt> doubts_;  // By key.
     CURLM* multi_ = curl_.multi_init();
 };
 
