@@ -163,6 +163,7 @@ void Rig::hear(ByteView reports, bool from_primary) {
         [](const from_node::Inherited&) {},
         [](const from_node::Divided&) {},
         [](const from_node::ClockMoved&) {},
+        [](const from_node::UnsealedCuts&) {},
         [](const from_node::WantsSplit&) {},
         [&](const from_node::BinReturned& returned) {
             for (Saved& saved : saved_) {
