@@ -21,6 +21,7 @@ struct ProducerPosition {
 namespace request {
 
 // For every shard. It raises the position if that has reached `from`, and is answered by ProducersPosition.
+// From protocol 10 on it is sent within a Fenced, whose subject is the producer.
 struct RaisePosition {
     ProducerPosition to;
     std::uint64_t from = 0;

@@ -17,6 +17,7 @@
 #include "protocol/eras.hpp"
 #include "protocol/log_pauses.hpp"
 #include "protocol/position_requests.hpp"
+#include "protocol/resume_requests.hpp"
 #include "protocol/revival_requests.hpp"
 #include "protocol/service_requests.hpp"
 #include "protocol/table_requests.hpp"
@@ -231,7 +232,7 @@ using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProdu
                          DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
                          NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures,
                          ListPauses, Guarded, RunAgain, DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall,
-                         ListCalls, RaisePosition, ReadPosition, FollowPart, AcknowledgePart>;
+                         ListCalls, RaisePosition, ReadPosition, FollowPart, AcknowledgePart, KeyResumeAll>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {
@@ -242,7 +243,8 @@ bool is_any_of(ByteView request) {
 // Whether a cluster that is held answers it by Held.
 inline bool awaits_release(ByteView request) {
     wire::Reader reader(request);
-    if (reader.varint() == wire::tag_of<Any, Fenced>) return is_any_of<Guarded>(reader.get<Fenced>().command);
+    if (reader.varint() == wire::tag_of<Any, Fenced>)
+        return is_any_of<Guarded, RaisePosition>(reader.get<Fenced>().command);
     return is_any_of<Input, Erase, Kill, Resume, RunAgain, SetTable, Guarded, TakeCalls, AnswerCall, RaisePosition>(
         request);
 }
@@ -439,7 +441,7 @@ using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, S
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
                          CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
                          TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken,
-                         CallsWait, CallTotals, ProducersPosition>;
+                         CallsWait, CallTotals, ProducersPosition, ResumeTally>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -60,10 +60,13 @@ TEST_F(GivenUp, ACommandThatNamesAVersionDoesNothingAfterALaterOne) {
     const rest::Request box{"POST", "/v1/boxes",
                             fmt::format(R"({{"name":"b3","address":"127.0.0.1","port":{}}})", cluster.port_for(3))};
     const rest::Request kill{"DELETE", "/v1/processes/tally/a"};
+    const rest::Request raise{"PUT", "/v1/producers/p/position", R"({"from":0,"to":500})"};
     const std::vector<std::pair<rest::Request, rest::Request>> late_and_later{
         {{"DELETE", "/v1/consumers/c"}, consumer},
         {consumer, {"DELETE", "/v1/consumers/c"}},
         {{"DELETE", "/v1/producers/p"}, {"DELETE", "/v1/producers/p"}},
+        {raise, {"DELETE", "/v1/producers/p"}},
+        {{"DELETE", "/v1/producers/p"}, raise},
         {{"DELETE", "/v1/tokens/t"}, token},
         {token, {"DELETE", "/v1/tokens/t"}},
         {kill, kill},
@@ -104,6 +107,36 @@ TEST_F(GivenUp, ASkipThatIsSentTwiceDropsOneEvent) {
     EXPECT_EQ(insist({"POST", "/v1/resume", skip}).status, 428);
     EXPECT_EQ(cluster.inspect("tally/a").at_pointer("/parked/waiting"), 2);
     EXPECT_EQ(cluster.tandem({"resume", "--all", "--skip"}).out, "Resumed 1 process.\n");
+}
+
+TEST_F(GivenUp, AKeyedSkipOfAllThatIsRepeatedAfterASplitGetsItsFirstAnswerAndDropsNothing) {
+    rest::Request skip{"POST", "/v1/resume", R"({"skip":true})", {{"Idempotency-Key", "once"}}};
+    const std::vector<std::string> names{"tally/a", "tally/b", "tally/c", "tally/d", "tally/e", "tally/f"};
+    for (const std::string& name : std::span(names).first(4)) cluster.send(name, "Throw", "{}");
+    const rest::Response first = insist(skip);
+    EXPECT_EQ(first.json().at("resumed"), 4);
+    for (const std::string& name : std::span(names).last(3)) cluster.send(name, "Throw", "{}");
+    const std::size_t shards = cluster.status().at("shards").at("total").to_number<std::size_t>();
+    ASSERT_EQ(cluster.tandem({"split", "--to", std::to_string(2 * shards)}).status, 0);
+    EXPECT_EQ(insist(skip).body, first.body);
+    for (const std::string& name : std::span(names).last(3))
+        EXPECT_TRUE(cluster.inspect(name).at("parked").is_object()) << name;
+    skip.body = "{}";
+    EXPECT_EQ(insist(skip).status, 422);
+}
+
+TEST_F(GivenUp, ARaiseOfAPositionDoesNotKeepOutASkipOfAll) {
+    const rest::Request held = with_version({"POST", "/v1/resume", R"({"skip":true})"});
+    EXPECT_EQ(insist({"PUT", "/v1/producers/p/position", R"({"from":0,"to":500})"}).status, 200);
+    EXPECT_EQ(insist(held).status, 200);
+}
+
+TEST_F(GivenUp, TheMarkOfAKillWithoutAKeyIsNoInputsKey) {
+    cluster.send("tally/a", "Add", "{}");
+    ASSERT_EQ(insist({"DELETE", "/v1/processes/tally/a"}).status, 200);
+    const rest::Request input{"POST", "/v1/processes/tally/a/inputs/Add", "{}", {{"Idempotency-Key", "bare kill"}}};
+    EXPECT_EQ(insist(input).json().at("status"), "saved");
+    EXPECT_EQ(insist(input).json().at("status"), "duplicate");
 }
 
 TEST_F(GivenUp, ASkipOfOneProcessAndASkipOfAllDoNotLandAfterEachOther) {

@@ -12,11 +12,11 @@ constexpr Duration command_patience = CallLimits().patience * 3 / 2;
 // there were.
 class Commander final : public Caller, public std::enable_shared_from_this<Commander> {
 public:
-    Commander(Calls& calls, Command command, bool is_fenced, OnShardsAnswer take, OnShardsDone done)
+    Commander(Calls& calls, Command command, OnShardsAnswer take, OnShardsDone done)
         : calls_(calls),
           command_(std::move(command)),
           encoded_(encode_request(command_.request)),
-          is_fenced_(is_fenced),
+          is_fenced_(calls.speaks(command_.fenced_from)),
           take_(std::move(take)),
           done_(std::move(done)) {
         // The caller's views do not last.
@@ -108,19 +108,18 @@ private:
 }  // namespace
 
 void command_shards(Calls& calls, Command command, OnShardsAnswer on_answer, OnShardsDone on_done) {
-    std::make_shared<Commander>(calls, std::move(command), true, std::move(on_answer), std::move(on_done))
+    std::make_shared<Commander>(calls, std::move(command), std::move(on_answer), std::move(on_done))
         ->ask_for_fences(every_shard(calls));
 }
 
 void command_process(Calls& calls, request::Guarded guard, Command command, OnShardsAnswer on_answer,
                      OnShardsDone on_done) {
-    const bool is_guarded = calls.speaks(protocol_of_0_6);
+    command.fenced_from = protocol_of_0_6;
     const std::string inner = encode_request(command.request);
     guard.command = inner;
-    if (is_guarded) command.request = guard;
+    if (calls.speaks(command.fenced_from)) command.request = guard;
     command.subject = wire::Fixed64{hash64(guard.process)};
-    std::make_shared<Commander>(calls, std::move(command), is_guarded, std::move(on_answer), std::move(on_done))
-        ->ask_for_fences(every_shard(calls));
+    command_shards(calls, std::move(command), std::move(on_answer), std::move(on_done));
 }
 
 std::string encode_request(const request::Any& request) {

@@ -14,6 +14,7 @@ struct Command {
     Consent consent;
     std::string owner_of;                                 // If this names a process, only its shard gets the command.
     std::function<void(ShardId, const Fence&)> on_given;  // May be empty.
+    Protocol fenced_from{};  // Shards before this protocol are given it with consent, but without its fence.
 };
 
 using OnShardsAnswer = std::function<void(ShardId, const answer::Any&)>;

@@ -6,6 +6,7 @@
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
+#include "protocol/bare_commands.hpp"
 #include "protocol/expiring_producer.hpp"
 #include "protocol/notice.hpp"
 
@@ -80,8 +81,9 @@ void identify(const Exchange& exchange, JsonInput& into) {
     const auto seq = exchange.header("Tandem-Seq");
     const auto key = exchange.header("Idempotency-Key");
     if (key && !producer && !seq) {
-        into.input.producer = producer_id(*key);
         into.notes.key = key_id(unquoted_key(*key));
+        // The shard also looks for the key under the id that 0.4.0 gave it.
+        into.input.producer = is_mark_of_bare_command(*key) ? into.notes.key.low : producer_id(*key);
     } else if (!key && producer && seq) {
         into.set_number(*producer, "Tandem-Producer", parse_count(*seq, "Tandem-Seq"), "Tandem-Seq");
     } else {

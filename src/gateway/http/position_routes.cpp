@@ -1,6 +1,7 @@
 // Reading and raising the position of a producer whose numbers run through all processes.
 #include <fmt/format.h>
 
+#include "gateway/dispatch/commands.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/routes.hpp"
@@ -35,7 +36,14 @@ void report_position(const Exchange& exchange, const request::Any& request, std:
         reply.problem(Status::conflict, "the position is below `from`: send again from where it is",
                       fmt::format(R"(,"position":{})", found->lowest));
     };
-    ask_shards(calls, every_shard(calls), request, on_answer, on_end);
+    const auto* const raise = std::get_if<request::RaisePosition>(&request);
+    if (raise == nullptr) return ask_shards(calls, every_shard(calls), request, on_answer, on_end);
+    command_shards(calls,
+                   {.request = request,
+                    .subject = raise->to.producer,
+                    .consent = exchange.reply.consent(),
+                    .fenced_from = protocol_of_0_6_1},
+                   on_answer, on_end);
 }
 
 }  // namespace

@@ -84,7 +84,7 @@ void command(const Exchange& exchange, const std::string& process, const request
             return reply.problem(Status::precondition_required, may_be_a_repeat);
         }
         if (std::holds_alternative<answer::Reused>(answer)) {
-            return reply.problem(Status::unprocessable_entity, "this Idempotency-Key was used for a different command");
+            return reply.problem(Status::unprocessable_entity, key_of_other_command);
         }
         if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
             return reply.problem(Status::conflict, refused->detail);

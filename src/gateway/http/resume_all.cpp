@@ -1,11 +1,13 @@
 // Resumes every process that is parked. Each shard is gone through by name, a page at a time, so a process that parks
 // again is not tried twice. The first page is read under a fence, and whatever has parked after the fence is left
-// alone, since the client may have gone by then.
+// alone, since the client may have gone by then. Under a key, each shard keeps the time of its first fence and its
+// counts, so a repeat only finishes what the first try left.
 #include <fmt/format.h>
 
 #include <map>
 
 #include "gateway/dispatch/commands.hpp"
+#include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/resumption.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
@@ -16,87 +18,106 @@ namespace {
 constexpr std::uint32_t page_size = 100;
 constexpr wire::Fixed64 every_subject{};  // Its version is the count of all the commands of a shard.
 
-class Resumer final : public Caller, public std::enable_shared_from_this<Resumer> {
+struct Outcome {
+    void add(std::uint64_t more_resumed, std::uint64_t more_refused, std::string_view why = {}) {
+        resumed += more_resumed;
+        refused += more_refused;
+        if (more_refused != 0 && why > refusal) refusal = why;  // The same one in whatever order shards answer.
+    }
+
+    std::uint64_t resumed = 0;
+    std::uint64_t refused = 0;
+    std::string refusal;
+};
+
+class Resumer final : public std::enable_shared_from_this<Resumer> {
 public:
     explicit Resumer(const Exchange& exchange)
         : calls_(exchange.services.calls()),
           reply_(exchange.reply),
           prefix_(exchange.prefix()),
           resumption_(exchange),
-          is_bare_(is_bare(exchange)) {}
+          is_bare_(is_bare(exchange)) {
+        if (!is_bare_ && calls_.speaks(protocol_of_0_6_1)) key_ = resumption_.key_for_all_under(prefix_);
+    }
 
     void start() {
         const auto self = shared_from_this();
         // A late choice must not follow a command on any one process. A plain resume harms nothing, and a steady run of
         // other commands must not keep it out.
         const wire::Fixed64 subject = resumption_.is_a_choice() ? every_subject : wire::Fixed64{hash64("resume all")};
-        ++waiting_;
         command_shards(
             calls_,
-            {.request = page_after(""),
+            {.request = key_ ? request::Any(*key_) : page_after(""),
              .subject = subject,
              .consent = reply_.consent(),
              .on_given = [self](ShardId shard, const Fence& fence) { self->fenced_at_[shard] = fence.time; }},
-            std::bind_front(&Resumer::take, self), std::bind_front(&Resumer::end_command, self));
-    }
-
-    void on_answer(std::uint64_t shard, const answer::Any& answer) override {
-        take(static_cast<ShardId>(shard), answer);
-        end_call();
-    }
-
-    void on_failure(std::uint64_t /*shard*/, Failure /*failure*/) override {
-        failed_ = true;
-        end_call();
+            [self](ShardId shard, const answer::Any& answer) { self->take(self->fenced_at_[shard], shard, answer); },
+            begin_step());
     }
 
 private:
-    void call(ShardId shard, const request::Any& request) {
-        ++waiting_;
-        calls_.call(shard, request, shared_from_this(), shard);
-    }
-
     [[nodiscard]] request::List page_after(ByteView name) const {
         return {prefix_, true, ProcessOrder::name, name, page_size};
     }
 
-    void take(ShardId shard, const answer::Any& answer) {
-        if (const auto* page = std::get_if<answer::Processes>(&answer)) resume(shard, *page);
-        if (std::holds_alternative<answer::Done>(answer)) ++resumed_;
-        if (const auto* refused = std::get_if<answer::Refused>(&answer)) note_refusal(refused->detail);
-        if (std::holds_alternative<answer::Held>(answer)) note_refusal(is_held);
-        if (std::holds_alternative<answer::MayBeRepeat>(answer)) note_refusal(may_be_a_repeat);
+    void list(WallTime parked_by, ShardId shard, ByteView after) {
+        ask_shards(calls_, {shard}, page_after(after), std::bind_front(&Resumer::take, shared_from_this(), parked_by),
+                   begin_step());
     }
 
-    void note_refusal(std::string_view detail) {
-        ++refused_;
-        refusal_ = detail;
+    void take(WallTime parked_by, ShardId shard, const answer::Any& answer) {
+        if (const auto* tally = std::get_if<answer::ResumeTally>(&answer)) list(tally->parked_by, shard, "");
+        if (const auto* page = std::get_if<answer::Processes>(&answer)) resume(parked_by, shard, *page);
+        is_reused_ |= std::holds_alternative<answer::Reused>(answer);
     }
 
-    void resume(ShardId shard, const answer::Processes& page) {
-        const auto self = shared_from_this();
+    void resume(WallTime parked_by, ShardId shard, const answer::Processes& page) {
         // Each is a command on its process, so one that was given up earlier cannot land after it.
         for (const ProcessSummary& process : page.processes) {
-            ++waiting_;
-            command_process(calls_, {process.name, is_bare_, fenced_at_[shard]},
+            command_process(calls_, {process.name, is_bare_, parked_by},
                             {.request = resumption_.request_for(process.name), .owner_of = process.name},
-                            std::bind_front(&Resumer::take, self), std::bind_front(&Resumer::end_command, self));
+                            std::bind_front(&Resumer::count, shared_from_this()), begin_step());
         }
-        if (page.processes.size() == page_size) call(shard, page_after(page.processes.back().name));
+        if (page.processes.size() == page_size) list(parked_by, shard, page.processes.back().name);
     }
 
-    void end_command(const std::vector<ShardId>& silent) {
-        failed_ |= !silent.empty();
-        end_call();
+    void count(ShardId /*shard*/, const answer::Any& answer) {
+        if (std::holds_alternative<answer::Held>(answer)) outcome_.add(0, 1, is_held);
+        if (std::holds_alternative<answer::MayBeRepeat>(answer)) {
+            may_be_repeat_ = true;
+            outcome_.add(0, 1, may_be_a_repeat);
+        }
+        if (key_) return;  // The shards count the rest.
+        if (std::holds_alternative<answer::Done>(answer)) outcome_.add(1, 0);
+        if (const auto* refused = std::get_if<answer::Refused>(&answer)) outcome_.add(0, 1, refused->detail);
     }
 
-    void end_call() {
-        if (--waiting_ > 0) return;
+    // The result must be called when that step has ended.
+    OnShardsDone begin_step() {
+        ++waiting_;
+        return [self = shared_from_this()](const std::vector<ShardId>& silent) {
+            self->failed_ |= !silent.empty();
+            if (--self->waiting_ == 0) self->finish();
+        };
+    }
+
+    void add_up_tallies(const request::KeyResumeAll& key) {
+        const auto add = [self = shared_from_this()](ShardId /*shard*/, const answer::Any& answer) {
+            if (const auto* tally = std::get_if<answer::ResumeTally>(&answer))
+                self->outcome_.add(tally->resumed, tally->refused, tally->refusal);
+        };
+        ask_shards(calls_, every_shard(calls_), key, add, begin_step());
+    }
+
+    void finish() {
+        if (is_reused_) return reply_.problem(Status::unprocessable_entity, key_of_other_command);
         if (failed_) return reply_.failure(Failure::unknown);
-        if (resumed_ == 0 && refusal_ == may_be_a_repeat)
-            return reply_.problem(Status::precondition_required, refusal_);
-        reply_.json(fmt::format(R"({{"status":"resumed","resumed":{},"refused":{},"detail":{}}})", resumed_, refused_,
-                                refused_ == 0 ? "null" : json_string(refusal_)));
+        if (const auto key = std::exchange(key_, std::nullopt)) return add_up_tallies(*key);
+        const auto& [resumed, refused, refusal] = outcome_;
+        if (resumed == 0 && may_be_repeat_) return reply_.problem(Status::precondition_required, may_be_a_repeat);
+        reply_.json(fmt::format(R"({{"status":"resumed","resumed":{},"refused":{},"detail":{}}})", resumed, refused,
+                                refused == 0 ? "null" : json_string(refusal)));
     }
 
     Calls& calls_;
@@ -104,11 +125,12 @@ private:
     std::string prefix_;
     Resumption resumption_;
     bool is_bare_;
-    std::map<ShardId, WallTime> fenced_at_;  // By each shard's own clock.
+    std::optional<request::KeyResumeAll> key_;  // Until the shards' tallies have been asked for.
+    std::map<ShardId, WallTime> fenced_at_;     // By each shard's own clock.
     std::size_t waiting_ = 0;
-    std::size_t resumed_ = 0;
-    std::size_t refused_ = 0;
-    std::string refusal_;  // The latest.
+    Outcome outcome_;
+    bool may_be_repeat_ = false;
+    bool is_reused_ = false;
     bool failed_ = false;
 };
 

@@ -20,6 +20,10 @@ public:
         return request::Resume{process, skip_, once_};
     }
 
+    [[nodiscard]] request::KeyResumeAll key_for_all_under(std::string_view prefix) const {
+        return {once_, wire::Fixed64{hash64(prefix, (skip_ ? 1U : 0U) + (again_ ? 2U : 0U))}};
+    }
+
     // It drops the event, or repeats its effects.
     [[nodiscard]] bool is_a_choice() const { return skip_ || again_; }
 

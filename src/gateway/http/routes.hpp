@@ -36,6 +36,7 @@ ProducerId once_for(const Exchange& exchange);
 // The client has given no key, so nothing tells its command from a repeat of an earlier one. A version does not: the
 // repeat is answered 412, and its client then sends it again with the new version.
 bool is_bare(const Exchange& exchange);
+constexpr std::string_view key_of_other_command = "this Idempotency-Key was used for a different command";
 constexpr std::string_view may_be_a_repeat =
     "this may be a repeat of a command that has already acted on the process. If it is a new one, give it an "
     "Idempotency-Key";

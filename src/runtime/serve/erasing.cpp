@@ -8,6 +8,7 @@
 #include "runtime/execute/watches.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/guards.hpp"
+#include "runtime/serve/resume_tallies.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -49,6 +50,7 @@ bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes) {
     shard.residency.note_erasure();
     // A deploy's refusal can quote a state.
     if (shard.protocol >= protocol_of_0_6) shard.later.latest_check.reset();
+    forget_tallied_refusals(shard);
     bool was_running = false;
     for (const std::uint64_t hash : hashes) {
         shard.keys.drop_replies(wire::Fixed64{hash}, /*tells_repeats=*/shard.protocol >= protocol_of_0_6);

@@ -1,5 +1,7 @@
 #include "runtime/serve/guards.hpp"
 
+#include "protocol/bare_commands.hpp"
+
 namespace tandem::runtime {
 namespace {
 
@@ -17,14 +19,16 @@ struct Destruction {
 
 std::optional<Destruction> destruction_in(ByteView command, bool is_alive, const Parked* parked) {
     std::optional<Destruction> found;
-    const auto on_kill = [&](const request::Kill& kill) { found = {key_of_command(kill.once), "bare kill", is_alive}; };
+    const auto on_kill = [&](const request::Kill& kill) {
+        found = {key_of_command(kill.once), mark_of_bare_kill, is_alive};
+    };
     const auto on_resume = [&](const request::Resume& resume) {
         const bool has_event = parked != nullptr && parked->why == Parked::Why::event;
-        if (resume.skip) found = {key_of_command(resume.once), "bare skip", has_event};
+        if (resume.skip) found = {key_of_command(resume.once), mark_of_bare_skip, has_event};
     };
     // An erasure that broke off is asked for again, which does no harm while the process has not started anew.
     const auto on_erase = [&](const request::Erase& erase) {
-        found = {key_of_erasure(erase.once), "bare erase", is_alive, true};
+        found = {key_of_erasure(erase.once), mark_of_bare_erasure, is_alive, true};
     };
     wire::for_each_frame<request::Any>(command, wire::Overloaded{on_kill, on_resume, on_erase, [](const auto&) {}});
     return found;

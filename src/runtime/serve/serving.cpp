@@ -20,6 +20,7 @@
 #include "runtime/serve/guards.hpp"
 #include "runtime/serve/listing.hpp"
 #include "runtime/serve/producer_listing.hpp"
+#include "runtime/serve/resume_tallies.hpp"
 #include "runtime/snapshot/loadability.hpp"
 
 namespace tandem::runtime {
@@ -116,6 +117,8 @@ public:
                 [&](Process& process) { return resume_process(process, FailedEvent::run_again); });
     }
 
+    void operator()(const request::KeyResumeAll& key) { serve_resume_key(turn_, client_, key, fenced_at_); }
+
     void operator()(const request::Check& check) { answer_check(check, CheckFor::deploy); }
     void operator()(const request::DryCheck& dry) { answer_check(dry.check, CheckFor::answer); }
     void operator()(const request::KeepCheck& keep) {
@@ -197,17 +200,19 @@ public:
         RecentCommands& recent = shard_.later.commands;
         const RecentCommands::Verdict verdict = recent.take(fenced, shard_.now);
         if (verdict == is_late) {
-            const bool is_for_subject = shard_.protocol >= protocol_of_0_6 && fenced.subject != wire::Fixed64{};
-            return answer(Fence{is_for_subject ? recent.version_of(fenced.subject) : recent.count, shard_.now});
+            return answer(Fence{shard_.protocol >= protocol_of_0_6 ? recent.version_of(fenced.subject) : recent.count,
+                                shard_.now});
         }
         // The producer may have started from 1 again since, and must not be forgotten a second time.
         const bool forgets =
             wire::Reader(fenced.command).varint() == wire::tag_of<request::Any, request::ForgetProducer>;
         if (verdict == is_repeat && forgets) return answer(answer::Done{});
+        fenced_at_ = fenced.fence.value_or(Fence{}).time;
         serve_inner(fenced.command);
     }
 
     void operator()(const request::Guarded& guarded) {
+        is_one_of_all_ = guarded.parked_by.has_value();
         if (passes_guard(turn_, client_, guarded)) serve_inner(guarded.command);
     }
 
@@ -294,11 +299,12 @@ private:
             Buffer outcome;
             if (Process* const process = shard_.processes.find(name); process == nullptr || !process->is_alive()) {
                 wire::put_frame<answer::Any>(outcome, answer::NotFound{});
-            } else if (const schema::Problem problem = act(*process)) {
-                wire::put_frame<answer::Any>(outcome, answer::Refused{*problem});
             } else {
-                shard_.processes.tidy(*process);
-                wire::put_frame<answer::Any>(outcome, answer::Done{});
+                const schema::Problem problem = act(*process);
+                if (is_one_of_all_) tally_resume(shard_, once, problem);
+                if (!problem) shard_.processes.tidy(*process);
+                problem ? wire::put_frame<answer::Any>(outcome, answer::Refused{*problem})
+                        : wire::put_frame<answer::Any>(outcome, answer::Done{});
             }
             shard_.keys.add(name, key, digest, outcome.view(), shard_.served());
         }
@@ -333,6 +339,8 @@ private:
     ShardState& shard_;
     Subscriber client_;
     const wire::Reader& payload_;
+    WallTime fenced_at_ = shard_.now;
+    bool is_one_of_all_ = false;  // The request is a part of a resume of all processes.
 };
 
 }  // namespace

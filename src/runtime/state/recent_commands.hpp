@@ -16,7 +16,7 @@ struct RecentCommands {
     };
     struct Command {
         wire::Fixed64 subject{};
-        wire::Fixed64 digest{};
+        wire::Fixed64 digest{};  // Zero for a raise of a position. Two of those do the same in either order.
         friend bool operator==(const Command&, const Command&) = default;
     };
 
@@ -27,12 +27,13 @@ struct RecentCommands {
     std::vector<Command> latest;  // Oldest first.
 
     // A count after which no command on the subject has come. It serves as a fence, and as the subject's version, since
-    // commands on other subjects move it only now and then.
+    // commands on other subjects move it only now and then. The subject zero stands for all commands but raises, which
+    // a bridge sends all the time.
     [[nodiscard]] std::uint64_t version_of(wire::Fixed64 subject) const {
         constexpr std::size_t step = most_kept / 4;
         std::uint64_t version = count;
         for (auto command = latest.rbegin(); command != latest.rend() && version % step != 0; ++command, --version) {
-            if (command->subject == subject) break;
+            if (subject == wire::Fixed64{} ? command->digest != wire::Fixed64{} : command->subject == subject) break;
         }
         return version;
     }
@@ -43,7 +44,8 @@ struct RecentCommands {
             count - fenced.fence->commands > latest.size()) {
             return Verdict::is_late;
         }
-        const Command command{fenced.subject, wire::Fixed64{hash64(fenced.command)}};
+        const bool is_raise = request::is_any_of<request::RaisePosition>(fenced.command);
+        const Command command{fenced.subject, wire::Fixed64{is_raise ? 0 : hash64(fenced.command)}};
         Verdict verdict = Verdict::is_new;
         for (const Command& since : std::span(latest).last(count - fenced.fence->commands)) {
             if (since.subject != command.subject) continue;
