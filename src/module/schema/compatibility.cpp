@@ -3,6 +3,7 @@
 #include "module/schema/comparison.hpp"
 #include "module/schema/conversions.hpp"
 #include "module/schema/evolution.hpp"
+#include "module/schema/numbered_members.hpp"
 
 namespace tandem::schema {
 namespace {
@@ -195,6 +196,8 @@ Problem check_upgrade(const Schema& running, const Schema& next, Drops drops, Ed
         for_each_unhooked_message(running, earlier, next, process, drops, edition, check_message);
     });
     check_fingerprints(running, next, edition, lines);
+    const Problem moved = edition == Edition::current ? check_numbered_members(running, next, drops) : std::nullopt;
+    if (moved) lines.push_back(*moved);
     return problem_of(lines);
 }
 
