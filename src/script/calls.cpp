@@ -3,6 +3,7 @@
 #include <tandem/asking.hpp>
 #include <tandem/zone.hpp>
 
+#include "script/digest.hpp"
 #include "script/errors.hpp"
 #include "script/event.hpp"
 
@@ -55,6 +56,9 @@ public:
             {"storeSize", &Calls::store_size},
             {"storeNext", &Calls::store_next},
             {"copy", &Calls::copy},
+            {"digestMessage", &Calls::digest_message},
+            {"digest", &Calls::digest},
+            {"partsOf", &Calls::parts_of},
             {"setClock", &Calls::set_clock},
             {"runJobs", &Calls::run_jobs},
             {"throwUnhandled", &Calls::throw_unhandled},
@@ -101,7 +105,7 @@ private:
 
     TypeId next_type() {
         const Value value = next();
-        const TypeId type = static_cast<TypeId>(value) - type_mark;
+        const TypeId type = static_cast<TypeId>(value) - engine_type_mark;
         if (has_tag(value, engine_tag_int) && type < shapes().list.size()) return type;
         throw std::invalid_argument("the compiler did not see this call's type. Call it on a typed `ctx`, directly");
     }
@@ -234,7 +238,7 @@ private:
         const void* value = nullptr;
         require(node()->calls->table(node(), event_.program_.fingerprints[next_type()], &value));
         State& state = *static_cast<State*>(const_cast<void*>(value));  // `writable_store` keeps it as it is.
-        return event_.make_object(state, event_.open_stores(state, /*is_of_table=*/true), undefined);
+        return event_.make_object(state, event_.open_stores(state, /*is_of_table=*/true), nullptr, /*is_table=*/true);
     }
 
     Value zone_offset() {
@@ -252,12 +256,15 @@ private:
 
     // The process's state.
 
-    Value load_state() { return event_.make_object(*event_.state_, 0, event_.class_->prototype); }
+    Value load_state() { return event_.make_object(*event_.state_, 0, event_.class_); }
     Value flows_store() { return tagged(engine_tag_int, event_.state_->stores.size() - 1); }
 
     Value save_state() {
+        TakenObjects taken(engine_, event_.walk_of_handler_);
+        const std::unique_ptr<TakenObjects*, decltype([](TakenObjects** own) { *own = nullptr; })> end(&event_.taken_);
+        event_.taken_ = &taken;
         event_.take_state(*event_.state_, next());
-        return undefined;
+        return taken.to_value();
     }
 
     const OpenStore& next_store() {
@@ -284,6 +291,13 @@ private:
         return read_key(shapes(), store, in);
     }
 
+    // The Store is one of the process's own.
+    Value name_of_field(const Store& store) {
+        const State& state = *event_.state_;
+        const std::size_t place = state.field_count(shapes()) + (&store - state.stores.data());
+        return engine_.string(shapes()[state.type].type.parts.at(place).name);
+    }
+
     Value store_get() {
         const Store& store = *next_store().store;
         const auto found = store.entries.find(key_from(store, next()));
@@ -297,13 +311,21 @@ private:
 
     Value store_set() {
         Store& store = writable_store();
-        StoreKey key = key_from(store, next());
+        const Value given_key = next();
+        const Value value = next();
+        StoreKey key = key_from(store, given_key);
         detail::Scratch out;
-        Misfit::within(
-            [] { return "a Store's value"; },
-            [&] {
-                ValueWriter(shapes(), out, engine_, ValueWriter::Undeclared::refused).write(part_of(store, 1), next());
-            });
+        TakenObjects* const taken = event_.taken_;
+        ValueWriter writer(shapes(), out, engine_, ValueWriter::Undeclared::refused, taken);
+        const auto write = [&] {
+            Misfit::within([] { return "a Store's value"; }, [&] { writer.write(part_of(store, 1), value); });
+        };
+        if (taken == nullptr) {
+            write();
+        } else {
+            taken->within([&] { return name_of_field(store); }, undefined,
+                          [&] { taken->within([&] { return engine_(tandem_engine_keep, given_key); }, value, write); });
+        }
         store.entries[std::move(key)] = out.view();
         return undefined;
     }
@@ -346,6 +368,23 @@ private:
         return event_.read(type, out.view());
     }
 
+    Value digest_message() {
+        const TypeId type = next_type();
+        detail::Scratch out;
+        ValueWriter(shapes(), out, engine_).write_whole(type, next());
+        Digest digest(shapes(), engine_);
+        digest.add_message(type, out.view());
+        return digest.to_value();
+    }
+
+    Value digest() {
+        Digest digest(shapes(), engine_);
+        digest.add_nearest_parts(next());
+        return digest.to_value();
+    }
+
+    Value parts_of() { return engine_(tandem_engine_parts_of, next()); }
+
     Value set_clock() {
         event_.clock_ms_ = next_number();
         return undefined;
@@ -361,13 +400,12 @@ private:
     // both sides, since a value could pass through one that is as it was by the end of the event.
     Value call_in_state() {
         const Value function = next();
-        const Value process = next();
-        const Value context = next();
+        const Value call_it = next();
         event_.require_variables_unchanged("an async handler");
         Watch in_reach;
-        in_reach.add(engine_, function);
+        event_.walk_of_handler_ = in_reach.add(engine_, function);
         const std::uint64_t promises = engine_(tandem_engine_unfinished_promises);
-        const Value result = engine_.call(function, undefined, process, context);
+        const Value result = engine_.call(call_it, undefined);
         event_.require_variables_unchanged("ctx.state");
         if (const auto way = in_reach.find_change(engine_.machine())) {
             throw Trap("ctx.state changed " + name_of(engine_, way->variable) +

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "module/schema/numbered_members.hpp"
 #include "module/slow_vetting.hpp"
 
 namespace tandem::script {
@@ -103,6 +104,8 @@ private:
                 module_.enums.push_back({id, shape.enum_name, shape.enumerators, false});
             }
             for (const std::string& text : shape.texts) note(remark::choice, module_.types.size() - first_, text);
+            for (const description::Enumerator& member : shape.numbered_members)
+                note(schema::numbered_member_remark, module_.types.size() - first_, encode_value(member));
             for (description::Part& part : module_.types.emplace_back(shape.type).parts) part.type += first_;
         }
     }

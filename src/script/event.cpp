@@ -95,19 +95,23 @@ std::size_t Event::open_stores(State& state, bool is_of_table) {
     return stores_.size() - state.stores.size();
 }
 
-Value Event::make_object(State& state, std::size_t first_store, Value prototype) {
+Value Event::make_object(State& state, std::size_t first_store, const Class* its_class, bool is_table) {
     const Shapes& shapes = program_.shapes;
-    const Value object = engine_(tandem_engine_new_object, prototype);
+    const Value object = engine_(tandem_engine_new_object, its_class == nullptr ? undefined : its_class->prototype);
+    if (its_class != nullptr) engine_(tandem_engine_copy_brands, object, its_class->sample);
     const std::size_t fields = state.field_count(shapes);
-    Misfit::within([&] { return shapes[state.type].type.name; },
-                   [&] { ValueReader(shapes, state.fields, engine_).read_fields(state.type, fields, object); });
+    // As in JavaScript, an object of a class has all of its fields, and data has only those that were given.
+    Misfit::within(
+        [&] { return shapes[state.type].type.name; },
+        [&] { ValueReader(shapes, state.fields, engine_).read_fields(state.type, fields, object, is_table); });
     for (std::size_t place = 0; place < state.stores.size() - (program_.has_flows(state) ? 1 : 0); ++place) {
-        const Value is_of_table = tagged(engine_tag_bool, stores_[first_store + place].is_of_table ? 1 : 0);
+        const Value is_of_table = tagged(engine_tag_bool, is_table ? 1 : 0);
         const Value number = tagged(engine_tag_int, first_store + place);
         engine_(tandem_engine_define, object, shapes.field_names[state.type][fields + place],
                 engine_.call(program_.open_store, undefined, number, is_of_table));
     }
-    engine_(tandem_engine_prevent_extensions, object);
+    // This only gives the error of an undeclared field its line. It would also keep a deleted field from coming back.
+    if (its_class == nullptr || !program_.plan.deletes_properties) engine_(tandem_engine_prevent_extensions, object);
     return object;
 }
 
@@ -118,7 +122,7 @@ void Event::take_state(State& state, Value object) {
     detail::Scratch out;
     Misfit::within([&] { return type.name; },
                    [&] {
-                       ValueWriter(shapes, out, engine_, ValueWriter::Undeclared::refused)
+                       ValueWriter(shapes, out, engine_, ValueWriter::Undeclared::refused, taken_)
                            .write_fields(state.type, fields, object);
                    });
     state.fields = out.view();
@@ -181,7 +185,7 @@ void Event::run_handler(std::size_t place, std::string_view body) {
             engine_.call(program_.start_flow, undefined, process, engine_.string(handler.name), message);
             return;
         }
-        const Value object = make_object(*state_, 0, class_->prototype);
+        const Value object = make_object(*state_, 0, class_);
         const Value reply = engine_.call(class_->handlers[place], object, program_.context, message);
         settle_promises();
         if (handler.reply && reply != undefined) {
@@ -198,7 +202,7 @@ void Event::resume_flow(std::string_view awaited, std::optional<TypeId> reply, s
     run("an async handler", [&] {
         const Value result = engine_(tandem_engine_new_collection, engine_array);
         if (reply) {
-            engine_(tandem_engine_add, result, tagged(engine_tag_int, type_mark + *reply), undefined);
+            engine_(tandem_engine_add, result, tagged(engine_tag_int, engine_type_mark + *reply), undefined);
             engine_(tandem_engine_add, result, read(*reply, body), undefined);
         }
         const Value process = tagged(engine_tag_int, class_ - program_.classes.data());
@@ -206,15 +210,17 @@ void Event::resume_flow(std::string_view awaited, std::optional<TypeId> reply, s
     });
 }
 
-void Event::rehearse(const Class& its_class, State& state) {
+void Event::rehearse(const Class& its_class, State& state, const Method* hook) {
     attend(its_class, state);
     // Each gets the fuel and the memory that its next event will have.
     for (const auto& [id, flow] : state.stores.back().entries) {
         engine_.machine().rewind(program_.image);
+        results_of_state_ = tables_ = {};  // They know the memory of the handler before.
         run("an async handler", [&, number = id.number] {
             const Value process = tagged(engine_tag_int, class_ - program_.classes.data());
             engine_.call(engine_.get(program_.runtime, "rehearseFlow"), undefined, process,
-                         engine_.number(static_cast<double>(number)));
+                         engine_.number(static_cast<double>(number)),
+                         hook == nullptr ? undefined : engine_.string(hook->name));
         });
     }
 }
@@ -222,8 +228,8 @@ void Event::rehearse(const Class& its_class, State& state) {
 void Event::upgrade(const Class& its_class, const Method& hook, State& earlier, State& state) {
     attend(its_class, state);
     run(hook.place, [&] {
-        const Value object = make_object(state, 0, its_class.prototype);
-        engine_.call(engine_.get(object, hook.name), object, make_object(earlier, open_stores(earlier), undefined));
+        const Value object = make_object(state, 0, &its_class);
+        engine_.call(engine_.get(object, hook.name), object, make_object(earlier, open_stores(earlier), nullptr));
         settle_promises();
         take_state(state, object);
     });

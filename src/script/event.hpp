@@ -23,7 +23,8 @@ public:
     void upgrade(const Class& its_class, const Method& hook, State& earlier, State& state);
     void upgrade_message(std::size_t hook, std::string_view earlier, abi::Output& later);
     // Runs each waiting async handler up to its `await`, with no effect, to see that this code still gets there.
-    void rehearse(const Class& its_class, State& state);
+    // `hook` is the one that has just made the state, or null.
+    void rehearse(const Class& its_class, State& state, const Method* hook);
 
     // For loading. `run` turns whatever stops the script into such a sentence.
     void run(std::string_view place, const auto& body) {
@@ -55,7 +56,8 @@ private:
     void require_variables_unchanged(std::string_view place) const;
     void require_copies_unchanged() const;
     void attend(const Class& its_class, State& state);
-    Value make_object(State& state, std::size_t first_store, Value prototype);
+    // `its_class` is null for a table, and for a hook's earlier state.
+    Value make_object(State& state, std::size_t first_store, const Class* its_class, bool is_table = false);
     std::size_t open_stores(State& state, bool is_of_table = false);
     Value read(TypeId type, std::string_view bytes) const;
     void write_message(TypeId type, Value value, abi::Output& out) const;
@@ -72,6 +74,8 @@ private:
     std::optional<double> clock_ms_;
     Watch results_of_state_;
     Watch tables_;
+    std::uint32_t walk_of_handler_ = 0;  // What the latest function of `ctx.state` could reach.
+    TakenObjects* taken_ = nullptr;      // While `ctx.state` saves the process.
 };
 
 }  // namespace tandem::script

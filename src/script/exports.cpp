@@ -84,9 +84,9 @@ void without_node(const std::function<void(Event&)>& use) {
     });
 }
 
-void rehearse(const Class& its_class, State& state) {
+void rehearse(const Class& its_class, State& state, const Method* hook = nullptr) {
     if (the_program().has_flows(state) && !state.stores.back().entries.empty())
-        without_node([&](Event& event) { event.rehearse(its_class, state); });
+        without_node([&](Event& event) { event.rehearse(its_class, state, hook); });
 }
 
 // The functions of abi.hpp have no argument that could name a type. So there is one for each place, which knows it.
@@ -122,7 +122,7 @@ struct Upgrade {
                 state = its_class.initial;
                 event.upgrade(its_class, hook, earlier, state);
             });
-            rehearse(its_class, state);
+            rehearse(its_class, state, &hook);
         });
     }
     template <std::size_t Place>

@@ -31,9 +31,12 @@ struct Shape {
     std::string choices;                               // The same, as TypeScript spells them.
     std::string enum_name;                             // Of a numeric enum,
     std::vector<description::Enumerator> enumerators;  // and its members.
-    std::string tag;                                   // Of a variant: the field that tells its structs apart.
+    // Members of enums that it knows only by number, in its fields' names or as its values. Each is named
+    // "Enum.member".
+    std::vector<description::Enumerator> numbered_members;
+    std::string tag;  // Of a variant: the field that tells its structs apart.
 };
-TANDEM_FIELDS(Shape, type, form, numbers, texts, choices, enum_name, enumerators, tag)
+TANDEM_FIELDS(Shape, type, form, numbers, texts, choices, enum_name, enumerators, numbered_members, tag)
 
 // A handler, or a hook that takes an earlier state.
 struct Method {
@@ -116,14 +119,12 @@ struct Plan {
     std::vector<ServicePlan> services;
     std::vector<MessageHookPlan> message_hooks;
     bool reads_caller = false;
+    bool deletes_properties = false;  // Some code has the operator `delete`.
     std::string code;
     std::vector<File> files;
     std::vector<Origin> origins;  // In order.
 };
-TANDEM_FIELDS(Plan, shapes, own, processes, sendable, emitted, tables, services, message_hooks, reads_caller, code,
-              files, origins)
-
-// The compiler puts a message's type, plus this, in front of the arguments of a call such as `send`.
-inline constexpr std::int32_t type_mark = 0x7A000000;
+TANDEM_FIELDS(Plan, shapes, own, processes, sendable, emitted, tables, services, message_hooks, reads_caller,
+              deletes_properties, code, files, origins)
 
 }  // namespace tandem::script

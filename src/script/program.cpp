@@ -21,10 +21,11 @@ void find_classes(Program& program, Event& loading, const Engine& engine) {
     for (const ProcessPlan& plan : program.plan.processes) {
         const Value constructor = engine.item(engine.get(program.runtime, "classes"), program.classes.size());
         Class& found = program.classes.emplace_back(
-            Class{&plan, engine.get(constructor, "prototype"), {}, State(program.shapes, plan.state)});
+            Class{&plan, engine.get(constructor, "prototype"), undefined, {}, State(program.shapes, plan.state)});
         for (const Method& handler : plan.handlers)
             found.handlers.push_back(engine.get(handler.is_async ? constructor : found.prototype, handler.name));
-        loading.take_state(found.initial, engine.call(engine.get(program.runtime, "create"), undefined, constructor));
+        found.sample = engine.call(engine.get(program.runtime, "create"), undefined, constructor);
+        loading.take_state(found.initial, found.sample);
     }
 }
 

@@ -10,6 +10,7 @@ namespace tandem::script {
 struct Class {
     const ProcessPlan* plan = nullptr;
     Value prototype = undefined;
+    Value sample = undefined;     // What its constructor made.
     std::vector<Value> handlers;  // As in the plan. A hook is rare, and is looked up by its name.
     State initial;
 };

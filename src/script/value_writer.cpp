@@ -31,6 +31,21 @@ std::string spell_value(const Engine& engine, Value value) {
 
 }  // namespace
 
+Value TakenObjects::to_value() const {
+    const Value all = engine_(tandem_engine_new_collection, engine_array);
+    for (const std::vector<Value>& taken : found_) {
+        const Value one = engine_(tandem_engine_new_collection, engine_array);
+        for (const Value value : taken) engine_(tandem_engine_add, one, value, undefined);
+        engine_(tandem_engine_add, all, one, undefined);
+    }
+    return all;
+}
+
+void ValueWriter::write_part(const auto& key, TypeId type, Value value, Width width) {
+    if (taken_ == nullptr) return write(type, value, width);
+    taken_->within(key, value, [&] { write(type, value, width); });
+}
+
 void ValueWriter::refuse(const Shape& shape, Value value) const {
     throw Misfit(describe(shape), spell_value(engine_, value));
 }
@@ -82,6 +97,7 @@ void ValueWriter::write(TypeId type, Value value, Width width) {
     }
     if (kind == Kind::variant) return write_alternative(type, value);
     if (!has_kind(shape, value)) refuse(shape, value);
+    if (undeclared_ == Undeclared::refused) require_no_strays(shape, value);
     switch (kind) {
         case Kind::boolean:
             if (!shape.numbers.empty() && !is_choice(shape, value)) refuse(shape, value);
@@ -134,7 +150,9 @@ void ValueWriter::write_fields(TypeId type, std::size_t count, Value object) {
     std::size_t declared = fields.size() - count;
     for (std::size_t place = 0; place < count; ++place) {
         const Value value = engine_.get(object, shapes_.field_names[type][place]);
-        Misfit::within([&] { return "." + fields[place].name; }, [&] { write(fields[place].type, value); });
+        const auto key = [&] { return engine_.string(fields[place].name); };
+        Misfit::within([&] { return "." + fields[place].name; },
+                       [&] { write_part(key, fields[place].type, value, Width::compact); });
         if (value != undefined) ++declared;
         engine_.release(value);
     }
@@ -150,6 +168,16 @@ void ValueWriter::require_declared(const Shape& shape, Value object) const {
             std::ranges::count(shape.type.parts, name, &description::Part::name) == 0)
             throw Misfit("an object with only its declared fields",
                          "one with the field " + name + ", which would be forgotten");
+    }
+}
+
+// Such as what `list[-1] = 5` or `list[0.5] = 5` has made, or a field of a subclass of Map.
+void ValueWriter::require_no_strays(const Shape& shape, Value value) const {
+    const bool is_collection = !shape.type.parts.empty() && shape.type.kind != Kind::structure;
+    if (shape.form == Form::record || (!is_collection && shape.form != Form::date)) return;
+    if (const EngineName stray = engine_(tandem_engine_stray_property_of, value)) {
+        const std::string name = engine_.text_of(engine_(tandem_engine_string_of_name, stray));
+        throw Misfit(describe(shape) + " and no more", "one with the property " + name + ", which would be forgotten");
     }
 }
 
@@ -174,7 +202,8 @@ void ValueWriter::write_items(const Shape& shape, Value value) {
             return place % 2 == 0 ? "'s key" : "[" + spell_value(engine_, engine_.item(items, place - 1)) + "]";
         };
         const Value item = engine_.item(items, place);
-        Misfit::within(step, [&] { write(parts[place % parts.size()].type, item, width); });
+        const auto key = [&] { return kind == Kind::map ? engine_.item(items, place - 1) : null; };
+        Misfit::within(step, [&] { write_part(key, parts[place % parts.size()].type, item, width); });
         engine_.release(item);
     }
     if (!is_array) engine_.release(items);

@@ -80,6 +80,33 @@ private:
     std::size_t depth_ = 0;
 };
 
+// Collects the objects of an async handler that `ctx.state` has put into the process, each with its way there.
+class TakenObjects {
+public:
+    // The handler's objects are those that this walk has found.
+    TakenObjects(const Engine& engine, std::uint32_t walk) : engine_(engine), walk_(walk) {}
+
+    // Runs `write` for a value that its holder has under `key()`. What a taken object holds is not listed again.
+    void within(const auto& key, Value value, const auto& write) {
+        if (is_in_taken_) return write();
+        const std::size_t first = found_.size();
+        is_in_taken_ = static_cast<std::int64_t>(value) < 0 && engine_(tandem_engine_was_found_by, value, walk_) != 0;
+        if (is_in_taken_) found_.push_back({engine_(tandem_engine_keep, value)});
+        write();
+        is_in_taken_ = false;
+        for (std::size_t place = first; place < found_.size(); ++place) found_[place].push_back(key());
+    }
+
+    // As runtime/host.ts declares it.
+    [[nodiscard]] Value to_value() const;
+
+private:
+    const Engine& engine_;
+    std::uint32_t walk_;
+    bool is_in_taken_ = false;
+    std::vector<std::vector<Value>> found_;  // An object, and then the keys from it up to the process.
+};
+
 class ValueWriter {
 public:
     // What becomes of an object's fields that its type does not have. A message's type says what to send, but a state
@@ -87,8 +114,8 @@ public:
     enum class Undeclared : bool { left_out, refused };
 
     ValueWriter(const Shapes& shapes, abi::Output& out, const Engine& engine,
-                Undeclared undeclared = Undeclared::left_out)
-        : shapes_(shapes), out_(out), engine_(engine), undeclared_(undeclared) {}
+                Undeclared undeclared = Undeclared::left_out, TakenObjects* taken = nullptr)
+        : shapes_(shapes), out_(out), engine_(engine), undeclared_(undeclared), taken_(taken) {}
 
     void write(TypeId type, Value value, Width width = Width::compact);
     // A misfit's path begins with the type's name.
@@ -100,6 +127,8 @@ private:
     [[nodiscard]] bool has_kind(const Shape& shape, Value value) const;
     [[nodiscard]] bool is_choice(const Shape& shape, Value value) const;
     void require_declared(const Shape& shape, Value object) const;
+    void require_no_strays(const Shape& shape, Value value) const;
+    void write_part(const auto& key, TypeId type, Value value, Width width);
     void write_integer(const Shape& shape, Value value, Width width);
     void write_float(const Shape& shape, Value value);
     void write_items(const Shape& shape, Value value);
@@ -109,6 +138,7 @@ private:
     abi::Output& out_;
     const Engine& engine_;
     Undeclared undeclared_;
+    TakenObjects* taken_;
     std::size_t depth_ = 0;
 };
 

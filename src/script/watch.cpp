@@ -3,10 +3,10 @@
 namespace tandem::script {
 
 // The nearest parts come first, so that a change is blamed on the variable that leads to it most directly.
-void Watch::add(const Engine& engine, Value root, const Exemption& is_exempt) {
+std::uint32_t Watch::add(const Engine& engine, Value root, const Exemption& is_exempt) {
     engine.machine().raw()->watch = this;
     way_ = {};
-    engine(tandem_engine_walk_from, root);
+    const std::uint32_t walk = engine(tandem_engine_walk_from, root);
     for (std::size_t next = 0; next < parts_.size();) {
         const auto [address, way] = parts_[next++];
         const std::uint32_t line = is_exempt ? engine(tandem_engine_line_of_maker, address) : 0;
@@ -14,6 +14,7 @@ void Watch::add(const Engine& engine, Value root, const Exemption& is_exempt) {
         if (line == 0 || !is_exempt(line)) engine(tandem_engine_look_into, address);
     }
     parts_.clear();
+    return walk;
 }
 
 void Watch::found_part(EngineAddress address, EngineName variable) {

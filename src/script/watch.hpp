@@ -21,7 +21,8 @@ public:
 
     // Remembers all that the value leads to, but for what is marked as scratch. Before there is an image, that includes
     // the language's own objects. Afterwards it leaves out the image, which has a Watch of its own.
-    void add(const Engine& engine, Value root, const Exemption& is_exempt = {});
+    // Returns the walk's number.
+    std::uint32_t add(const Engine& engine, Value root, const Exemption& is_exempt = {});
 
     [[nodiscard]] std::optional<Way> find_change(const Machine& machine) const;
     // Lets Machine::has_changed look at these bytes.

@@ -116,7 +116,8 @@ test("a deploy that would strand a waiting handler is refused, and changes nothi
         [["static async onQuote", "static async onOffer"], /onQuote would be stranded: its class lacks it/],
         [["note?: string", "note?: string; customer: string"], /Quote\.customer must be a string/],
         [["note?: string", "remark?: string"], /a value with the field note, which its type no longer has/],
-        [["ctx.state((desk) => (desk.lucky = lucky))", "const old = ctx.state(() => quote.note)"], /was not recorded/],
+        [["ctx.state((desk) => (desk.lucky = lucky))", "const old = ctx.state(() => quote.note)"], /runs other code/],
+        [["ctx.state((desk) => (desk.lucky = lucky))", "const old = $&"], /was not recorded/],
         [["slow, fast", "fast, slow"], /its journal needs Speed\./],
     ];
     const cluster = await startWaiting();

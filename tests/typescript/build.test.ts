@@ -44,12 +44,64 @@ const refused: [string, RegExp][] = [
     [withFlow("const leaked = ctx.state((p) => p);"), /:2: The result of ctx\.state cannot be stored/],
     [withField("n = 0; upgrade(old: { n: number }) {}"), /:2: this needs a named interface/],
     [`interface Old { n: number } ${withField("n = 0; upgrade(old: Old) {}")}`, /:2: .* would run at every deploy/],
+    [withBody("go.n.toLocaleString('de');"), /:2: the engine has no Intl, so toLocaleString would ignore/],
+    [withBody("'a'.localeCompare('b', undefined, { numeric: true });"), /:2: the engine has no Intl/],
     ["export class P {}", /exports no class with a handler/],
 ];
+
+const lookalikes =
+    `interface On { meter: string } interface Off { meter: string; owed: Int } interface Twin { meter: string }
+    const on: On = { meter: "" }, off: Off = { meter: "", owed: 1 }, twin: Twin = { meter: "" };`.replace("\n", "");
+
+/** In each, TypeScript infers On for what may be another message. */
+const mistaken = [
+    withBody("ctx.emit(go.n ? off : on);"),
+    withBody("ctx.emit(go.n ? on : twin);"),
+    withBody("const next = go.n ? off : on; ctx.send('p/1', next);"),
+    withBody("const maybe = go.n ? off : undefined; ctx.reply(maybe ?? on);"),
+    withBody("let next = on; if (go.n) next = off; ctx.after(1, next);"),
+    withBody("let next; if (go.n) next = off; else next = on; ctx.emit(next);"),
+    withBody("for (const each of [on, off]) ctx.emit(each);"),
+    withBody("const all = []; all.push(on); all.push(off); all.forEach((each) => ctx.emit(each));"),
+    withBody("const all = [on]; all.push(off); ctx.emit(all[1]!);"),
+    withBody("for (const { what } of [{ what: on }, { what: off }]) ctx.emit(what);"),
+    withBody("for (const each of go.n ? [on] : [off]) ctx.emit(each);"),
+    withBody("for (const each of Object.values({ on, off })) ctx.emit(each);"),
+    withBody("ctx.emit(new Map([[0, on], [1, off]]).get(go.n)!);"),
+    withBody("const given: { next?: Off } = {}; const { next = on } = given; ctx.emit(next);"),
+    withBody("const pick = <T>(one: T, other: T) => (go.n ? one : other); ctx.emit(pick(on, off));"),
+    withBody("const choose = () => { if (go.n) return off; return on; }; ctx.broadcast('p/', choose());"),
+    withBody("if (go.n) return off; return on;"),
+    withFlow("const choose = async () => (go.n ? off : on); return await choose();"),
+    withFlow("ctx.emit(ctx.state((p) => (p.n ? off : on)));"),
+    withFlow("ctx.emit(await Promise.race([Promise.resolve(on), Promise.resolve(off)]));"),
+];
+
+const certain = `function make(): On { return on; }
+    export class P {
+        onGo(ctx: Context, go: Go) {
+            const either = go.n ? off : on, made = make();
+            ctx.log(either.meter); ctx.emit(on); ctx.emit(off); ctx.emit(made); ctx.emit<On>(either);
+            return go.n ? made : on;
+        }
+        onOn(ctx: Context, given: On): On { ctx.send("p/1", given); return given.meter ? off : on; }
+    }`;
 
 await describe("tandem build", { concurrency: 4 }, () => {
     for (const [program, why] of refused)
         test(`refuses ${program}`, () => assert.rejects(buildText(head + program), why));
+
+    for (const program of mistaken) {
+        test(`refuses to name the message of ${program}`, () =>
+            assert.rejects(
+                buildText(head + lookalikes + program),
+                /:2: (this would go as a On even if|a message needs one)/,
+            ));
+    }
+
+    test("takes messages that have lookalikes, where their types are written", async () => {
+        await buildText(head + lookalikes + certain);
+    });
 
     test("refuses a file that is missing", () => assert.rejects(buildFile("absent.ts"), /there is no file absent\.ts/));
 

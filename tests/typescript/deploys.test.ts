@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { buildEdited, buildFile, buildText, read, TestCluster, write } from "./support.js";
+import { buildEdited, buildFile, buildText, read, TestCluster, write, type Edit } from "./support.js";
 
 test("hooks carry a state, its Store and a waiting timer over, and a loss is refused", async () => {
     const cluster = await TestCluster.start(await buildFile("versions.ts"));
@@ -89,3 +89,26 @@ test("a deploy moves a type from TypeScript to C++, and drops its waiting handle
     assert.deepEqual(await cluster.output("meter/1", "Silence"), [{}]);
     await cluster.close();
 });
+
+const renumberings: [field: string, from: string, to: string, why: RegExp][] = [
+    ["", "Day, Night", "Peak, Day, Night", /Meter\.used holds Band\.Day by its number, which was 0 and is now 1/],
+    ["", "Day, Night", "Day, Peak", /Meter\.used holds Band\.Night by its number, 1, which is now Band\.Peak/],
+    ["alarms = [{ [Alarm.Low]: 0 }];", "Low = 10", "Low = 9", /Meter\.alarms holds Alarm\.Low/],
+    ["last: Alarm | -1 = -1;", "Low = 10, High", "High = 10, Low", /Meter\.last holds Alarm\.Low/],
+    ["either?: Band | Alarm;", "Low = 10", "Low = 9", /Meter\.either holds Alarm\.Low/],
+    ["bits: Bits = Bits.One;", "1 << 0", "1 << 2", /Meter\.bits holds Bits\.One/],
+];
+
+for (const [field, from, to, why] of renumberings) {
+    test(`a deploy cannot move members that are stored by number: ${field} ${to}`, async () => {
+        const build = (...edits: Edit[]): Promise<string> =>
+            buildEdited("bands.ts", ["used:", `${field} used:`], ...edits);
+        const [first, moved, longer] = await Promise.all([build(), build([from, to]), build(["Night", "Night, Peak"])]);
+        const cluster = await TestCluster.start(first);
+        await cluster.submit("meter/1", "Use", { band: "Day" });
+        await assert.rejects(cluster.deploy(moved), why);
+        await cluster.deploy(longer);
+        assert.equal((await cluster.state<{ used: number[] }>("meter/1")).used[0], 7);
+        await cluster.close();
+    });
+}

@@ -48,6 +48,10 @@ parks("probe", "builtIn", `one of the language's own objects, was changed ${hand
 parks("probe", "table", `a table is read-only, and was changed, ${handler}`);
 parks("probe", "wider", "Probe.link must be an object with only its declared fields", "the field weight");
 parks("probe", "stored", "a Store's value must be an object with only its declared fields", at("stored:"));
+parks("probe", "fractional", "Probe.names must be an array and no more, but is one with the property 0.5");
+parks("probe", "negative", "the property -1, which would be forgotten");
+parks("probe", "subclass", "Probe.counts must be a Map and no more", "the property most");
+parks("probe", "label", "the property label", at("label:"));
 parks("probe", "static", "'made' is read-only", at("static:"));
 parks("probe", "global", "not extensible", at("global:"));
 parks("probe", "undeclared", "not extensible", at("undeclared:"));
@@ -69,6 +73,7 @@ parks("sleeper", "floating", "AskError: ask sleeper/mute Try for Done: no reply 
 parks("sleeper", "timeout", "no reply came in time", at('=== "timeout"'));
 parks("sleeper", "many", "at most 1000 calls", at('=== "many"'));
 parks("sleeper", "state", "nothing to divide by, at helper.ts:2");
+parks("sleeper", "odd error", "no replay can throw me", at("odd error"));
 parks("sleeper", "late", "can refuse only before it first waits", at('=== "late"'));
 parks("sleeper", "leak by closure", "ctx.state changed count, which would be forgotten", at("by closure"));
 parks("sleeper", "leak by alias", "ctx.state changed rows", at("by alias"));
@@ -107,6 +112,7 @@ async function attempt(what: string): Promise<string> {
 test("after all those faults the engine is as new", async () => {
     assert.deepEqual([await attempt("cache"), await attempt("cache")], ["1", "1"]);
     assert.deepEqual([await attempt("package"), await attempt("deep")], ["QUIET", "500"]);
+    assert.equal(await attempt("match"), "ab,a,b");
     assert.equal(await attempt("reads"), "x-x,3,0,a");
     assert.notEqual(await attempt("random"), await attempt("random"));
 });

@@ -1,9 +1,12 @@
 // Finds the program's calls of "tandem". Types are gone at run time, so each call gets its types as further arguments.
 import type TS from "typescript";
+import type { StateUse } from "../runtime/host.js";
+import type { Lookalikes } from "./lookalikes.js";
 import { typeMark, type Plan, type TypeId } from "./plan.js";
 import type { Shapes } from "./shapes.js";
-import { forEachNode, type Source } from "./source.js";
+import { forEachNode, isOfLanguage, resultsOf, type Source } from "./source.js";
 import { ts } from "./tools.js";
+import { Use } from "./uses.js";
 import { requireNothingLeavesState } from "./writes.js";
 
 export class Calls {
@@ -12,19 +15,23 @@ export class Calls {
     readonly replies = new Set<TypeId>();
     /** The results of `ctx.state`. */
     readonly results = new Set<TypeId>();
+    readonly stateUses: StateUse[] = [];
     readonly tables: Plan["tables"] = [];
     readonly services: Plan["services"] = [];
     readonly messageHooks: Plan["messageHooks"] = [];
     readonly scratchPackages = new Map<string, TS.Node>();
     readonly used = new Set<string>();
+    deletesProperties = false;
 
     constructor(
         private readonly source: Source,
         private readonly shapes: Shapes,
+        private readonly lookalikes: Lookalikes,
     ) {
         for (const file of source.files) {
             forEachNode(file, (node) => {
                 if (ts.isCallExpression(node)) this.visit(node);
+                if (ts.isDeleteExpression(node)) this.deletesProperties = true;
             });
         }
     }
@@ -32,11 +39,20 @@ export class Calls {
     private visit(call: TS.CallExpression): void {
         const signature = this.source.checker.getResolvedSignature(call);
         const declaration = signature?.declaration;
-        if (!signature || !declaration || !this.source.isTandems(declaration)) return;
+        if (!signature || !declaration) return;
         const name = ts.getNameOfDeclaration(declaration)?.getText() ?? "";
+        if (isOfLanguage(declaration)) this.requireNoLocale(call, name);
+        if (!this.source.isTandems(declaration)) return;
         this.used.add(name);
         const added = this.argumentsFor(name, call, signature);
         if (added.length > 0) this.source.insert(call.getSourceFile(), call.arguments.pos, `${added.join(", ")}, `);
+    }
+
+    private requireNoLocale(call: TS.CallExpression, name: string): void {
+        const options =
+            name === "localeCompare" ? call.arguments.slice(1) : /^toLocale/.test(name) ? call.arguments : [];
+        if (options.some((option) => option.getText() !== "undefined"))
+            this.source.fail(call, `the engine has no Intl, so ${name} would ignore its locale and options`);
     }
 
     private argumentsFor(name: string, call: TS.CallExpression, signature: TS.Signature): (number | string)[] {
@@ -52,12 +68,18 @@ export class Calls {
         };
         const [message, record, hook] = [typeOf("message"), typeOf("record"), typeOf("hook")];
         const result = signature.getReturnType();
+        const sent = message ?? record;
+        if (sent && !call.typeArguments) {
+            const place = signature.parameters.findIndex((each) => each.name === "message" || each.name === "record");
+            const advice = `write its type, as in ${name}<${this.shapes.nameOf(sent) ?? ""}${name === "ask" ? ", Reply" : ""}>(...)`;
+            this.lookalikes.requireCertain(sent, [call.arguments[place] ?? call], call, advice);
+        }
         if (message && name === "ask")
             return [mark(message, this.sendable), mark(this.argumentOf(result), this.replies)];
         if (message) return [mark(message, this.sendable)];
         if (record) return [mark(record, this.emitted)];
         if (hook) return [this.addMessageHook(call, hook)];
-        if (name === "state") return [this.resultOfState(call, result)];
+        if (name === "state") return [typeMark + this.addStateUse(call, result)];
         if (name === "table" && typeOf("name")) return [typeMark + this.addTable(call, this.argumentOf(result))];
         if (name === "service") this.addService(call);
         if (name === "scratchPackage") this.scratchPackages.set(this.declaredName(call), call);
@@ -76,10 +98,14 @@ export class Calls {
         return this.source.checker.getTypeArguments(generic as TS.TypeReference)[0] as TS.Type;
     }
 
-    private resultOfState(call: TS.CallExpression, result: TS.Type): number | "null" {
-        requireNothingLeavesState(this.source, call);
+    private addStateUse(call: TS.CallExpression, result: TS.Type): number {
+        const { code, reads } = new Use(this.source, requireNothingLeavesState(this.source, call));
+        return this.stateUses.push({ result: this.resultOfState(call, result), code, reads }) - 1;
+    }
+
+    private resultOfState(call: TS.CallExpression, result: TS.Type): number | undefined {
         const isUnused = ts.isExpressionStatement(call.parent);
-        if (isUnused || result.flags & (ts.TypeFlags.VoidLike | ts.TypeFlags.Never)) return "null";
+        if (isUnused || result.flags & (ts.TypeFlags.VoidLike | ts.TypeFlags.Never)) return undefined;
         const id = this.shapes.of(result, { node: call, path: "The result of ctx.state" });
         this.results.add(id);
         return typeMark + id;
@@ -106,6 +132,16 @@ export class Calls {
     private addMessageHook(call: TS.CallExpression, hook: TS.Type): number {
         this.requireTopLevel(call);
         const signature = hook.getCallSignatures()[0] as TS.Signature;
+        const given = this.source.checker
+            .getTypeAtLocation(call.arguments[0] as TS.Node)
+            .getCallSignatures()[0]?.declaration;
+        if (given && ts.isFunctionLike(given) && !given.type && !call.typeArguments)
+            this.lookalikes.requireCertain(
+                signature.getReturnType(),
+                resultsOf(given),
+                call,
+                "write the hook's return type",
+            );
         const earlierType = this.source.typeOf(signature.parameters[0] as TS.Symbol);
         const earlier = this.shapes.message(earlierType, call);
         return this.messageHooks.push({ earlier, later: this.shapes.message(signature.getReturnType(), call) }) - 1;

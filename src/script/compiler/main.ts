@@ -5,7 +5,8 @@ import type { Outline } from "../runtime/host.js";
 import { bundle } from "./bundle.js";
 import { Calls } from "./calls.js";
 import { link } from "./link.js";
-import { encodePlan, typeMark, type OwnTypes, type Plan, type TypeId } from "./plan.js";
+import { Lookalikes } from "./lookalikes.js";
+import { encodePlan, typeMark, type OwnTypes, type Plan, type ProcessPlan, type TypeId } from "./plan.js";
 import { Processes } from "./processes.js";
 import { Shapes } from "./shapes.js";
 import { Source } from "./source.js";
@@ -21,8 +22,7 @@ function findOwnTypes(source: Source, shapes: Shapes): OwnTypes {
     return own;
 }
 
-function makePlan(source: Source, shapes: Shapes, calls: Calls, own: OwnTypes): Plan {
-    const processes = new Processes(source, shapes, own).findAll();
+function makePlan(shapes: Shapes, calls: Calls, own: OwnTypes, processes: ProcessPlan[]): Plan {
     const sendable = new Set([...calls.sendable, ...calls.services.map((service) => service.reply)]);
     for (const process of processes) {
         for (const { reply } of process.handlers) if (reply !== undefined) sendable.add(reply);
@@ -34,21 +34,38 @@ function makePlan(source: Source, shapes: Shapes, calls: Calls, own: OwnTypes): 
     const { tables, services, messageHooks } = calls;
     return {
         ...{ shapes: shapes.finish(), own, processes, sendable: [...sendable], emitted: [...calls.emitted] },
-        ...{ tables, services, messageHooks, readsCaller: calls.used.has("caller") },
+        ...{
+            tables,
+            services,
+            messageHooks,
+            readsCaller: calls.used.has("caller"),
+            deletesProperties: calls.deletesProperties,
+        },
     };
 }
 
 function makeOutline(plan: Plan, shapes: Shapes, calls: Calls): Outline {
     const mark = (type: TypeId | undefined): number | undefined => (type === undefined ? type : typeMark + type);
     const handled = plan.processes.flatMap((process) => process.handlers.map((handler) => handler.takes));
-    const recorded = [...handled, ...plan.sendable, ...plan.emitted, ...calls.replies, ...calls.results];
+    const received = new Set([...handled, ...calls.replies]);
+    const states = plan.processes.map((process) => process.state);
+    const recorded = [...received, ...plan.sendable, ...plan.emitted, ...calls.results, ...states];
+    const formOf = (named: TypeId, stored: TypeId): string =>
+        `${shapes.at(named).name ?? ""} ${shapes.storedForm(stored)}`;
+    const hookedForms = plan.messageHooks.flatMap(({ earlier, later }) => [
+        formOf(later, earlier),
+        formOf(earlier, earlier),
+    ]);
     const describe = (type: TypeId): Outline["recorded"][0] => ({
         name: shapes.at(type).name ?? "",
         enumerators: shapes.enumeratorsIn(type),
+        form: received.has(type) ? formOf(type, type) : undefined,
     });
     return {
-        processes: plan.processes.map(({ exportName, handlers }) => ({
+        processes: plan.processes.map(({ exportName, state, handlers, hooks }) => ({
             exportName,
+            state: typeMark + state,
+            rewrittenFields: Object.fromEntries(hooks.map(({ name, rewrittenFields = [] }) => [name, rewrittenFields])),
             asyncHandlers: Object.fromEntries(
                 handlers
                     .filter((handler) => handler.isAsync)
@@ -56,6 +73,8 @@ function makeOutline(plan: Plan, shapes: Shapes, calls: Calls): Outline {
             ),
         })),
         recorded: Object.fromEntries(recorded.map((type) => [typeMark + type, describe(type)])),
+        hookedForms: hookedForms.filter((form) => ![...received].some((type) => formOf(type, type) === form)),
+        stateUses: Object.fromEntries(calls.stateUses.map((use, place) => [typeMark + place, use])),
         awaited: typeMark + plan.own.awaited,
         undelivered: typeMark + plan.own.undelivered,
     };
@@ -70,8 +89,9 @@ async function build([file = "", output = "", ...cppFiles]: string[]): Promise<v
     const source = new Source(realpathSync(file));
     const shapes = new Shapes(source);
     const own = findOwnTypes(source, shapes);
-    const calls = new Calls(source, shapes);
-    const plan = makePlan(source, shapes, calls, own);
+    const lookalikes = new Lookalikes(source, shapes);
+    const calls = new Calls(source, shapes, lookalikes);
+    const plan = makePlan(shapes, calls, own, new Processes(source, shapes, own, lookalikes).findAll());
     protectModuleVariables(source);
     const code = await bundle(source, makeOutline(plan, shapes, calls), calls.scratchPackages);
     link(encodePlan(plan, code), cppFiles, calls.used.has("zone"), output);

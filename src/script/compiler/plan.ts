@@ -44,6 +44,7 @@ export interface Shape {
     choices?: (string | number | boolean)[];
     enumName?: string;
     enumerators?: [name: string, number: number][];
+    numberedMembers?: [name: string, number: number][];
     tag?: string;
 }
 
@@ -53,6 +54,8 @@ export interface Method {
     takes: TypeId;
     reply?: TypeId;
     isAsync?: boolean;
+    /** Of a hook: the fields whose meaning it may change. Only the outline has it. */
+    rewrittenFields?: string[];
 }
 
 export interface ProcessPlan {
@@ -93,6 +96,7 @@ export interface Plan {
     services: { name: string; request: TypeId; reply: TypeId }[];
     messageHooks: { earlier: TypeId; later: TypeId }[];
     readsCaller: boolean;
+    deletesProperties: boolean;
 }
 
 class Writer {
@@ -153,7 +157,19 @@ class Writer {
         );
     }
 
-    shape = ({ kind, size, name, parts, form, choices = [], enumName, enumerators = [], tag }: Shape): void => {
+    shape = (shape: Shape): void => {
+        const {
+            kind,
+            size,
+            name,
+            parts,
+            form,
+            choices = [],
+            enumName,
+            enumerators = [],
+            numberedMembers = [],
+            tag,
+        } = shape;
         this.unsigned(kind);
         this.unsigned(size ?? 0);
         this.text(name);
@@ -167,10 +183,12 @@ class Writer {
         this.list(kind === Kind.text ? choices.map(String) : [], this.text);
         this.text(choices.map((choice) => JSON.stringify(choice)).join(" or "));
         this.text(enumName);
-        this.list(enumerators, ([enumerator, number]) => {
-            this.text(enumerator);
-            this.signed(number);
-        });
+        for (const members of [enumerators, numberedMembers]) {
+            this.list(members, ([member, number]) => {
+                this.text(member);
+                this.signed(number);
+            });
+        }
         this.text(tag);
     };
 
@@ -213,6 +231,7 @@ export function encodePlan(plan: Plan, { code, files, origins }: Bundle): Buffer
     });
     out.list(plan.messageHooks, ({ earlier, later }) => numbers(earlier, later));
     out.flag(plan.readsCaller);
+    out.flag(plan.deletesProperties);
     out.text(code);
     out.list(files, (file) => {
         out.text(file.name);

@@ -1,9 +1,11 @@
 // Each class that the entry file exports, and that has a handler, is a type of process.
 import type TS from "typescript";
 import type { ProcessOptions } from "../package/index.js";
+import { fieldsRewrittenBy } from "./hooks.js";
+import type { Lookalikes } from "./lookalikes.js";
 import { Kind, type Method, type OwnTypes, type ProcessPlan, type TypeId } from "./plan.js";
 import type { Shapes } from "./shapes.js";
-import type { Source } from "./source.js";
+import { resultsOf, type Source } from "./source.js";
 import { BuildError, ts } from "./tools.js";
 
 const isHandler = (member: TS.Symbol): boolean => /^on[A-Z]/.test(member.name) && isMethod(member);
@@ -15,6 +17,7 @@ export class Processes {
         private readonly source: Source,
         private readonly shapes: Shapes,
         private readonly own: OwnTypes,
+        private readonly lookalikes: Lookalikes,
     ) {}
 
     findAll(): ProcessPlan[] {
@@ -108,6 +111,8 @@ export class Processes {
         const returned = isAsync ? (checker.getTypeArguments(result as TS.TypeReference)[0] as TS.Type) : result;
         const nothing = ts.TypeFlags.VoidLike | ts.TypeFlags.Never;
         const replies = (returned.isUnion() ? returned.types : [returned]).filter((type) => !(type.flags & nothing));
+        if (replies[0] && ts.isMethodDeclaration(node) && !node.type)
+            this.lookalikes.requireCertain(returned, resultsOf(node), node, "write the handler's return type");
         return {
             ...{ name: method.name, place: `${method.name} at ${this.source.placeOf(node)}`, isAsync },
             takes: this.shapes.message(message, node),
@@ -127,7 +132,8 @@ export class Processes {
             this.source.fail(node, `the earlier state has the same fields as this one, ${why}`);
         }
         const place = `${method.name} at ${this.source.placeOf(node)}`;
-        return forms.map((takes) => ({ name: method.name, place, takes }));
+        const rewrittenFields = fieldsRewrittenBy(node as TS.MethodDeclaration, this.shapes, earlier, state);
+        return forms.map((takes) => ({ name: method.name, place, takes, rewrittenFields }));
     }
 
     private options(property: TS.Symbol | undefined): ProcessOptions {

@@ -1,8 +1,9 @@
 // Turns TypeScript's types into the shapes that Tandem stores, and refuses the rest with the reason.
 import type TS from "typescript";
+import { enumOf, membersIn, membersInKeys, membersOf } from "./enums.js";
 import { Form, Kind, type Part, type Shape, type TypeId } from "./plan.js";
-import type { Source } from "./source.js";
-import { ts } from "./tools.js";
+import { isOfLanguage, type Source } from "./source.js";
+import { shortHash, ts } from "./tools.js";
 import { groupAlternatives, orderAlternatives } from "./unions.js";
 
 /** Where a type is used: for errors, and to name a struct that has no name. */
@@ -35,6 +36,10 @@ const typedArrayItems = new Map<string, Shape>([
     ["Float64Array", leaf(Kind.floating, 8)],
 ]);
 
+/** What a deploy sees of one shape. That leaves out a string's choices, and a struct's name. */
+const outline = ({ kind, size = 0, name, parts, enumerators }: Shape): string =>
+    JSON.stringify([kind, size, kind === Kind.structure || name, parts.map((part) => part.name), enumerators]);
+
 export class Shapes {
     readonly list: Shape[] = [];
     private readonly known = new Map<TS.Type, TypeId>();
@@ -66,10 +71,14 @@ export class Shapes {
         return id;
     }
 
-    /** A message needs a name of its own, since that is how clients and deploys know it. */
-    message(type: TS.Type, node: TS.Node): TypeId {
+    withoutReadonly(type: TS.Type): TS.Type {
         const [wrapped] = type.aliasSymbol?.name === "Readonly" ? (type.aliasTypeArguments ?? []) : [];
-        if (wrapped) return this.message(wrapped, node);
+        return wrapped ? this.withoutReadonly(wrapped) : type;
+    }
+
+    /** A message needs a name of its own, since that is how clients and deploys know it. */
+    message(given: TS.Type, node: TS.Node): TypeId {
+        const type = this.withoutReadonly(given);
         const name = this.nameOf(type);
         if (name === undefined || type.isUnion() || !(type.flags & (ts.TypeFlags.Object | ts.TypeFlags.Intersection))) {
             const shown = this.checker.typeToString(type);
@@ -95,7 +104,7 @@ export class Shapes {
         const fields = this.fieldsOf(type, { node, path: name }, (field, place) => this.ofField(field, place));
         const isStore = (field: Part): boolean => this.at(field.type).form === Form.store;
         const parts = [...fields.filter((field) => !isStore(field)), ...fields.filter(isStore)];
-        return this.add({ kind: Kind.structure, name, parts });
+        return this.add({ kind: Kind.structure, name, parts, numberedMembers: membersInKeys(this.checker, type) });
     }
 
     /** Call this last. */
@@ -105,12 +114,24 @@ export class Shapes {
         return this.list;
     }
 
-    /** Whether a deploy would take the two for the same. It cannot see a string's choices, or a struct's name. */
+    /** How the type is stored, as far as a deploy can see. A journal keeps its hash, so this text may never change. */
+    storedForm(type: TypeId): string {
+        const deepest = 8; // It may hold itself.
+        const spelled = new Map<string, string>();
+        const spell = (id: TypeId, depth: number): string => {
+            const parts = (): string[] => this.at(id).parts.map((part) => spell(part.type, depth + 1));
+            const key = `${id} ${depth}`;
+            if (!spelled.has(key))
+                spelled.set(key, depth < deepest ? shortHash(outline(this.at(id)) + parts().join()) : "");
+            return spelled.get(key) ?? "";
+        };
+        return spell(type, 0);
+    }
+
+    /** Whether a deploy would take the two for the same. */
     storeAlike(one: TypeId, other: TypeId, assumed = new Set<string>()): boolean {
         if (assumed.has(`${one} ${other}`)) return true;
         assumed.add(`${one} ${other}`);
-        const outline = ({ kind, size = 0, name, parts, enumerators }: Shape): string =>
-            JSON.stringify([kind, size, kind === Kind.structure || name, parts.map((part) => part.name), enumerators]);
         const others = this.at(other).parts;
         const isAlike = (part: Part, place: number): boolean =>
             this.storeAlike(part.type, (others[place] as Part).type, assumed);
@@ -121,13 +142,14 @@ export class Shapes {
     enumeratorsIn(type: TypeId, seen = new Set<TypeId>()): string[] {
         if (seen.has(type)) return [];
         seen.add(type);
-        const { parts, enumName = "", enumerators = [] } = this.at(type);
+        const { parts, enumName = "", enumerators = [], numberedMembers = [] } = this.at(type);
         const own = enumerators.map(([name, number]) => `${enumName}.${name} = ${number}`);
+        own.push(...numberedMembers.map(([name, number]) => `${name} = ${number}`));
         return [...own, ...parts.flatMap((part) => this.enumeratorsIn(part.type, seen))];
     }
 
     nameOf(type: TS.Type): string | undefined {
-        if (isOfLanguage(type.aliasSymbol)) return undefined; // Partial<Reading> is no "Partial".
+        if (isBuiltIn(type.aliasSymbol)) return undefined; // Partial<Reading> is no "Partial".
         const name = type.aliasSymbol?.name ?? type.getSymbol()?.name;
         if (name === "default") return (type.symbol.valueDeclaration as TS.ClassDeclaration | undefined)?.name?.text;
         return name?.startsWith("__") ? undefined : name;
@@ -183,13 +205,13 @@ export class Shapes {
         const [its] = declared;
         const fitsInt32 = choices.every((number) => (Number(number) | 0) === number);
         if (declared.size > 1 || !its || !fitsInt32) {
-            return leaf(choices.every(Number.isSafeInteger) ? Kind.signed : Kind.floating, 8, { choices });
+            const numberedMembers = membersIn(this.checker, types);
+            return leaf(choices.every(Number.isSafeInteger) ? Kind.signed : Kind.floating, 8, {
+                choices,
+                numberedMembers,
+            });
         }
-        const enumerators = its.members.flatMap((member): [string, number][] => {
-            const number = this.checker.getConstantValue(member);
-            return typeof number === "number" ? [[(member.name as TS.Identifier).text, number]] : [];
-        });
-        return leaf(Kind.signed, 4, { choices, enumName: its.name.text, enumerators });
+        return leaf(Kind.signed, 4, { choices, enumName: its.name.text, enumerators: membersOf(this.checker, its) });
     }
 
     /** The shape of a string, a number or the like, also if it has a brand. */
@@ -201,7 +223,8 @@ export class Shapes {
         }
         if (this.literalValue(type) !== undefined) return this.literals([type]);
         if (type.flags & ts.TypeFlags.StringLike) return leaf(Kind.text);
-        if (type.flags & ts.TypeFlags.NumberLike) return leaf(Kind.floating, 8);
+        if (type.flags & ts.TypeFlags.NumberLike)
+            return leaf(Kind.floating, 8, { numberedMembers: membersIn(this.checker, [type]) });
         return type.flags & ts.TypeFlags.BigIntLike ? leaf(Kind.signed, 8, { form: Form.bigint }) : undefined;
     }
 
@@ -211,7 +234,7 @@ export class Shapes {
         if (target && target.objectFlags & ts.ObjectFlags.Tuple) return "tuple";
         const symbol = type.getSymbol();
         if (symbol?.name === "Store" && this.source.isTandems(symbol.valueDeclaration)) return "Store";
-        if (isOfLanguage(symbol) && !symbol?.name.startsWith("__")) return symbol?.name.replace(/^Readonly/, "");
+        if (isBuiltIn(symbol) && !symbol?.name.startsWith("__")) return symbol?.name.replace(/^Readonly/, "");
         return type.getStringIndexType() ? "Record" : undefined;
     }
 
@@ -234,7 +257,13 @@ export class Shapes {
         this.at(id).kind = Kind.structure;
         this.structPlaces.set(id, place);
         const parts = this.fieldsOf(type, { ...place, path: name ?? place.path }, (field, at) => this.of(field, at));
-        return { kind: Kind.structure, name: name ?? place.path.replace(/\W+/g, "_").replace(/_$/, ""), parts };
+        const numberedMembers = membersInKeys(this.checker, type);
+        return {
+            kind: Kind.structure,
+            name: name ?? place.path.replace(/\W+/g, "_").replace(/_$/, ""),
+            parts,
+            numberedMembers,
+        };
     }
 
     private builtIn(name: string, type: TS.TypeReference, place: Place): Shape {
@@ -290,11 +319,6 @@ export class Shapes {
     }
 }
 
-function isOfLanguage(symbol: TS.Symbol | undefined): boolean {
-    return symbol?.declarations?.some((each) => /\/lib\.es[^/]*\.d\.ts$/.test(each.getSourceFile().fileName)) ?? false;
-}
-
-function enumOf(literal: TS.Type): TS.EnumDeclaration | undefined {
-    const declaration = literal.flags & ts.TypeFlags.EnumLiteral ? literal.symbol.valueDeclaration : undefined;
-    return declaration && ts.findAncestor(declaration, ts.isEnumDeclaration);
+function isBuiltIn(symbol: TS.Symbol | undefined): boolean {
+    return symbol?.declarations?.some(isOfLanguage) ?? false;
 }

@@ -102,6 +102,31 @@ function lineOf(node: TS.Node): number {
     return node.getSourceFile().getLineAndCharacterOfPosition(node.getStart()).line + 1;
 }
 
+export function isOfLanguage(declaration: TS.Node): boolean {
+    return /\/lib\.es[^/]*\.d\.ts$/.test(declaration.getSourceFile().fileName);
+}
+
+/** The value inside parentheses, `!` and the like. An `as` says what the type is, so `keepsAs` stops at one. */
+export function withoutWrappers(node: TS.Node, keepsAs = false): TS.Node {
+    const isSatisfies = ts.SyntaxKind[node.kind] === "SatisfiesExpression";
+    const isAs = ts.isAsExpression(node) || node.kind === ts.SyntaxKind.TypeAssertionExpression;
+    const isWrapper = ts.isParenthesizedExpression(node) || ts.isNonNullExpression(node) || isSatisfies;
+    return isWrapper || (isAs && !keepsAs) ? withoutWrappers((node as TS.AsExpression).expression, keepsAs) : node;
+}
+
+/** What the function returns or yields. */
+export function resultsOf(declaration: TS.SignatureDeclaration): TS.Node[] {
+    const { body } = declaration as TS.FunctionLikeDeclaration;
+    const within = (node: TS.Node): TS.Node[] => {
+        if (ts.isFunctionLike(node)) return [];
+        const found: TS.Node[] = [];
+        if ((ts.isReturnStatement(node) || ts.isYieldExpression(node)) && node.expression) found.push(node.expression);
+        ts.forEachChild(node, (child) => void found.push(...within(child)));
+        return found;
+    };
+    return body === undefined ? [] : ts.isBlock(body) ? within(body) : [body];
+}
+
 export function forEachNode(root: TS.Node, visit: (node: TS.Node) => void): void {
     visit(root);
     ts.forEachChild(root, (child) => forEachNode(child, visit));

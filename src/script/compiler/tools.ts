@@ -1,4 +1,5 @@
 // Finds the TypeScript compiler and esbuild: the project's own if it has them, and otherwise Debian's.
+import { createHash } from "node:crypto";
 import { createRequire } from "node:module";
 import path from "node:path";
 import type * as Esbuild from "esbuild";
@@ -35,6 +36,10 @@ export function loadTools(source: string): void {
             `Tandem needs TypeScript 4.8 to 5.9, and this is ${ts.version}. Run: npm install --save-dev typescript@5`,
         );
     }
+}
+
+export function shortHash(text: string): string {
+    return createHash("sha256").update(text).digest("base64url").slice(0, 6);
 }
 
 /** Where this program is installed, with the files that go into every module. */

@@ -1,7 +1,7 @@
 // Refuses writes that would be forgotten: to a module's variables, and from inside `ctx.state` to its handler's.
 // These are the ones that a compiler can see. script::Watch notices all of them at run time.
 import type TS from "typescript";
-import { forEachNode, type Source } from "./source.js";
+import { forEachNode, withoutWrappers, type Source } from "./source.js";
 import { ts } from "./tools.js";
 
 const writingMethods = /^(push|pop|shift|unshift|splice|sort|reverse|fill|copyWithin|set|add|delete|clear)$/;
@@ -29,10 +29,10 @@ function assignedBy(node: TS.Node): TS.Node[] {
 }
 
 /** `a` for `a.b[0]!`. */
-function rootOf(node: TS.Node): TS.Node {
+function rootOf(wrapped: TS.Node): TS.Node {
+    const node = withoutWrappers(wrapped);
     const isInner = ts.isPropertyAccessExpression(node) || ts.isElementAccessExpression(node);
-    const isWrapper = ts.isParenthesizedExpression(node) || ts.isNonNullExpression(node) || ts.isAsExpression(node);
-    return isInner || isWrapper ? rootOf(node.expression) : node;
+    return isInner ? rootOf(node.expression) : node;
 }
 
 function declarationOf(source: Source, name: TS.Node): TS.Declaration | undefined {
@@ -46,7 +46,10 @@ function functionAround(node: TS.Node): TS.Node | undefined {
 }
 
 /** The function runs once, and a replay of the handler skips it. So whatever it did to the handler would be lost. */
-export function requireNothingLeavesState(source: Source, call: TS.CallExpression): void {
+export function requireNothingLeavesState(
+    source: Source,
+    call: TS.CallExpression,
+): TS.ArrowFunction | TS.FunctionExpression {
     const use = call.arguments[0];
     if (!use || !(ts.isArrowFunction(use) || ts.isFunctionExpression(use))) {
         source.fail(
@@ -68,6 +71,7 @@ export function requireNothingLeavesState(source: Source, call: TS.CallExpressio
             );
         }
     });
+    return use;
 }
 
 function namesIn(name: TS.BindingName): string[] {

@@ -14,6 +14,12 @@ install(FILES /usr/share/doc/wasi-libc/copyright DESTINATION share/doc/tandem/th
 file(CONFIGURE OUTPUT ${quickjs}/setjmp.h CONTENT "") # QuickJS includes it and uses none of it. WebAssembly has none.
 
 set(here ${CMAKE_CURRENT_LIST_DIR})
+add_custom_command(
+    OUTPUT patched_quickjs.c
+    COMMAND patch --quiet --fuzz=0 --output=patched_quickjs.c ${quickjs}/quickjs.c ${here}/quickjs.patch
+    DEPENDS ${here}/quickjs.patch
+    VERBATIM)
+
 set(clang ${CMAKE_CXX_COMPILER_LAUNCHER} ${TANDEM_CLANG})
 
 # EMSCRIPTEN is how QuickJS is told that there are no threads and no computed jumps.
@@ -25,8 +31,8 @@ foreach(source ${here}/bindings.c ${here}/heap.c ${quickjs}/cutils.c ${quickjs}/
     add_custom_command(
         OUTPUT ${name}.wasm.o
         COMMAND ${clang} ${wasm} -fwrapv -DNDEBUG -DEMSCRIPTEN -D_GNU_SOURCE -DCONFIG_VERSION="${quickjs_version}"
-                -isystem ${quickjs} -c ${source} -o ${name}.wasm.o
-        DEPENDS ${source} ${here}/contents.h ${here}/heap.h ${here}/interface.h
+                -isystem ${quickjs} -isystem . -c ${source} -o ${name}.wasm.o
+        DEPENDS ${source} ${here}/contents.h ${here}/heap.h ${here}/interface.h ${here}/parts.h patched_quickjs.c
         VERBATIM)
     list(APPEND wasm_objects ${name}.wasm.o)
 endforeach()

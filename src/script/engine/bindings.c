@@ -19,7 +19,7 @@ static int read_clock(struct timeval* time) {
 
 #define gettimeofday(time, zone) read_clock(time)
 #define localtime_r(time, parts) ((parts)->tm_gmtoff = 0)
-#include <quickjs.c>
+#include <patched_quickjs.c>
 // QuickJS forbids these to itself.
 #undef malloc
 #undef free
@@ -33,6 +33,7 @@ static JSContext* js;
 static JSValue unhandled;  // A map from each rejected promise that has no handler to its reason.
 
 #include "contents.h"
+#include "parts.h"
 
 static uint64_t halves(uint32_t upper, uintptr_t lower) {
     return (uint64_t)upper << 32 | lower;
@@ -90,6 +91,10 @@ EngineAddress engine_settle(void) {
 
 EngineAddress engine_allocate(uint32_t size) {
     return (uintptr_t)malloc(size);
+}
+
+EngineValue engine_keep(EngineValue value) {
+    return JS_DupValue(js, value);
 }
 
 void engine_release(EngineValue value) {
@@ -253,6 +258,30 @@ uint32_t engine_count_defined(EngineValue value) {
     for (int place = 0; place < object->shape->prop_count; ++place)
         count += object->prop[place].u.value != JS_UNDEFINED;
     return count;
+}
+
+// A pattern's match is an array with these, and is commonly kept as a list of strings.
+static int is_property_of_match(JSAtom name) {
+    return name == JS_ATOM_index || name == JS_ATOM_input || name == JS_ATOM_groups || name == JS_ATOM_indices;
+}
+
+EngineName engine_stray_property_of(EngineValue value) {
+    const JSObject* const object = JS_VALUE_GET_OBJ(value);
+    for (int place = 0; place < object->shape->prop_count; ++place) {
+        const JSAtom name = object->shape->prop[place].atom;
+        if (object->class_id == JS_CLASS_ARRAY && (__JS_AtomIsTaggedInt(name) || is_property_of_match(name))) continue;
+        if (holds_data(object, place)) return name;
+    }
+    return JS_ATOM_NULL;
+}
+
+void engine_copy_brands(EngineValue object, EngineValue sample) {
+    const JSShape* const shape = JS_VALUE_GET_OBJ(sample)->shape;
+    for (int place = 0; place < shape->prop_count; ++place) {
+        const JSAtom name = shape->prop[place].atom;
+        if (name != JS_ATOM_NULL && JS_AtomGetKind(js, name) == JS_ATOM_KIND_PRIVATE)
+            engine_define(object, name, JS_UNDEFINED);
+    }
 }
 
 void engine_prevent_extensions(EngineValue object) {

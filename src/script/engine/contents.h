@@ -115,10 +115,15 @@ void engine_look_into(EngineAddress address) {
     mark_children(js->rt, part, report_child);
 }
 
-void engine_walk_from(EngineValue root) {
+uint32_t engine_walk_from(EngineValue root) {
     walk_note += 2;
     JS_MarkValue(js->rt, root, report_child);
     report_part(&js->header, JS_ATOM_NULL);
+    return walk_note;
+}
+
+uint32_t engine_was_found_by(EngineValue value, uint32_t walk) {
+    return JS_IsObject(value) && !is_of_image(JS_VALUE_GET_OBJ(value)) && *note_of(JS_VALUE_GET_OBJ(value)) == walk;
 }
 
 void engine_mark_as_scratch(EngineValue value) {

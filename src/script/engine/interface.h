@@ -20,6 +20,9 @@ enum {
     engine_tag_exception = 6
 };
 
+// The compiler puts a type's number, plus this, in front of the arguments of a call such as `send`.
+enum { engine_type_mark = 0x7A000000 };
+
 typedef enum {
     engine_other,
     engine_number,
@@ -54,6 +57,7 @@ EXPORT(void, start);
 EXPORT(EngineAddress, settle);
 
 EXPORT(EngineAddress, allocate, uint32_t size);
+EXPORT(EngineValue, keep, EngineValue value);  // One more reference to it.
 EXPORT(void, release, EngineValue value);
 // These take the block of UTF-8, which for `evaluate` ends with a zero that `size` does not count.
 EXPORT(EngineValue, evaluate, EngineAddress code, uint32_t size);
@@ -93,6 +97,10 @@ EXPORT(EngineValue, new_object, EngineValue prototype_or_undefined);
 EXPORT(void, define, EngineValue object, EngineName name, EngineValue taken);
 EXPORT(EngineValue, get, EngineValue object, EngineName name);
 EXPORT(uint32_t, count_defined, EngineValue object);  // Its own properties that are not undefined.
+// Of an array, a map, a set, a date or a typed array: a property that it has beside its contents, or zero.
+EXPORT(EngineName, stray_property_of, EngineValue object);
+// Lets a new object call the #private methods that the sample can. The sample has no #private fields.
+EXPORT(void, copy_brands, EngineValue object, EngineValue sample);
 EXPORT(void, prevent_extensions, EngineValue object);
 
 // An array, a map or a set.
@@ -109,12 +117,18 @@ EXPORT(EngineValue, new_typed_array, uint32_t kind, uint32_t length);
 EXPORT(uint64_t, bytes_of, EngineValue typed_array);
 
 // A walk finds each part of the heap once. It finds none that is marked as scratch, or that was there at `settle`.
-// This begins one, with the value and with the part that holds the language's own objects.
-EXPORT(void, walk_from, EngineValue root);
+// This begins one, with the value and with the part that holds the language's own objects. It returns its number.
+EXPORT(uint32_t, walk_from, EngineValue root);
+EXPORT(uint32_t, was_found_by, EngineValue value, uint32_t walk);  // And by no later walk.
 EXPORT(void, look_into, EngineAddress part);
 EXPORT(void, mark_as_scratch, EngineValue value);
 // Where a function begins, or the constructor of an object's class. Zero for any other part.
 EXPORT(uint32_t, line_of_maker, EngineAddress part);
+
+// An array of a label and then a value, for each thing that the value holds directly. See parts.h.
+EXPORT(EngineValue, parts_of, EngineValue value);
+// Of a function's own code, without its variables' names. Zero for any other value.
+EXPORT(uint32_t, hash_of_code, EngineValue value);
 
 #undef EXPORT
 #undef IMPORT

@@ -1,13 +1,16 @@
 // The context of an async handler.
 import { context, lineOf, zone } from "./context.js";
-import { host, type TypeMark } from "./host.js";
+import { host, type Digest, type TypeMark } from "./host.js";
 import type { Replay } from "./replay.js";
+import { useState } from "./state.js";
 
 /** An event runs at most one async handler, so its context is made only once, as part of the image. */
 let replay: Replay;
 export let isInFlow = false;
 
 const self = (): string => replay.journal.self;
+const body = (type: TypeMark, message: unknown) => (): Digest => host.digestMessage(type, message);
+const plain = (value: unknown) => (): Digest => host.digest(value);
 
 // As with a plain context, its methods work when they are taken off it.
 export const flow = Object.freeze({
@@ -18,7 +21,10 @@ export const flow = Object.freeze({
     now: host.now,
     zone,
 
-    random: (): number => (replay.isInState ? host.random() : (replay.once("random", host.random).value as number)),
+    random: (): number => {
+        if (replay.isInState) return host.random();
+        return replay.once("random", (call) => void (call.value = host.random())).value as number;
+    },
 
     /** A line is no part of the journal, so a deploy may add one anywhere. */
     log: (...parts: unknown[]): void => {
@@ -26,58 +32,52 @@ export const flow = Object.freeze({
     },
 
     send: (type: TypeMark, to: string, message: unknown): void =>
-        replay.effect(`send ${to} ${replay.nameOf(type)}`, () => host.send(type, to, message)),
+        replay.effect(`send ${to} ${replay.nameOf(type)}`, () => host.send(type, to, message), body(type, message)),
 
-    broadcast: (type: TypeMark, prefix: string, message: unknown): void =>
-        replay.effect(`broadcast ${prefix} ${replay.nameOf(type)}`, () => host.broadcast(type, prefix, message)),
+    broadcast: (type: TypeMark, prefix: string, message: unknown): void => {
+        const what = `broadcast ${prefix} ${replay.nameOf(type)}`;
+        replay.effect(what, () => host.broadcast(type, prefix, message), body(type, message));
+    },
 
     emit: (type: TypeMark, record: unknown): void =>
-        replay.effect(`emit ${replay.nameOf(type)}`, () => host.emit(type, record)),
+        replay.effect(`emit ${replay.nameOf(type)}`, () => host.emit(type, record), body(type, record)),
 
-    exit: (): void => replay.effect("exit", host.exit),
-    reply: (type: TypeMark, message: unknown): void => replay.answerAtOnce("reply", () => host.reply(type, message)),
-    refuse: (why: string): void => replay.answerAtOnce("refuse", () => host.refuse(why)),
+    exit: (): void => {
+        replay.effect("exit", () => host.exit());
+        replay.hasExited = true;
+    },
+
+    reply: (type: TypeMark, message: unknown): void =>
+        replay.answerAtOnce("reply", () => host.reply(type, message), body(type, message)),
+
+    refuse: (why: string): void => replay.answerAtOnce("refuse", () => host.refuse(why), plain(why)),
 
     ask: (type: TypeMark, reply: TypeMark, to: string, message: unknown, timeoutMs: number): unknown => {
         const what = `ask ${to} ${replay.nameOf(type)} for ${replay.nameOf(reply)}`;
-        return replay.wait(what, reply, (awaited) => host.ask(type, to, message, timeoutMs, awaited));
+        return replay.wait(
+            what,
+            reply,
+            (awaited) => host.ask(type, to, message, timeoutMs, awaited),
+            body(type, message),
+        );
     },
 
     sleep: (ms: number): unknown =>
-        replay.wait("sleep", undefined, (awaited) => host.after(replay.outline.awaited, ms, awaited)),
+        replay.wait("sleep", undefined, (awaited) => host.after(replay.outline.awaited, ms, awaited), plain(ms)),
 
     sleepUntil: (time: number | Date): unknown =>
-        replay.wait("sleep", undefined, (awaited) => host.at(replay.outline.awaited, time, awaited)),
+        replay.wait("sleep", undefined, (awaited) => host.at(replay.outline.awaited, time, awaited), plain(time)),
 
-    /** `type` is null if nothing uses the result. */
-    state: (type: TypeMark | null, use: (process: object, ctx: object) => unknown): unknown => {
-        if (replay.isInState) host.fail("ctx.state cannot be called inside ctx.state");
-        if (type !== null) replay.nameOf(type);
-        const call = replay.once("state", () => {
-            replay.isInState = true;
-            try {
-                const process = host.loadState();
-                const result = host.callInState(use, process, contextInState);
-                host.saveState(process);
-                return type === null ? undefined : replay.record(type, host.copy(type, result));
-            } catch (error) {
-                // Some of its effects may have happened, and a replay could not throw the same error.
-                replay.abort(error);
-                throw error;
-            } finally {
-                replay.isInState = false;
-            }
-        });
-        const copy = type === null ? undefined : replay.recall(type, call.value);
-        if (typeof copy === "object") host.watchResult(copy);
-        return copy;
+    state: (place: TypeMark, use: (process: object, ctx: object) => unknown): unknown => {
+        const known = replay.outline.stateUses[place] ?? host.fail("the compiler did not see this call's type");
+        return useState(replay, known, use, contextInState);
     },
 });
 
 /** After an await, the event's sender and asker are no longer those of the handler's message. */
 const contextInState = Object.freeze({
     ...context,
-    ...{ sender: flow.sender, caller: flow.caller, reply: flow.reply, refuse: flow.refuse },
+    ...{ sender: flow.sender, caller: flow.caller, reply: flow.reply, refuse: flow.refuse, exit: flow.exit },
     defer: (): never => host.fail("an async handler cannot defer. Return its reply"),
 });
 

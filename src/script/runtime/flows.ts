@@ -2,7 +2,8 @@
 import type { WaitingHandler } from "../package/own.js";
 import { enterFlow } from "./flow.js";
 import { host, type Outline, type TypeMark } from "./host.js";
-import { Replay, type Handler, type Journal } from "./replay.js";
+import type { Journal } from "./journal.js";
+import { Replay, type Handler, type Rehearsal } from "./replay.js";
 
 type AsyncMethod = (ctx: object, message: unknown) => Promise<unknown>;
 
@@ -35,7 +36,7 @@ export class Flows {
 
     /** `reply` is empty for a timeout, and for the end of a sleep. */
     resume = (process: number, awaited: { flow: number; call: number }, reply: [] | [TypeMark, unknown]): void => {
-        const replay = this.#load(process, awaited.flow, false);
+        const replay = this.#load(process, awaited.flow);
         const call = replay?.journal.calls[awaited.call];
         if (!replay || call?.awaits === undefined) return; // A deploy has dropped it.
         const { calls, results } = replay.journal;
@@ -55,26 +56,32 @@ export class Flows {
         this.#advance(replay);
     };
 
-    rehearse = (process: number, id: number): void => this.#load(process, id, true)?.run();
+    /** `hook` is the one that has just made the state. */
+    rehearse = (process: number, id: number, hook?: string): void => {
+        const rewrittenFields = hook === undefined ? hook : this.outline.processes[process]?.rewrittenFields[hook];
+        this.#load(process, id, { rewrittenFields })?.run();
+    };
 
     #handler(process: number, name: string): Handler {
         const owner = this.classes[process] as Record<string, AsyncMethod>;
-        const types = this.outline.processes[process]?.asyncHandlers[name];
+        const { state, asyncHandlers } = this.outline.processes[process] as Outline["processes"][0];
+        const types = asyncHandlers[name];
         const method = owner[name];
         if (!types || !method) return host.fail(`the waiting handler ${name} would be stranded: its class lacks it`);
         return {
             name,
+            state,
             takes: types.takes,
             reply: types.reply,
             run: (replay, message) => method.call(owner, enterFlow(replay), message),
         };
     }
 
-    #load(process: number, id: number, isRehearsal: boolean): Replay | undefined {
+    #load(process: number, id: number, rehearsal?: Rehearsal): Replay | undefined {
         const waiting = host.storeGet(host.flowsStore(), id) as WaitingHandler | undefined;
         if (!waiting) return undefined;
         const handler = this.#handler(process, waiting.handler);
-        const replay = new Replay(this.outline, handler, id, JSON.parse(waiting.journal) as Journal, isRehearsal);
+        const replay = new Replay(this.outline, handler, id, JSON.parse(waiting.journal) as Journal, rehearsal);
         replay.asker = waiting.asker;
         return replay;
     }

@@ -1,11 +1,16 @@
 // The only way out of the engine. calls.cpp implements it.
 import type { Asker, Timer } from "../package/index.js";
 
-/** A type's place in the plan, plus script::type_mark. The compiler adds these to the arguments of the user's calls. */
+/** A type's place in the plan, plus engine_type_mark. The compiler adds these to the arguments of the user's calls. */
 export type TypeMark = number;
 /** A Store's place among those that the event has opened. That of a new one is undefined, and the host refuses it. */
 export type StoreNumber = number | undefined;
 export type Key = string | number;
+
+/** The path of each field, with a line break after it, and a hash for each. A hash has six characters. */
+export type Digest = [paths: string, hashes: string];
+/** An object of an async handler that the process now holds, and the keys from it up to the process. */
+export type TakenObject = [object: object, ...keys: unknown[]];
 
 type Schedule = (type: TypeMark, when: number | Date, message: unknown) => Timer;
 
@@ -38,7 +43,7 @@ export interface Host {
 
     /** A new object with the process's fields, and the way back. */
     loadState: () => object;
-    saveState: (process: object) => void;
+    saveState: (process: object) => TakenObject[];
     /** The Store that holds the process's waiting handlers. */
     flowsStore: () => number;
     storeGet: (store: StoreNumber, key: Key) => unknown;
@@ -51,6 +56,12 @@ export interface Host {
 
     /** The value as it would be after being stored and loaded. It throws if the type cannot hold it. */
     copy: (type: TypeMark, value: unknown) => unknown;
+    /** Of all of a message. It throws if the type cannot hold it. */
+    digestMessage: (type: TypeMark, message: unknown) => Digest;
+    /** Of any value's nearest parts. Those of a function are the handler's variables that it uses. */
+    digest: (value: unknown) => Digest;
+    /** A label and then a value, for each thing that it holds directly. No getter runs. */
+    partsOf: (value: unknown) => unknown[];
     /** Sets what `now` and Date give for the rest of the event. */
     setClock: (ms: number) => void;
     /** Runs promises' reactions until none is left. */
@@ -60,8 +71,8 @@ export interface Host {
     /** Ends the event with an error that no script can catch. */
     fail: (why: string) => never;
 
-    /** Calls the function, and ends the event if that has changed anything but the process. */
-    callInState: (use: (process: object, ctx: object) => unknown, process: object, ctx: object) => unknown;
+    /** Runs `callIt`, and ends the event if that has changed anything that `use` could reach before. */
+    callInState: <Result>(use: object, callIt: () => Result) => Result;
     /** The event fails if it ends with this value, or anything in it, changed. */
     watchResult: (value: unknown) => void;
     watchTable: (value: unknown) => void;
@@ -73,11 +84,34 @@ export interface Host {
 declare const __tandemHost: Host;
 export const host: Host = __tandemHost;
 
+/** What the compiler knows of one `ctx.state`. */
+export interface StateUse {
+    /** Undefined if nothing uses the result. */
+    result?: TypeMark;
+    /** A hash of its function, and of all that this calls. It is as long as those of a digest. */
+    code: string;
+    /** The properties that it names. Undefined if it may read any field of the process. */
+    reads?: string[];
+}
+
 /** What the compiler tells the runtime of a program. */
 export interface Outline {
-    processes: { exportName: string; asyncHandlers: Record<string, { takes: TypeMark; reply?: TypeMark }> }[];
-    /** For each type that a journal can hold: its name, and the members of its numeric enums, such as "Mode.off = 0". */
-    recorded: Record<TypeMark, { name: string; enumerators: string[] }>;
+    processes: {
+        exportName: string;
+        state: TypeMark;
+        asyncHandlers: Record<string, { takes: TypeMark; reply?: TypeMark }>;
+        /** For each hook, the fields whose meaning it may change. */
+        rewrittenFields: Record<string, string[]>;
+    }[];
+    /**
+     * For each type that a journal can hold: its name, and the members of its numeric enums, such as "Mode.off = 0".
+     * A message's `form` is its name and a hash of how it is stored.
+     */
+    recorded: Record<TypeMark, { name: string; enumerators: string[]; form?: string }>;
+    /** The forms of message that hooks turn into others. */
+    hookedForms: string[];
+    /** The compiler gives each call its place here, as if that were a type. */
+    stateUses: Record<TypeMark, StateUse>;
     awaited: TypeMark;
     undelivered: TypeMark;
 }

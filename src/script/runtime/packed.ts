@@ -64,3 +64,52 @@ export function findLostField(earlier: Packed, later: Packed | undefined): strin
     }
     return undefined;
 }
+
+function isAbsent(value: Packed | undefined): boolean {
+    return value === undefined || (Array.isArray(value) && value[0] === "undefined");
+}
+
+/** The order of fields does not count, nor does a field that is undefined. */
+export function isSame(one: Packed | undefined, other: Packed | undefined): boolean {
+    if (one === other || (isAbsent(one) && isAbsent(other))) return true;
+    if (typeof one !== "object" || typeof other !== "object" || one === null || other === null) return false;
+    const [ones, others] = [one, other] as [Record<string, Packed>, Record<string, Packed>];
+    return Object.keys({ ...ones, ...others }).every((field) => isSame(ones[field], others[field]));
+}
+
+const plainPrototypes = new Set<unknown>([null, Object.prototype]);
+const collectionPrototypes = new Set<unknown>([Array.prototype, Map.prototype, Set.prototype]);
+const leafPrototypes = new Set<unknown>([Date, ...Object.values(typedArrays)].map((each): unknown => each.prototype));
+
+/** Whether `pack` and `unpack` give its like. */
+export function isData(value: unknown, holders: unknown[] = []): boolean {
+    if (typeof value !== "object" || value === null) return typeof value !== "function" && typeof value !== "symbol";
+    const prototype: unknown = Object.getPrototypeOf(value);
+    if (leafPrototypes.has(prototype)) return true;
+    const isPlain = plainPrototypes.has(prototype);
+    if ((!isPlain && !collectionPrototypes.has(prototype)) || holders.includes(value)) return false;
+    const within = [...holders, value];
+    return (isPlain ? Object.values(value) : [...(value as Iterable<unknown>)]).every((part) => isData(part, within));
+}
+
+/** Gives the host's copy of a value all the data that its type left out. Returns whether there was any. */
+export function addUndeclared(copy: unknown, original: unknown): boolean {
+    if (typeof copy !== "object" || copy === null || ArrayBuffer.isView(copy) || copy instanceof Set) return false;
+    let hasAdded = false;
+    if (copy instanceof Map) {
+        for (const [key, value] of copy)
+            hasAdded = addUndeclared(value, (original as Map<unknown, unknown>).get(key)) || hasAdded;
+    } else if (Array.isArray(copy)) {
+        copy.forEach((item, place) => (hasAdded = addUndeclared(item, (original as unknown[])[place]) || hasAdded));
+    } else {
+        for (const [field, value] of Object.entries(original as Record<string, unknown>)) {
+            if (Object.hasOwn(copy, field)) {
+                hasAdded = addUndeclared((copy as Record<string, unknown>)[field], value) || hasAdded;
+            } else if (value !== undefined && isData(value)) {
+                Object.defineProperty(copy, field, { value, enumerable: true });
+                hasAdded = true;
+            }
+        }
+    }
+    return hasAdded;
+}

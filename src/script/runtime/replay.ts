@@ -2,7 +2,17 @@
 // Each new result runs the handler again from its start. A call that the journal has is not made again, and results are
 // given in the order in which they came, so the handler arrives where it was and goes on.
 import type { Asker } from "../package/index.js";
-import { host, type Outline, type TypeMark } from "./host.js";
+import { Aliases, type Alias } from "./aliases.js";
+import { host, type Digest, type Outline, type TypeMark } from "./host.js";
+import {
+    addOnce,
+    findChangedField,
+    keepDigest,
+    type Call,
+    type Failure,
+    type Journal,
+    type Result,
+} from "./journal.js";
 import { findLostField, pack, unpack, type Packed } from "./packed.js";
 
 export class AskError extends Error {
@@ -15,50 +25,18 @@ export class AskError extends Error {
     }
 }
 
-export interface Failure {
-    kind: "timeout" | "refused" | "unexpected";
-    why: string;
-}
-
-interface Call {
-    /** Such as "ask meter/a GetTotal for Total". A later version of the handler must make the same call here. */
-    what: string;
-    value?: Packed;
-    /** The host's reason, if it turned the call down. */
-    refusal?: string;
-    /** Until its result has come: the name of an ask's reply, or true for a sleep. */
-    awaits?: string | true;
-}
-
-interface Result {
-    call: number;
-    /** How many calls had been made when it came. */
-    after: number;
-    time: number;
-    value?: Packed;
-    failure?: Failure;
-}
-
-/** It is stored as JSON, and outlasts deploys, so its form may only grow. */
-export interface Journal {
-    self: string;
-    sender: string;
-    caller: string;
-    time: number;
-    message: Packed;
-    calls: Call[];
-    results: Result[];
-    /** The handler has returned, but some call that it started has no result yet. */
-    hasReturned: boolean;
-    /** The journal holds numeric enums by number, so these must keep their meaning. */
-    enumerators: string[];
-}
-
 export interface Handler {
     name: string;
+    state: TypeMark;
     takes: TypeMark;
     reply?: TypeMark;
     run: (replay: Replay, message: unknown) => Promise<unknown>;
+}
+
+/** It only finds out whether this version of the handler fits the journal. */
+export interface Rehearsal {
+    /** If a hook has just made the state: the fields whose meaning it may have changed. */
+    rewrittenFields?: string[];
 }
 
 /** Each result replays all the calls before it, so a handler's cost grows with the square of their number. */
@@ -68,6 +46,8 @@ export class Replay {
     asker: Asker | undefined;
     /** While `ctx.state` runs its function. That runs only once, so its calls go straight to the host. */
     isInState = false;
+    hasExited = false;
+    #aliases: Aliases | undefined;
     #hasAnswered = false;
     #made = 0;
     #given = 0;
@@ -76,18 +56,17 @@ export class Replay {
     #outcome: { reply: unknown } | undefined;
     #thrown: { error: unknown } | undefined;
 
-    /** A rehearsal only finds out whether this version of the handler fits the journal. */
     constructor(
         readonly outline: Outline,
         readonly handler: Handler,
         readonly id: number,
         readonly journal: Journal,
-        readonly isRehearsal = false,
+        readonly rehearsal?: Rehearsal,
     ) {}
 
     /** Whether the handler has passed all that it did in earlier events. */
     get isLive(): boolean {
-        return !this.isRehearsal && this.#given === this.journal.results.length;
+        return !this.rehearsal && this.#given === this.journal.results.length;
     }
 
     get isWaiting(): boolean {
@@ -100,28 +79,42 @@ export class Replay {
 
     /** The value has come from the host. */
     record(type: TypeMark, value: unknown): Packed {
-        const known = this.journal.enumerators;
-        const held = this.outline.recorded[type]?.enumerators;
-        if (held?.length) known.push(...held.filter((each) => !known.includes(each)));
+        this.noteType(type);
         return pack(value);
     }
 
+    /** The journal now holds a value of this type. */
+    noteType(type: TypeMark): void {
+        const { enumerators = [], form } = this.outline.recorded[type] ?? {};
+        for (const enumerator of enumerators) addOnce(this.journal.enumerators, enumerator);
+        if (form !== undefined) addOnce((this.journal.forms ??= []), form);
+    }
+
+    addAliases(use: object, aliases: Alias[]): void {
+        if (this.rehearsal) return;
+        (this.#aliases ??= new Aliases()).add(use, aliases);
+        if (this.isLive) this.#aliases.watch();
+    }
+
     recall(type: TypeMark, packed: Packed | undefined): unknown {
-        if (packed === undefined) this.#stray("it now uses a result that was not recorded, since nothing used it then");
+        if (packed === undefined) this.stray("it now uses a result that was not recorded, since nothing used it then");
         const value = unpack(packed);
-        if (!this.isRehearsal) return value;
+        if (!this.rehearsal) return value;
         let lost: string | undefined;
         try {
             lost = findLostField(packed, pack(host.copy(type, value)));
         } catch (error) {
-            this.#stray(`it holds a value that no longer fits: ${(error as Error).message.trim()}`);
+            this.stray(`it holds a value that no longer fits: ${(error as Error).message.trim()}`);
         }
-        if (lost !== undefined) this.#stray(`it holds a value with the field ${lost}, which its type no longer has`);
+        if (lost !== undefined) this.stray(`it holds a value with the field ${lost}, which its type no longer has`);
         return value;
     }
 
-    /** Calls `act`, unless an earlier event has. Either way it returns what `act` did, or throws the host's refusal. */
-    once(what: string, act: () => unknown): Call {
+    /**
+     * Calls `act`, unless an earlier event has. Either way it returns what `act` has noted, or throws the host's refusal.
+     * `given` describes the call's arguments, which a deploy must not change.
+     */
+    once(what: string, act: (call: Call) => void, given?: () => Digest): Call {
         const { calls } = this.journal;
         const number = this.#made++;
         let call = calls[number];
@@ -129,29 +122,34 @@ export class Replay {
             if (number === mostCalls) host.fail(`an async handler can make at most ${mostCalls} calls`);
             calls.push((call = { what }));
             try {
-                call.value = act() as Packed | undefined;
+                act(call);
             } catch (error) {
                 call.refusal = (error as Error).message;
             }
+            if (given && call.refusal === undefined) keepDigest(this.journal, call, given());
         }
-        if (call?.what !== what) this.#stray(`it now calls "${what}" where it ${describePast(call)}`);
+        if (call?.what !== what) this.stray(`it now calls "${what}" where it ${describePast(call)}`);
         if (call.refusal !== undefined) throw new TypeError(call.refusal);
+        if (this.rehearsal && given) this.#requireSameArguments(call, given);
         return call;
     }
 
     /** A call with no result. */
-    effect(what: string, act: () => void): void {
+    effect(what: string, act: () => void, given?: () => Digest): void {
         if (this.isInState) act();
-        else this.once(what, act);
+        else this.once(what, act, given);
     }
 
     /** `reply` is undefined for a sleep. */
-    wait(what: string, reply: TypeMark | undefined, act: (awaited: { flow: number; call: number }) => void): unknown {
+    wait(
+        what: string,
+        reply: TypeMark | undefined,
+        act: (awaited: { flow: number; call: number }) => void,
+        given: () => Digest,
+    ): unknown {
         if (this.isInState) host.fail("the function that is given to ctx.state cannot wait");
         const number = this.#made;
-        const call = this.once(what, () => {
-            act({ flow: this.id, call: number });
-        });
+        const call = this.once(what, () => act({ flow: this.id, call: number }), given);
         if (this.isLive) call.awaits = reply === undefined ? true : this.nameOf(reply);
         // The error is made here, so that it has the line of the call.
         const failure = reply === undefined ? undefined : this.#failedResultOf(number)?.failure;
@@ -165,10 +163,10 @@ export class Replay {
     }
 
     /** For `reply` and `refuse`, which the host takes only in the event of the handler's own message. */
-    answerAtOnce(what: string, act: () => void): void {
+    answerAtOnce(what: string, act: () => void, given: () => Digest): void {
         if (this.#given > 0) host.fail(`an async handler can ${what} only before it first waits. Return its reply`);
         this.#hasAnswered = true;
-        this.effect(what, act);
+        this.effect(what, act, given);
     }
 
     /** Ends the event with this error, whether or not the handler catches it. */
@@ -176,9 +174,13 @@ export class Replay {
         this.#thrown ??= { error };
     }
 
+    stray(how: string): never {
+        return host.fail(`the waiting handler ${this.handler.name} would be stranded: ${how}`);
+    }
+
     run(): void {
         const { journal } = this;
-        if (this.isRehearsal) this.#requireSameEnums();
+        if (this.rehearsal) this.#requireSameTypes();
         host.setClock(journal.time);
         this.handler.run(this, this.recall(this.handler.takes, journal.message)).then(
             (reply) => (this.#outcome = { reply }),
@@ -187,12 +189,13 @@ export class Replay {
         this.#settle();
         for (const result of journal.results) {
             this.#requireMade(result.after);
-            if (++this.#given === journal.results.length && !this.isRehearsal) this.#requireSameProgress();
+            if (++this.#given === journal.results.length && !this.rehearsal) this.#requireSameProgress();
+            if (this.isLive) this.#aliases?.watch();
             host.setClock(result.time);
             this.#resumers[result.call]?.(result);
             this.#settle();
         }
-        if (this.isRehearsal) {
+        if (this.rehearsal) {
             this.#requireMade(journal.calls.length);
             this.#requireSameProgress();
         } else {
@@ -214,6 +217,7 @@ export class Replay {
 
     #conclude(): void {
         const { journal, handler, isWaiting } = this;
+        if (!this.hasExited) this.#aliases?.requireNoChangeLost();
         const owesReply = handler.reply !== undefined && !this.#hasAnswered && !journal.hasReturned;
         const reply = this.#outcome?.reply;
         if (owesReply && handler.reply !== undefined && reply !== undefined) {
@@ -229,24 +233,35 @@ export class Replay {
     }
 
     #requireMade(count: number): void {
-        if (this.#made > count) this.#stray(`it now calls "${this.journal.calls[count]?.what ?? ""}" earlier`);
+        if (this.#made > count) this.stray(`it now calls "${this.journal.calls[count]?.what ?? ""}" earlier`);
         if (this.#made < count)
-            this.#stray(`it no longer gets to where it ${describePast(this.journal.calls[this.#made])}`);
+            this.stray(`it no longer gets to where it ${describePast(this.journal.calls[this.#made])}`);
     }
 
     #requireSameProgress(): void {
         if (this.journal.hasReturned === (this.#outcome !== undefined)) return;
-        this.#stray(this.#outcome ? "it now returns where it is waiting" : "it now waits where it had returned");
+        this.stray(this.#outcome ? "it now returns where it is waiting" : "it now waits where it had returned");
     }
 
-    #requireSameEnums(): void {
+    #requireSameArguments({ what, given }: Call, now: () => Digest): void {
+        let field: string | undefined;
+        try {
+            field = given && findChangedField(this.journal, given, now());
+        } catch (error) {
+            this.stray(`"${what}" no longer fits: ${(error as Error).message.trim()}`);
+        }
+        if (field === undefined) return;
+        const change = field === "code" ? "runs other code" : "uses a variable with another value";
+        if (what === "state") this.stray(`a ctx.state that it has passed now ${change}`);
+        this.stray(`it has called "${what}" with another value${field === "" ? "" : ` of the message${field}`}`);
+    }
+
+    #requireSameTypes(): void {
+        const hooked = this.journal.forms?.find((form) => this.outline.hookedForms.includes(form));
+        if (hooked !== undefined) this.stray(`it holds a ${hooked.replace(/ .*/, "")}, which would miss its hook`);
         const now = new Set(Object.values(this.outline.recorded).flatMap((type) => type.enumerators));
         const changed = this.journal.enumerators.find((enumerator) => !now.has(enumerator));
-        if (changed !== undefined) this.#stray(`its journal needs ${changed}`);
-    }
-
-    #stray(how: string): never {
-        return host.fail(`the waiting handler ${this.handler.name} would be stranded: ${how}`);
+        if (changed !== undefined) this.stray(`its journal needs ${changed}`);
     }
 }
 

@@ -1,6 +1,7 @@
 // Whatever an event writes to a module's variables is rewound with the engine's memory. The host notices every such
 // write, but only when the event ends. Plain data is therefore frozen too, so that the error has the line of the write.
 import { host } from "./host.js";
+import { noteErrorClass } from "./thrown.js";
 
 const mayBeForgotten = new WeakSet();
 const ownPrototypes = new Set<unknown>([null, Object.prototype, Array.prototype]);
@@ -63,7 +64,8 @@ export function protectTable(value: unknown): void {
 
 export function freezeVariables(): void {
     const variables = files.flatMap((read) => Object.entries(read()));
-    for (const [, value] of variables) {
+    for (const [name, value] of variables) {
+        noteErrorClass(name, value);
         if (typeof value === "function" && value.prototype !== undefined) ownPrototypes.add(value.prototype);
     }
     for (const [name, value] of variables) freeze(value, name);

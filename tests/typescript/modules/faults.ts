@@ -5,7 +5,7 @@ import { divide } from "./helper.js";
 
 interface Try { what: string }
 interface Done { text: string }
-interface Link { next?: Link }
+interface Link { next?: Link; at?: Date }
 interface Curve { points: Float64Array }
 
 scratchPackage("shouting");
@@ -54,6 +54,10 @@ const attempts: Record<string, (probe: Probe, ctx: Context) => unknown> = {
     table: (_, ctx) => (ctx.table(curve).points[0] = 5),
     wider: (probe) => (probe.link = { ...{ next: undefined, weight: 5 } }),
     stored: (probe) => probe.links.set("a", { ...{ next: {}, weight: 5 } }),
+    fractional: (probe) => (probe.names[0.5] = "a"),
+    negative: (probe) => (probe.names[-1] = "a"),
+    subclass: (probe) => (probe.counts = new (class extends Map<string, Int> { most = 5; })()),
+    label: (probe) => probe.links.set("a", { at: Object.assign(new Date(0), { label: "noon" }) }),
     static: () => ++Probe.made,
     global: () => ((globalThis as any).leak = 1),
     undeclared: (probe) => ((probe as any).extra = 1),
@@ -74,6 +78,7 @@ const attempts: Record<string, (probe: Probe, ctx: Context) => unknown> = {
     cache: () => cache.set("a", cache.size + 1).get("a"),
     reads: () => ["a-b".replace(letters, "x"), samples.subarray(1).length, [...seen].length, (ownBox.put("a"), ownBox.take())].join(),
     package: () => shout("quiet"),
+    match: (probe) => (probe.names = /(a)(b)/.exec("ab")!),
     deep: () => descend(500),
     math: () => [Math.sin(1e22), Math.pow(1.1, 100.5), Math.exp(1), (0.1 + 0.2).toString(), 2n ** 100n / 7n, -7 % 3].join(),
     text: () => ["İß".toUpperCase(), "e\u0301".normalize().length, "a-b".replace(/(?<x>\w)-/u, "$<x>"), [3, 1, 2].sort()].join(),
@@ -86,6 +91,7 @@ export class Probe {
     total: Int = 0;
     names: string[] = [];
     link: Link = {};
+    counts = new Map<string, Int>();
     links = new Store<string, Link>();
 
     onTry(ctx: Context, { what }: Try): Done {
@@ -101,7 +107,8 @@ export class Sleeper {
         if (what === "floating") void ctx.ask<Try, Done>("sleeper/mute", { what: "" }, 50);
         if (what === "timeout") await ctx.ask<Try, Done>("sleeper/mute", { what: "" }, 50);
         if (what === "many") for (;;) ctx.emit<Done>({ text: "" });
-        if (what === "state") try { ctx.state(() => divide(1, 0)); } catch {}
+        if (what === "state") ctx.state(() => divide(1, 0));
+        if (what === "odd error") try { ctx.state(() => { throw Object.assign(new Error("no replay can throw me"), { retry() {} }); }); } catch {}
         if (what.startsWith("leak")) leak(ctx, what);
         if (what === "reads") readMuch(ctx);
         if (what === "uses") await useAll(ctx);

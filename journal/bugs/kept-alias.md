@@ -1,0 +1,18 @@
+# A change to an object that the process had taken was lost
+
+**Found by** a model testing TypeScript. An async handler put its `order` into a Store, waited, and set `order.status = "paid"`. The client was told so, and the state said "pending".
+
+**Cause.** `ctx.state` saves a copy. Its results were watched for changes, but not the objects that went in.
+
+**Options.** Forbidding any later change would park handlers that change the object and store it again, which work. Writing the change through would give what
+JavaScript gives, but a wrong guess about which copy is the object's would then damage the state in silence.
+
+**Fix.** While `ctx.state` saves the process, the writer notes each object that the function could reach before it ran, with the keys that lead to it. The journal
+keeps those, and the way from the function's variables to the object, so that a replay finds it without running the function. If an event has changed the object, and
+the process's copy still has the earlier value of what changed, the event fails. An array's items move, so there an item counts only if it equals the earlier object.
+
+**Not caught.** A lost change to an array's item that other code has changed too, and objects that a module of 0.6.0 took.
+
+**Cost.** Each event of such a handler packs its taken objects twice.
+
+**Test.** `tests/typescript/exact.test.ts`: five ways to lose a change, and five sound ways to make one.

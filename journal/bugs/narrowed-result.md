@@ -1,0 +1,12 @@
+# A result of ctx.state lost the fields that its type lacked
+
+**Found by** a model testing TypeScript. `ctx.state((a) => a.settings ?? usual)` has the type of `usual`. Spreading it and writing it back lost `onLifeSupport`.
+
+**Cause.** The result was copied by its type, as a message is.
+
+**Fix.** The journal keeps the result as it was, beside the copy that its type declares, if the two differ. A deploy still judges only the declared one. Refusing
+wider results was no cure, since it would park code that works. What is no data, such as a `Store` or a function, is still left out: no state could take it back.
+
+**Cost.** One more walk over each result that is an object.
+
+**Test.** `tests/typescript/exact.test.ts`, "a result keeps the fields that its type lacks".

@@ -1,0 +1,179 @@
+// What the function of a `ctx.state` does, so that a deploy can tell whether a waiting handler's past has changed.
+import type TS from "typescript";
+import { forEachNode, withoutWrappers, type Source } from "./source.js";
+import { shortHash, ts } from "./tools.js";
+
+let kindNames: Map<unknown, string> | undefined;
+
+/** The numbers of kinds differ between TypeScript's releases, and so do the names that only mark a range. */
+function nameOfKind(kind: TS.SyntaxKind): string {
+    const isMarker = ([name]: [string, unknown]): boolean => /^(First|Last)/.test(name);
+    const entries = (): [string, unknown][] => Object.entries(ts.SyntaxKind).filter((entry) => !isMarker(entry));
+    kindNames ??= new Map(entries().map(([name, number]) => [number, name]));
+    return kindNames.get(kind) ?? "";
+}
+
+function isOnlyForTypes(node: TS.Node): boolean {
+    const isModifier = ts.isModifier(node) && node.kind !== ts.SyntaxKind.AsyncKeyword;
+    const isType =
+        ts.isTypeNode(node) && !ts.isExpressionWithTypeArguments(node) && node.kind !== ts.SyntaxKind.NullKeyword;
+    const isDeclared =
+        ts.isTypeParameterDeclaration(node) || ts.isInterfaceDeclaration(node) || ts.isTypeAliasDeclaration(node);
+    return isModifier || isType || isDeclared;
+}
+
+function isInFunction(node: TS.Node): boolean {
+    return ts.findAncestor(node.parent, ts.isFunctionLike) !== undefined;
+}
+
+function isFunction(node: TS.Node | undefined): boolean {
+    return node !== undefined && ts.isFunctionLike(withoutWrappers(node));
+}
+
+/**
+ * The function's syntax, and that of the program's own functions, methods and constants that it leads to. Layout,
+ * comments, types and the names of variables do not count. A journal keeps its hash, so this text may never change.
+ */
+export class Use {
+    readonly code: string;
+    /** All the properties that it names, or undefined if it can read a field of the process without naming it. */
+    readonly reads: string[] | undefined;
+    private readonly words: string[] = [];
+    private readonly numbers = new Map<TS.Node, number>();
+    private readonly followed: Set<TS.Node>;
+    private readonly properties = new Set<string>();
+
+    constructor(
+        private readonly source: Source,
+        use: TS.ArrowFunction | TS.FunctionExpression,
+    ) {
+        this.followed = new Set([use]);
+        for (const node of this.followed) this.spell(node);
+        this.code = shortHash(JSON.stringify(this.words));
+        this.reads = this.passesProcessOn(use) ? undefined : [...this.properties];
+    }
+
+    private declarationOf(symbol: TS.Symbol | undefined): TS.Declaration | undefined {
+        const resolved = symbol && this.source.resolve(symbol);
+        const withBody = resolved?.declarations?.find((each) => "body" in each && each.body);
+        const declaration = withBody ?? resolved?.valueDeclaration;
+        return declaration && this.source.files.includes(declaration.getSourceFile()) ? declaration : undefined;
+    }
+
+    private spell(wrapped: TS.Node): void {
+        const node = withoutWrappers(wrapped);
+        if (isOnlyForTypes(node)) return;
+        const isBlockOfOne = ts.isBlock(node) && node.statements.length === 1 && !ts.isFunctionLike(node.parent);
+        if (ts.isPropertyAccessExpression(node)) this.spellAccess(node);
+        else if (ts.isIdentifier(node)) this.spellName(node, this.source.checker.getSymbolAtLocation(node));
+        else if (ts.isStringLiteralLike(node)) this.words.push("string", node.text);
+        else if (isBlockOfOne) this.spell(node.statements[0] as TS.Node);
+        else this.spellOther(node);
+    }
+
+    private spellOther(node: TS.Node): void {
+        this.words.push(nameOfKind(node.kind));
+        if (ts.isLiteralExpression(node) || ts.isTemplateLiteralToken(node) || ts.isPrivateIdentifier(node))
+            this.words.push(node.text);
+        if (ts.isPrefixUnaryExpression(node) || ts.isPostfixUnaryExpression(node))
+            this.words.push(nameOfKind(node.operator));
+        if (ts.isCallExpression(node)) this.spellMessageTypes(node);
+        this.spellChildren(node);
+        this.words.push(")");
+    }
+
+    private spellChildren(node: TS.Node): void {
+        if (ts.isShorthandPropertyAssignment(node)) {
+            this.words.push(node.name.text);
+            this.spellName(node.name, this.source.checker.getShorthandAssignmentValueSymbol(node));
+            return;
+        }
+        if (ts.isBindingElement(node) && ts.isObjectBindingPattern(node.parent))
+            this.spellProperty((node.propertyName ?? node.name).getText());
+        const isMember = ts.isObjectLiteralElement(node) || ts.isClassElement(node);
+        ts.forEachChild(node, (child) => {
+            if (isMember && child === node.name && ts.isIdentifier(child)) this.words.push(child.text);
+            else if (!ts.isBindingElement(node) || child !== node.propertyName) this.spell(child);
+        });
+    }
+
+    private spellMessageTypes(call: TS.CallExpression): void {
+        if (!this.source.isTandems(this.source.checker.getResolvedSignature(call)?.declaration)) return;
+        this.words.push(...(call.typeArguments ?? []).map((type) => type.getText()));
+    }
+
+    private spellProperty(name: string): void {
+        this.words.push(".", name);
+        this.properties.add(name);
+    }
+
+    private spellAccess(access: TS.PropertyAccessExpression): void {
+        const symbol = this.source.checker.getSymbolAtLocation(access.name);
+        const declaration = this.declarationOf(symbol);
+        this.spellProperty(access.name.text + (access.questionDotToken ? "?" : ""));
+        this.properties.add(access.name.text);
+        // Of a module's constant, only the part that is used counts.
+        const isOfConstant = declaration && ts.isPropertyAssignment(declaration) && this.isConstant(access.expression);
+        if (isOfConstant) {
+            this.follow(declaration);
+            return;
+        }
+        this.spell(access.expression);
+        if (!declaration) return;
+        const isStatic = ts.getCombinedModifierFlags(declaration) & ts.ModifierFlags.Static;
+        const isStringMember =
+            ts.isEnumMember(declaration) && declaration.initializer && ts.isStringLiteral(declaration.initializer);
+        const isExported = ts.isVariableDeclaration(declaration);
+        if (ts.isAccessor(declaration)) for (const each of symbol?.declarations ?? []) this.follow(each);
+        else if (isStatic || isStringMember || isExported || "body" in declaration) this.follow(declaration);
+    }
+
+    private isConstant(node: TS.Node): boolean {
+        if (ts.isPropertyAccessExpression(node)) return this.isConstant(node.expression);
+        const declaration = this.declarationOf(this.source.checker.getSymbolAtLocation(node));
+        return declaration !== undefined && ts.isVariableDeclaration(declaration) && !isInFunction(declaration);
+    }
+
+    /** The value of a handler's variable is compared when it runs, so what gave it that value is not followed. */
+    private spellName(name: TS.Identifier, symbol: TS.Symbol | undefined): void {
+        const declaration = this.declarationOf(symbol);
+        if (!declaration) return void this.words.push("global", symbol ? this.source.resolve(symbol).name : name.text);
+        this.words.push(this.numberOf(declaration));
+        const variable = ts.isBindingElement(declaration)
+            ? ts.walkUpBindingElementsAndPatterns(declaration)
+            : declaration;
+        if (ts.isFunctionDeclaration(variable)) this.follow(variable);
+        if (ts.isVariableDeclaration(variable) && (!isInFunction(variable) || isFunction(variable.initializer)))
+            this.follow(variable);
+        if (!ts.isClassDeclaration(declaration) || !ts.isNewExpression(name.parent)) return;
+        for (const member of declaration.members)
+            if (ts.isConstructorDeclaration(member) || ts.isPropertyDeclaration(member)) this.follow(member);
+    }
+
+    private numberOf(declaration: TS.Node): string {
+        if (!this.numbers.has(declaration)) this.numbers.set(declaration, this.numbers.size);
+        return `#${this.numbers.get(declaration) ?? 0}`;
+    }
+
+    private follow(declaration: TS.Node): void {
+        this.words.push(this.numberOf(declaration));
+        this.followed.add(declaration);
+    }
+
+    private passesProcessOn(use: TS.ArrowFunction | TS.FunctionExpression): boolean {
+        const [process] = use.parameters;
+        if (process && !ts.isIdentifier(process.name)) return process.name.getText().includes("...");
+        let isPassedOn = false;
+        const isProcess = (node: TS.Node): boolean =>
+            ts.isIdentifier(node)
+                ? node !== process?.name && this.source.checker.getSymbolAtLocation(node)?.valueDeclaration === process
+                : node.kind === ts.SyntaxKind.ThisKeyword;
+        for (const root of process ? this.followed : []) {
+            forEachNode(root, (node) => {
+                isPassedOn ||= isProcess(node) && !ts.isPropertyAccessExpression(node.parent);
+                isPassedOn ||= ts.isShorthandPropertyAssignment(node) && node.name.text === process?.name.getText();
+            });
+        }
+        return isPassedOn;
+    }
+}

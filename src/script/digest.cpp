@@ -1,0 +1,111 @@
+#include "script/digest.hpp"
+
+#include <bit>
+#include <cmath>
+
+namespace tandem::script {
+
+void Digest::add_message(TypeId type, std::string_view bytes) {
+    hashes_["'s type"].add(shapes_[type].type.name);
+    ValueReader reader(shapes_, bytes, engine_);
+    add_encoded(reader, type, "", 0, Width::compact);
+}
+
+void Digest::add_encoded(ValueReader& reader, TypeId type, const std::string& path, std::size_t depth, Width width) {
+    constexpr std::size_t most_fields_in_a_path = 6;  // A type may hold itself.
+    const Shape& shape = shapes_[type];
+    const std::vector<description::Part>& parts = shape.type.parts;
+    detail::Input& in = reader.input();
+    detail::ShapeHash& hash = hashes_[path];
+    if (shape.type.kind == Kind::optional) {
+        in.flag() ? add_encoded(reader, parts[0].type, path, depth, Width::compact) : hash.add("absent");
+    } else if (shape.type.kind == Kind::variant) {
+        add_encoded(reader, parts.at(in.varint()).type, path, depth, Width::compact);
+    } else if (shape.type.kind == Kind::structure) {
+        if (parts.empty()) in.flag();
+        for (const description::Part& field : parts) {
+            const std::string its_path = depth < most_fields_in_a_path ? path + "." + field.name : path;
+            add_encoded(reader, field.type, its_path, depth + 1, Width::compact);
+        }
+    } else if (!parts.empty() && shape.form != Form::typed_array) {
+        add_items(reader, shape, path, depth);
+    } else {
+        const Value value = reader.read(type, width);
+        // An enumerator counts by its name, since a deploy may give it another number.
+        const auto is_it = [&](const auto& each) {
+            return static_cast<double>(each.number) == engine_.number_of(value);
+        };
+        const auto named = std::ranges::find_if(shape.enumerators, is_it);
+        named == shape.enumerators.end() ? add_surface(value, hash) : hash.add(named->name);
+        engine_.release(value);
+    }
+}
+
+void Digest::add_items(ValueReader& reader, const Shape& shape, const std::string& path, std::size_t depth) {
+    const Kind kind = shape.type.kind;
+    const Width width = kind == Kind::list || kind == Kind::set ? Width::full : Width::compact;
+    const std::size_t count = kind == Kind::tuple ? 1 : reader.input().count(1);
+    const std::string of_items = path.ends_with("[]") ? path : path + "[]";
+    hashes_[path].add(count);
+    for (std::size_t left = count; left > 0; --left) {
+        for (const description::Part& part : shape.type.parts) add_encoded(reader, part.type, of_items, depth, width);
+    }
+}
+
+void Digest::add_nearest_parts(Value root) {
+    constexpr std::size_t most_parts = 64;
+    std::vector<std::pair<std::string, Value>> found{{"", root}};
+    for (std::size_t next = 0; next < found.size(); ++next) {
+        const auto [path, value] = found[next];
+        // The compiler has a better hash of the function that a handler gives to ctx.state.
+        if (next > 0 || engine_.kind_of(root) != engine_other) add_surface(value, hashes_[path]);
+        if (found.size() == most_parts) continue;
+        const Value parts = engine_(tandem_engine_parts_of, value);
+        const std::size_t count = engine_(tandem_engine_length_of, parts);
+        for (std::size_t place = 0; place < count && found.size() < most_parts; place += 2)
+            found.emplace_back(path + "." + engine_.text_of(engine_.item(parts, place)),
+                               engine_.item(parts, place + 1));
+        engine_.release(parts);
+    }
+}
+
+// All that a value is apart from its parts.
+void Digest::add_surface(Value value, detail::ShapeHash& hash) const {
+    const std::uint32_t kind = engine_.kind_of(value);
+    if (kind == engine_number || kind == engine_date) {
+        const double number = engine_.number_of(value);
+        std::isnan(number) ? hash.add("NaN") : hash.add(std::bit_cast<std::uint64_t>(number));
+    } else if (kind == engine_string || kind == engine_bigint || value == undefined || value == null ||
+               has_tag(value, engine_tag_bool)) {
+        engine_.with_text(value, [&](std::string_view text) { hash.add(text); });
+    } else if (kind >= engine_typed_array) {
+        constexpr std::size_t most_bytes = 4096;  // This burns no fuel, and a handler may do it a thousand times.
+        const std::string_view bytes = engine_.bytes_at(engine_(tandem_engine_bytes_of, value));
+        hash.add(bytes.size());
+        hash.add(bytes.substr(0, most_bytes));
+    } else {
+        hash.add(kind == engine_array ? engine_(tandem_engine_length_of, value)
+                                      : engine_(tandem_engine_hash_of_code, value));
+    }
+}
+
+Value Digest::to_value() const {
+    constexpr std::string_view digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+    constexpr unsigned digits_of_a_hash = 6;
+    constexpr unsigned bits_of_a_digit = 6;
+    std::string paths;
+    std::string hashes;
+    for (const auto& [path, hash] : hashes_) {
+        for (const char letter : path) paths += letter == '\n' ? ' ' : letter;
+        paths += '\n';
+        const std::uint64_t folded = hash.value() ^ (hash.value() >> 28U);
+        for (unsigned place = 0; place < digits_of_a_hash; ++place)
+            hashes += digits[(folded >> (bits_of_a_digit * place)) % digits.size()];
+    }
+    const Value pair = engine_(tandem_engine_new_collection, engine_array);
+    engine_(tandem_engine_add, pair, engine_.string(paths), undefined);
+    engine_(tandem_engine_add, pair, engine_.string(hashes), undefined);
+    return pair;
+}
+
+}  // namespace tandem::script

@@ -1,0 +1,35 @@
+// What a waiting handler's journal keeps of the values that it gave to a call: a hash for each field. A later version
+// of the handler is compared with it in the fields that both have, so a type may gain and lose fields meanwhile.
+// A journal outlasts deploys, so neither the paths nor the hashes may ever change.
+#pragma once
+
+#include <map>
+#include <tandem/kinds.hpp>
+
+#include "script/values.hpp"
+
+namespace tandem::script {
+
+class Digest {
+public:
+    Digest(const Shapes& shapes, const Engine& engine) : shapes_(shapes), engine_(engine) {}
+
+    // All of an encoded message. The items of a collection share their paths, as in ".lines[].cents".
+    void add_message(TypeId type, std::string_view bytes);
+    // A value with no type, such as a function with the variables that it uses. It looks at only the nearest parts.
+    void add_nearest_parts(Value root);
+
+    // As runtime/host.ts declares it.
+    [[nodiscard]] Value to_value() const;
+
+private:
+    void add_encoded(ValueReader& reader, TypeId type, const std::string& path, std::size_t depth, Width width);
+    void add_items(ValueReader& reader, const Shape& shape, const std::string& path, std::size_t depth);
+    void add_surface(Value value, detail::ShapeHash& hash) const;
+
+    const Shapes& shapes_;
+    const Engine& engine_;
+    std::map<std::string, detail::ShapeHash> hashes_;  // By path.
+};
+
+}  // namespace tandem::script

@@ -1,0 +1,86 @@
+// What Tandem keeps of a waiting handler. It is stored as JSON, and outlasts deploys, so its form may only grow.
+// A module of 0.6.0 wrote none of the fields that are marked as later ones.
+import type { Alias } from "./aliases.js";
+import type { Digest } from "./host.js";
+import type { Packed } from "./packed.js";
+import type { Thrown } from "./thrown.js";
+
+export interface Failure {
+    kind: "timeout" | "refused" | "unexpected";
+    why: string;
+}
+
+export interface Call {
+    /** Such as "ask meter/a GetTotal for Total". A later version of the handler must make the same call here. */
+    what: string;
+    value?: Packed;
+    /** The host's reason, if it turned the call down. */
+    refusal?: string;
+    /** Until its result has come: the name of an ask's reply, or true for a sleep. */
+    awaits?: string | true;
+
+    // Later ones.
+    /** The digest of what the call was given: the place of its paths in `layouts`, and its hashes. */
+    given?: [layout: number, hashes: string];
+    /** The result of `ctx.state` as it was, if it had fields that its type lacks. `value` is without those. */
+    whole?: Packed;
+    thrown?: Thrown;
+    aliases?: Alias[];
+}
+
+export interface Result {
+    call: number;
+    /** How many calls had been made when it came. */
+    after: number;
+    time: number;
+    value?: Packed;
+    failure?: Failure;
+}
+
+export interface Journal {
+    self: string;
+    sender: string;
+    caller: string;
+    time: number;
+    message: Packed;
+    calls: Call[];
+    results: Result[];
+    /** The handler has returned, but some call that it started has no result yet. */
+    hasReturned: boolean;
+    /** The journal holds numeric enums by number, so these must keep their meaning. */
+    enumerators: string[];
+
+    // Later ones.
+    layouts?: string[];
+    /** The name and a hash of the type of each message that the journal holds. */
+    forms?: string[];
+}
+
+/** Returns the item's place. */
+export function addOnce(list: string[], item: string): number {
+    const place = list.indexOf(item);
+    return place >= 0 ? place : list.push(item) - 1;
+}
+
+export function keepDigest(journal: Journal, call: Call, [paths, hashes]: Digest): void {
+    if (hashes !== "") call.given = [addOnce((journal.layouts ??= []), paths), hashes];
+}
+
+function hashesByPath([paths, hashes]: Digest): Map<string, string> {
+    const each = paths.split("\n").slice(0, -1);
+    const length = 6;
+    return new Map(each.map((path, place) => [path, hashes.slice(place * length, (place + 1) * length)]));
+}
+
+/** The path of a field that the call was given with another value. */
+export function findChangedField(
+    journal: Journal,
+    [layout, hashes]: [number, string],
+    now: Digest,
+): string | undefined {
+    const earlier: Digest = [journal.layouts?.[layout] ?? "", hashes];
+    if (earlier[0] === now[0] && hashes === now[1]) return undefined;
+    const later = hashesByPath(now);
+    for (const [path, hash] of hashesByPath(earlier)) if ((later.get(path) ?? hash) !== hash) return path;
+    return undefined;
+}

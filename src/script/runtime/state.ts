@@ -1,0 +1,85 @@
+// `ctx.state`: the one call of an async handler that runs its author's code, and only once.
+import { describeAliases } from "./aliases.js";
+import { host, type Digest, type StateUse } from "./host.js";
+import type { Call } from "./journal.js";
+import { addUndeclared, pack, unpack } from "./packed.js";
+import type { Replay } from "./replay.js";
+import { packThrown, unpackThrown } from "./thrown.js";
+
+type UseFunction = (process: object, ctx: object) => unknown;
+type Outcome = { result: unknown } | { error: unknown };
+
+/** As in JavaScript, what the function did before it threw stays done. */
+function run(use: UseFunction, context: object, call: Call): Outcome {
+    const process = host.loadState();
+    const outcome = host.callInState(use, (): Outcome => {
+        try {
+            return { result: use(process, context) };
+        } catch (error) {
+            return { error };
+        }
+    });
+    try {
+        const taken = host.saveState(process);
+        if (taken.length > 0) call.aliases = describeAliases(use, taken);
+    } catch (misfit) {
+        throw "error" in outcome ? outcome.error : misfit;
+    }
+    return outcome;
+}
+
+function keepOutcome(replay: Replay, { result: type }: StateUse, call: Call, outcome: Outcome): void {
+    if ("error" in outcome) {
+        call.thrown = packThrown(outcome.error);
+        if (!call.thrown) throw outcome.error;
+    } else if (type !== undefined) {
+        const copy = host.copy(type, outcome.result);
+        call.value = replay.record(type, copy);
+        if (!addUndeclared(copy, outcome.result)) return;
+        call.whole = pack(copy);
+        replay.noteType(replay.handler.state);
+    }
+}
+
+function digestOf({ code }: StateUse, use: UseFunction): Digest {
+    const [paths, hashes] = host.digest(use);
+    return [`code\n${paths}`, code + hashes];
+}
+
+function requireSameMeaning(replay: Replay, use: StateUse, call: Call): void {
+    const rewritten = replay.rehearsal?.rewrittenFields;
+    if (!rewritten || use.result === undefined) return;
+    // Without the hash of the function that was run, nothing tells which fields its result came from.
+    const read = rewritten.find((field) => call.given === undefined || (use.reads?.includes(field) ?? true));
+    if (read !== undefined) replay.stray(`it holds a result of ctx.state, and the hook may change what ${read} means`);
+}
+
+export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction, context: object): unknown {
+    if (replay.isInState) host.fail("ctx.state cannot be called inside ctx.state");
+    let outcome: Outcome | undefined;
+    const act = (call: Call): void => {
+        replay.isInState = true;
+        try {
+            keepOutcome(replay, use, call, (outcome = run(itsFunction, context, call)));
+        } catch (error) {
+            // Some of its effects may have happened, and a replay could not throw the same error.
+            replay.abort(error);
+            throw error;
+        } finally {
+            replay.isInState = false;
+        }
+    };
+    const call = replay.once("state", act, () => digestOf(use, itsFunction));
+    if (replay.rehearsal) requireSameMeaning(replay, use, call);
+    if (call.aliases) replay.addAliases(itsFunction, call.aliases);
+    if (call.thrown) {
+        const error = unpackThrown(call.thrown, (name) => replay.stray(`it has caught a ${name}, which is gone`));
+        if (error instanceof Error && outcome && "error" in outcome) error.stack = (outcome.error as Error).stack;
+        throw error;
+    }
+    if (use.result === undefined) return undefined;
+    const declared = replay.recall(use.result, call.value);
+    const copy = call.whole === undefined ? declared : unpack(call.whole);
+    if (typeof copy === "object") host.watchResult(copy);
+    return copy;
+}

@@ -1,0 +1,42 @@
+// What the function of `ctx.state` has thrown. A replay skips the function, and must throw the like.
+import { host } from "./host.js";
+import { isData, pack, unpack, type Packed } from "./packed.js";
+
+/** It is part of a journal. */
+export type Thrown =
+    { value: Packed } | { error: string; fields: [name: string, isEnumerable: boolean, value: Thrown][] };
+
+const languages = { Error, AggregateError, EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError };
+const errorClasses = new Map<string, ErrorConstructor>(Object.entries(languages) as [string, ErrorConstructor][]);
+
+/** For each of the module's variables, as it loads. */
+export function noteErrorClass(name: string, value: unknown): void {
+    const isErrorClass = typeof value === "function" && value.prototype instanceof Error;
+    if (isErrorClass && !errorClasses.has(name)) errorClasses.set(name, value as ErrorConstructor);
+}
+
+/** Undefined if nothing like it could be made again. */
+export function packThrown(thrown: unknown): Thrown | undefined {
+    if (!(thrown instanceof Error)) return isData(thrown) ? { value: pack(thrown) } : undefined;
+    const error = [...errorClasses].find(([, each]) => each.prototype === Object.getPrototypeOf(thrown))?.[0];
+    const hasPrivateFields = host.partsOf(thrown).length > 2 * Object.keys(thrown).length;
+    if (error === undefined || hasPrivateFields) return undefined;
+    const fields: [string, boolean, Thrown][] = [];
+    for (const [name, property] of Object.entries(Object.getOwnPropertyDescriptors(thrown))) {
+        if (name === "stack") continue;
+        const value = "value" in property ? packThrown(property.value) : undefined;
+        if (!value) return undefined;
+        fields.push([name, property.enumerable === true, value]);
+    }
+    return { error, fields };
+}
+
+export function unpackThrown(thrown: Thrown, lackClass: (name: string) => never): unknown {
+    if ("value" in thrown) return unpack(thrown.value);
+    const error: unknown = Reflect.construct(Error, [], errorClasses.get(thrown.error) ?? lackClass(thrown.error));
+    for (const [name, enumerable, packed] of thrown.fields) {
+        const value = unpackThrown(packed, lackClass);
+        Object.defineProperty(error, name, { value, enumerable, writable: true, configurable: true });
+    }
+    return error;
+}

@@ -1,0 +1,41 @@
+// What passes between an async handler and its process is as in JavaScript, or else it is an error.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { buildFile, TestCluster } from "./support.js";
+
+const module = await buildFile("exact.ts");
+const cluster = await TestCluster.start(module);
+
+async function attempt(what: string): Promise<string> {
+    return (await cluster.call<{ text: string }>(`shop/${what}`, "Try", { what })).text;
+}
+
+const fields = { "in a Store": "orders", "at once": "last", "in an array": "queue", "in a Map": "notes" };
+for (const [how, field] of Object.entries({ ...fields, "beside another change": "orders" })) {
+    test(`a change to an object that the process has taken is an error if it is lost ${how}`, () =>
+        assert.rejects(
+            attempt(`lost ${how}`),
+            new RegExp(`changed after ctx.state had put it into the field ${field}`),
+        ));
+}
+
+for (const what of ["stored again", "changed in both", "taken out first", "stored as a copy", "exited"])
+    test(`a handler may change its object: ${what}`, async () => assert.equal(await attempt(what), "sent"));
+
+test("a result keeps the fields that its type lacks, also through a deploy", async () => {
+    await cluster.submit("shop/wider", "Try", { what: "wider" });
+    await cluster.runUntilSaved();
+    await cluster.deploy(await buildFile("exact.ts"));
+    await cluster.skip(3_700_000);
+    const { settings } = await cluster.state<{ settings: object }>("shop/wider");
+    assert.deepEqual(settings, { floor: -5, onLifeSupport: true, contacts: [{ name: "a", phone: "1" }] });
+});
+
+test("a field that a table lacks is absent", async () => {
+    await cluster.setTable("rules", { fee: 20 });
+    assert.equal(await attempt("table"), '{"floor":0,"fee":20}');
+});
+
+test("a handler catches what ctx.state throws, and each replay catches the like", async () => {
+    assert.equal(await attempt("caught"), "true,RangeError: 5 too little,5,TypeError: why,7,2");
+});

@@ -1,0 +1,98 @@
+import { Store, table, type Context, type Flow, type Int } from "tandem";
+
+interface Try { what: string }
+interface Done { text: string }
+interface Order { id: string; status: string; tries: Int }
+interface Settings { floor: number; onLifeSupport?: boolean; contacts?: { name: string; phone?: string }[] }
+interface Rules { floor?: Int; fee?: Int }
+
+const rules = table<Rules>("rules");
+const usual: { floor: number; contacts?: { name: string }[] } = { floor: 0 };
+
+class Overdrawn extends RangeError {
+    constructor(readonly lacking: Int) { super(`${lacking} too little`, { cause: new TypeError("why") }); }
+}
+
+type Attempt = (ctx: Flow<Shop>, order: Order) => Promise<unknown>;
+
+const keep = (ctx: Flow<Shop>, order: Order) => { ctx.state((shop) => shop.orders.set(order.id, order)); };
+
+const attempts: Record<string, Attempt> = {
+    "lost in a Store": async (ctx, order) => { keep(ctx, order); await ctx.sleep(1); await ctx.sleep(1); order.status = "paid"; },
+    "lost at once": async (ctx, order) => { ctx.state((shop) => (shop.last = order)); order.status = "paid"; },
+    "lost in an array": async (ctx, order) => {
+        const basket = { orders: new Map([[1, order]]) };
+        const add = (shop: Shop) => shop.queue.push(...basket.orders.values());
+        ctx.state((shop) => add(shop));
+        await ctx.sleep(1);
+        ctx.state((shop) => shop.queue.unshift({ id: "b", status: "new", tries: 0 }));
+        order.status = "paid";
+    },
+    "lost in a Map": async (ctx) => {
+        const notes = ["a"];
+        ctx.state((shop) => { shop.notes.set(5n, { notes }); });
+        await ctx.sleep(1);
+        notes.push("b");
+    },
+    "lost beside another change": async (ctx, order) => {
+        keep(ctx, order);
+        ctx.state((shop) => shop.orders.get("a")!.tries++);
+        await ctx.sleep(1);
+        order.status = "paid";
+    },
+
+    "stored again": async (ctx, order) => {
+        for (const status of ["new", "paid", "new", "sent"]) { order.status = status; keep(ctx, order); await ctx.sleep(1); }
+        return ctx.state((shop) => shop.orders.get("a")!.status);
+    },
+    "changed in both": async (ctx, order) => {
+        keep(ctx, order);
+        await ctx.sleep(1);
+        order.status = "sent";
+        return ctx.state((shop) => (shop.orders.get("a")!.status = "sent"));
+    },
+    "taken out first": async (ctx, order) => {
+        ctx.state((shop) => { shop.orders.set("a", order); shop.queue.push(order, { ...order, id: "b" }); });
+        await ctx.sleep(1);
+        ctx.state((shop) => { shop.orders.delete("a"); shop.queue.shift(); });
+        return (order.status = "sent");
+    },
+    "stored as a copy": async (ctx, order) => {
+        ctx.state((shop) => shop.orders.set("a", { ...order }));
+        await ctx.sleep(1);
+        return (order.status = "sent");
+    },
+    "exited": async (ctx, order) => { keep(ctx, order); ctx.exit(); return (order.status = "sent"); },
+
+    wider: async (ctx) => {
+        const settings = ctx.state((shop): typeof usual => shop.settings);
+        await ctx.sleep(3_600_000);
+        ctx.state((shop) => { shop.settings = { ...settings, floor: -5 }; });
+    },
+    table: async (ctx) => ctx.state((_, plain) => JSON.stringify({ floor: 0, fee: 10, ...plain.table(rules) })),
+    caught: async (ctx) => {
+        const seen: unknown[] = [];
+        for (const lacking of [5, 0]) {
+            try {
+                ctx.state((shop) => { shop.settings.floor++; throw lacking ? new Overdrawn(lacking) : { code: 7n }; });
+            } catch (error) {
+                seen.push(error);
+            }
+            await ctx.sleep(1);
+        }
+        const [error, plain] = seen as [Overdrawn, { code: bigint }];
+        return [error instanceof Overdrawn, error, error.lacking, error.cause, plain.code, ctx.state((shop) => shop.settings.floor)];
+    },
+};
+
+export class Shop {
+    orders = new Store<string, Order>();
+    queue: Order[] = [];
+    notes = new Map<bigint, { notes: string[] }>();
+    last?: Order;
+    settings: Settings = { floor: 0, onLifeSupport: true, contacts: [{ name: "a", phone: "1" }] };
+
+    static async onTry(ctx: Flow<Shop>, { what }: Try): Promise<Done> {
+        return { text: String(await attempts[what]!(ctx, { id: "a", status: "new", tries: 0 })) };
+    }
+}

@@ -1,0 +1,134 @@
+// A waiting handler keeps its past: a deploy that would change what it has done, or read, is refused.
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { buildEdited, buildFile, TestCluster, type Cluster, type Edit } from "./support.js";
+
+const module = await buildFile("pasts.ts");
+const notes = ["7", "2031-04-0017, second reminder", "a".repeat(300)];
+
+/** Three handlers of one process then sleep, with messages of different lengths. */
+async function startWaiting(): Promise<Cluster> {
+    const cluster = await TestCluster.start(module);
+    await cluster.serve("bank", () => ({ id: "1" }));
+    await cluster.submit("account/1", "Reading", { wattHours: 5000 });
+    for (const note of notes) await cluster.submit("account/1", "TopUp", { cents: 100, note });
+    await cluster.runFor(5000);
+    return cluster;
+}
+
+async function expectInvoices(cluster: Cluster, cents: number): Promise<void> {
+    await cluster.skip(3_600_000);
+    assert.deepEqual(await cluster.output("account/1", "Invoice"), [{ cents }, { cents }, { cents }]);
+    const { balance, tries } = await cluster.state<{ balance: number; tries: number }>("account/1");
+    assert.deepEqual([balance, tries], [785, 3]);
+    await cluster.close();
+}
+
+function withHook(body: string): Edit {
+    const earlier = "interface Earlier { balance: Int; tries: Int; total: Int; tariff: { name: string } }";
+    return ["export class Account {", `${earlier} $& isNew = true; upgrade(old: Earlier) { ${body} }`];
+}
+
+const [tariff, kwh] = [
+    "const tariff = ctx.state((account) => account.tariff);",
+    "const kwh = ctx.state((account) => account.total) / 1000;",
+];
+const otherCode = /a ctx\.state that it has passed now runs other code, at text\d+\.ts:\d+/;
+const otherValue = /a ctx\.state that it has passed now uses a variable with another value/;
+
+const refused: Record<string, [RegExp, ...Edit[]]> = {
+    "swaps two reads": [otherCode, [tariff, ""], [kwh, kwh + tariff]],
+    "reads another field": [otherCode, ["account.total)", "account.tries)"]],
+    "changes a method": [otherCode, ["balance -= cents", "balance += cents"]],
+    "changes a helper": [otherCode, ["Math.min", "Math.max"]],
+    "changes a constant": [otherCode, ["fee: 5", "fee: 6"]],
+    "changes a variable": [otherValue, ["held = { cents }", "held = { cents: 1 }"]],
+    "changes a callback": [otherValue, ["account.tries++", "account.balance++"]],
+    "changes a body": [
+        /"ask bank\/pay .*" with another value of the message\.cents/,
+        ["{ cents, way", "{ cents: 1000, way"],
+    ],
+    "changes an item": [/message\.lines\[\]\.text/, ['"top-up"', '"refund"']],
+    "changes an enumerator": [/message\.way/, ["Way.card", "Way.cash"]],
+    "changes a sleep": [/"sleep" with another value/, ["3_600_000", "7_200_000"]],
+    "converts what was read": [
+        /the hook may change what total means/,
+        withHook("Object.assign(this, old); this.total /= 1000;"),
+        ["total) / 1000", "total)"],
+    ],
+    "changes in place what was read": [
+        /what tariff means/,
+        withHook("Object.assign(this, old); old.tariff.name = '';"),
+    ],
+    "converts the message": [
+        /it holds a TopUp, which would miss its hook/,
+        ["import {", "import { upgradeMessage,"],
+        [
+            "interface TopUp { cents: Int; note?: string }",
+            `interface TopUp { cents: Int; note?: string; by?: string }
+            interface TopUpV1 { cents: Int; note?: string }
+            upgradeMessage((old: TopUpV1): TopUp => ({ ...old, by: "nobody" }));`,
+        ],
+    ],
+};
+
+const accepted: Record<string, Edit[]> = {
+    "adds a field to the process": [["tries: Int = 0;", "$& remark = '';"]],
+    "renames, retypes and lays out": [
+        [
+            "(account) => account.charge(feeOf(held.cents))",
+            "(it: Account) =>\n// The fee.\nit.charge(fee((kept as Invoice).cents))",
+        ],
+        ["const held", "const kept"],
+        [
+            "function feeOf(cents: Int): Int { return Math.min(cents,",
+            "function fee(most: number) { return Math.min(most,",
+        ],
+        ["(account) => account.tries++", "(it) => it.tries++"],
+    ],
+    "adds fields to what was given": [
+        ["way: Way;", "$& currency: string;"],
+        ["{ cents, way", "{ currency: 'EUR', cents, way"],
+        ["held = { cents }", "held = { more: 1, cents }"],
+        ["{ card, cash }", "{ cheque, card, cash }"],
+    ],
+    "converts only what was not read": [
+        withHook(
+            "this.total = old.total; this.tariff = old.tariff; this.tries = old.tries; this.balance = old.balance + old.total * 0;",
+        ),
+    ],
+};
+
+await describe("a deploy", { concurrency: 4 }, () => {
+    for (const [what, [why, ...edits]] of Object.entries(refused)) {
+        test(`is refused if it ${what}`, async () => {
+            const [cluster, next] = await Promise.all([startWaiting(), buildEdited("pasts.ts", ...edits)]);
+            await assert.rejects(cluster.deploy(next), why);
+            await expectInvoices(cluster, 153);
+        });
+    }
+    for (const [what, edits] of Object.entries(accepted)) {
+        test(`passes if it ${what}`, async () => {
+            const [cluster, next] = await Promise.all([
+                startWaiting(),
+                buildEdited("pasts.ts", ["perKwh: 30", "perKwh: 40"], ...edits),
+            ]);
+            await cluster.deploy(next);
+            await expectInvoices(cluster, 203);
+        });
+    }
+});
+
+test("a journal has the hashes that earlier releases gave it, or no rebuild could be deployed over them", async () => {
+    const cluster = await startWaiting();
+    const { flows } = await cluster.state<{ flows: Record<string, { journal: string }> }>("account/1");
+    const { calls, forms } = JSON.parse(Object.values(flows)[0]?.journal ?? "") as {
+        calls: { given: unknown[] }[];
+        forms: string[];
+    };
+    assert.deepEqual(
+        [...calls.map(({ given }) => given[1]), ...forms].join(" "),
+        "DpbUsP 3aSx2T bPEJ0YnrbZkimtkT8i _WV9G2A7kq7g t1-C7gFJ2a5gmtkT8i10f-BGt1-C7g_XwSYItBKUpT BDEU23 TopUp vOx_VX Receipt --N7Zm",
+    );
+    await cluster.close();
+});
