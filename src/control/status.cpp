@@ -280,7 +280,7 @@ private:
                    "by itself, so start every box whose disk is intact.";
         }
         if (!view_.founded && view_.has_run_before) return "This box has no map. " + advice_for_lost_disks(view_.mark);
-        if (view_.site_etcd_is_away || !site_etcd_trouble_.empty() || (unheard_.empty() && map_.site_etcd)) {
+        if (view_.site_etcd_is_away || !site_etcd_trouble_.empty()) {
             return "The etcd under [etcd] does not answer this box or refuses its writes, so no box can join or "
                    "leave. " +
                    (site_etcd_trouble_.empty() ? "Check it, its keys and its space quota" : site_etcd_trouble_) + ".";

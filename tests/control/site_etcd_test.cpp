@@ -4,6 +4,8 @@
 #include <thread>
 
 #include "base/os/file.hpp"
+#include "cluster/coordinator/changes.hpp"
+#include "cluster/map/map_codec.hpp"
 #include "cluster/tuning.hpp"
 #include "io/etcd/site_etcd.hpp"
 #include "support/outcomes.hpp"
@@ -91,7 +93,7 @@ TEST_F(OperatorsEtcd, ServesForDeathsAndABlackoutWithNoSeatOnAnyBox) {
     cluster->stop_all();
     cluster->start_all();
     expect_service();
-    EXPECT_EQ(status().at("etcd").at("founding"), 1);
+    EXPECT_GT(status().at("etcd").at("founding").as_int64(), 1);
 
     cluster->kill(4);
     BoxConfig config = cluster->config(4);
@@ -122,6 +124,28 @@ TEST_F(OperatorsEtcd, MayStopAndMayReturnWithOldDataOrNone) {
         expect_service();
         EXPECT_THAT(serialize(client->get("/v1/tokens")), HasSubstr("made-later"));
     }
+}
+
+TEST_F(OperatorsEtcd, MayReturnWithTheLaterMapOfAFormerCluster) {
+    client->ask({"POST", "/v1/tokens", R"({"name":"of-this-one","role":"read"})"});
+    const std::int64_t founding = status().at("etcd").at("founding").as_int64();
+    Map former = first_map(std::vector<Box>(boxes), 1, 1, "");
+    former.origin = 1;
+    former.version = 1000;
+    std::atomic<bool> is_stored = false;
+    etcd::SiteEtcd restorer(cluster->config(0), {.on_reading = [](etcd::StoreReading /*reading*/) {},
+                                                 .on_stored = [&](const Blob& /*map*/) { is_stored = true; },
+                                                 .on_founding_ended = [] {}});
+    restorer.start();
+    ASSERT_TRUE(eventually([&] {
+        if (!is_stored) restorer.found(std::make_shared<const std::string>(encode_map(former)));
+        return is_stored.load();
+    }));
+
+    ASSERT_TRUE(eventually([&] { return status().at("etcd").at("founding").as_int64() > founding; }));
+    cluster->restart(2);
+    expect_service();
+    EXPECT_THAT(serialize(client->get("/v1/tokens")), HasSubstr("of-this-one"));
 }
 
 TEST_F(OperatorsEtcd, ServesForARecoveryWithoutAMajority) {

@@ -46,6 +46,7 @@ struct Box {
     Equipment equipment;
 
     [[nodiscard]] bool serves() const { return state == BoxState::up || state == BoxState::draining; }
+    [[nodiscard]] bool takes_clients() const { return serves() || state == BoxState::drained; }
     // It runs, but was not keeping up, so it leads nothing for now.
     [[nodiscard]] bool is_set_aside() const { return state == BoxState::down && fault > BoxFault::restarted; }
     // Towards majorities. A box that holds nothing does not.
@@ -119,6 +120,22 @@ struct ChildInPlace {
 // A cluster is restored once at most, so this never goes back, and a request that comes late does no harm.
 enum class RestoreStage : std::uint8_t { none, loading, loaded };
 
+// A token whose secret was made from its client's seed, so that the client can repeat its request.
+struct SeededToken {
+    std::string token_hash;
+    std::uint64_t tokens_revoked = 0;  // At its making. The secret depends on it, so no repeat revives a revoked one.
+    friend bool operator==(const SeededToken&, const SeededToken&) = default;
+};
+
+// A coordinator of 0.6.0 would drop this, so it keeps its defaults until the upgrade.
+struct MapOfProtocol10 {
+    std::uint64_t tokens_revoked = 0;
+    std::vector<SeededToken> seeded_tokens;
+    // Sessions are signed with this and the first token. It is drawn when that token is revoked.
+    std::string pass_salt;
+    friend bool operator==(const MapOfProtocol10&, const MapOfProtocol10&) = default;
+};
+
 // A coordinator of 0.5.1 would drop this, so it keeps its defaults until the upgrade.
 struct MapOfProtocol9 {
     std::vector<ErasedProcess> erased;  // The latest, and those that an absent box may still hold. Oldest first.
@@ -133,6 +150,7 @@ struct MapOfProtocol9 {
     std::vector<ChildInPlace> children;  // For the last of the shards: all that have been added since the upgrade.
     std::vector<TokenLimits> token_limits;
     RestoreStage restore = RestoreStage::none;
+    wire::Tail<MapOfProtocol10> since_10;
     friend bool operator==(const MapOfProtocol9&, const MapOfProtocol9&) = default;
 };
 
@@ -196,15 +214,21 @@ struct Map {
     [[nodiscard]] bool is_set_back(ShardId shard) const {
         return std::ranges::count(later.set_back, shard, &SetBack::shard) != 0;
     }
+    [[nodiscard]] const MapOfProtocol10& since_10() const { return later.since_9.since_10; }
+    [[nodiscard]] MapOfProtocol10& since_10() { return later.since_9.since_10; }
     [[nodiscard]] const Parting& parting() const { return later.since_9.parting; }
     [[nodiscard]] bool is_held() const { return parting().is_held; }
     // It takes no message and fires no timer.
     [[nodiscard]] bool stands_still(ShardId shard) const { return is_held() || is_set_back(shard); }
     [[nodiscard]] std::uint64_t latest_origin() const { return parting().recovery == 0 ? origin : parting().origin; }
     [[nodiscard]] bool has_parted_from(BoxId box) const { return std::ranges::count(parting().left, box) != 0; }
-    // Whether that box, whose newest map is `own` or null, is of the other cluster of a parting.
+    [[nodiscard]] bool has_other_origin_than(const Map& other) const {
+        return origin != 0 && other.origin != 0 && origin != other.origin;
+    }
+    // Whether that box, whose newest map is `own` or null, is of another cluster, as on the other side of a parting.
     [[nodiscard]] bool is_foreign_to(BoxId box, const Map* own) const {
-        return has_parted_from(box) || (own != nullptr && own->parting().recovery > parting().recovery);
+        if (has_parted_from(box)) return true;
+        return own != nullptr && (own->parting().recovery > parting().recovery || has_other_origin_than(*own));
     }
     [[nodiscard]] bool is_born_in_place(ShardId shard) const {
         return shard < shards.size() && shard + later.since_9.children.size() >= shards.size();

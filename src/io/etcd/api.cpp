@@ -16,6 +16,10 @@ std::string version_key(std::string_view prefix) {
     return std::string(prefix) + "version";
 }
 
+std::string map_key(std::string_view prefix) {
+    return std::string(prefix) + "map";
+}
+
 std::uint64_t number_in(std::string_view text) {
     std::uint64_t number = 0;
     std::from_chars(text.data(), text.data() + text.size(), number);
@@ -96,7 +100,6 @@ SeatStatus read_status(const json::value& reply) {
 
 Request swap_request(std::optional<std::uint64_t> expected, std::uint64_t version, ByteView map,
                      std::string_view key_prefix) {
-    const std::string map_key = std::string(key_prefix) + "map";
     json::object compare{{"key", to_base64(version_key(key_prefix))}, {"result", "EQUAL"}};
     if (expected) {
         compare["target"] = "VALUE";
@@ -105,11 +108,12 @@ Request swap_request(std::optional<std::uint64_t> expected, std::uint64_t versio
         compare["target"] = "CREATE";
         compare["create_revision"] = "0";
     }
-    const json::object read{{"request_range", json::object{{"key", to_base64(map_key)}}}};
-    return request("/v3/kv/txn",
-                   {{"compare", json::array(1, compare)},
-                    {"success", json::array{put(version_key(key_prefix), std::to_string(version)), put(map_key, map)}},
-                    {"failure", json::array(1, read)}});
+    const json::object read{{"request_range", json::object{{"key", to_base64(map_key(key_prefix))}}}};
+    return request(
+        "/v3/kv/txn",
+        {{"compare", json::array(1, compare)},
+         {"success", json::array{put(version_key(key_prefix), std::to_string(version)), put(map_key(key_prefix), map)}},
+         {"failure", json::array(1, read)}});
 }
 
 Swapped read_swap(const json::value& reply) {
@@ -129,8 +133,7 @@ Request trial_write_request(std::string_view key_prefix, std::size_t map_bytes) 
     const json::object never{
         {"key", to_base64(key)}, {"target", "CREATE"}, {"result", "LESS"}, {"create_revision", "0"}};
     constexpr std::size_t rest_of_a_swap = 128;
-    const json::array puts{put(key, "0"),
-                           put(std::string(key_prefix) + "map", std::string(map_bytes + rest_of_a_swap, '0'))};
+    const json::array puts{put(key, "0"), put(map_key(key_prefix), std::string(map_bytes + rest_of_a_swap, '0'))};
     return request("/v3/kv/txn", {{"compare", json::array(1, never)}, {"success", puts}});
 }
 
@@ -141,6 +144,14 @@ Request version_request(std::string_view key_prefix) {
 std::optional<std::uint64_t> read_version(const json::value& reply) {
     const std::string text = from_base64(text_at(reply, "/kvs/0/value"));
     return text.empty() ? std::nullopt : std::optional(number_in(text));
+}
+
+Request map_request(std::string_view key_prefix) {
+    return request("/v3/kv/range", {{"key", to_base64(map_key(key_prefix))}});
+}
+
+std::string read_map(const json::value& reply) {
+    return from_base64(text_at(reply, "/kvs/0/value"));
 }
 
 Request compaction_request(std::uint64_t revision) {

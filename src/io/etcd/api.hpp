@@ -47,6 +47,9 @@ Request trial_write_request(std::string_view key_prefix, std::size_t map_bytes);
 Request version_request(std::string_view key_prefix);
 std::optional<std::uint64_t> read_version(const boost::json::value& reply);
 
+Request map_request(std::string_view key_prefix);
+std::string read_map(const boost::json::value& reply);
+
 Request compaction_request(std::uint64_t revision);
 
 Request step_request(const Step& step);

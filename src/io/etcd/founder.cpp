@@ -54,9 +54,8 @@ void Founder::give_up() {
     round_end_ = {};
 }
 
-// A round is named by the time, so that a late answer to an earlier run of this host is not taken for a new one.
 void Founder::begin_round(Instant now) {
-    round_ = std::max(round_ + 1, static_cast<std::uint64_t>(now.time_since_epoch().count()));
+    round_ = std::max(round_ + 1, round_starting(now));
     round_end_ = now + longest_round;
     votes_.clear();
 }

@@ -29,6 +29,7 @@ void MapStore::stop() {
 }
 
 void MapStore::try_swap(std::uint64_t expected, std::uint64_t version, Blob map) {
+    if (!seats_.permit_swap(steady_now())) return;
     if (site_etcd_) return site_etcd_->try_swap(expected, version, std::move(map));
     swapper_.try_swap(expected, version, std::move(map));
 }

@@ -65,8 +65,16 @@ struct Standing {
     bool had_map = false;  // The cluster is not new: this box has had a map, or knows of an added box.
     MemberId member = 0;   // The seat that it started last.
     SeatState seat = SeatState::none;
-    bool led = false;  // Its seat has known a leader within the last second.
+    bool led = false;  // Its seat has known a leader within the last second, or it reads and trusts an operator's etcd.
 };
+
+// A round of polls is named by the time, so that a late answer to an earlier run of a host is not taken for a new one.
+inline std::uint64_t round_starting(Instant now) {
+    return static_cast<std::uint64_t>(now.time_since_epoch().count());
+}
+inline Instant start_of_round(std::uint64_t round) {
+    return Instant(Duration(static_cast<Duration::rep>(round >> 63U == 0 ? round : 0)));
+}
 
 namespace frame {
 
@@ -89,7 +97,8 @@ struct MapCopy {
     ByteView bytes;
 };
 
-// From the founder. Answered by a newer map, if there is one, and then by Vote.
+// From the founder, or a box that seeks to trust an operator's etcd. Answered by a newer map, if there is one, and then
+// by Vote.
 struct Poll {
     std::uint64_t round = 0;
     Founding founding = 0;  // Asks for a promise, unless zero.

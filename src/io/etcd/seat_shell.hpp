@@ -30,7 +30,7 @@ struct SeatStatus {
 // Of an etcd that the operator runs.
 struct StoreReading {
     std::uint64_t own = 0;     // The version of this box's newest map before the reading began.
-    std::uint64_t stored = 0;  // Zero if etcd has no map.
+    std::uint64_t stored = 0;  // Zero if etcd has no map, or that of another cluster.
 };
 
 struct ListedMember {

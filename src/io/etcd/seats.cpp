@@ -38,7 +38,7 @@ void Seats::on_frame(BoxId from, ByteView frame, Instant now) {
                                 [&](const frame::News& news) { on_roster(news.roster, now); },
                                 [&](const frame::MapCopy& copy) { on_map_copy(copy.bytes); },
                                 [&](const frame::Poll& poll) { on_poll(from, poll, now); },
-                                [&](const frame::Vote& vote) { founder_.on_vote(from, vote); },
+                                [&](const frame::Vote& vote) { on_vote(from, vote, now); },
                                 [&](const frame::Gone& gone) { on_gone(gone, now); },
                                 [&](const frame::Deputize& deputize) { on_deputize(deputize, now); }, on_present,
                                 on_stopping});
@@ -65,8 +65,12 @@ void Seats::on_members(const std::optional<std::vector<ListedMember>>& members, 
 }
 
 void Seats::on_reading(const StoreReading& reading, Instant now) {
-    reading_ = reading;
-    reading_stands_until_ = now + steward_patience;
+    trust_.on_reading(reading, newest(), now);
+}
+
+bool Seats::permit_swap(Instant now) {
+    swap_wanted_until_ = now + alarm_length;
+    return !config_.site_etcd || trusts_site_etcd(now);
 }
 
 void Seats::name_gone(const std::vector<BoxId>& boxes, Instant now) {
@@ -81,10 +85,11 @@ Instant Seats::tick(Instant now) {
     if (fenced_ && age_of(shell_.newest()).founding >= promised_.founding) {
         fenced_ = false;
         shell_.fence(0);
+        trust_.on_founding(now);
     }
     keep_seat(now);
     keep_office();
-    Instant due = std::min({now + idle_gap, seek_steward(now), act_as_founder(now)});
+    Instant due = std::min({now + idle_gap, seek_steward(now), act_as_founder(now), seek_trust(now)});
     if (steward_ && !step_is_stale_) {
         due = std::min(due, steward_->tick(now));
         stepping_ = steward_->is_stepping();
@@ -93,7 +98,7 @@ Instant Seats::tick(Instant now) {
 }
 
 bool Seats::has_quorum(Instant now) const {
-    if (config_.site_etcd) return now < reading_stands_until_ && newest() && !fenced_ && !site_etcd_lacks_map(now);
+    if (config_.site_etcd) return !trust_.is_away(now) && trusts_site_etcd(now);
     const bool leaderless = seat_.state == SeatState::serving && !standing(now).led;
     return now < steward_heard_until_ && roster_.founding >= latest_founding() && !leaderless;
 }
@@ -178,6 +183,11 @@ void Seats::on_poll(BoxId from, const frame::Poll& poll, Instant now) {
     shell_.send(from, frame::Vote{.round = poll.round, .standing = standing(now)});
 }
 
+void Seats::on_vote(BoxId from, const frame::Vote& vote, Instant now) {
+    founder_.on_vote(from, vote);
+    if (config_.site_etcd) trust_.on_standing(from, vote.standing, start_of_round(vote.round), newest(), now);
+}
+
 void Seats::on_gone(const frame::Gone& gone, Instant now) {
     gone_ = {gone.boxes.begin(), gone.boxes.end()};
     gone_until_ = now + alarm_length;
@@ -233,18 +243,31 @@ void Seats::keep_office() {
     }
 }
 
-// The second Hello goes round, because this box's idea of the first box may come from an old disk.
+// Few, so that a large cluster without etcd does not open a link between every two boxes. The second goes round,
+// because this box's idea of the first box may come from an old disk.
+std::vector<BoxId> Seats::few_boxes(std::size_t turn) const {
+    const std::vector<BoxId> all = electorate().boxes();
+    if (all.empty()) return {};
+    return {all.front(), all[(config_.self + 1 + turn % (2 * most_seats)) % all.size()]};
+}
+
 Instant Seats::seek_steward(Instant now) {
     if (has_quorum(now)) return Instant::max();
     if (now < next_hello_) return next_hello_;
     next_hello_ = now + hello_gap;
-    const std::vector<BoxId> others = electorate().boxes();
-    if (others.empty()) return next_hello_;
-    shell_.send(others.front(), frame::Hello{standing(now)});
-    // Few, so that a large cluster without etcd does not open a link between every two boxes.
-    const std::size_t neighbour = config_.self + 1 + hellos_++ % (2 * most_seats);
-    shell_.send(others[neighbour % others.size()], frame::Hello{standing(now)});
+    for (const BoxId box : few_boxes(hellos_++)) shell_.send(box, frame::Hello{standing(now)});
     return next_hello_;
+}
+
+// The founder and the coordinator ask every box. The others learn from those two.
+Instant Seats::seek_trust(Instant now) {
+    if (!config_.site_etcd || !newest() || fenced_ || founder_.is_fencing() || trusts_site_etcd(now))
+        return Instant::max();
+    if (now < next_inquiry_) return next_inquiry_;
+    next_inquiry_ = now + hello_gap;
+    for (const BoxId box : now < swap_wanted_until_ ? electorate().boxes() : few_boxes(inquiries_++))
+        shell_.send(box, frame::Poll{.round = round_starting(now), .map = age_of(newest())});
+    return next_inquiry_;
 }
 
 Instant Seats::act_as_founder(Instant now) {
@@ -261,9 +284,10 @@ Instant Seats::act_as_founder(Instant now) {
     const std::vector<BoxId>& line = survey.electorate.boxes();
     const bool is_called =
         std::ranges::count(line, config_.self) > 0 && (line.front() == config_.self || now < deputy_until_);
-    if (!is_called || now < unfit_until_) {
+    if (!is_called || now < unfit_until_ || site_etcd_is_away(now)) {
         founder_.give_up();
-        return is_called ? deputize(line, now) : Instant::max();
+        const bool awaits_first_reading = config_.site_etcd && now < listening_until_;
+        return is_called && !awaits_first_reading ? deputize(line, now) : Instant::max();
     }
     if (const auto ballot = founder_.tick(survey, now); ballot && *ballot == latest_founding()) found(*ballot, now);
     return std::max(founder_.due(), now + 1ms);
@@ -317,21 +341,14 @@ bool Seats::knows_leader(Instant now) const {
     return seat_.leader != 0 && (seat_.leader == seat_.member || now < steward_heard_until_);
 }
 
-// Every map has been in etcd, so an earlier one there means that etcd was emptied or restored.
-bool Seats::site_etcd_lacks_map(Instant now) const {
-    const bool is_current = now < reading_stands_until_ && reading_.own == age_of(newest()).version;
-    return is_current && (!newest() || reading_.stored < reading_.own);
-}
-
 Standing Seats::standing(Instant now) const {
-    return {
-        .incarnation = config_.incarnation,
-        .promised = promised_,
-        .map = age_of(newest()),
-        .had_map = config_.had_map,
-        .member = seat_.member,
-        .seat = seat_.state,
-        .led = config_.site_etcd ? !site_etcd_lacks_map(now) : is_seated() && (knows_leader(now) || now < led_until_)};
+    return {.incarnation = config_.incarnation,
+            .promised = promised_,
+            .map = age_of(newest()),
+            .had_map = config_.had_map,
+            .member = seat_.member,
+            .seat = seat_.state,
+            .led = config_.site_etcd ? has_quorum(now) : is_seated() && (knows_leader(now) || now < led_until_)};
 }
 
 }  // namespace tandem::etcd

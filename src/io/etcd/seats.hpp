@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/etcd/founder.hpp"
+#include "io/etcd/site_trust.hpp"
 #include "io/etcd/steward.hpp"
 
 namespace tandem::etcd {
@@ -18,7 +19,7 @@ struct SeatsConfig {
     std::uint64_t incarnation = 0;
     Map first_map;         // What the cluster starts with if no box has a map.
     bool had_map = false;  // As in Standing.
-    // The operator runs etcd. There are then no seats, and a founding is needed only if that etcd has lost the map.
+    // The operator runs etcd. There are then no seats, and a founding is needed only if no box trusts that etcd.
     bool site_etcd = false;
 };
 
@@ -37,6 +38,8 @@ public:
     void on_added_box_heard() { config_.had_map = true; }
     // This host has been told to stop.
     void on_departure() { departs_ = true; }
+    // False while an operator's etcd may hold an old map. The box then looks for proof that it does not.
+    [[nodiscard]] bool permit_swap(Instant now);
     // Call after any of the above, and again no later than the time that it returns.
     Instant tick(Instant now);
 
@@ -44,9 +47,7 @@ public:
     [[nodiscard]] const MapPtr& newest() const;
     [[nodiscard]] const Roster& roster() const { return roster_; }
     [[nodiscard]] bool has_quorum(Instant now) const;
-    [[nodiscard]] bool site_etcd_is_away(Instant now) const {
-        return config_.site_etcd && now >= reading_stands_until_;
-    }
+    [[nodiscard]] bool site_etcd_is_away(Instant now) const { return config_.site_etcd && trust_.is_away(now); }
     [[nodiscard]] bool has_run_before(Instant now) const { return config_.had_map || now < told_of_past_until_; }
     [[nodiscard]] bool is_seated() const { return seat_.state != SeatState::none; }
     // Whether this box's seat leads, or another box could take it over. Either is worth a wait before a stop.
@@ -67,6 +68,7 @@ private:
     void on_announce(BoxId from, const Roster& roster, Instant now);
     void on_hello(BoxId from, const Standing& other, Instant now);
     void on_poll(BoxId from, const frame::Poll& poll, Instant now);
+    void on_vote(BoxId from, const frame::Vote& vote, Instant now);
     void on_gone(const frame::Gone& gone, Instant now);
     void on_deputize(const frame::Deputize& deputize, Instant now);
     void on_map_copy(ByteView bytes);
@@ -77,6 +79,8 @@ private:
     void stop_seat();
     void keep_office();
     Instant seek_steward(Instant now);
+    Instant seek_trust(Instant now);
+    [[nodiscard]] std::vector<BoxId> few_boxes(std::size_t turn) const;
     Instant act_as_founder(Instant now);
     Instant deputize(const std::vector<BoxId>& line, Instant now);
     void found(Founding founding, Instant now);
@@ -84,7 +88,7 @@ private:
     [[nodiscard]] Founding latest_founding() const;
     [[nodiscard]] Electorate electorate() const { return {boxes(), gone_}; }
     [[nodiscard]] bool knows_leader(Instant now) const;
-    [[nodiscard]] bool site_etcd_lacks_map(Instant now) const;
+    [[nodiscard]] bool trusts_site_etcd(Instant now) const { return !fenced_ && trust_.holds(newest(), now); }
     [[nodiscard]] Standing standing(Instant now) const;
 
     SeatsConfig config_;
@@ -96,8 +100,10 @@ private:
 
     Roster roster_;
     Instant steward_heard_until_;
-    StoreReading reading_;
-    Instant reading_stands_until_;
+    SiteTrust trust_;
+    Instant swap_wanted_until_;
+    Instant next_inquiry_;
+    std::size_t inquiries_ = 0;
     Ballot promised_;
     bool fenced_ = false;
     MapPtr copy_;  // The newest that other boxes have sent. A fenced agent does not take it, but a founder needs it.

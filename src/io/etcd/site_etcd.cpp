@@ -184,12 +184,29 @@ void SiteEtcd::take_reading() {
     call(version_request(prefix), [this, prefix, own = own_ ? own_->version : 0](const Client::Outcome& outcome) {
         reading_backoff_.note(outcome);
         if (outcome.reply) {
-            last_read_[prefix] = read_version(*outcome.reply);
+            const std::optional<std::uint64_t> before = std::exchange(last_read_[prefix], read_version(*outcome.reply));
+            const std::uint64_t stored = last_read_[prefix].value_or(0);
+            // A later map of this cluster comes from the other boxes within moments.
+            if (own != 0 && stored > own && stored == before && stored != checked_version_)
+                check_origin(prefix, stored);
             note_success();
-            callbacks_.on_reading({.own = own, .stored = last_read_[prefix].value_or(0)});
+            const bool is_foreign = is_foreign_ && stored > own && stored == checked_version_;
+            callbacks_.on_reading({.own = own, .stored = is_foreign ? 0 : stored});
         }
         run_after(timer_, outcome.reply ? reading_gap : std::max(gap_after_failure, reading_backoff_.time_left()),
                   [this] { take_reading(); });
+    });
+}
+
+// A cluster that began again has the keys of its former self, whose map a backup of etcd may hold.
+void SiteEtcd::check_origin(const std::string& prefix, std::uint64_t stored) {
+    call(map_request(prefix), [this, stored](const Client::Outcome& outcome) {
+        if (!outcome.reply) return;
+        const MapPtr map = decode_map(read_map(*outcome.reply));
+        if (!map || map->version != stored) return;
+        checked_version_ = stored;
+        is_foreign_ = map->has_other_origin_than(*own_);
+        if (is_foreign_) spdlog::warn("etcd holds the map of a former cluster, so the boxes will store theirs again");
     });
 }
 

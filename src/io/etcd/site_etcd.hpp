@@ -63,6 +63,7 @@ private:
     void note_success();
     void try_writing();
     void take_reading();
+    void check_origin(const std::string& prefix, std::uint64_t stored);
 
     Loop loop_{"etcd-site", Loop::Priority::urgent};
     std::vector<EtcdUrl> endpoints_;
@@ -86,6 +87,8 @@ private:
     std::map<BoxId, std::string> failures_;                          // By endpoint, since the last reading.
     MapPtr own_;                                                     // Null while this box has no map.
     std::map<std::string, std::optional<std::uint64_t>> last_read_;  // By key prefix.
+    std::uint64_t checked_version_ = 0;  // The latest whose map was fetched, to see whose it is.
+    bool is_foreign_ = false;
 };
 
 }  // namespace tandem::etcd
