@@ -33,8 +33,9 @@ public:
           roster_(config.self, config.known_boxes, config.tuning.out_of_touch),
           detector_(config.tuning),
           maps_(config, post_, shell),
+          spread_(config.tuning, roster_),
           reporter_(config, roster_, post_),
-          requester_(config, maps_, post_, shell),
+          requester_(config, maps_, spread_, post_, shell),
           coordinator_(config, roster_, post_, shell, now),
           started_(now),
           next_beat_(now),
@@ -63,6 +64,7 @@ public:
         clock_.take_reading(config_.self, wall, now);
         if (now >= next_beat_) beat(now);
         wake_ = next_beat_;
+        spread_.tick(now);
         if (maps_.newest()) coordinators_ = coordinators_of(*maps_.newest(), roster_, now);
         requester_.tick(coordinators_, neighbours(), now);
         if (!maps_.newest()) return wake_;
@@ -78,7 +80,7 @@ public:
     [[nodiscard]] bool may_serve(Instant now) const {
         const Box* own = own_entry();
         if (own == nullptr || own->incarnation != config_.incarnation) return false;
-        return (own->serves() || own->state == BoxState::drained) && roster_.in_touch(now) &&
+        return own->takes_clients() && roster_.in_touch(now) && now < spread_.current_until() &&
                maps_.journal_stall(now) < longest_journal_stall && !reporter_.stands_aside();
     }
 
@@ -134,6 +136,10 @@ private:
         if (is_down_for(BoxFault::stuck_disk)) maps_.try_disk(now);
         const agent_frame::News news = roster_.digest(now);
         for (const BoxId box : must_probe() ? roster_.boxes() : neighbours()) send_heartbeat(box, news, true, now);
+        for (const BoxId box : requester_.awaited()) {
+            if (!is_neighbour(box) && std::ranges::binary_search(roster_.boxes(), box))
+                send_heartbeat(box, news, true, now);
+        }
         const auto answering =
             std::ranges::count_if(neighbours(), [&](BoxId box) { return detector_.answers(box, now); });
         if (std::cmp_less_equal(2 * answering, neighbours().size())) scout(news, now);
@@ -217,6 +223,7 @@ private:
                 if (std::ranges::count(watched, box) == 0) detector_.start_watching(box);
             }
         }
+        spread_.on_new_map(maps_.newest(), now);
         coordinator_.on_new_map(before.get(), newest, now);
         requester_.on_new_map(before.get(), newest);
         if (!is_small()) next_beat_ = now;
@@ -228,6 +235,7 @@ private:
         if (written) roster_.merge(from, heartbeat.news, *written);
         if (heartbeat.news.wants_ages) asking_for_ages_.insert(from);
         maps_.on_version_seen(from, heartbeat.map_version, now);
+        spread_.on_heartbeat(from, heartbeat.map_version, written);
         maps_.on_journaled_at(from, heartbeat.journaled_version);
         if (is_neighbour(from)) {
             const bool credible = heartbeat.wall > WallTime{} && heartbeat.wall < WallTime(latest_credible_clock);
@@ -277,6 +285,7 @@ private:
     Detector detector_;
     ClusterClock clock_;
     MapHolder maps_;
+    MapSpread spread_;
     Reporter reporter_;
     Requester requester_;
     Coordinator coordinator_;
@@ -353,6 +362,10 @@ Duration Agent::clock_offset() const {
 
 bool Agent::may_serve(Instant now) const {
     return parts_->may_serve(now);
+}
+
+Instant Agent::current_until() const {
+    return parts_->spread_.current_until();
 }
 
 bool Agent::in_touch(Instant now) const {

@@ -86,6 +86,8 @@ public:
     [[nodiscard]] Duration clock_offset() const;
     // Whether clients do well to use this box. If not, because it is out of touch or down, it must send them away.
     [[nodiscard]] bool may_serve(Instant now) const;
+    // Until then, `newest` has every change of tokens that has been confirmed. At most a second ahead.
+    [[nodiscard]] Instant current_until() const;
     // Whether a majority of boxes has been heard of in the last second.
     [[nodiscard]] bool in_touch(Instant now) const;
     // Whether that box has been heard of in the last second, directly or through others.

@@ -85,13 +85,20 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
     } else if (!recovery.founding && seats_.site_etcd_is_away(now)) {
         // A founding would fence every box and then fail, and only another recovery could lift the fence.
         recovery.done(unknown("nothing was changed, because the etcd under [etcd] does not answer"));
+    } else if (!recovery.founding && now >= recovery.began + search_time && recovery.terms.needs_majority &&
+               now >= agent_.current_until()) {
+        recovery.done(refused(
+            "this box does not hear most boxes, so it cannot tell whether they have revoked that token. Show the "
+            "admin_token of this box's configuration. If that has been revoked, write a new one there and restart the "
+            "box"));
     } else if (now >= recovery.began + recovery_limit) {
         recovery.done(unknown("recovery needs an answer from every box that is not named, and a map on one of them"));
     } else if (now >= recovery.began + search_time && !recovery.founding && seats_.has_quorum(now) &&
                agent_.in_touch(now)) {
         requested_[agent_.request(recovery.change, now, recovery.terms)] = std::move(recovery.done);
     } else {
-        recovery.founding = now >= recovery.began + search_time;
+        // A box with no map cannot tell whether the first token has been revoked.
+        recovery.founding = map && now >= recovery.began + search_time;
         if (now >= next_reminder_) remind(recovery, now);
         return false;
     }

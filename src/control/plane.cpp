@@ -295,6 +295,7 @@ void Control::Plane::post(std::function<void()> work) {
 void Control::Plane::turn() {
     if (!on_map_) return;
     links_.poll(*this);
+    notice_newest_map();                // Gateways judge tokens by it, so before any box hears that this one has it.
     const WallTime wall = own_clock();  // First, so that a stall in between makes the clock late and not early.
     const Instant now = steady_now();
     take_lane_reports(now);
@@ -307,9 +308,8 @@ void Control::Plane::turn() {
     clock_offset_ = agent_.clock_offset();
     const bool may_serve = agent_.may_serve(now) && !began_again_ && !expulsions_.is_expelled();
     if (may_serve) clock_steps_.note(clock_offset_, now);  // Before that, it may be this box's clock alone.
-    in_touch_until_ = may_serve ? now + ClusterTuning().out_of_touch : Instant();
+    in_touch_until_ = may_serve ? agent_.current_until() : Instant();
     has_served_ = has_served_ || may_serve;
-    notice_newest_map();
     notice_unheard(now);
     desk_.tick(now);
     links_.flush();

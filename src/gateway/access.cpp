@@ -134,45 +134,54 @@ const TokenLimits* limits_of(const Map& map, const Token& token) {
     return found == all.end() ? nullptr : &*found;
 }
 
-Access::Access(std::string_view admin_secret, std::function<bool()> is_current, std::function<MapPtr()> last_known_map)
+bool is_listed_in(const Map* map, const Grant& grant) {
+    if (map == nullptr) return grant.is_first_token;
+    if (!grant.is_first_token && std::ranges::count(map->tokens, grant.hash, &Token::hash) == 0) return false;
+    if (grant.session && grant.pass_salt != map->since_10().pass_salt) return false;
+    const Revocations& revocations = map->later.since_9.revocations;
+    return std::ranges::count(revocations.first_tokens, grant.hash) == 0 &&
+           !(grant.session && revocations.has_ended(grant.hash, *grant.session));
+}
+
+Access::Access(std::string_view admin_secret, std::function<MapPtr()> newest_map, std::function<Currency()> currency)
     : admin_secret_(admin_secret),
-      admin_{"admin", hash_of_token(admin_secret), TokenRole::admin, {}},
-      is_current_(std::move(is_current)),
-      last_known_map_(std::move(last_known_map)) {}
+      admin_{{"admin", hash_of_token(admin_secret), TokenRole::admin, {}}, {}, {}, true},
+      newest_map_(std::move(newest_map)),
+      currency_(std::move(currency)) {}
 
 Grant Access::authenticate(std::string_view secret, Judging judging) const {
     if (secret.empty()) throw Refusal("send the header \"Authorization: Bearer TOKEN\"", Status::unauthorized);
-    if (hash_of_token(secret) == admin_.hash) return admit(Grant{admin_}, 0, judging);
-    const MapPtr map = map_for(judging);
+    const View seen = view();
+    if (hash_of_token(secret) == admin_.hash) return admit(seen, admin_, 0, judging);
+    const Map* const map = seen.map.get();
     const auto [random_part, version] = split_secret(secret);
     if (secret.starts_with(bearer_prefix)) {
         const std::string_view key = secret.substr(std::min(secret.size(), bearer_prefix.size() + 2 * sizeof(Digest)));
-        const bool is_signed = is_same_secret(secret, signed_bearer(key));
-        return admit(is_signed ? session_in(map.get(), key) : std::nullopt, version, judging);
+        const bool is_signed = is_same_secret(secret, signed_bearer(map, key));
+        return admit(seen, is_signed ? session_in(map, key) : std::nullopt, version, judging);
     }
     const std::string hash = hash_of_token(random_part);
-    const Token* const token = find(map.get(), [&](const Token& each) { return each.hash == hash; });
-    return admit(token != nullptr ? std::optional(Grant{*token}) : std::nullopt, version, judging);
+    const Token* const token = find(map, [&](const Token& each) { return each.hash == hash; });
+    return admit(seen, token != nullptr ? std::optional(Grant{*token}) : std::nullopt, version, judging);
 }
 
 Grant Access::authenticate(const SessionPass& pass, Judging judging) const {
-    std::optional<Grant> found = session_in(map_for(judging).get(), pass.key);
-    if (found && !is_same_secret(pass.cookie, signed_pass(*found, {}).cookie)) found.reset();
-    return admit(found, split_secret(pass.key).second, judging);
+    const View seen = view();
+    std::optional<Grant> found = session_in(seen.map.get(), pass.key);
+    if (found && !is_same_secret(pass.cookie, signed_pass(seen.map.get(), *found, {}).cookie)) found.reset();
+    return admit(seen, found, split_secret(pass.key).second, judging);
 }
 
-Grant Access::admit(const std::optional<Grant>& found, std::uint64_t version, Judging judging) const {
+Grant Access::admit(const View& seen, const std::optional<Grant>& found, std::uint64_t version, Judging judging) const {
     if (!found) {
-        require_current_map(version);
+        seen.require_current(version);
         throw Refusal(unknown_token, Status::unauthorized);
     }
     Grant grant = *found;
     grant.is_first_token = grant.hash == admin_.hash;
-    // The limits come from a map that is no older than the one that had the token. If that has been revoked since, and
-    // its limits have gone with it, the next step refuses it.
-    const MapPtr map = grant.is_first_token ? nullptr : map_for(judging);
-    if (const TokenLimits* const limits = map ? limits_of(*map, grant) : nullptr) grant.limits = *limits;
-    require_still_valid(grant, judging);
+    if (const TokenLimits* const limits = seen.map ? limits_of(*seen.map, grant) : nullptr) grant.limits = *limits;
+    if (grant.session && seen.map) grant.pass_salt = seen.map->since_10().pass_salt;
+    require_valid_in(seen, grant, judging);
     return grant;
 }
 
@@ -181,58 +190,62 @@ bool Access::has_expired(const Grant& grant) const {
 }
 
 bool Access::take_expiries() {
-    if (!map_ || map_->later.since_9.token_limits.empty()) return false;
+    const MapPtr map = newest_map_();
+    if (!map || map->later.since_9.token_limits.empty()) return false;
     const WallTime before = std::exchange(expiries_taken_, clock_());
-    return std::ranges::any_of(map_->later.since_9.token_limits, [&](const TokenLimits& limits) {
+    return std::ranges::any_of(map->later.since_9.token_limits, [&](const TokenLimits& limits) {
         return limits.expires > before && limits.expires <= expiries_taken_;
     });
 }
 
+bool Access::take_revocations() {
+    MapPtr map = newest_map_();
+    if (map == revocations_taken_) return false;
+    const MapPtr before = std::exchange(revocations_taken_, map);
+    // A token may have come and gone in between, so a map with the same tokens can still have revoked one.
+    return !before || before->tokens != map->tokens || before->changes_made != map->changes_made;
+}
+
 void Access::require_still_valid(const Grant& grant, Judging judging) const {
-    // It is the only token that a box with an empty disk can know.
-    if (grant.hash == admin_.hash) judging = Judging::by_last_known_map;
-    if (judging == Judging::by_current_map) require_current_map();
-    if (is_valid_in(map_for(judging).get(), grant)) return;
+    require_valid_in(view(), grant, judging);
+}
+
+bool Access::is_revoked(const Grant& grant) const {
+    return has_expired(grant) || !is_listed_in(newest_map_().get(), grant);
+}
+
+void Access::require_valid_in(const View& seen, const Grant& grant, Judging judging) const {
+    // The first token is the only one that a box with an empty disk can know.
+    if (judging == Judging::by_current_map && !grant.is_first_token) seen.require_current();
     if (has_expired(grant)) throw Refusal("the token has expired", Status::unauthorized);
+    if (is_listed_in(seen.map.get(), grant)) return;
     throw Refusal(grant.session ? "the session has ended, or its token has been revoked" : unknown_token,
                   Status::unauthorized);
 }
 
 // Like a secret, the key names a map that lists its token.
 SessionPass Access::pass_for(const Token& token) const {
-    const MapPtr map = map_for(Judging::by_last_known_map);
+    const MapPtr map = newest_map_();
     SessionId session;
     if (map && map->protocol >= protocol_of_0_6) {
         std::random_device random;
         session = {map->version, wire::Fixed64{std::uniform_int_distribution<std::uint64_t>(1)(random)}};
     }
-    SessionPass pass = signed_pass(token, session);
+    SessionPass pass = signed_pass(map.get(), token, session);
     if (map) pass.key = issued_secret(pass.key, map->version);
     return pass;
 }
 
 std::optional<std::string> Access::bearer_for(const SessionPass& pass) const {
     if (session_named_by(pass.key) == SessionId{}) return std::nullopt;
-    return signed_bearer(pass.key);
+    return signed_bearer(newest_map_().get(), pass.key);
 }
 
 std::optional<Grant> Access::find_session(std::string_view key) const {
-    std::optional<Grant> found = session_in(map_.get(), key);
-    if (!found) require_current_map(split_secret(key).second);
+    const View seen = view();
+    std::optional<Grant> found = session_in(seen.map.get(), key);
+    if (!found) seen.require_current(split_secret(key).second);
     return found;
-}
-
-MapPtr Access::map_for(Judging judging) const {
-    return judging == Judging::by_current_map || (map_ && is_current_()) ? map_ : last_known_map_();
-}
-
-bool Access::is_valid_in(const Map* map, const Grant& grant) const {
-    if (has_expired(grant)) return false;
-    if (find(map, [&](const Token& token) { return token.hash == grant.hash; }) == nullptr) return false;
-    if (map == nullptr) return true;
-    const Revocations& revocations = map->later.since_9.revocations;
-    return std::ranges::count(revocations.first_tokens, grant.hash) == 0 &&
-           !(grant.session && revocations.has_ended(grant.hash, *grant.session));
 }
 
 const Token* Access::find(const Map* map, const std::function<bool(const Token&)>& matches) const {
@@ -246,34 +259,45 @@ std::optional<Grant> Access::session_in(const Map* map, std::string_view key) co
     const SessionId session = session_named_by(key);
     const Token* const token = find(map, [&](const Token& each) {
         return key.starts_with(hint_of(each)) &&
-               is_same_secret(signed_pass(each, session).key, split_secret(key).first);
+               is_same_secret(signed_pass(map, each, session).key, split_secret(key).first);
     });
     if (token == nullptr) return std::nullopt;
     return Grant{{token->name, token->hash, TokenRole::read, token->prefix}, session};
 }
 
 // Every box has the admin token, so each accepts the passes of the others. The data folder, with the hashes, lacks it.
+// Whoever knew that token before its revocation lacks the salt.
+std::string Access::signing_key(const Map* map) const {
+    const bool is_salted = map != nullptr && !map->since_10().pass_salt.empty();
+    return is_salted ? signature(admin_secret_, "key " + map->since_10().pass_salt) : admin_secret_;
+}
+
 // All of a token's sessions have the same cookie, because a browser's tabs share one.
-SessionPass Access::signed_pass(const Token& token, const SessionId& session) const {
-    const std::string whole = signature(admin_secret_, "session " + token.hash);
+SessionPass Access::signed_pass(const Map* map, const Token& token, const SessionId& session) const {
+    const std::string secret = signing_key(map);
+    const std::string whole = signature(secret, "session " + token.hash);
     const std::size_t half = whole.size() / 2;
     std::string key = whole.substr(half);
     if (session != SessionId{}) {
         const std::string serial = fmt::format("{}{:x}", serial_mark, static_cast<std::uint64_t>(session.serial));
-        key = signature(admin_secret_, fmt::format("key {} {} {}", token.hash, session.map_version, serial));
+        key = signature(secret, fmt::format("key {} {} {}", token.hash, session.map_version, serial));
         key = key.substr(half) + serial;
     }
     return {whole.substr(0, half), hint_of(token) + key};
 }
 
-std::string Access::signed_bearer(std::string_view key) const {
-    return fmt::format("{}{}{}", bearer_prefix, signature(admin_secret_, fmt::format("bearer {}", key)), key);
+std::string Access::signed_bearer(const Map* map, std::string_view key) const {
+    return fmt::format("{}{}{}", bearer_prefix, signature(signing_key(map), fmt::format("bearer {}", key)), key);
 }
 
-void Access::require_current_map(std::uint64_t version) const {
-    if (!map_) throw CannotJudge("this box is starting and cannot check that token yet");
-    if (!is_current_()) throw CannotJudge("this box is out of touch with the cluster, so it cannot check that token");
-    if (version > map_->version) throw CannotJudge("that token is newer than this box's map: try again");
+void Access::View::require_current(std::uint64_t version) const {
+    if (!map || currency == Currency::starting)
+        throw CannotJudge("this box is starting and cannot check that token yet");
+    if (currency == Currency::out_of_touch)
+        throw CannotJudge("this box is out of touch with the cluster, so it cannot check that token");
+    // A box of 0.6.0 hands out a token before every box has it.
+    if (map->protocol < protocol_of_0_6_1 && version > map->version)
+        throw CannotJudge("that token is newer than this box's map: try again");
 }
 
 }  // namespace tandem::gateway

@@ -38,6 +38,7 @@ struct Grant : Token {
     std::optional<SessionId> session;
     TokenLimits limits;
     bool is_first_token = false;
+    std::string pass_salt;  // With which its session was signed.
 };
 
 // These three throw a Refusal for what a token's limits rule out. With no name, it asks whether any may be sent.
@@ -51,6 +52,9 @@ std::uint64_t reach_of(const Token& token);
 // Null if it has none.
 const TokenLimits* limits_of(const Map& map, const Token& token);
 
+// False if that map, which may be null, has revoked the token or ended the session. Any thread may call it.
+bool is_listed_in(const Map* map, const Grant& grant);
+
 // Which map may vouch for a token.
 enum class Judging : std::uint8_t {
     by_current_map,
@@ -58,24 +62,26 @@ enum class Judging : std::uint8_t {
     by_last_known_map,
 };
 
+// Whether this box's newest map has every change of tokens that has been confirmed, and if not, why.
+enum class Currency : std::uint8_t { current, starting, out_of_touch };
+
+// Judges by the newest map that the box has seen. The map by which it routes may wait for its disk or for a module.
 class Access {
 public:
-    // `is_current` says whether this box would have heard of a revocation. `last_known_map` may give null.
-    Access(
-        std::string_view admin_secret, std::function<bool()> is_current,
-        std::function<MapPtr()> last_known_map = [] { return MapPtr(); });
+    // `newest_map` may give null.
+    Access(std::string_view admin_secret, std::function<MapPtr()> newest_map, std::function<Currency()> currency);
 
-    void set_map(MapPtr map) { map_ = std::move(map); }
     // The cluster's, by which tokens expire.
     void set_clock(std::function<WallTime()> clock) { clock_ = std::move(clock); }
-    // Whether some token has expired since the last call, so that its streams must end.
+    // These two say whether some token or session may have ended since their last call, so that its streams must end.
     [[nodiscard]] bool take_expiries();
+    [[nodiscard]] bool take_revocations();
     // These throw a Refusal unless the token is known to be valid.
     [[nodiscard]] Grant authenticate(std::string_view secret, Judging judging = Judging::by_current_map) const;
     [[nodiscard]] Grant authenticate(const SessionPass& pass, Judging judging = Judging::by_current_map) const;
     void require_still_valid(const Grant& grant, Judging judging = Judging::by_current_map) const;
-    [[nodiscard]] bool is_revoked(const Grant& grant) const { return !is_valid_in(map_.get(), grant); }
-    [[nodiscard]] const Token& first_token() const { return admin_; }
+    [[nodiscard]] bool is_revoked(const Grant& grant) const;
+    [[nodiscard]] const Grant& first_token() const { return admin_; }
 
     // Begins a session.
     [[nodiscard]] SessionPass pass_for(const Token& token) const;
@@ -85,24 +91,33 @@ public:
     [[nodiscard]] std::optional<Grant> find_session(std::string_view key) const;
 
 private:
-    [[nodiscard]] MapPtr map_for(Judging judging) const;
+    // The map is read after its currency, so that it is at least as new as that says.
+    struct View {
+        Currency currency = Currency::starting;
+        MapPtr map;
+
+        // `version` is that of a map which lists the token, by its holder's word.
+        void require_current(std::uint64_t version = 0) const;
+    };
+
+    [[nodiscard]] View view() const { return {currency_(), newest_map_()}; }
     [[nodiscard]] bool has_expired(const Grant& grant) const;
-    [[nodiscard]] bool is_valid_in(const Map* map, const Grant& grant) const;
     [[nodiscard]] const Token* find(const Map* map, const std::function<bool(const Token&)>& matches) const;
     [[nodiscard]] std::optional<Grant> session_in(const Map* map, std::string_view key) const;
-    // `version` is that of a map which lists the token, by its holder's word.
-    [[nodiscard]] Grant admit(const std::optional<Grant>& found, std::uint64_t version, Judging judging) const;
-    [[nodiscard]] SessionPass signed_pass(const Token& token, const SessionId& session) const;
-    [[nodiscard]] std::string signed_bearer(std::string_view key) const;
-    void require_current_map(std::uint64_t version = 0) const;
+    [[nodiscard]] Grant admit(const View& seen, const std::optional<Grant>& found, std::uint64_t version,
+                              Judging judging) const;
+    void require_valid_in(const View& seen, const Grant& grant, Judging judging) const;
+    [[nodiscard]] std::string signing_key(const Map* map) const;
+    [[nodiscard]] SessionPass signed_pass(const Map* map, const Token& token, const SessionId& session) const;
+    [[nodiscard]] std::string signed_bearer(const Map* map, std::string_view key) const;
 
     std::string admin_secret_;
-    Token admin_;
-    std::function<bool()> is_current_;
-    std::function<MapPtr()> last_known_map_;
+    Grant admin_;
+    std::function<MapPtr()> newest_map_;
+    std::function<Currency()> currency_;
     std::function<WallTime()> clock_ = [] { return WallTime(); };
     WallTime expiries_taken_;
-    MapPtr map_;
+    MapPtr revocations_taken_;
 };
 
 }  // namespace tandem::gateway

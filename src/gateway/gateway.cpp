@@ -28,10 +28,6 @@ RequestId random_first_id() {
     return std::uniform_int_distribution<RequestId>(0, RequestId{1} << 34U)(random);
 }
 
-bool grant_the_same(const Map& one, const Map& other) {
-    return one.tokens == other.tokens && one.later.since_9.revocations == other.later.since_9.revocations;
-}
-
 }  // namespace
 
 // A turn is one handler: a read from one client, all that the lane has delivered, or a timer. It ends by passing on
@@ -41,15 +37,15 @@ public:
     Thread(const BoxConfig& config, LaneId lane, Control& control, std::function<void()> wake_lane)
         : wake_lane_(std::move(wake_lane)),
           tends_deploys_(lane == 0),
-          services_{config,
-                    control,
-                    Dispatcher(config.shards, random_first_id()),
-                    gateway::Access(
-                        config.admin_token, [this] { return services_.is_serving(); },
-                        [&control] { return control.last_known_map(); }),
-                    [this](std::function<void()> work) { post(std::move(work)); },
-                    [this](std::function<void()> work) { asio::post(helper_, std::move(work)); },
-                    gateway::register_figures()},
+          services_{
+              config,
+              control,
+              Dispatcher(config.shards, random_first_id()),
+              gateway::Access(
+                  config.admin_token, [&control] { return control.last_known_map(); }, [this] { return currency(); }),
+              [this](std::function<void()> work) { post(std::move(work)); },
+              [this](std::function<void()> work) { asio::post(helper_, std::move(work)); },
+              gateway::register_figures()},
           port_(io_, services_),
           wait_watch_(std::make_shared<gateway::WaitWatch>(
               services_.calls(), Endpoint{config.self, lane},
@@ -123,6 +119,11 @@ private:
         });
     }
 
+    [[nodiscard]] gateway::Currency currency() const {
+        if (!services_.dispatcher.map()) return gateway::Currency::starting;
+        return services_.is_serving() ? gateway::Currency::current : gateway::Currency::out_of_touch;
+    }
+
     void run() {
         ::pthread_setname_np(::pthread_self(), "gateway");
         id_ = ::gettid();
@@ -150,6 +151,7 @@ private:
             const std::lock_guard lock(inbox_mutex_);
             std::swap(inbox_, taken_);
         }
+        if (services_.access.take_revocations()) port_.on_cluster_change();  // Before any record is passed on.
         services_.catalog.complete();
         std::size_t delivered = 0;
         for (auto& [offset, map] : taken_.maps) {
@@ -171,9 +173,7 @@ private:
             });
         }
         services_.catalog.set_map_version(map->version);
-        services_.access.set_map(map);
         services_.dispatcher.set_map(std::move(map));
-        if (before && !grant_the_same(*before, services_.map())) port_.on_cluster_change();
         if (tends_deploys_) services_.deployer.tend(services_.config.self);
     }
 
@@ -224,7 +224,7 @@ private:
             wait_watch_->tick(services_.is_serving());
             if (services_.is_serving())
                 wait_watch_->probe_idle(services_.control.now(), services_.control.is_watched());
-            if (services_.access.take_expiries()) port_.on_cluster_change();
+            if (services_.access.take_revocations() || services_.access.take_expiries()) port_.on_cluster_change();
             notice_cut();
             publish_waits();
             watch_waits();

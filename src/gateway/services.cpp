@@ -8,13 +8,14 @@ CommandVersion Services::version_for(const change::Any& change) const {
 }
 
 void Services::change_with_consent(const change::Any& change, const std::function<void(const ChangeResult&)>& done,
-                                   const Consent& consent) {
-    const auto on_result = [this, change, done, consent](const ChangeResult& result) {
+                                   const Consent& consent, bool needs_majority) {
+    const auto on_result = [=, this](const ChangeResult& result) {
         if (result.detail != change_is_overtaken) return done(result);
-        consent.after_overtaken([this, change, done, consent] { change_with_consent(change, done, consent); });
+        consent.after_overtaken([=, this] { change_with_consent(change, done, consent, needs_majority); });
     };
     const CommandVersion version = version_for(change);
-    consent.ask(version, [this, change, on_result, terms = ChangeTerms{consent.is_wanted, version}](bool is_given) {
+    const ChangeTerms terms{consent.is_wanted, version, needs_majority};
+    consent.ask(version, [this, change, on_result, terms](bool is_given) {
         if (!is_given) return on_result({ChangeResult::Kind::unknown, no_longer_wanted});
         control.change(change, back_here<ChangeResult>(on_result), terms);
     });

@@ -36,7 +36,7 @@ struct Services {
     std::function<void(std::function<void()>)> offload;
     std::shared_ptr<Figures> figures;
     Catalog catalog;
-    Deployer::ChangeMap change_map = std::bind_front(&Services::change_with_consent, this);
+    Deployer::ChangeMap change_map = [this](const auto&... given) { change_with_consent(given...); };
     Deployer deployer{dispatcher, change_map};
     Reviver reviver{dispatcher, change_map};
     ErasureQueue erasures{dispatcher.calls()};
@@ -64,7 +64,7 @@ struct Services {
     [[nodiscard]] CommandVersion version_for(const change::Any& change) const;
     // Asks again for consent whenever another change of the same thing comes first.
     void change_with_consent(const change::Any& change, const std::function<void(const ChangeResult&)>& done,
-                             const Consent& consent);
+                             const Consent& consent, bool needs_majority = false);
 
     // Turns a continuation into a callback for Control, which calls back on a thread of its own.
     template <class Result, class Continuation>

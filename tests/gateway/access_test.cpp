@@ -41,6 +41,13 @@ TEST_F(Access, ATokenKeepsToItsRoleAndPrefix) {
     EXPECT_THAT(get("/v1/tokens").body, HasSubstr(R"({"name":"north","role":"send","prefix":"tally/north"})"));
 }
 
+TEST_F(Access, AnEmptyLimitIsRefused) {
+    for (const char* limit : {R"("messages":[])", R"("consumer":"")"}) {
+        EXPECT_THAT(call("POST", "/v1/tokens", fmt::format(R"({{"name":"n","role":"send",{}}})", limit)),
+                    IsProblem(400, "must not be empty"));
+    }
+}
+
 TEST_F(Access, RevokingATokenEndsItsStreams) {
     const std::string token = make_token("console", "read", "");
     gateway = 1;
@@ -108,13 +115,9 @@ TEST(Tokens, APrefixHidesTheMessageFromOutsideItThatParkedAProcess) {
     EXPECT_THAT(shown_to("tap/north", ""), HasSubstr("body"));
 }
 
-TEST(Tokens, ASessionThatIsNewerThanTheMapIsNotCalledUnknown) {
+TEST(Tokens, ASessionThatIsNewerThanTheMapIsNotCalledUnknownBeforeTheUpgrade) {
     const Token token{"new", gateway::hash_of_token("abc"), TokenRole::read, ""};
-    const auto box_with = [](const Map& map) {
-        gateway::Access access("admin's", [] { return true; });
-        access.set_map(std::make_shared<Map>(map));
-        return access;
-    };
+    const auto box_with = [](const Map& map) { return access_by([map = std::make_shared<Map>(map)] { return map; }); };
     const gateway::SessionPass pass = box_with({.version = 8, .tokens = {token}}).pass_for(token);
     const auto status_with = [&](const Map& map) {
         try {
@@ -123,7 +126,8 @@ TEST(Tokens, ASessionThatIsNewerThanTheMapIsNotCalledUnknown) {
             return static_cast<int>(refusal.status());
         }
     };
-    EXPECT_EQ(status_with({.version = 7}), 503);
+    EXPECT_EQ(status_with({.version = 7, .protocol = protocol_of_0_6}), 503);
+    EXPECT_EQ(status_with({.version = 7}), 401);
     EXPECT_EQ(status_with({.version = 9, .tokens = {token}}), 200);
     EXPECT_EQ(status_with({.version = 10}), 401);
 }
@@ -188,8 +192,9 @@ TEST_F(Access, ABoxThatIsCutOffShowsOnlyItsStatusAndOnlyToTokensThatItKnows) {
     EXPECT_EQ(get("/v1/status", bearer(known)).status, 200);
 }
 
-TEST(Tokens, OneThatIsNewerThanTheMapIsNotCalledUnknown) {
-    gateway::Access access("admin's", [] { return true; });
+TEST(Tokens, OneThatIsNewerThanTheMapIsNotCalledUnknownBeforeTheUpgrade) {
+    const auto map = std::make_shared<Map>(Map{.protocol = protocol_of_0_6});
+    const gateway::Access access = access_by([&] { return map; });
     const auto status_of = [&](const std::string& secret) {
         try {
             return access.authenticate(secret).name == "new" ? 200 : 0;
@@ -197,8 +202,6 @@ TEST(Tokens, OneThatIsNewerThanTheMapIsNotCalledUnknown) {
             return static_cast<int>(refusal.status());
         }
     };
-    const auto map = std::make_shared<Map>();
-    access.set_map(map);
     const std::string secret = gateway::issued_secret("abc", 8);
     map->version = 7;
     EXPECT_EQ(status_of(secret), 503);
@@ -207,6 +210,10 @@ TEST(Tokens, OneThatIsNewerThanTheMapIsNotCalledUnknown) {
     EXPECT_EQ(status_of(secret), 200);
     map->version = 9;
     map->tokens.clear();
+    EXPECT_EQ(status_of(secret), 401);
+
+    // From then on every box that serves has every token, so this one is of another cluster.
+    *map = {.version = 7};
     EXPECT_EQ(status_of(secret), 401);
 }
 

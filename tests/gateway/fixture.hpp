@@ -10,12 +10,18 @@
 
 #include "base/os/error.hpp"
 #include "base/os/fd.hpp"
+#include "gateway/access.hpp"
 #include "support/eventually.hpp"
 #include "support/test_cluster.hpp"
 
 namespace tandem {
 
 using Headers = std::map<std::string, std::string>;
+
+// That of a box which is in touch, and whose first token is "admin's".
+inline gateway::Access access_by(std::function<MapPtr()> newest_map) {
+    return {"admin's", std::move(newest_map), [] { return gateway::Currency::current; }};
+}
 
 class Socket {
 public:

@@ -1,4 +1,5 @@
 // The end of access that the map does not grant: the first admin token, and sessions.
+#include "base/os/file.hpp"
 #include "cluster/coordinator/changes.hpp"
 #include "fixture.hpp"
 #include "gateway/access.hpp"
@@ -67,14 +68,63 @@ TEST_F(EndingAccess, ASessionThatStandsForATokenOnlyReadsAndBeginsNoOther) {
     EXPECT_TRUE(support::eventually([&] { return get("/v1/status", session).status == 401; }));
 }
 
-struct Revoking : testing::Test {
-    [[nodiscard]] bool is_revoked(const gateway::Grant& grant) {
-        access.set_map(std::make_shared<Map>(map));
-        return access.is_revoked(grant);
+TEST_F(EndingAccess, ARepeatWithASeedGetsTheSameSecretOnlyUntilItsRevocation) {
+    const auto provide = [&] {
+        const Headers seed{{"Tandem-Seed", std::string(32, 's')}};
+        const std::string issued(
+            insist({"POST", "/v1/tokens", R"({"name":"console","role":"read"})", seed}).json().at("token").as_string());
+        return issued.substr(0, issued.find('.'));
+    };
+    const std::string leaked = provide();
+    std::ignore = make_token("other", "read", "");
+    ASSERT_TRUE(insist({"DELETE", "/v1/tokens/other"}).ok());
+    EXPECT_EQ(provide(), leaked);
+    ASSERT_TRUE(insist({"DELETE", "/v1/tokens/console"}).ok());
+    EXPECT_EQ(insist({"GET", "/v1/schema", "", showing(provide())}).status, 200);
+    EXPECT_EQ(insist({"GET", "/v1/schema", "", showing(leaked)}).status, 401);
+}
+
+TEST_F(EndingAccess, ABoxThatIsCutOffTakesARecoveryOnlyFromItsOwnToken) {
+    const Headers leaver = showing(make_token("leaver", "admin", ""));
+    cluster.kill(1);
+    cluster.kill(2);
+    ASSERT_TRUE(support::eventually([&] { return get("/v1/ping").status == 503; }));
+    EXPECT_THAT(call("POST", "/v1/recover", R"({"gone":["b1","b2"]})", leaver), IsProblem(409, "admin_token"));
+    EXPECT_TRUE(call("POST", "/v1/recover", R"({"gone":["b1","b2"]})").ok());
+}
+
+// Box 3 of four returns to a module that it has no room for, so its gateway keeps an old map.
+struct BoxWithoutModule : GatewayTest {
+    BoxWithoutModule() : GatewayTest(4) {}
+
+    void deploy_past_it() {
+        cluster.freeze(3);
+        ASSERT_TRUE(support::eventually([&] { return get("/v1/map").json().at_pointer("/boxes/3/state") == "down"; }));
+        ASSERT_TRUE(insist({"POST", "/v1/deploy", os::read_file(TALLY2_MODULE)}).ok());
+        std::filesystem::rename(modules, modules.string() + "-aside");
+        os::replace_file(modules, "");
     }
 
+    std::filesystem::path modules = cluster.data(3) / "modules";
+};
+
+TEST_F(BoxWithoutModule, JudgesTokensByItsNewestMap) {
+    const Headers leaked = EndingAccess::showing(make_token("leaked", "admin", ""));
+    deploy_past_it();
+    ASSERT_TRUE(insist({"DELETE", "/v1/tokens/leaked"}).ok());
+    cluster.thaw(3);
+    gateway = 3;
+    EXPECT_TRUE(support::eventually([&] {
+        EXPECT_FALSE(call("POST", "/v1/tokens", R"({"name":"spare","role":"admin"})", leaked).ok());
+        return HasFailure() || get("/v1/status", leaked).status == 401;
+    }));
+}
+
+struct Revoking : testing::Test {
+    [[nodiscard]] bool is_revoked(const gateway::Grant& grant) const { return access.is_revoked(grant); }
+
     Map map{.tokens = {{"one", "1111"}, {"other", "2222"}}};
-    gateway::Access access{"admin's", [] { return true; }};
+    gateway::Access access = access_by([this] { return std::make_shared<Map>(map); });
 };
 
 TEST_F(Revoking, ManySessionsOfOneTokenBoundsTheMapAndEndsNoneOfAnother) {
@@ -88,22 +138,40 @@ TEST_F(Revoking, ManySessionsOfOneTokenBoundsTheMapAndEndsNoneOfAnother) {
 }
 
 TEST_F(Revoking, AnotherTokenNamedAdminTwiceSparesTheFirst) {
-    const Token first = access.first_token();
+    const gateway::Grant first = access.first_token();
     map.tokens.push_back({"admin", "3333"});
     EXPECT_EQ(apply_change(map, change::RevokeAdmin{"admin", first.hash}), std::nullopt);
     EXPECT_NE(apply_change(map, change::RevokeAdmin{"admin", first.hash}), std::nullopt);
-    EXPECT_FALSE(is_revoked({first}));
+    EXPECT_FALSE(is_revoked(first));
     EXPECT_EQ(apply_change(map, change::RevokeAdmin{"~first", first.hash}), std::nullopt);
-    EXPECT_TRUE(is_revoked({first}));
+    EXPECT_TRUE(is_revoked(first));
+}
+
+TEST_F(Revoking, TheFirstTokenEndsWhatItCanSign) {
+    const gateway::SessionPass earlier = access.pass_for(map.tokens[0]);
+    const gateway::Grant open_stream = access.authenticate(earlier);
+    const change::RevokeAdmin revoke{"admin", access.first_token().hash};
+    ASSERT_EQ(apply_change(map, change::RevokeFirstToken{revoke, "salt"}), std::nullopt);
+    EXPECT_THROW(std::ignore = access.authenticate(earlier), gateway::Refusal);
+    EXPECT_TRUE(is_revoked(open_stream));
+
+    const gateway::SessionPass later = access.pass_for(map.tokens[0]);
+    ASSERT_EQ(apply_change(map, change::RevokeFirstToken{revoke, "of a repeat"}), std::nullopt);
+    EXPECT_EQ(access.authenticate(later).name, "one");
+}
+
+TEST_F(Revoking, ATokenKeepsOutARepeatThatWasOnItsWay) {
+    const change::AddSeededToken add{.limited = {.add = {{"seeded", "3333"}}}};
+    ASSERT_EQ(apply_change(map, add), std::nullopt);
+    ASSERT_EQ(apply_change(map, change::RevokeToken{"seeded"}), std::nullopt);
+    EXPECT_THAT(apply_change(map, add), testing::Optional(testing::StartsWith("unknown")));
 }
 
 TEST_F(Revoking, ASessionFromBeforeTheUpgradeWorksAfterIt) {
     map.protocol = protocol_of_true_answers;
-    access.set_map(std::make_shared<Map>(map));
     const gateway::SessionPass pass = access.pass_for(map.tokens[0]);
     EXPECT_EQ(access.bearer_for(pass), std::nullopt);
     map.protocol = protocol_of_0_6;
-    access.set_map(std::make_shared<Map>(map));
     const gateway::Grant grant = access.authenticate(pass);
     ASSERT_EQ(apply_change(map, change::EndSession{grant.hash, grant.session.value_or(SessionId{1})}), std::nullopt);
     EXPECT_TRUE(is_revoked(grant));

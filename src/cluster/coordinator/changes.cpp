@@ -153,6 +153,17 @@ Refusal make(Map& map, const change::AddLimitedToken& limited) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const change::AddSeededToken& seeded) {
+    const Token& token = seeded.limited.add.token;
+    if (std::ranges::count(map.tokens, token) > 0) return std::nullopt;
+    if (seeded.tokens_revoked != map.since_10().tokens_revoked)
+        return "unknown: a token was revoked meanwhile; send the request again";
+    const bool has_limits = seeded.limited.limits != TokenLimits{};
+    if (Refusal refusal = has_limits ? make(map, seeded.limited) : make(map, seeded.limited.add)) return refusal;
+    map.since_10().seeded_tokens.push_back({token.hash, seeded.tokens_revoked});
+    return std::nullopt;
+}
+
 Refusal make(Map& map, const change::RevokeToken& revoke) {
     const auto token = std::ranges::find(map.tokens, revoke.name, &Token::name);
     if (token == map.tokens.end()) return fmt::format("there is no token named {}", revoke.name);
@@ -160,6 +171,9 @@ Refusal make(Map& map, const change::RevokeToken& revoke) {
                   [&](const EndedSessions& ended) { return ended.token_hash == token->hash; });
     std::erase_if(map.later.since_9.token_limits,
                   [&](const TokenLimits& limits) { return limits.token_hash == token->hash; });
+    std::erase_if(map.since_10().seeded_tokens,
+                  [&](const SeededToken& seeded) { return seeded.token_hash == token->hash; });
+    if (map.protocol >= protocol_of_0_6_1) ++map.since_10().tokens_revoked;
     map.tokens.erase(token);
     return std::nullopt;
 }
@@ -175,6 +189,16 @@ Refusal make(Map& map, const change::RevokeAdmin& revoke) {
     } else if (std::ranges::count(revocations.first_tokens, revoke.first_token_hash) == 0) {
         revocations.first_tokens.push_back(revoke.first_token_hash);
     }
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::RevokeFirstToken& first) {
+    const std::vector<std::string>& revoked = map.later.since_9.revocations.first_tokens;
+    const std::size_t before = revoked.size();
+    if (Refusal refusal = make(map, first.revoke)) return refusal;
+    // A repeat ends no further session, but gives a salt to a cluster that revoked the token before it was upgraded.
+    std::string& salt = map.since_10().pass_salt;
+    if (revoked.size() > before || (salt.empty() && !revoked.empty())) salt = first.pass_salt;
     return std::nullopt;
 }
 
@@ -325,16 +349,28 @@ Refusal make(Map& map, const change::CaughtUp& caught_up) {
     return std::nullopt;
 }
 
+// Empty unless the change makes or revokes a token.
+std::optional<std::string_view> token_named_by(const change::Any& change) {
+    using Name = std::optional<std::string_view>;
+    return std::visit(wire::Overloaded{
+                          [](const change::AddToken& add) { return Name(add.token.name); },
+                          [](const change::AddLimitedToken& limited) { return Name(limited.add.token.name); },
+                          [](const change::AddSeededToken& seeded) { return Name(seeded.limited.add.token.name); },
+                          [](const change::RevokeToken& revoke) { return Name(revoke.name); },
+                          [](const change::RevokeAdmin& revoke) { return Name(revoke.name); },
+                          [](const change::RevokeFirstToken& first) { return Name(first.revoke.name); },
+                          [](const auto& /*other*/) { return Name(); },
+                      },
+                      change);
+}
+
 // All boxes and the spares share one version, and each token or service shares one with the few whose names hash alike.
 std::optional<std::size_t> version_slot_of(const change::Any& change) {
     using Slot = std::optional<std::size_t>;
     const auto of_name = [](std::string_view name) -> Slot { return 1 + hash64(name) % (command_version_slots - 1); };
+    if (const auto token = token_named_by(change)) return of_name(*token);
     const Slot of_boxes = 0;
     return std::visit(wire::Overloaded{
-                          [&](const change::AddToken& add) { return of_name(add.token.name); },
-                          [&](const change::AddLimitedToken& limited) { return of_name(limited.add.token.name); },
-                          [&](const change::RevokeToken& revoke) { return of_name(revoke.name); },
-                          [&](const change::RevokeAdmin& revoke) { return of_name(revoke.name); },
                           [&](const change::SetService& set) { return of_name(set.place.name); },
                           [&](const change::RemoveService& remove) { return of_name(remove.name); },
                           [&](const change::AddBox& /*add*/) { return of_boxes; },
@@ -357,6 +393,10 @@ std::optional<std::string> apply_change(Map& map, const change::Any& change) {
         versions[*slot] = map.version;
     }
     return refusal;
+}
+
+bool concerns_access(const change::Any& change) {
+    return token_named_by(change) || std::holds_alternative<change::EndSession>(change);
 }
 
 std::optional<std::string> check_limits(const ServicePlace& place) {

@@ -133,9 +133,22 @@ struct AdvanceRestore {
     RestoreStage to = RestoreStage::none;
 };
 
-using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
-                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
-                         SetSpares, SetService, RemoveService, AddLimitedToken, AdvanceRestore>;
+// Adds a token whose secret depends on how many had been revoked. From `protocol_of_0_6_1` on, as is the next.
+struct AddSeededToken {
+    AddLimitedToken limited;  // Its limits may be none.
+    std::uint64_t tokens_revoked = 0;
+};
+
+// As RevokeAdmin. If that ends the first token, it also ends the sessions that were signed with it.
+struct RevokeFirstToken {
+    RevokeAdmin revoke;
+    std::string pass_salt;
+};
+
+using Any =
+    std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy, SplitShards,
+                 Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession, SetSpares, SetService,
+                 RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken, RevokeFirstToken>;
 
 }  // namespace change
 
@@ -143,6 +156,8 @@ using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeT
 struct ChangeTerms {
     IsWanted is_wanted = always_wanted;
     std::optional<CommandVersion> version;  // What `version_for` must give.
+    // Whoever asks has shown a token from the map, which most boxes may have revoked unknown to this one.
+    bool needs_majority = false;
 };
 
 // Two of the things that a Requester reports.
@@ -173,6 +188,9 @@ struct ChangeResult {
 
 // Returns why the change is refused, in which case the map is untouched. The map must already have its new version.
 [[nodiscard]] std::optional<std::string> apply_change(Map& map, const change::Any& change);
+
+// Whether it changes which tokens or sessions are valid.
+[[nodiscard]] bool concerns_access(const change::Any& change);
 
 // Why the map cannot hold this.
 [[nodiscard]] std::optional<std::string> check_limits(const ServicePlace& place);

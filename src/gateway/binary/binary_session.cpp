@@ -45,6 +45,7 @@ public:
     void on_input(Buffer& input) override {
         try {
             if (!opened_ && !take_preamble(input)) return;
+            on_cluster_change();  // The token may have been revoked since this thread last looked.
             while (!leaving_ && take_batch(input)) {
             }
             if (!leaving_) await_rest_of_batch(input.view());

@@ -65,7 +65,14 @@ public:
         if (owes_answer() && !route_->works_out_of_touch) connection().abandon_commands();
     }
 
-    Consent consent() override { return http_consent().consent(); }
+    // The control thread asks before each repeat of a change, and learns of a revocation before this thread does.
+    Consent consent() override {
+        Consent given = http_consent().consent();
+        given.is_wanted = [client_waits = given.is_wanted, &control = services_.control, grant = token_] {
+            return client_waits() && is_listed_in(control.last_known_map().get(), grant);
+        };
+        return given;
+    }
 
     void require_version(CommandVersion version) override {
         if (!http_consent().allows(version)) throw Refusal(no_longer_wanted, Status::service_unavailable);

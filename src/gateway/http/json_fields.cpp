@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bitset>
 
+#include "base/wire.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/refusal.hpp"
 #include "module/schema/json_reader.hpp"
@@ -48,6 +49,13 @@ void read_field(JsonReader& reader, std::string_view /*name*/, RawJson& into) {
     into.text = reader.skip();
 }
 
+bool is_empty(const JsonField& field) {
+    return std::visit(wire::Overloaded{[](std::string* text) { return text->empty(); },
+                                       [](std::vector<std::string>* list) { return list->empty(); },
+                                       [](auto* /*other*/) { return false; }},
+                      field.into);
+}
+
 [[noreturn]] void refuse_unknown(std::string_view key, std::initializer_list<JsonField> fields) {
     std::vector<std::string_view> names;
     for (const JsonField& field : fields) names.push_back(field.name);
@@ -68,6 +76,8 @@ void read_json_fields(std::string_view json, std::initializer_list<JsonField> fi
             if (was_seen) throw Refusal(fmt::format("{}: given twice", field->name));
             was_seen = true;
             std::visit([&](auto* into) { read_field(reader, field->name, *into); }, field->into);
+            if (!field->may_be_empty && is_empty(*field))
+                throw Refusal(fmt::format("{}: must not be empty, but may be left out", field->name));
         });
         reader.expect_end();
     }

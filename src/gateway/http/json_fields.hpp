@@ -19,6 +19,7 @@ struct JsonField {
     std::string_view name;
     std::variant<std::string*, std::uint64_t*, bool*, std::vector<std::string>*, RawJson*> into;
     bool required = true;
+    bool may_be_empty = true;  // If it is text or a list.
 };
 
 // Blank text counts as an empty object. A member that is left out keeps the value that it has.

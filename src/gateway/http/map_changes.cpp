@@ -20,7 +20,7 @@ void make_change(const Exchange& exchange, const change::Any& change, std::funct
         const bool refused = result.kind == ChangeResult::Kind::refused;
         reply.problem(refused ? Status::conflict : Status::service_unavailable, result.detail);
     };
-    exchange.services.change_with_consent(change, on_result, exchange.reply.consent());
+    exchange.services.change_with_consent(change, on_result, exchange.reply.consent(), !exchange.token.is_first_token);
 }
 
 void make_change(const Exchange& exchange, const change::Any& change, const char* done) {

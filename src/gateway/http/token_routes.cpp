@@ -48,13 +48,34 @@ void check_token_limits(const Map& map, const Token& token, const TokenLimits& l
         throw Refusal("consumer: it goes with the role read or send");
 }
 
-// A client that draws the secret itself can repeat its request, and so loses nothing with a lost answer.
-std::string secret_for(const Exchange& exchange) {
+struct Secret {
+    std::string text;
+    std::optional<std::uint64_t> tokens_revoked;  // As in SeededToken.
+};
+
+// A client that gives a seed can repeat its request, and so loses nothing with a lost answer. A repeat gets the same
+// secret for as long as the token exists.
+Secret secret_for(const Exchange& exchange, const Map& map, const std::string& name) {
     constexpr std::size_t shortest_seed = 32;
     const std::optional<std::string_view> seed = exchange.header("Tandem-Seed");
-    if (!seed) return make_token();
-    if (seed->size() >= shortest_seed) return hash_of_token(fmt::format("{} {}", *seed, exchange.body));
-    throw Refusal(fmt::format("Tandem-Seed: expected at least {} random characters", shortest_seed));
+    if (!seed) return {make_token()};
+    if (seed->size() < shortest_seed)
+        throw Refusal(fmt::format("Tandem-Seed: expected at least {} random characters", shortest_seed));
+    const std::string unsalted = hash_of_token(fmt::format("{} {}", *seed, exchange.body));
+    if (map.protocol < protocol_of_0_6_1) return {unsalted};
+    std::uint64_t revoked = map.since_10().tokens_revoked;
+    if (const auto known = std::ranges::find(map.tokens, name, &Token::name); known != map.tokens.end()) {
+        if (known->hash == hash_of_token(unsalted)) return {unsalted, revoked};  // Made before the upgrade.
+        const std::vector<SeededToken>& all = map.since_10().seeded_tokens;
+        const auto seeded = std::ranges::find(all, known->hash, &SeededToken::token_hash);
+        if (seeded != all.end()) revoked = seeded->tokens_revoked;
+    }
+    return {hash_of_token(fmt::format("{} {} {} {}", *seed, exchange.body, map.origin, revoked)), revoked};
+}
+
+// As Access judges by.
+MapPtr newest_map(const Exchange& exchange) {
+    return exchange.services.control.last_known_map();
 }
 
 void require_revocations(const Map& map) {
@@ -69,12 +90,13 @@ void add_token(Exchange& exchange) {
     std::string role;
     TokenLimits narrowing;
     RawJson expires;
+    // An empty limit would be stored as none, and so allow everything.
     read_json_fields(exchange.body, {{"name", &token.name},
                                      {"role", &role},
                                      {"prefix", &token.prefix, false},
                                      {"expires_in_s", &expires, false},
-                                     {"messages", &narrowing.messages, false},
-                                     {"consumer", &narrowing.consumer, false}});
+                                     {"messages", &narrowing.messages, false, /*may_be_empty=*/false},
+                                     {"consumer", &narrowing.consumer, false, /*may_be_empty=*/false}});
     if (!expires.text.empty()) narrowing.expires = expiry_in(expires.text, exchange.services.control.now());
     const auto known_role = role_named(role);
     if (!known_role) throw Refusal(fmt::format("role: expected read, send or admin, got {}", excerpt(role)));
@@ -83,17 +105,19 @@ void add_token(Exchange& exchange) {
     }
     if (token.prefix.size() > 2 * limits::key_bytes) throw Refusal("prefix: longer than any process's name");
     token.role = *known_role;
-    const std::string secret = secret_for(exchange);
-    token.hash = hash_of_token(secret);
+    const MapPtr newest = newest_map(exchange);
+    const Secret secret = secret_for(exchange, *newest, token.name);
+    token.hash = hash_of_token(secret.text);
     change::Any addition = change::AddToken{token};
     if (narrowing != TokenLimits{}) {
-        check_token_limits(exchange.services.map(), token, narrowing);
+        check_token_limits(*newest, token, narrowing);
         narrowing.token_hash = token.hash;
         addition = change::AddLimitedToken{{token}, narrowing};
     }
+    if (secret.tokens_revoked) addition = change::AddSeededToken{{{token}, narrowing}, *secret.tokens_revoked};
     make_change(exchange, addition, [token, secret](const Map& map) {
         json::object made = token_json(map, token);
-        made["token"] = issued_secret(secret, map.version);
+        made["token"] = issued_secret(secret.text, map.version);
         return made;
     });
 }
@@ -101,20 +125,22 @@ void add_token(Exchange& exchange) {
 void list_tokens(Exchange& exchange) {
     const Access& access = exchange.services.access;
     json::array tokens;
-    for (const Token& token : exchange.services.map().tokens)
-        tokens.emplace_back(token_json(exchange.services.map(), token));
-    exchange.reply.json(json::serialize(json::object{
-        {"tokens", std::move(tokens)}, {"first_token_revoked", access.is_revoked({access.first_token()})}}));
+    const MapPtr map = newest_map(exchange);
+    for (const Token& token : map->tokens) tokens.emplace_back(token_json(*map, token));
+    exchange.reply.json(json::serialize(
+        json::object{{"tokens", std::move(tokens)}, {"first_token_revoked", access.is_revoked(access.first_token())}}));
 }
 
 void revoke_token(Exchange& exchange) {
     const std::string& name = exchange.target.segments().at(2);
-    const Map& map = exchange.services.map();
+    const MapPtr map = newest_map(exchange);
     const bool may_mean_first = name == change::first_token_name || name == change::first_token_alias;
-    if (may_mean_first && std::ranges::count(map.tokens, name, &Token::name) == 0) require_revocations(map);
-    if (may_mean_first && map.protocol >= protocol_of_0_6)
-        return make_change(exchange, change::RevokeAdmin{name, exchange.services.access.first_token().hash}, "revoked");
-    make_change(exchange, change::RevokeToken{name}, "revoked");
+    if (may_mean_first && std::ranges::count(map->tokens, name, &Token::name) == 0) require_revocations(*map);
+    if (!may_mean_first || map->protocol < protocol_of_0_6)
+        return make_change(exchange, change::RevokeToken{name}, "revoked");
+    const change::RevokeAdmin revoke{name, exchange.services.access.first_token().hash};
+    if (map->protocol < protocol_of_0_6_1) return make_change(exchange, revoke, "revoked");
+    make_change(exchange, change::RevokeFirstToken{revoke, make_token()}, "revoked");
 }
 
 void post_session(Exchange& exchange) {

@@ -33,6 +33,7 @@ public:
 
     [[nodiscard]] bool frozen() const { return world().now() < frozen_until_; }
     [[nodiscard]] bool may_serve() const { return agent_.may_serve(site_.steady()); }
+    [[nodiscard]] bool is_current() const { return site_.steady() < agent_.current_until(); }
     [[nodiscard]] Instant disk_slow_until() const;
     Agent& agent() { return agent_; }
     LaneThread& lane(LaneId id) { return *lanes_[id]; }
