@@ -10,6 +10,7 @@
 #include <random>
 
 #include "base/hash.hpp"
+#include "protocol/sender_limits.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -70,6 +71,15 @@ bool is_same_secret(std::string_view one, std::string_view other) {
     return hash_of_token(one) == hash_of_token(other);
 }
 
+[[noreturn]] void deny(const std::string& why) {
+    throw Refusal(why, Status::forbidden);
+}
+
+// Of anything but its own consumer.
+void require_reading(const TokenLimits& limits) {
+    if (!limits.consumer.empty()) deny(fmt::format("the token may read only the consumer {}", limits.consumer));
+}
+
 }  // namespace
 
 std::string hash_of_token(std::string_view secret) {
@@ -92,36 +102,46 @@ std::optional<TokenRole> role_named(std::string_view name) {
     return static_cast<TokenRole>(found - role_names.begin());
 }
 
-void require_role(const Token& token, TokenRole role) {
-    if (token.role >= role) return;
-    throw Refusal(fmt::format("this needs the role {}, and the token has {}", word_for(role), word_for(token.role)),
-                  Status::forbidden);
+void require_access(const Grant& grant, const Need& need) {
+    if (grant.role < need.role) {
+        deny(fmt::format("this needs the role {}, and the token has {}", word_for(need.role), word_for(grant.role)));
+    }
+    const TokenLimits& limits = grant.limits;
+    switch (need.object) {
+        case Object::nothing:
+            return;
+        case Object::producers:
+            if (limits.is_narrow() && limits.messages.empty())
+                deny("the token is for a consumer, and may send nothing");
+            break;
+        case Object::processes:
+            require_reading(limits);
+            break;
+        case Object::consumer:
+            if (!limits.is_narrow() || limits.consumer == need.name) return;
+            require_reading(limits);
+            if (need.role != TokenRole::read) deny("the token is for some messages, and may change no consumer");
+            return;
+        case Object::cluster:
+            require_reach(grant, "");
+            return require_reading(limits);
+    }
+    if (need.name) require_reach(grant, *need.name);
 }
 
 void require_reach(const Token& token, std::string_view process) {
     if (process.starts_with(token.prefix)) return;
-    throw Refusal(fmt::format("the token reaches only processes whose names start with \"{}\"", token.prefix),
-                  Status::forbidden);
+    deny(fmt::format("the token reaches only processes whose names start with \"{}\"", token.prefix));
 }
 
 void require_message(const Grant& grant, std::string_view name) {
     const std::vector<std::string>& allowed = grant.limits.messages;
-    if (!grant.limits.is_narrow() || (name.empty() ? !allowed.empty() : std::ranges::count(allowed, name) != 0)) return;
-    throw Refusal(allowed.empty() ? "the token is for a consumer, and may send nothing"
-                                  : fmt::format("the token may send only {}", fmt::join(allowed, ", ")),
-                  Status::forbidden);
+    if (!grant.limits.is_narrow() || std::ranges::count(allowed, name) != 0) return;
+    deny(fmt::format("the token may send only {}", fmt::join(allowed, ", ")));
 }
 
-void require_consumer(const Grant& grant, std::string_view name, bool changes_it) {
-    if (grant.limits.consumer == name) return;
-    require_reading(grant);
-    if (changes_it && grant.limits.is_narrow())
-        throw Refusal("the token is for some messages, and may change no consumer", Status::forbidden);
-}
-
-void require_reading(const Grant& grant) {
-    if (grant.limits.consumer.empty()) return;
-    throw Refusal(fmt::format("the token may read only the consumer {}", grant.limits.consumer), Status::forbidden);
+bool sees_cluster(const Grant& grant) {
+    return grant.prefix.empty() && grant.limits.consumer.empty();
 }
 
 std::uint64_t reach_of(const Token& token) {
@@ -180,6 +200,8 @@ Grant Access::admit(const View& seen, const std::optional<Grant>& found, std::ui
     Grant grant = *found;
     grant.is_first_token = grant.hash == admin_.hash;
     if (const TokenLimits* const limits = seen.map ? limits_of(*seen.map, grant) : nullptr) grant.limits = *limits;
+    if (grant.limits.is_narrow())
+        grant.sender_limits = SenderLimits::encode(grant.limits.consumer, grant.limits.messages);
     if (grant.session && seen.map) grant.pass_salt = seen.map->since_10().pass_salt;
     require_valid_in(seen, grant, judging);
     return grant;

@@ -16,10 +16,6 @@ std::string issued_secret(std::string_view secret, std::uint64_t map_version);
 std::string_view word_for(TokenRole role);
 std::optional<TokenRole> role_named(std::string_view name);
 
-// These throw a Refusal.
-void require_role(const Token& token, TokenRole role);
-void require_reach(const Token& token, std::string_view process);
-
 // This box cannot tell whether a token is valid, because its map is missing or may be old. Another box may.
 class CannotJudge : public Refusal {
 public:
@@ -38,14 +34,32 @@ struct Grant : Token {
     std::optional<SessionId> session;
     TokenLimits limits;
     bool is_first_token = false;
-    std::string pass_salt;  // With which its session was signed.
+    std::string sender_limits;  // As SenderLimits has them.
+    std::string pass_salt;      // With which its session was signed.
 };
 
-// These three throw a Refusal for what a token's limits rule out. With no name, it asks whether any may be sent.
+// What a route or a frame touches.
+enum class Object : std::uint8_t {
+    nothing,    // But the module's schema, or the client's own session or connection.
+    producers,  // Inputs, and what their sender needs in order to number them.
+    processes,  // Their states and outputs, and lists of them or of their consumers.
+    consumer,
+    cluster,
+};
+
+struct Need {
+    TokenRole role = TokenRole::admin;
+    Object object = Object::cluster;
+    // Of the consumer, or of the process or a prefix. Processes that are found only later each need `require_reach`.
+    std::optional<std::string_view> name;
+};
+
+// The one check of what a token may touch. It throws a Refusal, as do the two that complete it.
+void require_access(const Grant& grant, const Need& need);
+void require_reach(const Token& token, std::string_view process);
 void require_message(const Grant& grant, std::string_view name);
-void require_consumer(const Grant& grant, std::string_view name, bool changes_it);
-// Of anything but a consumer.
-void require_reading(const Grant& grant);
+// Whether it may read all that the status shows.
+bool sees_cluster(const Grant& grant);
 
 // As in ProducerPosition.
 std::uint64_t reach_of(const Token& token);

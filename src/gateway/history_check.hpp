@@ -9,6 +9,6 @@ namespace tandem::gateway {
 [[nodiscard]] std::optional<HistoryMark> parse_history_mark(std::string_view header);
 
 // Throws a Refusal unless the client's mark stands.
-void require_history(Services& services, HistoryMark seen);
+void require_history(Services& services, const Grant& grant, HistoryMark seen);
 
 }  // namespace tandem::gateway

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <set>
 
 #include "control/control.hpp"
 #include "gateway/access.hpp"
@@ -43,6 +44,7 @@ struct Services {
     std::size_t arriving_body_bytes = 0;
     std::size_t large_answer_bytes = 0;  // Of answers over limits::unsent_bytes that their clients have yet to read.
     std::size_t listings = 0;
+    std::set<std::string> witnesses_of_loss;  // The tokens whose clients have been turned away for what they had seen.
 
     Calls& calls() { return dispatcher.calls(); }
     Feeds& feeds() { return dispatcher.feeds(); }
@@ -56,9 +58,10 @@ struct Services {
         return bytes <= limits::unsent_bytes || large_answer_bytes < limits::large_answer_bytes;
     }
 
-    // Every input has it, since the module that will handle one may be deployed only after it was taken.
-    [[nodiscard]] ByteView caller_to_log(const Grant& grant) {
-        return calls().speaks(protocol_of_0_6) ? grant.name : ByteView();
+    // Every input has its caller, since the module that will handle one may be deployed only after it was taken.
+    void note_sender(const Grant& grant, InputNotes& notes) {
+        if (calls().speaks(protocol_of_0_6)) notes.caller = grant.name;
+        if (calls().speaks(protocol_of_0_6_1)) notes.limits = grant.sender_limits;
     }
 
     [[nodiscard]] CommandVersion version_for(const change::Any& change) const;

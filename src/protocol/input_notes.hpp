@@ -100,8 +100,15 @@ struct ByAdmin {
     static constexpr std::string_view name = "admin";
 };
 
+// From `protocol_of_0_6_1` on, an input has one of these two. One from a gateway that has yet to hear of the upgrade
+// has neither, and must not pass for unlimited.
+struct Limits {
+    ByteView bytes;  // As SenderLimits has them.
+};
+struct NoLimits {};
+
 using Any = std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative, InBatch, FormerDigest,
-                         Acknowledged, Skips, Caller, ByAdmin>;
+                         Acknowledged, Skips, Caller, ByAdmin, Limits, NoLimits>;
 
 }  // namespace input_note
 
@@ -122,6 +129,7 @@ struct InputNotes {
     std::optional<std::uint64_t> acknowledged;
     std::optional<input_note::Skips> skips;
     ByteView caller;
+    std::optional<ByteView> limits;
 
     void put(Buffer& out) const {
         const auto put_if = [&](bool present, const auto& note) {
@@ -140,6 +148,7 @@ struct InputNotes {
         const bool is_by_admin = caller == input_note::ByAdmin::name;
         put_if(is_by_admin, input_note::ByAdmin{});
         put_if(!is_by_admin && !caller.empty(), input_note::Caller{caller});
+        if (limits) limits->empty() ? put_if(true, input_note::NoLimits{}) : put_if(true, input_note::Limits{*limits});
         put_if(follows, input_note::Follows{});
     }
 
@@ -157,6 +166,8 @@ struct InputNotes {
                                     [&](const input_note::Skips& note) { skips = note; },
                                     [&](const input_note::Caller& note) { caller = note.name; },
                                     [&](input_note::ByAdmin /*note*/) { caller = input_note::ByAdmin::name; },
+                                    [&](const input_note::Limits& note) { limits = note.bytes; },
+                                    [&](input_note::NoLimits /*note*/) { limits = ByteView(); },
                                     [&](const input_note::Follows& /*note*/) { follows = true; }};
         return wire::for_each_frame<input_note::Any>(notes, take).empty();
     }

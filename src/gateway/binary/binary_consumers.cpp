@@ -30,8 +30,6 @@ Consent BinaryConsumers::consent_to_put(const std::string& consumer) {
 }
 
 void BinaryConsumers::take(const Grant& token, const from_client::PutConsumer& frame, std::shared_ptr<Outlet> outlet) {
-    require_role(token, TokenRole::send);
-    require_consumer(token, frame.consumer, /*changes_it=*/true);
     ConsumerSpec spec{checked_consumer_name(frame.consumer), std::string(frame.prefix),
                       std::vector<std::string>(frame.types.begin(), frame.types.end())};
     check_filter(services_, token, spec);
@@ -40,15 +38,12 @@ void BinaryConsumers::take(const Grant& token, const from_client::PutConsumer& f
 }
 
 void BinaryConsumers::take(const Grant& token, const from_client::Acknowledge& frame, std::shared_ptr<Outlet> outlet) {
-    require_role(token, TokenRole::send);
-    require_consumer(token, frame.consumer, /*changes_it=*/true);
     const std::string consumer = checked_consumer_name(frame.consumer);
     const Bookmark through = required_bookmark(consumer, frame.through);
     acknowledge(services_, token, consumer, through, answering(frame.id, std::move(outlet)));
 }
 
 void BinaryConsumers::take(const Grant& token, const from_client::Consume& frame) {
-    require_consumer(token, frame.consumer, /*changes_it=*/false);
     stop(frame.id);
     require_room_for_reader(services_);
     streams_.try_emplace(frame.id, *this, token, frame);

@@ -6,6 +6,7 @@
 
 #include "gateway/binary/binary_consumers.hpp"
 #include "gateway/binary/binary_subscriptions.hpp"
+#include "gateway/binary/frame_needs.hpp"
 #include "gateway/dispatch/state_reader.hpp"
 #include "gateway/dispatch/weak_caller.hpp"
 #include "gateway/history_check.hpp"
@@ -15,6 +16,7 @@
 #include "protocol/client_frames.hpp"
 #include "protocol/expiring_producer.hpp"
 #include "protocol/notice.hpp"
+#include "protocol/sender_limits.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -115,7 +117,10 @@ public:
                        [&](const answer::Gap& gap) {
                            send(to_client::Gap{id, gap.expected});
                        },
-                       [&](const answer::Refused& refused) { fail(id, Fault::refused, refused.detail); },
+                       [&](const answer::Refused& refused) {
+                           const bool is_denied = refused.detail == producer_is_anothers;
+                           fail(id, is_denied ? Fault::unauthorized : Fault::refused, refused.detail);
+                       },
                        [&](const answer::Full& full) { fail(id, Fault::refused, full.detail); },
                        [&](const answer::Reused& reused) { fail(id, Fault::reused, explain(reused)); },
                        [&](const answer::Expired& expired) {
@@ -221,6 +226,7 @@ private:
             requires { frame.id; } || requires { frame.subscribe.id; })
             note_use();
         try {
+            if (token_) require_access(*token_, need_of(frame));
             on_frame(frame);
         } catch (const Refusal& refusal) {
             ++services_.figures->refusals;
@@ -248,7 +254,7 @@ private:
 
     void on_frame(const from_client::History& history) {
         if (!std::exchange(knows_history_, true)) {
-            require_history(services_, history.seen);
+            require_history(services_, *token_, history.seen);
             return send(to_client::History{services_.map().history});
         }
         ClientHistory& marks = services_.history();
@@ -256,7 +262,7 @@ private:
         // The client is sent away for now, and the shards have answered when it returns.
         if (marks.judge(history.seen) == ClientHistory::Verdict::undecided && services_.calls().speaks(protocol_of_0_6))
             marks.inquire(history.seen, [] {});
-        require_history(services_, history.seen);
+        require_history(services_, *token_, history.seen);
         told_mark_ = history.seen;
     }
 
@@ -281,8 +287,6 @@ private:
 
     void on_frame(const from_client::Input& input) {
         services_.calls().expect_input(input.to);
-        require_role(*token_, TokenRole::send);
-        require_reach(*token_, input.to);
         if (!producer_) throw Refusal("an input needs a producer, and Hello named none");
         if (input.seq == 0) throw Refusal("a producer numbers its inputs from 1");
         try {
@@ -295,8 +299,8 @@ private:
     }
 
     void pass_on(const from_client::Input& input, ByteView message, InputNotes notes) {
-        if (token_->limits.is_narrow()) require_message(*token_, name_of(message));
-        notes.caller = services_.caller_to_log(*token_);
+        if (token_->limits.is_narrow() && !message.empty()) require_message(*token_, name_of(message));
+        services_.note_sender(*token_, notes);
         const bool is_converted = message.data() != input.message.data();
         if (is_converted) notes.digest = digest_from(hash64(input.message));
         if (const Catalog& catalog = services_.catalog; !input.message.empty())
@@ -308,9 +312,8 @@ private:
         }
     }
 
-    // Empty for a blank.
     [[nodiscard]] std::string_view name_of(ByteView message) const {
-        const Schema* const schema = message.empty() ? nullptr : services_.catalog.schema_of(message);
+        const Schema* const schema = services_.catalog.schema_of(message);
         return schema == nullptr ? ByteView() : schema->find_message(schema::fingerprint_in(message))->name;
     }
 
@@ -325,11 +328,9 @@ private:
     }
 
     void on_frame(const from_client::Received& received) {
-        require_role(*token_, TokenRole::send);
-        require_message(*token_, {});
-        require_reach(*token_, received.to);
         checked_type_of(received.to);
-        if (!producer_) return;
+        // The producer may be another's. Replies that nobody releases expire.
+        if (!producer_ || token_->limits.is_narrow()) return;
         Calls& calls = services_.calls();
         calls.tell(calls.shard_of(received.to), request::ReleaseReplies{received.to, *producer_, received.seq});
     }
@@ -337,8 +338,6 @@ private:
     void on_frame(const from_client::SubscribeInEra& frame) { on_frame(frame.subscribe, frame.era); }
 
     void on_frame(const from_client::Subscribe& subscribe, std::optional<Era> era = std::nullopt) {
-        require_reading(*token_);
-        require_reach(*token_, subscribe.process);
         checked_type_of(subscribe.process);
         on_frame(from_client::Unsubscribe{subscribe.id});
         subscriptions_.add(subscribe, era);
@@ -354,8 +353,6 @@ private:
     void on_frame(const from_client::Consume& consume) { consumers_.take(*token_, consume); }
 
     void on_frame(const from_client::Read& read) {
-        require_reading(*token_);
-        require_reach(*token_, read.process);
         checked_type_of(read.process);
         if (static_cast<std::size_t>(read_caller_.use_count()) > limits::pending_reads) {
             return on_failure(read.id, Failure::busy);

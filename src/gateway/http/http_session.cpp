@@ -218,9 +218,7 @@ private:
     }
 
     void authorize() const {
-        require_role(token_, route_->role.value_or(TokenRole::admin));
-        if (route_->scope == Route::Scope::whole_cluster) require_reach(token_, "");
-        require_within_limits(token_, *route_, target_);
+        require_access(token_, need_of(*route_, target_));
         if (!target_.text(session_parameter)) return target_.allow_only(route_->parameters);
         target_.allow_only(fmt::format("{} {}", route_->parameters, session_parameter));
     }
@@ -275,7 +273,7 @@ private:
     void check_history() const {
         const std::optional<HistoryMark> seen = history_seen();
         if (!seen) throw Refusal("Tandem-History: expected a whole number");
-        require_history(services_, *seen);
+        require_history(services_, token_, *seen);
     }
 
     // A higher mark would make the client forget one that may yet prove a loss.

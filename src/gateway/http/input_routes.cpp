@@ -9,6 +9,7 @@
 #include "protocol/bare_commands.hpp"
 #include "protocol/expiring_producer.hpp"
 #include "protocol/notice.hpp"
+#include "protocol/sender_limits.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -57,7 +58,6 @@ struct JsonInput {
     void set_message(Services& services, const Grant& token, std::string_view name, std::string_view json) {
         require_message(token, name);
         Catalog& catalog = services.catalog;
-        notes.caller = services.caller_to_log(token);
         try {
             input.message = catalog.input_from_json(input.process, name, json);
         } catch (const OutdatedInput& refusal) {
@@ -147,7 +147,8 @@ void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any
                              fmt::format(R"(,"expected":{})", gap->expected));
     }
     if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
-        return reply.problem(Status::bad_request, refused->detail);
+        const bool is_denied = refused->detail == producer_is_anothers;
+        return reply.problem(is_denied ? Status::forbidden : Status::bad_request, refused->detail);
     }
     if (const auto* reused = std::get_if<answer::Reused>(&answer)) {
         const std::string next = reused->next == 0 ? "" : fmt::format(R"(,"next":{})", reused->next);
@@ -328,6 +329,7 @@ struct BatchLine {
         if (!after.text.empty()) into.set_skips(services.calls(), token, after.text, position);
         if (after.text.empty() && position != 0) throw Refusal("position goes with after");
         checked_type_of(to);
+        services.note_sender(token, into.notes);
         if (!is_blank) into.set_message(services, token, type, body.text);
     }
 };
@@ -383,6 +385,7 @@ void post_input(Exchange& exchange) {
     const std::string process = exchange.process();
     JsonInput read{{process}};
     identify(exchange, read);
+    exchange.services.note_sender(exchange.token, read.notes);
     read.set_message(exchange.services, exchange.token, exchange.target.segments().at(5), exchange.body);
     auto caller = std::make_shared<SingleInput>(catalog, exchange.reply);
     if (exchange.services.calls().send_input(read.input, std::move(caller), 0, read.notes)) return;

@@ -6,15 +6,16 @@
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/routes.hpp"
 #include "protocol/expiring_producer.hpp"
+#include "protocol/sender_limits.hpp"
 
 namespace tandem::gateway {
 namespace {
 
-// Answers with the lowest position of any shard, or with 409 if that is below `wanted`.
-void report_position(const Exchange& exchange, const request::Any& request, std::uint64_t wanted) {
-    Calls& calls = exchange.services.calls();
-    if (!calls.speaks(protocol_of_0_6))
-        throw Refusal("positions can be used only after `tandem upgrade`", Status::conflict);
+using OnPosition = std::function<void(std::uint64_t)>;
+
+// Finds the lowest position of any shard, or answers the client with why it cannot.
+void ask_for_position(Calls& calls, const Reply& reply, const request::Any& request, OnPosition on_lowest,
+                      const Consent& consent = {}) {
     struct Findings {
         std::uint64_t lowest = UINT64_MAX;
         std::optional<Refusal> refusal;
@@ -29,28 +30,51 @@ void report_position(const Exchange& exchange, const request::Any& request, std:
             found->refusal = Refusal(std::string(is_held), Status::service_unavailable);
         }
     };
-    const auto on_end = [found, wanted, reply = exchange.reply](const std::vector<ShardId>& silent) {
+    const auto on_end = [found, reply, on_lowest = std::move(on_lowest)](const std::vector<ShardId>& silent) {
         if (!silent.empty()) return reply.failure(Failure::unknown);
         if (found->refusal) return reply.problem(found->refusal->status(), found->refusal->what());
-        if (found->lowest >= wanted) return reply.json(fmt::format(R"({{"position":{}}})", found->lowest));
-        reply.problem(Status::conflict, "the position is below `from`: send again from where it is",
-                      fmt::format(R"(,"position":{})", found->lowest));
+        on_lowest(found->lowest);
     };
     const auto* const raise = std::get_if<request::RaisePosition>(&request);
     if (raise == nullptr) return ask_shards(calls, every_shard(calls), request, on_answer, on_end);
-    command_shards(calls,
-                   {.request = request,
-                    .subject = raise->to.producer,
-                    .consent = exchange.reply.consent(),
-                    .fenced_from = protocol_of_0_6_1},
-                   on_answer, on_end);
+    command_shards(
+        calls,
+        {.request = request, .subject = raise->to.producer, .consent = consent, .fenced_from = protocol_of_0_6_1},
+        on_answer, on_end);
+}
+
+// A token that names its messages speaks only for those, so it raises a position of its own. It may also rely on the
+// one that all tokens of its prefix have, which is passed on here. For any other token, that is its own.
+void with_shared_position(const Exchange& exchange, ProducerId producer,
+                          const std::function<void(std::uint64_t own_reach, std::uint64_t shared)>& go_on) {
+    Calls& calls = exchange.services.calls();
+    if (!calls.speaks(protocol_of_0_6))
+        throw Refusal("positions can be used only after `tandem upgrade`", Status::conflict);
+    const std::uint64_t reach = reach_of(exchange.token);
+    if (exchange.token.sender_limits.empty() || !calls.speaks(protocol_of_0_6_1)) return go_on(reach, 0);
+    ask_for_position(calls, exchange.reply, request::ReadPosition{producer, reach},
+                     std::bind_front(go_on, SenderLimits(exchange.token.sender_limits).own_reach(reach)));
+}
+
+// Answers with the higher of the token's two positions, or with 409 if that is below `wanted`.
+OnPosition reporting(const Reply& reply, std::uint64_t shared, std::uint64_t wanted) {
+    return [reply, shared, wanted](std::uint64_t own) {
+        const std::uint64_t position = std::max(own, shared);
+        if (position >= wanted) return reply.json(fmt::format(R"({{"position":{}}})", position));
+        reply.problem(Status::conflict, "the position is below `from`: send again from where it is",
+                      fmt::format(R"(,"position":{})", position));
+    };
 }
 
 }  // namespace
 
 void get_position(Exchange& exchange) {
     const ProducerId producer = producer_id(exchange.target.segments().at(2));
-    report_position(exchange, request::ReadPosition{producer, reach_of(exchange.token)}, 0);
+    const auto read = [&calls = exchange.services.calls(), reply = exchange.reply, producer](std::uint64_t reach,
+                                                                                             std::uint64_t shared) {
+        ask_for_position(calls, reply, request::ReadPosition{producer, reach}, reporting(reply, shared, 0));
+    };
+    with_shared_position(exchange, producer, read);
 }
 
 void raise_position(Exchange& exchange) {
@@ -59,10 +83,16 @@ void raise_position(Exchange& exchange) {
         throw Refusal(fmt::format("a producer with a position has a name of up to {} bytes, which does not expire",
                                   longest_listed_producer));
     }
-    request::RaisePosition raise{.to = {producer_id(name), reach_of(exchange.token)}, .name = name};
-    read_json_fields(exchange.body, {{"from", &raise.from}, {"to", &raise.to.through}});
-    if (raise.to.through < raise.from) throw Refusal("to: a position only rises");
-    report_position(exchange, raise, raise.to.through);
+    std::uint64_t from = 0;
+    std::uint64_t to = 0;
+    read_json_fields(exchange.body, {{"from", &from}, {"to", &to}});
+    if (to < from) throw Refusal("to: a position only rises");
+    const auto raise = [&calls = exchange.services.calls(), reply = exchange.reply, consent = exchange.reply.consent(),
+                        name, from, to](std::uint64_t reach, std::uint64_t shared) {
+        const request::RaisePosition request{{producer_id(name), reach, to}, from <= shared ? 0 : from, name};
+        ask_for_position(calls, reply, request, reporting(reply, shared, to), consent);
+    };
+    with_shared_position(exchange, producer_id(name), raise);
 }
 
 }  // namespace tandem::gateway

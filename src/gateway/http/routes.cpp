@@ -7,7 +7,7 @@ namespace {
 
 using boost::beast::http::verb;
 using enum TokenRole;
-using enum Route::Scope;
+using enum Object;
 constexpr std::optional<TokenRole> anyone;
 
 constexpr Route even_out_of_touch(Route route) {
@@ -28,76 +28,75 @@ constexpr Route of_the_map(Route route) {
 }
 
 constexpr auto routes = std::to_array<Route>({
-    {verb::post, "/v1/processes/*/*/inputs/*", post_input, send, some_processes, "", limits::message_bytes},
-    {verb::post, "/v1/inputs", post_inputs, send, some_processes, "", limits::batch_bytes},
-    {verb::get, "/v1/processes/*/*", get_process, read, some_processes, "state enum_names"},
-    {verb::get, "/v1/processes/*/*/log", get_log, read},
+    {verb::post, "/v1/processes/*/*/inputs/*", post_input, send, producers, "", limits::message_bytes},
+    {verb::post, "/v1/inputs", post_inputs, send, producers, "", limits::batch_bytes},
+    {verb::get, "/v1/processes/*/*", get_process, read, processes, "state enum_names"},
+    {verb::get, "/v1/processes/*/*/log", get_log, read, processes},
+    even_out_of_touch({verb::get, "/v1/processes/*/*/output", get_output, read, processes, "after eras keepalive"}),
+    {verb::post, "/v1/outputs", post_outputs, read, processes, "keepalive", limits::batch_bytes},
+    {verb::get, "/v1/outputs", get_outputs, read, processes, "prefix types keepalive"},
+    {verb::get, "/v1/consumers", list_consumers, read, processes},
+    {verb::get, "/v1/consumers/*", get_consumer, read, consumer},
+    {verb::put, "/v1/consumers/*", create_consumer, send, consumer},
+    {verb::delete_, "/v1/consumers/*", remove_consumer, admin, consumer},
     even_out_of_touch(
-        {verb::get, "/v1/processes/*/*/output", get_output, read, some_processes, "after eras keepalive"}),
-    {verb::post, "/v1/outputs", post_outputs, read, some_processes, "keepalive", limits::batch_bytes},
-    {verb::get, "/v1/outputs", get_outputs, read, some_processes, "prefix types keepalive"},
-    {verb::get, "/v1/consumers", list_consumers, read},
-    {verb::get, "/v1/consumers/*", get_consumer, read},
-    {verb::put, "/v1/consumers/*", create_consumer, send},
-    {verb::delete_, "/v1/consumers/*", remove_consumer, admin},
-    even_out_of_touch(
-        {verb::get, "/v1/consumers/*/output", get_consumer_output, read, some_processes, "after keepalive part"}),
-    {verb::post, "/v1/consumers/*/ack", post_acknowledgement, send, some_processes, "part"},
-    {verb::get, "/v1/processes", list_processes, read, some_processes, "prefix parked sort after limit"},
-    {verb::get, "/v1/states", get_states, read, some_processes, "prefix fields mail"},
-    {verb::get, "/v1/producers", list_producers, read, whole_cluster},
-    {verb::get, "/v1/producers/*", get_producer, read, some_processes, "process prefix"},
-    {verb::get, "/v1/producers/*/position", get_position, read},
-    {verb::put, "/v1/producers/*/position", raise_position, send},
-    {verb::get, "/v1/tables/*", get_table, read, whole_cluster},
-    {verb::get, "/v1/services", list_services, read, whole_cluster},
-    {verb::get, "/v1/schema", get_schema, read, some_processes, "encoded"},
-    even_in_an_outage({verb::post, "/v1/session", post_session, read, some_processes, "bearer"}),
-    of_the_map({verb::delete_, "/v1/session", end_session, read}),
+        {verb::get, "/v1/consumers/*/output", get_consumer_output, read, consumer, "after keepalive part"}),
+    {verb::post, "/v1/consumers/*/ack", post_acknowledgement, send, consumer, "part"},
+    {verb::get, "/v1/processes", list_processes, read, processes, "prefix parked sort after limit"},
+    {verb::get, "/v1/states", get_states, read, processes, "prefix fields mail"},
+    {verb::get, "/v1/producers", list_producers, read, cluster},
+    {verb::get, "/v1/producers/*", get_producer, read, producers, "process prefix"},
+    {verb::get, "/v1/producers/*/position", get_position, read, producers},
+    {verb::put, "/v1/producers/*/position", raise_position, send, producers},
+    {verb::get, "/v1/tables/*", get_table, read, cluster},
+    {verb::get, "/v1/services", list_services, read, cluster},
+    {verb::get, "/v1/schema", get_schema, read, nothing, "encoded"},
+    even_in_an_outage({verb::post, "/v1/session", post_session, read, nothing, "bearer"}),
+    of_the_map({verb::delete_, "/v1/session", end_session, read, nothing}),
 
-    even_in_an_outage({verb::get, "/v1/status", get_status, read, whole_cluster}),
-    even_in_an_outage({verb::get, "/v1/history", get_history, read, whole_cluster, "since_ms"}),
-    even_in_an_outage({verb::get, "/metrics", get_metrics, read, whole_cluster}),
-    {verb::get, "/v1/ping", get_ping, anyone},
-    {verb::get, "/v1/ready", get_ready, anyone},
-    of_the_map({verb::get, "/v1/map", get_map, read, whole_cluster}),
-    of_the_map({verb::get, "/v1/shards", get_shards, read, whole_cluster}),
+    even_in_an_outage({verb::get, "/v1/status", get_status, read, cluster}),
+    even_in_an_outage({verb::get, "/v1/history", get_history, read, cluster, "since_ms"}),
+    even_in_an_outage({verb::get, "/metrics", get_metrics, read, cluster}),
+    {verb::get, "/v1/ping", get_ping, anyone, nothing},
+    {verb::get, "/v1/ready", get_ready, anyone, nothing},
+    of_the_map({verb::get, "/v1/map", get_map, read, cluster}),
+    of_the_map({verb::get, "/v1/shards", get_shards, read, cluster}),
 
-    {verb::delete_, "/v1/processes/*/*", kill_process, admin},
-    {verb::post, "/v1/processes/*/*/erase", erase_process, admin, whole_cluster},
-    {verb::post, "/v1/processes/*/*/resume", resume_process, admin},
-    {verb::post, "/v1/resume", resume_all, admin, some_processes, "prefix"},
-    {verb::delete_, "/v1/producers/*", forget_producer, admin, whole_cluster},
-    {verb::post, "/v1/deploy", post_deploy, admin, whole_cluster, "check drop", limits::module_bytes},
-    {verb::post, "/v1/rollback", post_rollback, admin, whole_cluster, "check drop to"},
-    {verb::put, "/v1/tables/*", put_table, admin, whole_cluster, "", limits::table_json_bytes},
-    of_the_map({verb::put, "/v1/services/*", set_service, admin, whole_cluster, "", limits::service_bytes}),
-    of_the_map({verb::delete_, "/v1/services/*", remove_service, admin, whole_cluster}),
-    of_the_map({verb::post, "/v1/boxes", add_box, admin, whole_cluster}),
-    of_the_map({verb::post, "/v1/boxes/*/drain", drain_box, admin, whole_cluster}),
-    {verb::post, "/v1/split", post_split, admin, whole_cluster},
-    of_the_map({verb::put, "/v1/spares", put_spares, admin, whole_cluster}),
-    {verb::post, "/v1/upgrade", post_upgrade, admin, whole_cluster},
-    of_the_map({verb::delete_, "/v1/boxes/*", remove_box, admin, whole_cluster}),
-    even_in_an_outage({verb::post, "/v1/recover", post_recover, admin, whole_cluster}),
-    of_the_map({verb::post, "/v1/tokens", add_token, admin, whole_cluster}),
-    of_the_map({verb::get, "/v1/tokens", list_tokens, admin, whole_cluster}),
-    of_the_map({verb::delete_, "/v1/tokens/*", revoke_token, admin, whole_cluster}),
+    {verb::delete_, "/v1/processes/*/*", kill_process, admin, processes},
+    {verb::post, "/v1/processes/*/*/erase", erase_process, admin, cluster},
+    {verb::post, "/v1/processes/*/*/resume", resume_process, admin, processes},
+    {verb::post, "/v1/resume", resume_all, admin, processes, "prefix"},
+    {verb::delete_, "/v1/producers/*", forget_producer, admin, cluster},
+    {verb::post, "/v1/deploy", post_deploy, admin, cluster, "check drop", limits::module_bytes},
+    {verb::post, "/v1/rollback", post_rollback, admin, cluster, "check drop to"},
+    {verb::put, "/v1/tables/*", put_table, admin, cluster, "", limits::table_json_bytes},
+    of_the_map({verb::put, "/v1/services/*", set_service, admin, cluster, "", limits::service_bytes}),
+    of_the_map({verb::delete_, "/v1/services/*", remove_service, admin, cluster}),
+    of_the_map({verb::post, "/v1/boxes", add_box, admin, cluster}),
+    of_the_map({verb::post, "/v1/boxes/*/drain", drain_box, admin, cluster}),
+    {verb::post, "/v1/split", post_split, admin, cluster},
+    of_the_map({verb::put, "/v1/spares", put_spares, admin, cluster}),
+    {verb::post, "/v1/upgrade", post_upgrade, admin, cluster},
+    of_the_map({verb::delete_, "/v1/boxes/*", remove_box, admin, cluster}),
+    even_in_an_outage({verb::post, "/v1/recover", post_recover, admin, cluster}),
+    of_the_map({verb::post, "/v1/tokens", add_token, admin, cluster}),
+    of_the_map({verb::get, "/v1/tokens", list_tokens, admin, cluster}),
+    of_the_map({verb::delete_, "/v1/tokens/*", revoke_token, admin, cluster}),
 
-    {verb::post, "/v1/cuts", post_cut, admin, whole_cluster, "follows owner"},
-    {verb::post, "/v1/cuts/*/stored", note_stored_cut, admin, whole_cluster, "taken_ms every_ms"},
-    {verb::post, "/v1/cuts/*", keep_cut, admin, whole_cluster},
-    {verb::delete_, "/v1/cuts/*", drop_cut, admin, whole_cluster},
-    {verb::get, "/v1/cuts/*/*", get_cut_page, admin, whole_cluster, "unit offset"},
-    {verb::get, "/v1/modules/*", get_module_file, admin, whole_cluster},
-    {verb::post, "/v1/restores/*", begin_restore, admin, whole_cluster},
-    {verb::post, "/v1/restores/*/modules", post_restore_module, admin, whole_cluster, "", limits::module_bytes},
-    {verb::put, "/v1/restores/*/*", put_restore_part, admin, whole_cluster, "offset", limits::message_bytes},
-    {verb::post, "/v1/restores/*/end", finish_restore, admin, whole_cluster},
-    {verb::post, "/v1/release", post_release, admin, whole_cluster},
+    {verb::post, "/v1/cuts", post_cut, admin, cluster, "follows owner"},
+    {verb::post, "/v1/cuts/*/stored", note_stored_cut, admin, cluster, "taken_ms every_ms"},
+    {verb::post, "/v1/cuts/*", keep_cut, admin, cluster},
+    {verb::delete_, "/v1/cuts/*", drop_cut, admin, cluster},
+    {verb::get, "/v1/cuts/*/*", get_cut_page, admin, cluster, "unit offset"},
+    {verb::get, "/v1/modules/*", get_module_file, admin, cluster},
+    {verb::post, "/v1/restores/*", begin_restore, admin, cluster},
+    {verb::post, "/v1/restores/*/modules", post_restore_module, admin, cluster, "", limits::module_bytes},
+    {verb::put, "/v1/restores/*/*", put_restore_part, admin, cluster, "offset", limits::message_bytes},
+    {verb::post, "/v1/restores/*/end", finish_restore, admin, cluster},
+    {verb::post, "/v1/release", post_release, admin, cluster},
 
-    even_out_of_touch({verb::get, "/", get_dashboard_file, anyone}),
-    even_out_of_touch({verb::get, "/dashboard/*", get_dashboard_file, anyone}),
+    even_out_of_touch({verb::get, "/", get_dashboard_file, anyone, nothing}),
+    even_out_of_touch({verb::get, "/dashboard/*", get_dashboard_file, anyone, nothing}),
 });
 
 // HEAD is GET without the body, but a stream has no end from which to tell its length.
@@ -115,15 +114,16 @@ const Route* find_route(verb method, const Target& target) {
     return found == routes.end() ? nullptr : found;
 }
 
-void require_within_limits(const Grant& grant, const Route& route, const Target& target) {
-    if (!grant.limits.is_narrow()) return;
-    if (route.pattern.starts_with("/v1/consumers/*"))
-        return require_consumer(grant, target.segments().at(2), route.method != verb::get);
-    const bool is_for_inputs =
-        route.handle == post_input || route.handle == post_inputs || route.handle == raise_position;
-    if (is_for_inputs || (route.pattern.starts_with("/v1/producers/*") && !grant.limits.messages.empty()))
-        return require_message(grant, {});
-    if (route.handle != get_schema && route.pattern != "/v1/session") require_reading(grant);
+std::span<const Route> all_routes() {
+    return routes;
+}
+
+Need need_of(const Route& route, const Target& target) {
+    Need need{route.role.value_or(admin), route.object};
+    if (route.object == consumer) need.name = target.segments().at(2);
+    // Without a process, it lists every process that the producer has sent to.
+    if (route.handle == get_producer && !target.text("process")) need.object = processes;
+    return need;
 }
 
 std::string methods_for(const Target& target) {

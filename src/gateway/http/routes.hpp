@@ -9,14 +9,11 @@
 namespace tandem::gateway {
 
 struct Route {
-    // Whose processes the route concerns. A token with a prefix cannot use those that concern the whole cluster.
-    enum class Scope : std::uint8_t { some_processes, whole_cluster };
-
     boost::beast::http::verb method;
     std::string_view pattern;
     void (*handle)(Exchange&);
     std::optional<TokenRole> role;  // Empty if it needs no token, and so must reveal nothing.
-    Scope scope = Scope::some_processes;
+    Object object = Object::cluster;
     std::string_view parameters;
     std::size_t body_bytes = limits::command_bytes;
     bool works_out_of_touch = false;
@@ -26,8 +23,9 @@ struct Route {
 
 // Null if there is none.
 const Route* find_route(boost::beast::http::verb method, const Target& target);
-// Throws a Refusal if the token names its messages or its consumer, and so may not use the route.
-void require_within_limits(const Grant& grant, const Route& route, const Target& target);
+std::span<const Route> all_routes();
+// For a route that has a role.
+Need need_of(const Route& route, const Target& target);
 // For an Allow header. Empty if no route has that path.
 std::string methods_for(const Target& target);
 

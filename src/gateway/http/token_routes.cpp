@@ -163,10 +163,7 @@ void end_session(Exchange& exchange) {
     const std::optional<Grant> ending = key ? exchange.services.access.find_session(*key) : exchange.token;
     if (!ending) throw Refusal("no token has a session with that key", Status::not_found);
     if (!ending->session) throw Refusal("session: expected the key of the session to end");
-    if (ending->hash != exchange.token.hash) {
-        require_role(exchange.token, TokenRole::admin);
-        require_reach(exchange.token, "");
-    }
+    if (ending->hash != exchange.token.hash) require_access(exchange.token, {TokenRole::admin, Object::cluster});
     require_revocations(exchange.services.map());
     make_change(exchange, change::EndSession{ending->hash, *ending->session}, "ended");
 }

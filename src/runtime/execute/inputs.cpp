@@ -6,6 +6,7 @@
 
 #include "base/rare.hpp"
 #include "protocol/notice.hpp"
+#include "protocol/sender_limits.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/batch_line.hpp"
@@ -226,7 +227,9 @@ private:
 
     bool has_next_number() {
         const std::uint64_t next = 1 + (process_ == nullptr ? 0 : process_->producers.numbering(input_.producer).seq);
-        if (input_.seq >= next && has_expired(shard_, input_.producer, notes_.producer)) {
+        if (!limits_.empty() && is_anothers_producer()) [[unlikely]] {
+            answer(answer::Refused{producer_is_anothers});
+        } else if (input_.seq >= next && has_expired(shard_, input_.producer, notes_.producer)) {
             answer(answer_to_expired(shard_, input_.producer, notes_.producer));
         } else if (notes_.follows && process_ != nullptr && process_->producers.is_disputed(input_.producer)) {
             // It may follow the input that reused a number, and then must not be applied. If not, it is sent again.
@@ -242,13 +245,35 @@ private:
         return false;
     }
 
+    [[nodiscard]] bool is_anothers_producer() const {
+        const std::optional<ByteView> owner =
+            process_ == nullptr ? std::nullopt : process_->producers.owner(input_.producer);
+        return owner && !SenderLimits(limits_).covers(SenderLimits(*owner));
+    }
+
+    // A token with fewer rights may have used the producer's name first, so that this input would pass for a repeat.
+    // Only a log's reader repeats what nothing can vouch for, and so it may go on where such a token left off.
+    [[nodiscard]] bool follows_lesser_token() const {
+        const ByteView owner = process_->producers.owner(input_.producer).value_or(ByteView());
+        if (owner.empty() || owner == notes_.limits.value_or(owner)) return false;
+        const ProcessType* const type = shard_.type_of(input_.process);
+        const ProcessType::Accepted* const accepted = type == nullptr ? nullptr : type->find_accepted(input_.message);
+        return !notes_.skips || (accepted != nullptr && !SenderLimits(owner).allows(accepted->name));
+    }
+
+    [[nodiscard]] std::uint64_t position_reached(const input_note::Skips& skips) const {
+        const std::uint64_t shared = position_of(shard_, input_.producer, skips.reach);
+        if (limits_.empty()) return shared;
+        return std::max(shared, position_of(shard_, input_.producer, SenderLimits(limits_).own_reach(skips.reach)));
+    }
+
     // Those between belong to other processes, unless this one lacks an earlier input.
     [[gnu::noinline]] bool skips_numbers(const input_note::Skips& skips, std::uint64_t next) {
         if (shard_.protocol < protocol_of_0_6) {
             answer(answer::Busy{});
         } else if (const schema::Problem problem = check_name(turn_, input_.process)) {
             answer(answer::Refused{*problem});
-        } else if (skips.after >= next || position_of(shard_, input_.producer, skips.reach) < skips.position) {
+        } else if (skips.after >= next || position_reached(skips) < skips.position) {
             answer(answer::Gap{std::max(skips.after, next)});
         } else if (shard_.protocol >= protocol_of_0_6_1) {
             skips_ = true;
@@ -265,7 +290,7 @@ private:
         Producers& producers = process_->producers;
         const std::optional<bool> is_other = had_other_input();
         producers.set_disputed(input_.producer, is_other.value_or(false));
-        const ByteView reply = producers.reply(input_.producer, input_.seq);
+        const ByteView reply = producers.reply_for(input_.producer, input_.seq, notes_.caller);
         if (!is_other) return acknowledge_repeat(answer::Uncompared{reply, next});
         *is_other ? answer(answer::Reused{next}) : acknowledge_repeat(answer::Duplicate{reply});
     }
@@ -285,7 +310,7 @@ private:
         if (shard_.protocol < protocol_of_0_6) return false;
         if (shard_.later.since_9.blanks.has_number_of(input_)) return !is_blank();
         // Nobody waits for the answer to a stray copy of such an input, so whoever does has lost count.
-        if (input_.seq <= producers.acknowledged(input_.producer)) return true;
+        if (input_.seq <= producers.acknowledged(input_.producer) || follows_lesser_token()) return true;
         return std::nullopt;
     }
 
@@ -315,6 +340,8 @@ private:
     void use_up_number() {
         if (skips_) process_->producers.skip_through(input_.producer, input_.seq - 1);
         process_->producers.advance(input_.producer, digest_);
+        if (notes_.limits && shard_.protocol >= protocol_of_0_6_1)
+            process_->producers.set_owner(input_.producer, limits_);
         if (shard_.protocol >= protocol_of_0_6)
             process_->producers.note_acknowledged(input_.producer, notes_.acknowledged);
         if (input_.seq != 1 && digest_ != 0) shard_.recent_inputs.add(input_, digest_, shard_.protocol);
@@ -353,6 +380,9 @@ private:
         }
         if (input_.seq == 0 ? is_sealed(reply) : !reply.empty())
             keep_reply(turn_, *process_, key_.low, input_.seq, reply);
+        // An input that waits in the mail gets its reply later.
+        if ((!reply.empty() || process_->is_behind()) && input_.seq != 0 && shard_.protocol >= protocol_of_0_6_1)
+            process_->producers.note_replied_to(input_.producer, notes_.caller);
         if (process_->ties) count_if_held_back(*process_->ties);
         acknowledge(answer::Saved{reply});
         shard_.processes.tidy(*process_);
@@ -364,6 +394,7 @@ private:
     Subscriber client_;
     const request::Input& input_;
     const InputNotes& notes_;
+    ByteView limits_ = notes_.limits.value_or(ByteView());
     BatchLine line_;
     Process* process_;
     KeyId key_;  // For a numbered input, the low half is its producer.

@@ -11,10 +11,14 @@
 namespace tandem::runtime {
 namespace {
 
-// The flags of a saved producer. The last two are from protocol 9 on, and each announces a field.
+// The flags of a saved producer. The second and third are from protocol 9 on, and the rest from 10.
 constexpr unsigned saved_as_disputed = 1;
 constexpr unsigned saved_with_refusals = 2;
 constexpr unsigned saved_with_open_inputs = 4;
+constexpr unsigned saved_with_owner = 8;
+constexpr unsigned saved_with_caller = 16;
+// The first producer has no flags. This lies above its first digest, where it takes no further byte.
+constexpr std::uint64_t first_saved_with_owner = std::uint64_t{1} << 32U;
 
 }  // namespace
 
@@ -97,13 +101,16 @@ void Producers::make_room(ProducerId producer, Protocol protocol) {
 
 std::size_t Producers::bytes_of(const Other& other) {
     constexpr std::size_t bookkeeping = 144;
-    return bookkeeping + other.all_bytes() + (other.open ? other.open->bytes() : 0);
+    return bookkeeping + other.owners_limits.size() + other.all_bytes() + (other.open ? other.open->bytes() : 0);
 }
 
 Producers::Other& Producers::move_to_others(ProducerId producer) {
     if (!others_) others_ = std::make_unique<std::map<ProducerId, Other>>();
     Other& other = (*others_)[producer];
-    if (is_first(producer)) other.numbering = std::exchange(first_numbering_, {});
+    if (is_first(producer)) {
+        other.numbering = std::exchange(first_numbering_, {});
+        other.has_owner = std::exchange(first_has_owner_, false);
+    }
     return other;
 }
 
@@ -148,11 +155,15 @@ InputDigest Producers::digest_of(ProducerId producer, std::uint64_t seq) const {
 bool Producers::fits_usual_case() const {
     if (!others_ || size() != 1) return false;
     const Other& other = others_->begin()->second;
-    return !other.disputed && other.replies.empty() && other.forgotten_through == 0 && !other.open;
+    return !other.disputed && other.replies.empty() && other.forgotten_through == 0 && !other.open &&
+           other.owners_limits.empty();
 }
 
 void Producers::return_to_usual_case() {
-    if (fits_usual_case()) *this = Producers(others_->begin()->first, others_->begin()->second.numbering);
+    if (!fits_usual_case()) return;
+    const bool has_owner = others_->begin()->second.has_owner;
+    *this = Producers(others_->begin()->first, others_->begin()->second.numbering);
+    first_has_owner_ = has_owner;
 }
 
 void Producers::forget_all(std::span<const ProducerId> producers) {
@@ -161,8 +172,38 @@ void Producers::forget_all(std::span<const ProducerId> producers) {
 }
 
 void Producers::forget(ProducerId producer) {
-    if (producer == first_) first_numbering_ = {};
+    if (producer == first_) {
+        first_numbering_ = {};
+        first_has_owner_ = false;
+    }
     if (others_ && others_->erase(producer) != 0 && others_->empty()) others_.reset();
+}
+
+std::optional<ByteView> Producers::owner(ProducerId producer) const {
+    if (is_first(producer)) return first_has_owner_ ? std::optional(ByteView()) : std::nullopt;
+    const Other* const other = find(producer);
+    return other != nullptr && other->has_owner ? std::optional<ByteView>(other->owners_limits) : std::nullopt;
+}
+
+void Producers::set_other_owner(ProducerId producer, ByteView limits) {
+    Other& other = move_to_others(producer);
+    other.has_owner = true;
+    if (other.owners_limits != limits) other.owners_limits = limits;
+}
+
+void Producers::note_replied_to(ProducerId producer, ByteView caller) {
+    Other& other = move_to_others(producer);
+    const std::uint64_t hash = hash64(caller);
+    const std::uint64_t before = std::exchange(other.replies_for, hash);
+    if (before != 0 && before != hash) other.replies_for_since = other.numbering.seq;
+}
+
+ByteView Producers::reply_for(ProducerId producer, std::uint64_t seq, ByteView caller) const {
+    const ByteView kept = reply(producer, seq);
+    if (kept.empty() || kept == perhaps_refused_notice()) return kept;
+    const Other& other = *find(producer);
+    if (other.replies_for == 0 || (other.replies_for == hash64(caller) && seq >= other.replies_for_since)) return kept;
+    return notice_in(kept, Notice::Kind::refused) ? perhaps_refused_notice() : forgotten_notice();
 }
 
 void Producers::set_disputed(ProducerId producer, bool disputed) {
@@ -271,17 +312,21 @@ WallTime Producers::next_expiry() const {
 }
 
 void Producers::save(Buffer& out) const {
-    wire::put(out, first_numbering_);
+    const auto& [seq, first_digest, latest_digest] = first_numbering_;
+    wire::put(out, seq, first_digest | (first_has_owner_ ? first_saved_with_owner : 0), latest_digest);
     if (first_numbering_.seq != 0) wire::put(out, first_);
     wire::put(out, others_ ? others_->size() : 0);
     if (!others_) return;
     for (const auto& [producer, other] : *others_) {
         const unsigned flags = (other.disputed ? saved_as_disputed : 0U) |
                                (other.refused_through != 0 ? saved_with_refusals : 0U) |
-                               (other.open ? saved_with_open_inputs : 0U);
+                               (other.open ? saved_with_open_inputs : 0U) | (other.has_owner ? saved_with_owner : 0U) |
+                               (other.replies_for != 0 ? saved_with_caller : 0U);
         wire::put(out, producer, other.numbering, flags);
         if (other.refused_through != 0) wire::put(out, other.refused_through);
         if (other.open) other.open->save(out);
+        if (other.has_owner) wire::put(out, other.owners_limits);
+        if (other.replies_for != 0) wire::put(out, wire::Fixed64{other.replies_for}, other.replies_for_since);
         wire::put(out, other.replies.size() + (other.forgotten_through != 0 ? 1 : 0));
         if (other.forgotten_through != 0)
             wire::put(out, other.forgotten_through, other.forgotten_made, forgotten_notice());
@@ -290,7 +335,11 @@ void Producers::save(Buffer& out) const {
 }
 
 void Producers::load(wire::Reader& in) {
-    in.read(first_numbering_);
+    in.read(first_numbering_.seq);
+    const auto first_digest = in.get<std::uint64_t>();
+    first_numbering_.first_digest = static_cast<InputDigest>(first_digest);
+    first_has_owner_ = (first_digest & first_saved_with_owner) != 0;
+    in.read(first_numbering_.latest_digest);
     if (first_numbering_.seq != 0) in.read(first_);
     for (auto left = in.varint(); left != 0 && in.ok(); --left) {
         Other& other = move_to_others(in.get<ProducerId>());
@@ -299,6 +348,12 @@ void Producers::load(wire::Reader& in) {
         other.disputed = (flags & saved_as_disputed) != 0;
         if ((flags & saved_with_refusals) != 0) in.read(other.refused_through);
         if ((flags & saved_with_open_inputs) != 0) (other.open = std::make_unique<OpenInputs>())->load(in);
+        other.has_owner = (flags & saved_with_owner) != 0;
+        if (other.has_owner) in.read(other.owners_limits);
+        if ((flags & saved_with_caller) != 0) {
+            other.replies_for = static_cast<std::uint64_t>(in.get<wire::Fixed64>());
+            in.read(other.replies_for_since);
+        }
         for (Reply& reply : in.get<std::vector<Reply>>()) {
             if (reply.message == forgotten_notice()) {
                 other.forgotten_through = reply.seq;

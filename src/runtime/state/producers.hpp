@@ -61,6 +61,19 @@ public:
     void forget(ProducerId producer);
     void forget_all(std::span<const ProducerId> producers);
 
+    // From protocol 10 on, a producer belongs to the limits of the token that used its latest number.
+    // Empty for one that has had no input since.
+    [[nodiscard]] std::optional<ByteView> owner(ProducerId producer) const;
+    // After `advance`.
+    void set_owner(ProducerId producer, ByteView limits) {
+        if (!is_first(producer) || !limits.empty()) return set_other_owner(producer, limits);
+        first_has_owner_ = true;
+    }
+    // After `advance`, with the name of the token that sent that input, if it has a reply or may get one.
+    void note_replied_to(ProducerId producer, ByteView caller);
+    // As `reply`, but one that was made for another caller counts as forgotten.
+    [[nodiscard]] ByteView reply_for(ProducerId producer, std::uint64_t seq, ByteView caller) const;
+
     // A producer is disputed from when it reuses a number until it sends an input that follows no other.
     [[nodiscard]] bool is_disputed(ProducerId producer) const {
         const Other* const other = find(producer);
@@ -123,6 +136,7 @@ private:
     struct Other {
         Numbering numbering;
         bool disputed = false;
+        bool has_owner = false;
         std::int32_t large_replies = 0;       // Of the plain sort.
         Fifo<Reply> replies;                  // By number.
         std::array<std::int64_t, 3> bytes{};  // Of each sort.
@@ -131,6 +145,10 @@ private:
         std::uint64_t refused_through = 0;
         WallTime forgotten_made;  // Before protocol 9, the first mark expired by this time. Zero if it stays.
         std::unique_ptr<OpenInputs> open;
+        std::string owners_limits;
+        // The replies from that number on are for the caller with this hash. Zero if they are for anybody.
+        std::uint64_t replies_for = 0;
+        std::uint64_t replies_for_since = 0;
 
         void add(Reply reply);
         void count(const Reply& reply, int times);
@@ -158,6 +176,7 @@ private:
     static std::size_t bytes_of(const Other& other);
     Other& move_to_others(ProducerId producer);
     void advance_other(ProducerId producer, InputDigest digest);
+    void set_other_owner(ProducerId producer, ByteView limits);
     void keep_latest_digest(ProducerId producer, std::optional<std::uint64_t> acknowledged);
     [[nodiscard]] bool fits_usual_case() const;
     void return_to_usual_case();
@@ -165,6 +184,7 @@ private:
     ProducerId first_{};
     Numbering first_numbering_;
     std::unique_ptr<std::map<ProducerId, Other>> others_;  // Never empty, and never holds `first_`.
+    bool first_has_owner_ = false;                         // A first producer's owner has no limits.
 };
 
 }  // namespace tandem::runtime
