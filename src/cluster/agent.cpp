@@ -81,7 +81,7 @@ public:
         const Box* own = own_entry();
         if (own == nullptr || own->incarnation != config_.incarnation) return false;
         return own->takes_clients() && roster_.in_touch(now) && now < spread_.current_until() &&
-               maps_.journal_stall(now) < longest_journal_stall && !reporter_.stands_aside();
+               map_stall(now) < longest_journal_stall && !reporter_.stands_aside();
     }
 
 private:
@@ -103,6 +103,12 @@ private:
     // A box that loses packets is as often taken for silent.
     [[nodiscard]] bool has_links_on_trial() const {
         return must_probe() || (is_down_for(BoxFault::silent) && own_entry()->strikes > 1);
+    }
+
+    // For how long the lanes have waited for a map. Fetching and describing a module may well take a few seconds.
+    [[nodiscard]] Duration map_stall(Instant now) const {
+        const Duration for_module = now - lacks_module_since_.value_or(now);
+        return std::max(maps_.journal_stall(now), for_module < longest_journal_stall ? Duration{} : for_module);
     }
 
     // It does not wait for ever, since a box whose neighbours are all gone may be needed all the more.
@@ -171,11 +177,13 @@ private:
     void report(Instant now) {
         const Box* own = own_entry();
         if (own == nullptr) return;
+        const bool is_admitted = own->serves() && own->incarnation == config_.incarnation;
         agent_frame::Report seen{.recorded = own->incarnation,
                                  .in_touch = roster_.in_touch(now),
-                                 .ready = knows_the_time(now) && (!must_probe() || reaches_all(now)),
+                                 .ready = knows_the_time(now) && (is_admitted || !lacks_module_since_) &&
+                                          (!must_probe() || reaches_all(now)),
                                  .fails_trial = fails_trial(now),
-                                 .disk_stall = maps_.journal_stall(now)};
+                                 .disk_stall = map_stall(now)};
         for (const BoxId box : neighbours()) {
             const Instant deadline = detector_.deadline(box);
             // A box on trial names all that keep it out, even one that it has never heard.
@@ -297,6 +305,8 @@ private:
     Instant wake_;  // When the shell was asked to call again. A much later call shows that this box was stalled.
     std::size_t scout_;
     std::uint64_t usages_in_outage_ = 0;
+    bool lacked_room_ = false;
+    std::optional<Instant> lacks_module_since_;
 };
 
 Agent::Agent(const AgentConfig& config, AgentShell& shell, Instant now)
@@ -320,8 +330,17 @@ void Agent::on_usage(const BoxUsage& usage) {
     const MapPtr& map = newest();
     if (!map || map->protocol < protocol_of_0_6) return;
     parts_->usages_in_outage_ = may_need_stand_ins(*map) ? parts_->usages_in_outage_ + 1 : 0;
-    if (parts_->usages_in_outage_ <= 2) return;  // These may count from before the take-overs.
-    for (const BoxId box : parts_->coordinators_) parts_->post_.send(box, usage);
+    const bool has_rates = parts_->usages_in_outage_ > 2;  // Earlier ones may count from before the take-overs.
+    // A shard may need a joiner with room in the moment of a death.
+    const bool tells_room = std::exchange(parts_->lacked_room_, usage.lacks_room) || usage.lacks_room;
+    if (!has_rates && !tells_room) return;
+    for (const BoxId box : parts_->coordinators_)
+        parts_->post_.send(box, has_rates ? usage : BoxUsage{usage.lacks_room});
+}
+
+void Agent::on_modules(bool has_enough, Instant now) {
+    std::optional<Instant>& since = parts_->lacks_module_since_;
+    since = has_enough ? std::nullopt : std::optional(since.value_or(now));
 }
 
 bool Agent::on_map(ByteView bytes, Instant now) {

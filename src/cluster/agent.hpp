@@ -65,6 +65,9 @@ public:
     void on_lane_report(LaneId lane, LaneReport report, Instant now);
     // About once a second.
     void on_usage(const BoxUsage& usage);
+    // Whether this box has the modules that `newest` needs. Without them it is not admitted, and does not serve for
+    // long.
+    void on_modules(bool has_enough, Instant now);
     // A map that the store holds or once held: from this box's disk at start, a swap, a read or a founding.
     // The agent never founds the store. False if the bytes are damaged.
     bool on_map(ByteView bytes, Instant now);

@@ -49,7 +49,8 @@ struct Report {
     // The sender's incarnation as its map has it. It keeps a late report from before a restart from being recorded.
     std::uint64_t recorded = 0;
     bool in_touch = false;
-    // False while it is new and has read too few clocks, or was taken down as unreachable and still misses a box.
+    // False while it is new and has read too few clocks, is down and lacks a module, or was taken down as unreachable
+    // and still misses a box.
     bool ready = false;
     bool fails_trial = false;  // It was taken down, and its disk is still slow, or several of its links are still late.
     std::vector<BoxId> accused;

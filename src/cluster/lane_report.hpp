@@ -30,9 +30,10 @@ struct LaneReport {
 
     std::vector<Petition> petitions;
     std::vector<Stall> stalls;
-    Duration disk_stall{};              // The age of the oldest journal write that is not yet synced.
-    bool stands_aside = false;          // See replication/own_links.hpp.
-    std::vector<ShardId> stuck_shards;  // It leads them, they are short of members, and they cannot commit.
+    Duration disk_stall{};      // The age of the oldest journal write that is not yet synced.
+    bool stands_aside = false;  // See replication/own_links.hpp.
+    std::vector<ShardId>
+        stuck_shards;  // It leads them, they are short of members, and they cannot commit or lack room.
 };
 
 // For status and metrics, about once a second.
@@ -57,6 +58,12 @@ struct LaneFigures {
     Duration longest_commit{};         // This and the next cover the time since the last figures.
     Duration longest_turn{};
     std::vector<std::string> alerts;  // The latest few divergences and damaged copies, in words.
+
+    // The figures can gain no field, so the status knows a disk in its reserve by these words, as 0.6.0 has them.
+    static constexpr std::string_view full_disk_alert =
+        "the disk is nearly full, so make room on it. A shard takes no inputs unless three of its members have "
+        "room, and this host stops if the disk fills up";
+    [[nodiscard]] bool has_full_disk() const { return std::ranges::count(alerts, full_disk_alert) != 0; }
 };
 
 }  // namespace tandem

@@ -171,6 +171,7 @@ BoxFigures Errands::own_figures() {
     const Instant now = steady_now();
     BoxFigures figures = own_;
     std::ranges::copy(alerts_, std::back_inserter(figures.lanes.front().alerts));
+    std::ranges::move(exchange_.alerts(), std::back_inserter(figures.lanes.front().alerts));
     if (own_.map_version == 0 && !alert_until_founded_.empty())
         figures.lanes.front().alerts.push_back(alert_until_founded_);
     for (const ClientWaits& waits : waits_) {

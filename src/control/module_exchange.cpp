@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration upload_limit = 30s;
 constexpr Duration offer_patience = 2s;
 constexpr Duration ask_gap = 400ms;
+constexpr Duration gap_after_failure = 2s;
 constexpr Duration advance_gap = 100ms;
 constexpr Duration watch_gap = 200ms;
 constexpr Duration scrub_gap = 10s;  // Between one file and the next.
@@ -93,6 +94,8 @@ void ModuleExchange::on_frame(BoxId from, const errand::ModuleFile& file) {
               } else {
                   spdlog::warn("cannot keep a module from box {}: {}", from, result.detail);
                   links_.send(from, errand::CannotKeepModule{name, result.detail});
+                  unkept_[name] = result.detail;
+                  if (sought_.contains(name)) seek_again(name);
               }
               links_.flush();
           });
@@ -151,6 +154,21 @@ void ModuleExchange::fetch_unless_sound(const std::string& name) {
         spdlog::info("module {} is missing or damaged here, so it is fetched from the other boxes", name);
         advance();
     });
+}
+
+// The box cannot serve without it, and its fault may be mended at any time.
+void ModuleExchange::seek_again(const std::string& name) {
+    next_ask_.try_emplace(name, steady_now() + gap_after_failure);
+    advance();
+}
+
+std::vector<std::string> ModuleExchange::alerts() const {
+    std::vector<std::string> alerts;
+    for (const auto& [name, why] : unkept_) {
+        if (!sought_.contains(name) || store_.find(name)) continue;
+        alerts.push_back(fmt::format("this box cannot keep module {}, which the cluster needs: {}", name, why));
+    }
+    return alerts;
 }
 
 void ModuleExchange::watch() {

@@ -20,6 +20,8 @@ public:
 
     void set_map(MapPtr map);
     void upload(Blob bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
+    // One for each module that a map has named, and that this box has failed to keep.
+    [[nodiscard]] std::vector<std::string> alerts() const;
 
     void on_frame(BoxId from, const errand::OfferModule& offer);
     void on_frame(BoxId from, const errand::WantModule& want);
@@ -43,6 +45,7 @@ private:
     [[nodiscard]] UploadResult not_kept_by(BoxId box, std::string_view why) const;
     void describe_or_fetch(const std::string& name);
     void fetch_unless_sound(const std::string& name);
+    void seek_again(const std::string& name);
     void watch();
     void advance();
     // True once the upload has ended.
@@ -61,6 +64,7 @@ private:
     std::set<std::string> sought_;  // Every module that a map has named.
     std::map<std::string, Instant> awaited_until_;
     std::map<std::string, Instant> next_ask_;
+    std::map<std::string, std::string> unkept_;  // Why each could not be stored.
     std::size_t asks_ = 0;
     std::size_t scrubs_ = 0;
     Instant next_scrub_;

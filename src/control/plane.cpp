@@ -299,6 +299,7 @@ void Control::Plane::turn() {
     const WallTime wall = own_clock();  // First, so that a stall in between makes the clock late and not early.
     const Instant now = steady_now();
     take_lane_reports(now);
+    notice_modules(now);
     if (now >= usage_due_) {
         usage_due_ = now + std::chrono::seconds(1);
         agent_.on_usage(errands_.usage());
@@ -349,6 +350,13 @@ void Control::Plane::notice_newest_map() {
     errands_.on_newest_map(map, now());
     const std::lock_guard lock(last_known_mutex_);
     last_known_map_ = map;
+}
+
+void Control::Plane::notice_modules(Instant now) {
+    if (!noticed_ || noticed_ == has_modules_for_) return;
+    const bool has_enough = modules_.has_enough_for(noticed_->modules);
+    agent_.on_modules(has_enough, now);
+    if (has_enough) has_modules_for_ = noticed_;
 }
 
 MapPtr Control::Plane::last_known_map() const {

@@ -65,6 +65,7 @@ private:
     void turn();
     void take_lane_reports(Instant now);
     void notice_newest_map();
+    void notice_modules(Instant now);
     void notice_unheard(Instant now);
     void hand_over_map();
     void depart(Instant now);
@@ -100,6 +101,7 @@ private:
     std::set<BoxId> strangers_;
     bool began_again_ = false;  // This box is among founders that started empty while another box had data.
     bool has_served_ = false;
+    MapPtr has_modules_for_;
     MapPtr awaiting_modules_;
     std::uint64_t adopted_version_ = 0;
     std::vector<std::function<void()>> on_drained_;

@@ -130,7 +130,9 @@ public:
         }
         for (const auto& [box, of_box] : figures) add_box(box, of_box);
         if (!view.in_touch) longest_wait_ = std::max(longest_wait_, figures.at(view.self).refusing_for);
-        health_ = health_of(map_as_heard());
+        Map heard = map_as_heard();
+        health_ = health_of(heard);
+        if (!full_.empty()) count_full_disks_as_lost(std::move(heard));
     }
 
     [[nodiscard]] json::object whole() const {
@@ -176,6 +178,7 @@ private:
         }
         for (const LaneFigures& lane : figures.lanes) {
             longest_wait_ = std::max(longest_wait_, lane.longest_commit);
+            if (lane.has_full_disk() && box < map_.boxes.size() && map_.boxes[box].serves()) full_.insert(box);
             for (const std::string& alert : lane.alerts) alerts_.push_back({{"box", name(box)}, {"text", alert}});
         }
     }
@@ -190,6 +193,14 @@ private:
             if (!view_.in_touch || unanswered_.contains(shard)) heard.shards[shard] = ShardPlan();
         }
         return heard;
+    }
+
+    // A shard takes inputs only while three of its members have room.
+    void count_full_disks_as_lost(Map heard) {
+        for (const BoxId box : full_) heard.boxes[box].state = BoxState::down;
+        const Health with_room = health_of(heard);
+        health_.spare_boxes = std::min(health_.spare_boxes, with_room.spare_boxes);
+        health_.can_lose_zone = health_.can_lose_zone && with_room.can_lose_zone;
     }
 
     [[nodiscard]] bool is_heard(BoxId box) const {
@@ -444,6 +455,7 @@ private:
     Health mapped_;  // By the map alone.
     Health health_;  // By what is heard.
     std::set<ShardId> unanswered_;
+    std::set<BoxId> full_;  // They serve, and their disks are in their reserves.
     Duration longest_wait_{};
     std::int64_t replay_since_ms_ = 0;
     std::vector<BoxId> unheard_;

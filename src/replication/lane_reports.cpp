@@ -29,11 +29,7 @@ LaneFigures Lane::take_figures() {
     LaneFigures figures = lane_.figures;
     figures.erased_through = eraser_.erased_through();
     lane_.figures.longest_commit = {};
-    if (lane_.store.is_full()) {
-        figures.alerts.emplace_back(
-            "the disk is nearly full, so make room on it. A shard takes no inputs unless three of its members have "
-            "room, and this host stops if the disk fills up");
-    }
+    if (lane_.store.is_full()) figures.alerts.emplace_back(LaneFigures::full_disk_alert);
     if (!old_disks_.alert().empty()) figures.alerts.push_back(old_disks_.alert());
     for (const Membership* membership : memberships_) {
         if (!membership->replica.executes()) continue;

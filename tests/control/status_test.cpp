@@ -49,6 +49,14 @@ TEST_F(StatusTest, AWholeClusterIsHealthyAndCanLoseTwoBoxes) {
     EXPECT_EQ(status().at("advice"), boost::json::array());
 }
 
+TEST_F(StatusTest, ABoxWhoseDiskIsInItsReserveCountsAsLost) {
+    for (BoxId box = 0; box < 5; ++box) map->boxes[box].zone = "z" + std::to_string(box);
+    ASSERT_EQ(status().at("can_lose_zone"), true);
+    figures[1].lanes.push_back({.alerts = {std::string(LaneFigures::full_disk_alert)}});
+    EXPECT_EQ(status().at("can_lose"), 1);
+    EXPECT_EQ(status().at("can_lose_zone"), false);
+}
+
 TEST_F(StatusTest, APerfectMapProvesNothingOnceABoxHasRestarted) {
     figures[3].incarnation = 2;
     EXPECT_EQ(status().at("healthy"), false);

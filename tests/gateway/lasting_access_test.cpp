@@ -93,16 +93,16 @@ TEST_F(EndingAccess, ABoxThatIsCutOffTakesARecoveryOnlyFromItsOwnToken) {
     EXPECT_TRUE(call("POST", "/v1/recover", R"({"gone":["b1","b2"]})").ok());
 }
 
-// Box 3 of four returns to a module that it has no room for, so its gateway keeps an old map.
+// Box 3 of four misses a deploy and has no room for its module, so its gateway keeps an old map.
 struct BoxWithoutModule : GatewayTest {
     BoxWithoutModule() : GatewayTest(4) {}
 
-    void deploy_past_it() {
-        cluster.freeze(3);
-        ASSERT_TRUE(support::eventually([&] { return get("/v1/map").json().at_pointer("/boxes/3/state") == "down"; }));
-        ASSERT_TRUE(insist({"POST", "/v1/deploy", os::read_file(TALLY2_MODULE)}).ok());
+    void deploy_once_it_is(const char* state) {
+        const auto is_so = [&] { return get("/v1/map").json().at_pointer("/boxes/3/state") == state; };
+        ASSERT_TRUE(support::eventually(is_so));
         std::filesystem::rename(modules, modules.string() + "-aside");
         os::replace_file(modules, "");
+        ASSERT_TRUE(insist({"POST", "/v1/deploy", os::read_file(TALLY2_MODULE)}).ok());
     }
 
     std::filesystem::path modules = cluster.data(3) / "modules";
@@ -110,14 +110,27 @@ struct BoxWithoutModule : GatewayTest {
 
 TEST_F(BoxWithoutModule, JudgesTokensByItsNewestMap) {
     const Headers leaked = EndingAccess::showing(make_token("leaked", "admin", ""));
-    deploy_past_it();
+    ASSERT_TRUE(insist({"POST", "/v1/boxes/b3/drain"}).ok());
+    deploy_once_it_is("drained");
     ASSERT_TRUE(insist({"DELETE", "/v1/tokens/leaked"}).ok());
-    cluster.thaw(3);
     gateway = 3;
-    EXPECT_TRUE(support::eventually([&] {
-        EXPECT_FALSE(call("POST", "/v1/tokens", R"({"name":"spare","role":"admin"})", leaked).ok());
-        return HasFailure() || get("/v1/status", leaked).status == 401;
-    }));
+    EXPECT_THAT(get("/v1/tokens", leaked).status, testing::AnyOf(401, 503));
+}
+
+TEST_F(BoxWithoutModule, StaysOutAndIsNamedUntilItCanKeepIt) {
+    cluster.freeze(3);
+    deploy_once_it_is("down");
+    cluster.thaw(3);
+    ASSERT_TRUE(
+        support::eventually([&] { return get("/v1/status").body.find("cannot keep module") != std::string::npos; }));
+    gateway = 3;
+    for (const Instant end = steady_now() + std::chrono::seconds(2); steady_now() < end;)
+        ASSERT_EQ(get("/v1/ready").status, 503);
+
+    std::filesystem::remove(modules);
+    std::filesystem::rename(modules.string() + "-aside", modules);
+    EXPECT_TRUE(support::eventually([&] { return get("/v1/ready").ok(); }));
+    EXPECT_THAT(get("/v1/status").body, testing::Not(testing::HasSubstr("cannot keep module")));
 }
 
 struct Revoking : testing::Test {

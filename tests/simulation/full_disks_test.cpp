@@ -44,6 +44,27 @@ TEST_F(FullDisks, TwoOfFiveDelayNobodyAndAThirdHoldsInputsBackUntilThereIsRoom) 
     EXPECT_FALSE(takes_an_input());
 }
 
+TEST(FullDisk, BesideTwoDeathsGetsItsShardAJoinerWithRoomAtOnce) {
+    for (const std::size_t full_outsider : {0, 1}) {
+        Story story(with_spares(2, with_boxes(7)));
+        story.expect_loss();  // It has no workload to finish.
+        Cluster& cluster = story.cluster;
+        std::vector<BoxId> outsiders;
+        for (BoxId box = 0; box < 7; ++box) {
+            if (cluster.plan_of(story.cell).find(box) == nullptr) outsiders.push_back(box);
+        }
+        for (const BoxId box : {story.member(1), outsiders.at(full_outsider)})
+            cluster.machine(box).disk.is_full = cluster.machine(box).lacks_room = true;
+        cluster.run_for(2s);
+        for (const BoxId box : {story.member(2), story.member(3)}) cluster.power_off(box);
+        cluster.run_for(500ms);
+        Client& client = cluster.add_client("operator", story.member(0));
+        client.send(story.cell, encode_message(Start{"operator", 1, {}, ""}));
+        EXPECT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }, 3s));
+        EXPECT_EQ(cluster.plan_of(story.cell).find(outsiders.at(full_outsider)), nullptr);
+    }
+}
+
 TEST_F(FullDisks, ThatComeAndGoUnderLoadLoseAndRepeatNothing) {
     story.promise_no_pause();
     story.workload.start();

@@ -1,4 +1,4 @@
-// What the boxes have said of their load and their room. They say so only while some box is down.
+// What the boxes have said of their load and their room. They tell their load only while some box is down.
 #pragma once
 
 #include <vector>

@@ -238,7 +238,12 @@ void ShardPlanner::reinforce(ShardId shard) {
     Members members = plan.members();
     // The last change may yet cure it.
     if (holders_among(members) < members.size() || age_of(plan.changed) < tuning_.report) return;
-    add_joiners(shard, members, std::min(members.size() + 1, draft_.map().members_per_shard()));
+    const std::size_t wanted = std::min(members.size() + 1, draft_.map().members_per_shard());
+    fill(shard, members, wanted,
+         [&](BoxId id) { return fit_[id] && box(id).state == BoxState::up && !lacks_room_[id]; });
+    // One more full disk would cure nothing, and would take the place of a box with room.
+    if (std::ranges::none_of(members, [&](Member member) { return lacks_room_[member.box]; }))
+        add_joiners(shard, members, wanted);
     if (members == plan.members()) return;
     TANDEM_RARE("map: a shard that cannot commit gets a joiner");
     open_epoch(plan, members, time_);

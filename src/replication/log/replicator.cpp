@@ -224,11 +224,12 @@ void Replicator::advance_commit() {
 // If no disk has the entry, they are all slow, and a copy would only add to their work.
 bool Replicator::wants_another_member() const {
     const Map& map = *lane_.map;
-    if (stuck_since_ > lane_.now - lane_.tuning.commit_patience || map.protocol < protocol_of_0_6) return false;
+    if (followers_.size() + 1 >= map.members_per_shard() || map.protocol < protocol_of_0_6) return false;
+    if (lane_.lacks_disk_room_for(replica_.shard())) return true;
+    if (stuck_since_ > lane_.now - lane_.tuning.commit_patience) return false;
     const Log& log = replica_.log();
     const auto has_it = [&](const Follower& follower) { return follower.held > log.committed(); };
-    return followers_.size() + 1 < map.members_per_shard() &&
-           (log.durable() > log.committed() || std::ranges::any_of(followers_, has_it));
+    return log.durable() > log.committed() || std::ranges::any_of(followers_, has_it);
 }
 
 // Not the shard's home, which is the best box to take over.
