@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t records_in_a_batch = 4000;
 constexpr Duration position_interval = 1s;  // Storing it costs a commit on every shard.
 constexpr int poll_ms = 100;
+constexpr int query_ms = 2000;
+constexpr Duration time_to_finish_a_batch = 5s;
 
 // Otherwise a typing mistake would send the whole topic to that for bad records.
 void check_destination(const InOptions& options, PatientClient& client) {
@@ -37,9 +39,10 @@ public:
         const Settings usual{{"group.id", options.name},        {"session.timeout.ms", "6000"},
                              {"heartbeat.interval.ms", "1000"}, {"queued.min.messages", "10000000"},
                              {"fetch.wait.max.ms", "100"},      {"check.crcs", "true"}};
-        const Settings required{
-            {"auto.offset.reset", "error"}, {"enable.auto.offset.store", "false"}, {"enable.partition.eof", "false"}};
+        const Settings required{{"auto.offset.reset", "error"}, {"enable.auto.offset.store", "false"}};
         Config config = make_config(usual, options.settings, required);
+        // A reader must know when it has caught up, whatever the file of settings says.
+        rd_kafka_conf_set(config.get(), "enable.partition.eof", "true", nullptr, 0);
         rd_kafka_conf_set_opaque(config.get(), this);
         rd_kafka_conf_set_rebalance_cb(config.get(), on_rebalance);
         handle_ = make_handle(RD_KAFKA_CONSUMER, std::move(config));
@@ -70,6 +73,7 @@ private:
     struct Reader {
         std::int32_t partition = 0;
         Queue queue;
+        bool has_caught_up = false;
         std::jthread thread;
     };
 
@@ -101,7 +105,7 @@ private:
         }
     }
 
-    // librdkafka gets over most errors by itself.
+    // librdkafka gets over these errors by itself.
     void check_news(const rd_kafka_message_t& news) const {
         const std::string text =
             news.err == RD_KAFKA_RESP_ERR_NO_ERROR ? "a record came out of turn" : rd_kafka_message_errstr(&news);
@@ -113,19 +117,53 @@ private:
             case RD_KAFKA_RESP_ERR__MAX_POLL_EXCEEDED:
             case RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART:
                 return log("Kafka: {}", text);
+            case RD_KAFKA_RESP_ERR__PARTITION_EOF:
+                return;
             default:  // After some of these, such as a failed checksum, it would go on past records.
-                throw std::runtime_error(fmt::format("cannot read partition {} of {} at offset {}: {}", news.partition,
-                                                     options_.topic, news.offset, text));
+                throw KafkaError(cause_of(news), fmt::format("cannot read partition {} of {} at offset {}: {}",
+                                                             news.partition, options_.topic, news.offset, text));
         }
     }
 
-    std::int64_t first_offset(std::int32_t partition, std::uint64_t position, const PatientClient& client) const {
-        if (position == 0) return RD_KAFKA_OFFSET_BEGINNING;
-        std::int64_t oldest = 0;
-        std::int64_t end = 0;
-        while (rd_kafka_query_watermark_offsets(handle_.get(), options_.topic.c_str(), partition, &oldest, &end,
-                                                2000) != RD_KAFKA_RESP_ERR_NO_ERROR)
-            client.pause(200ms);
+    [[nodiscard]] rd_kafka_resp_err_t cause_of(const rd_kafka_message_t& news) const {
+        return news.err == RD_KAFKA_RESP_ERR__FATAL ? rd_kafka_fatal_error(handle_.get(), nullptr, 0) : news.err;
+    }
+
+    void ask_until_answered(const PatientClient& client, const std::function<rd_kafka_resp_err_t()>& ask) const {
+        for (rd_kafka_resp_err_t code{}; (code = ask()) != RD_KAFKA_RESP_ERR_NO_ERROR; client.pause(200ms)) {
+            const KafkaError error(code, fmt::format("cannot look up {}: {}", options_.topic, rd_kafka_err2str(code)));
+            if (error.lasts()) throw KafkaError(error);
+        }
+    }
+
+    [[nodiscard]] Offsets offsets_of(std::int32_t partition, const PatientClient& client) const {
+        Offsets offsets;
+        ask_until_answered(client, [&] {
+            return rd_kafka_query_watermark_offsets(handle_.get(), options_.topic.c_str(), partition, &offsets.oldest,
+                                                    &offsets.end, query_ms);
+        });
+        return offsets;
+    }
+
+    [[nodiscard]] std::vector<Offsets> offsets_of_all(const PatientClient& client) const {
+        const Topic topic(rd_kafka_topic_new(handle_.get(), options_.topic.c_str(), nullptr));
+        int count = 0;
+        ask_until_answered(client, [&] {
+            const rd_kafka_metadata_t* found = nullptr;
+            if (const rd_kafka_resp_err_t error = rd_kafka_metadata(handle_.get(), 0, topic.get(), &found, query_ms))
+                return error;
+            count = found->topic_cnt == 1 ? found->topics->partition_cnt : 0;
+            rd_kafka_metadata_destroy(found);
+            return count == 0 ? RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART : RD_KAFKA_RESP_ERR_NO_ERROR;
+        });
+        std::vector<Offsets> all;
+        while (std::ssize(all) < count) all.push_back(offsets_of(static_cast<std::int32_t>(all.size()), client));
+        return all;
+    }
+
+    [[nodiscard]] std::int64_t first_offset(std::int32_t partition, std::uint64_t position,
+                                            const PatientClient& client) const {
+        const auto [oldest, end] = offsets_of(partition, client);
         const auto offset = static_cast<std::int64_t>(position);
         if (offset > end) {
             throw std::runtime_error(fmt::format(
@@ -143,10 +181,10 @@ private:
 
     void start_readers(std::span<rd_kafka_topic_partition_t> partitions) {
         PatientClient client(options_.cluster, 0, [this] { return is_interrupted() || has_ended_; });
+        if (!partitions.empty()) begin_name(options_, client, [&] { return offsets_of_all(client); });
         for (rd_kafka_topic_partition_t& given : partitions) {
             client.pause({});
-            const std::string path = position_path(producer_of(options_, given.partition));
-            const auto position = client.ask({.target = path}).at("position").to_number<std::uint64_t>();
+            const std::uint64_t position = read_position(client, producer_of(options_, given.partition));
             given.offset = first_offset(given.partition, position, client);
             Reader& reader = readers_.emplace_back(
                 given.partition, Queue(rd_kafka_queue_get_partition(handle_.get(), given.topic, given.partition)));
@@ -168,28 +206,39 @@ private:
         readers_.remove_if(is_taken);
     }
 
-    // Waits only for the first.
-    [[nodiscard]] std::vector<Record> take_records(const Reader& reader) const {
+    // Waits only for the first. An error ends the bridge's turn in the group, and the records before it are still good.
+    [[nodiscard]] std::vector<Record> take_records(Reader& reader) {
         std::vector<Record> records;
-        for (int wait_ms = poll_ms; records.size() < records_in_a_batch; wait_ms = 0) {
-            Record record(rd_kafka_consume_queue(reader.queue.get(), wait_ms));
-            if (!record) break;
-            record->err == RD_KAFKA_RESP_ERR_NO_ERROR ? records.push_back(std::move(record)) : check_news(*record);
-        }
+        guarded([&] {
+            for (int wait_ms = poll_ms; records.size() < records_in_a_batch; wait_ms = 0) {
+                Record record(rd_kafka_consume_queue(reader.queue.get(), wait_ms));
+                if (!record) break;
+                reader.has_caught_up |= record->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
+                record->err == RD_KAFKA_RESP_ERR_NO_ERROR ? records.push_back(std::move(record)) : check_news(*record);
+            }
+        });
         return records;
     }
 
-    void read_partition(const Reader& reader, std::uint64_t position, const std::stop_token& stop) {
-        const auto is_stopped = [&] { return stop.stop_requested() || is_interrupted() || has_ended_; };
-        PatientClient client(options_.cluster, static_cast<std::size_t>(reader.partition), is_stopped);
+    // It ends between two batches, with its position stored, unless the cluster takes too long over that.
+    void read_partition(Reader& reader, std::uint64_t position, const std::stop_token& stop) {
+        const auto must_end = [&] { return stop.stop_requested() || is_interrupted() || has_ended_; };
+        PatientClient client(options_.cluster, static_cast<std::size_t>(reader.partition),
+                             after_grace(time_to_finish_a_batch, must_end));
+        PartitionClaim claim(options_, reader.partition, position, client);
         PartitionFeeder feeder(options_, reader.partition, position, client, refused_);
-        for (Instant stored_at; !is_stopped();) {
-            feeder.feed(take_records(reader));
-            if (steady_now() - stored_at < position_interval && !is_stopped()) continue;
-            stored_at = steady_now();
+        const auto store_position = [&] {
             feeder.store_position();
             if (std::exchange(position, feeder.position()) != feeder.position()) show_position(reader, position);
+        };
+        for (Instant stored_at; !must_end();) {
+            feeder.feed(take_records(reader));
+            if (steady_now() - stored_at < position_interval) continue;
+            stored_at = steady_now();
+            store_position();
         }
+        store_position();
+        claim.give_up(reader.has_caught_up);
     }
 
     // For tools that watch a group's lag. The bridge never reads it.
@@ -215,13 +264,13 @@ void bridge_in(const InOptions& options) {
     RefusedTopic refused(options);
     PatientClient client(options.cluster, 0, is_interrupted);
     check_destination(options, client);
-    while (!is_interrupted()) {
+    start_again_after_passing_errors([&] {
         try {
             GroupMember(options, refused).run();
         } catch (const WentBack&) {
             log("The cluster has gone back, so the bridge reads again from its positions.");
         }
-    }
+    });
 }
 
 }  // namespace tandem::kafka

@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration acknowledgement_interval = 100ms;  // Each costs a commit on every shard.
+constexpr Duration time_to_settle = 10s;
 constexpr std::uint64_t records_between_polls = 1024;
 
 class ConsumerWriter {
@@ -24,12 +25,13 @@ public:
           path_("/v1/consumers/" + rest::percent_encode(options.consumer)),
           query_(options.part.empty() ? "" : "part=" + rest::percent_encode(options.part) + "&") {}
 
+    // Throws KafkaError once it has acknowledged what Kafka has.
     void run() {
-        client_.ask({.target = path_});
+        PatientClient(options_.cluster, 0, is_interrupted).ask({.target = path_});
         rest::OutputReader reader(starting_at(options_.cluster, std::strtoul(options_.part.c_str(), nullptr, 10)),
                                   {fmt::format("{}/output?{}", path_, query_)});
         log("Writing the records of {} to {}.", options_.consumer, options_.topic);
-        for (std::string trouble; !is_interrupted();) {
+        for (std::string trouble; !must_end();) {
             const std::optional<rest::Event> event = reader.next(10ms);
             if (event) take(*event);
             if (event && writer_.written() % records_between_polls != 0 && steady_now() < next_mark_) continue;
@@ -38,10 +40,11 @@ public:
                 log("Waiting for the cluster: {}", trouble);
         }
         // So that a bridge which is stopped in good order writes nothing twice.
-        for (const Instant limit = steady_now() + 10s; steady_now() < limit && !is_settled();) {
+        for (const Instant limit = steady_now() + time_to_settle; steady_now() < limit && !is_settled();) {
             next_mark_ = {};
             tend(10);
         }
+        if (const std::optional<KafkaError>& failure = writer_.failure()) throw KafkaError(*failure);
     }
 
 private:
@@ -67,14 +70,17 @@ private:
             if (is_body) body = value;
         });
         while (!writer_.write(process_, body, headers)) {
+            if (must_end()) return;
             tend(10);
-            client_.pause({});
         }
         latest_id_ = event.whole_id;
     }
 
+    [[nodiscard]] bool must_end() const { return is_interrupted() || writer_.failure(); }
+
     [[nodiscard]] bool is_settled() const {
-        return marked_ == writer_.written() && marks_.empty() && !acknowledging_.valid();
+        const bool has_confirmed_mark = !marks_.empty() && marks_.front().written <= writer_.confirmed();
+        return marked_ == writer_.written() && writer_.is_idle() && !has_confirmed_mark && !acknowledging_.valid();
     }
 
     void tend(int wait_ms) {
@@ -99,7 +105,7 @@ private:
     std::string path_;
     std::string query_;
     Writer writer_{options_.settings, options_.topic};
-    PatientClient client_{options_.cluster, 0, is_interrupted};
+    PatientClient client_{options_.cluster, 0, after_grace(time_to_settle, is_interrupted)};
     std::string process_;
     std::string type_;
     std::string latest_id_;
@@ -112,7 +118,11 @@ private:
 }  // namespace
 
 void bridge_out(const OutOptions& options) {
-    ConsumerWriter(options).run();
+    if (const auto given = options.settings.find("partitioner");
+        given != options.settings.end() && given->second == "random")
+        throw std::runtime_error(
+            "the setting partitioner cannot be random, or a process's records would lose their order");
+    start_again_after_passing_errors([&] { ConsumerWriter(options).run(); });
 }
 
 }  // namespace tandem::kafka

@@ -5,6 +5,7 @@
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <sstream>
+#include <thread>
 
 #include "io/config/text_file.hpp"
 #include "tools/kafka/running.hpp"
@@ -87,15 +88,63 @@ std::string_view value_of(const rd_kafka_message_t& record) {
     return {static_cast<const char*>(record.payload), record.len};
 }
 
+bool KafkaError::is_about_size() const {
+    return code == RD_KAFKA_RESP_ERR_MSG_SIZE_TOO_LARGE || code == RD_KAFKA_RESP_ERR_RECORD_LIST_TOO_LARGE;
+}
+
+bool KafkaError::lasts() const {
+    switch (code) {
+        case RD_KAFKA_RESP_ERR__BAD_MSG:
+        case RD_KAFKA_RESP_ERR__BAD_COMPRESSION:
+        case RD_KAFKA_RESP_ERR__NOT_IMPLEMENTED:
+        case RD_KAFKA_RESP_ERR_INVALID_RECORD:
+        case RD_KAFKA_RESP_ERR_INVALID_TIMESTAMP:
+        case RD_KAFKA_RESP_ERR_POLICY_VIOLATION:
+        case RD_KAFKA_RESP_ERR__AUTHENTICATION:
+        case RD_KAFKA_RESP_ERR_SASL_AUTHENTICATION_FAILED:
+        case RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED:
+        case RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED:
+        case RD_KAFKA_RESP_ERR_CLUSTER_AUTHORIZATION_FAILED:
+        case RD_KAFKA_RESP_ERR__UNSUPPORTED_FEATURE:
+        case RD_KAFKA_RESP_ERR_UNSUPPORTED_VERSION:
+        case RD_KAFKA_RESP_ERR_UNSUPPORTED_FOR_MESSAGE_FORMAT:
+        case RD_KAFKA_RESP_ERR_UNSUPPORTED_COMPRESSION_TYPE:
+        case RD_KAFKA_RESP_ERR_TOPIC_EXCEPTION:
+        case RD_KAFKA_RESP_ERR_INVALID_GROUP_ID:
+        case RD_KAFKA_RESP_ERR_INVALID_SESSION_TIMEOUT:
+        case RD_KAFKA_RESP_ERR_INCONSISTENT_GROUP_PROTOCOL:
+        case RD_KAFKA_RESP_ERR_FENCED_INSTANCE_ID:
+            return true;
+        default:
+            return is_about_size();
+    }
+}
+
+void start_again_after_passing_errors(const std::function<void()>& work) {
+    while (!is_interrupted()) {
+        try {
+            work();
+        } catch (const KafkaError& error) {
+            if (error.lasts()) throw;
+            log("Starting again, since the bridge {}", error.what());
+            std::this_thread::sleep_for(std::chrono::milliseconds(500));
+        }
+    }
+}
+
 Writer::Writer(const Settings& given, const std::string& topic) : topic_name_(topic) {
     // The partitioner is that of Kafka's own clients, so that a key lands where they would put it.
-    Config config =
-        make_config({{"partitioner", "murmur2_random"}, {"linger.ms", "5"}, {"compression.codec", "lz4"}}, given,
-                    {{"enable.idempotence", "true"},
-                     {"enable.gapless.guarantee", "true"},
-                     {"request.required.acks", "all"},
-                     {"message.timeout.ms", "0"},
-                     {"delivery.report.only.error", "false"}});
+    // Only the broker knows how large a record may be.
+    const Settings usual{{"partitioner", "murmur2_random"},
+                         {"linger.ms", "5"},
+                         {"compression.codec", "lz4"},
+                         {"message.max.bytes", "1000000000"}};
+    Config config = make_config(usual, given,
+                                {{"enable.idempotence", "true"},
+                                 {"enable.gapless.guarantee", "true"},
+                                 {"request.required.acks", "all"},
+                                 {"message.timeout.ms", "0"},
+                                 {"delivery.report.only.error", "false"}});
     rd_kafka_conf_set_opaque(config.get(), this);
     rd_kafka_conf_set_dr_msg_cb(config.get(), on_delivery);
     handle_ = make_handle(RD_KAFKA_PRODUCER, std::move(config));
@@ -105,6 +154,7 @@ Writer::Writer(const Settings& given, const std::string& topic) : topic_name_(to
 
 bool Writer::write(std::string_view key, std::string_view value, std::span<const Header> headers,
                    const rd_kafka_message_t* original) {
+    if (failure_) return false;
     rd_kafka_headers_t* all = nullptr;
     const bool has_own = original != nullptr && rd_kafka_message_headers(original, &all) == RD_KAFKA_RESP_ERR_NO_ERROR;
     all = has_own ? rd_kafka_headers_copy(all) : rd_kafka_headers_new(headers.size());
@@ -121,33 +171,40 @@ bool Writer::write(std::string_view key, std::string_view value, std::span<const
     parts[4] = {RD_KAFKA_VTYPE_HEADERS, {.headers = all}};
     parts[5] = {RD_KAFKA_VTYPE_OPAQUE, {.ptr = &is_confirmed_.emplace_back(false)}};
     rd_kafka_error_t* const error = rd_kafka_produceva(handle_.get(), parts.data(), parts.size());
+    unanswered_ += error == nullptr ? 1 : 0;
     if (error == nullptr) return true;
 
     const rd_kafka_resp_err_t code = rd_kafka_error_code(error);
     rd_kafka_error_destroy(error);
     rd_kafka_headers_destroy(all);
     is_confirmed_.pop_back();
-    if (code == RD_KAFKA_RESP_ERR__QUEUE_FULL) return false;
-    poll(0);  // An earlier record's failure may be the cause.
-    throw std::runtime_error(explain(key, code));
+    if (code != RD_KAFKA_RESP_ERR__QUEUE_FULL) fail(key, code);
+    return false;
 }
 
 void Writer::poll(int wait_ms) {
     rd_kafka_poll(handle_.get(), wait_ms);
     for (; !is_confirmed_.empty() && is_confirmed_.front(); is_confirmed_.pop_front()) ++confirmed_;
-    if (failure_) throw std::runtime_error(*failure_);
 }
 
 void Writer::on_delivery(rd_kafka_t* /*handle*/, const rd_kafka_message_t* record, void* writer) {
     Writer& self = *static_cast<Writer*>(writer);
+    --self.unanswered_;
     *static_cast<bool*>(record->_private) = record->err == RD_KAFKA_RESP_ERR_NO_ERROR;
-    if (record->err != RD_KAFKA_RESP_ERR_NO_ERROR && !self.failure_)
-        self.failure_ = self.explain(key_of(*record), record->err);
+    if (record->err != RD_KAFKA_RESP_ERR_NO_ERROR) self.fail(key_of(*record), record->err);
 }
 
-std::string Writer::explain(std::string_view key, rd_kafka_resp_err_t error) const {
-    return fmt::format("cannot write a record with the key {:?} to {}: {}", key.substr(0, 300), topic_name_,
-                       rd_kafka_err2str(error));
+void Writer::fail(std::string_view key, rd_kafka_resp_err_t error) {
+    // These only follow from another record's failure, which may be reported after them.
+    const auto is_echo = [](rd_kafka_resp_err_t code) {
+        return code == RD_KAFKA_RESP_ERR__FATAL || code == RD_KAFKA_RESP_ERR__PURGE_QUEUE;
+    };
+    if (failure_ && (failure_->lasts() || is_echo(error))) return;
+    std::array<char, 512> cause{};
+    const rd_kafka_resp_err_t fatal = rd_kafka_fatal_error(handle_.get(), cause.data(), cause.size());
+    if (is_echo(error) && fatal != RD_KAFKA_RESP_ERR_NO_ERROR) error = fatal;
+    failure_.emplace(error, fmt::format("cannot write a record with the key {:?} to {}: {}", key.substr(0, 300),
+                                        topic_name_, rd_kafka_err2str(error)));
 }
 
 }  // namespace tandem::kafka

@@ -5,10 +5,12 @@
 
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <span>
+#include <stdexcept>
 #include <string>
 
 namespace tandem::kafka {
@@ -21,6 +23,7 @@ using Config = std::unique_ptr<rd_kafka_conf_t, Destroyer<rd_kafka_conf_destroy>
 using Handle = std::unique_ptr<rd_kafka_t, Destroyer<rd_kafka_destroy>>;
 using Queue = std::unique_ptr<rd_kafka_queue_t, Destroyer<rd_kafka_queue_destroy>>;
 using Record = std::unique_ptr<rd_kafka_message_t, Destroyer<rd_kafka_message_destroy>>;
+using Topic = std::unique_ptr<rd_kafka_topic_t, Destroyer<rd_kafka_topic_destroy>>;
 using Partitions = std::unique_ptr<rd_kafka_topic_partition_list_t, Destroyer<rd_kafka_topic_partition_list_destroy>>;
 
 using Settings = std::map<std::string, std::string>;
@@ -34,12 +37,27 @@ Handle make_handle(rd_kafka_type_t type, Config config);
 std::string_view key_of(const rd_kafka_message_t& record);
 std::string_view value_of(const rd_kafka_message_t& record);
 
+// librdkafka does not go on soundly after it, so the reader or writer must be replaced.
+struct KafkaError : std::runtime_error {
+    KafkaError(rd_kafka_resp_err_t error, const std::string& text) : std::runtime_error(text), code(error) {}
+
+    [[nodiscard]] bool is_about_size() const;
+    // Whether it is about a record, a right or a setting, and so would meet the next reader or writer too.
+    [[nodiscard]] bool lasts() const;
+
+    rd_kafka_resp_err_t code;
+};
+
+// Returns once the program is interrupted. Until then it runs `work` again each time that ends, unless it throws
+// something else than a KafkaError that does not last.
+void start_again_after_passing_errors(const std::function<void()>& work);
+
 struct Header {
     const char* name;
     std::string_view value;
 };
 
-// Writes to one topic, in order for each key, and tries for as long as it takes. For one thread at a time.
+// Writes to one topic, in order for each key, and waits through outages. For one thread at a time.
 class Writer {
 public:
     Writer(const Settings& given, const std::string& topic);
@@ -47,11 +65,15 @@ public:
     Writer& operator=(const Writer&) = delete;
     ~Writer() = default;
 
-    // False, with nothing written, if too many wait: poll, and try again. It keeps the headers of `original`, if any.
+    // False, with nothing written, if too many wait or it has failed: poll, and try again unless it has. It keeps the
+    // headers of `original`, if any.
     [[nodiscard]] bool write(std::string_view key, std::string_view value, std::span<const Header> headers,
                              const rd_kafka_message_t* original = nullptr);
-    // Throws std::runtime_error if Kafka has refused a record.
     void poll(int wait_ms);
+    // It writes nothing more after one. Until it is idle, a failure that lasts may replace one that does not.
+    [[nodiscard]] const std::optional<KafkaError>& failure() const { return failure_; }
+    // Kafka has answered for each record.
+    [[nodiscard]] bool is_idle() const { return unanswered_ == 0; }
 
     [[nodiscard]] std::uint64_t written() const { return confirmed_ + is_confirmed_.size(); }
     // So many of the first records are on all of their partitions' in-sync replicas.
@@ -59,14 +81,15 @@ public:
 
 private:
     static void on_delivery(rd_kafka_t* handle, const rd_kafka_message_t* record, void* writer);
-    [[nodiscard]] std::string explain(std::string_view key, rd_kafka_resp_err_t error) const;
+    void fail(std::string_view key, rd_kafka_resp_err_t error);
 
     std::string topic_name_;
     std::uint64_t confirmed_ = 0;
     std::deque<bool> is_confirmed_;  // Of the later ones. Each record points to its place, which a deque never moves.
-    std::optional<std::string> failure_;
+    std::size_t unanswered_ = 0;
+    std::optional<KafkaError> failure_;
     Handle handle_;
-    std::unique_ptr<rd_kafka_topic_t, Destroyer<rd_kafka_topic_destroy>> topic_;
+    Topic topic_;
 };
 
 }  // namespace tandem::kafka

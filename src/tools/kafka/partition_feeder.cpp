@@ -56,14 +56,6 @@ void append_count(std::string_view lead_in, std::uint64_t count, Buffer& out) {
 
 }  // namespace
 
-std::string producer_of(const InOptions& options, std::int32_t partition) {
-    return fmt::format("{}:{}", options.name, partition);
-}
-
-std::string position_path(std::string_view producer) {
-    return fmt::format("/v1/producers/{}/position", rest::percent_encode(producer));
-}
-
 RefusedTopic::RefusedTopic(const InOptions& options) : options_(options) {
     if (!options.refused_to.empty()) writer_.emplace(options.settings, options.refused_to);
 }
@@ -76,17 +68,47 @@ void RefusedTopic::take(const std::vector<Refusal>& refusals, const PatientClien
     if (!writer_) throw std::runtime_error(what + ". To go on past such records, give --refused-to TOPIC");
     log("Writing {} to {}, since {}", refusals.size(), options_.refused_to, what);
     const std::lock_guard lock(mutex_);
+    bool is_one_by_one = false;
+    bool is_bare = false;
+    for (std::span left(refusals); !left.empty();) {
+        const std::span next = left.first(is_one_by_one ? 1 : left.size());
+        left = left.subspan(write(next, is_bare, client));
+        const std::optional<KafkaError>& failure = writer_->failure();
+        if (failure && failure->is_about_size() && !is_bare) {
+            is_bare = next.size() == 1;  // Otherwise it may have been another's size, or that of them all.
+            is_one_by_one = true;
+        } else if (failure) {
+            if (failure->lasts()) throw KafkaError(*failure);
+            log("Trying again, since the bridge {}", failure->what());
+            client.pause(500ms);
+        } else {
+            is_bare = false;
+        }
+    }
+}
+
+std::size_t RefusedTopic::write(std::span<const Refusal> refusals, bool is_bare, const PatientClient& client) {
+    if (writer_->failure() || !writer_->is_idle()) writer_.emplace(options_.settings, options_.refused_to);
+    const std::uint64_t before = writer_->confirmed();
     for (const auto& [record, why] : refusals) {
         const std::string partition = std::to_string(record->partition);
         const std::string offset = std::to_string(record->offset);
-        const std::array<Header, 4> headers{{{"tandem-refusal", why},
-                                             {"tandem-topic", options_.topic},
-                                             {"tandem-partition", partition},
-                                             {"tandem-offset", offset}}};
-        for (; !writer_->write(key_of(*record), value_of(*record), headers, record); client.pause({}))
+        const std::string size = std::to_string(record->len);
+        const std::size_t most_bytes = is_bare ? longest_key : SIZE_MAX;
+        const std::array<Header, 5> all{{{"tandem-refusal", std::string_view(why).substr(0, most_bytes)},
+                                         {"tandem-topic", options_.topic},
+                                         {"tandem-partition", partition},
+                                         {"tandem-offset", offset},
+                                         {"tandem-left-out", size}}};
+        const std::span headers = std::span(all).first(is_bare ? 5 : 4);
+        const std::string_view key = key_of(*record).substr(0, most_bytes);
+        const std::string_view value = is_bare ? "" : value_of(*record);
+        for (; !writer_->write(key, value, headers, is_bare ? nullptr : record) && !writer_->failure();
+             client.pause({}))
             writer_->poll(100);
     }
-    for (writer_->poll(100); writer_->confirmed() != writer_->written(); client.pause({})) writer_->poll(100);
+    for (; !writer_->is_idle(); client.pause({})) writer_->poll(100);
+    return writer_->confirmed() - before;
 }
 
 PartitionFeeder::PartitionFeeder(const InOptions& options, std::int32_t partition, std::uint64_t position,
@@ -201,10 +223,7 @@ bool PartitionFeeder::settle(const Input& input, std::string_view answer) {
 
 void PartitionFeeder::store_position() {
     if (fed_through_ == position_) return;
-    const rest::Response response = client_.call(
-        {"PUT", position_path(producer_), fmt::format(R"({{"from":{},"to":{}}})", position_, fed_through_)});
-    if (response.status == 409) throw WentBack();
-    if (!response.ok()) throw std::runtime_error(fmt::format("partition {}: {}", partition_, response.problem()));
+    raise_position(client_, producer_, position_, fed_through_);
     position_ = fed_through_;
     applied_.clear();
 }

@@ -6,16 +6,9 @@
 #include <mutex>
 
 #include "base/buffer.hpp"
-#include "tools/kafka/bridges.hpp"
-#include "tools/kafka/running.hpp"
+#include "tools/kafka/positions.hpp"
 
 namespace tandem::kafka {
-
-// The cluster lacks inputs that it had acknowledged, as after a recovery. Reading must start again at its position.
-struct WentBack {};
-
-std::string producer_of(const InOptions& options, std::int32_t partition);
-std::string position_path(std::string_view producer);
 
 // Where bad records go. Any thread may use it.
 class RefusedTopic {
@@ -31,6 +24,9 @@ public:
     void take(const std::vector<Refusal>& refusals, const PatientClient& client);
 
 private:
+    // Returns how many of the first Kafka has. A bare one says only where the record lies, which is too large to copy.
+    std::size_t write(std::span<const Refusal> refusals, bool is_bare, const PatientClient& client);
+
     const InOptions& options_;
     std::mutex mutex_;
     std::optional<Writer> writer_;

@@ -39,6 +39,13 @@ bool is_interrupted() {
     return has_been_interrupted;
 }
 
+std::function<bool()> after_grace(Duration grace, std::function<bool()> is_wanted) {
+    return [grace, is_wanted = std::move(is_wanted), end = Instant::max()]() mutable {
+        if (end == Instant::max() && is_wanted()) end = steady_now() + grace;
+        return steady_now() >= end;
+    };
+}
+
 PatientClient::PatientClient(ClusterFile cluster, std::size_t first_box, std::function<bool()> is_stopped)
     : client_(starting_at(std::move(cluster), first_box), 15s), is_stopped_(std::move(is_stopped)) {}
 

@@ -26,6 +26,9 @@ ClusterFile starting_at(ClusterFile cluster, std::size_t first_box);
 // Leaves whatever a thread is waiting for.
 struct Stopped {};
 
+// True from `grace` after `is_wanted` was first seen to be. For one thread at a time.
+std::function<bool()> after_grace(Duration grace, std::function<bool()> is_wanted);
+
 class PatientClient {
 public:
     // Requests go first to the box with that number, counted round.

@@ -1,0 +1,49 @@
+// What a bridge into the cluster keeps there. All of it is producers' positions, which only rise, and which backups
+// have.
+#pragma once
+
+#include "tools/kafka/bridges.hpp"
+#include "tools/kafka/running.hpp"
+
+namespace tandem::kafka {
+
+// The cluster lacks inputs that it had acknowledged, as after a recovery. Reading must start again at its position.
+struct WentBack {};
+
+std::string producer_of(const InOptions& options, std::int32_t partition);
+
+std::uint64_t read_position(PatientClient& client, std::string_view producer);
+// Throws WentBack if it is below `from`.
+void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to);
+
+// The offsets that Kafka has of a partition.
+struct Offsets {
+    std::int64_t oldest = 0;
+    std::int64_t end = 0;
+};
+
+// A new name starts at each partition's oldest record. This stores those offsets, and then that the name has begun.
+// From then on, a position of 0 is the offset 0, also in a partition that is added.
+void begin_name(const InOptions& options, PatientClient& client, const std::function<std::vector<Offsets>()>& look_up);
+
+// Only the processes that have had a record know that it is a repeat. So a bridge with another --to may read a
+// partition only if none of the records past its position has been sent, and this keeps track of that.
+class PartitionClaim {
+public:
+    // Throws std::runtime_error if the partition was left open under another --to.
+    PartitionClaim(const InOptions& options, std::int32_t partition, std::uint64_t position, PatientClient& client);
+
+    // For a reader that has stored the position of all that it has sent. `has_caught_up` if it has been at the end.
+    void give_up(bool has_caught_up);
+
+private:
+    void store(bool is_open);
+
+    PatientClient& client_;
+    std::string producer_;
+    std::uint64_t destination_;  // A hash of --to.
+    std::uint64_t serial_ = 0;
+    bool was_left_open_ = false;
+};
+
+}  // namespace tandem::kafka

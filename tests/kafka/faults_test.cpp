@@ -1,0 +1,187 @@
+// The bridges when Kafka answers with errors or deletes records, and when they are stopped or changed in mid-stream.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "kafka/plant_rig.hpp"
+#include "support/outcomes.hpp"
+
+namespace tandem::support {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr std::int16_t produce_request = 0;
+constexpr std::int16_t fetch_request = 1;
+// All that the guide to Kafka's protocol calls retriable, up to those that librdkafka 2.0 has no name for.
+constexpr std::array retriable_errors{2,  3,  5,  6,  7,  9,  13, 14, 15, 16, 19, 20, 41,
+                                      51, 56, 70, 71, 72, 74, 75, 78, 80, 83, 84, 88, 89};
+
+void answer_once(const MockKafka& kafka, std::int16_t request, int code) {
+    const auto error = static_cast<rd_kafka_resp_err_t>(code);
+    rd_kafka_mock_push_request_errors_array(kafka.mock(), request, 1, &error);
+}
+
+// The mock drops the oldest records of a partition that has over 5 MB.
+void write_until_the_oldest_go(const MockKafka& kafka, const std::string& home) {
+    const KafkaRecord large{home, std::string(500'000, ' ') + R"({"watt_hours":1})"};
+    kafka.write("readings", std::vector(15, large), {{"compression.codec", "none"}});
+}
+
+std::uint64_t position_of(TestCluster& cluster, const std::string& producer) {
+    return cluster.client().get("/v1/producers/" + producer + "/position").at("position").to_number<std::uint64_t>();
+}
+
+void stop(Program& bridge) {
+    bridge.signal(SIGTERM);
+    const Outcome outcome = bridge.finish();
+    ASSERT_EQ(outcome.status, 0) << outcome;
+}
+
+TEST(KafkaIn, ReadsOnAfterEachErrorThatKafkaCallsRetriable) {
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    std::map<int, MockKafka> kafkas;
+    std::vector<std::unique_ptr<Program>> bridges;
+    for (const int code : retriable_errors) {
+        const MockKafka& kafka = kafkas.try_emplace(code, std::map<std::string, int>{{"readings", 1}}, 1).first->second;
+        kafka.write("readings", {reading(std::to_string(code), 1)});
+        answer_once(kafka, fetch_request, code);
+        bridges.push_back(bridge_readings(cluster, kafka, {"--name", std::to_string(code)}));
+    }
+    for (const int code : retriable_errors)
+        EXPECT_TRUE(eventually([&] { return position_of(cluster, fmt::format("{}:0", code)) == 1; })) << code;
+    EXPECT_EQ(sum_over_homes(cluster, "readings"), std::ssize(retriable_errors));
+}
+
+TEST(KafkaIn, StopsAtAGapInAPartitionThatHadNoRecordButLetsANewNameBeginAnywhere) {
+    const MockKafka kafka({{"readings", 1}}, 1);
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    const auto first = bridge_readings(cluster, kafka, {"--name", "early"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "early:0:to") != 0; }));
+    stop(*first);
+    write_until_the_oldest_go(kafka, "a");
+    const auto late = bridge_readings(cluster, kafka, {"--name", "late"});
+    EXPECT_THAT(bridge_readings(cluster, kafka, {"--name", "early"})->finish().err,
+                HasSubstr("no longer has the offsets 0 to"));
+    EXPECT_TRUE(eventually([&] { return position_of(cluster, "late:0") == 15; }));
+}
+
+TEST(KafkaIn, GoesOnPastAGapThatOpensWhileItRunsIfItMay) {
+    const MockKafka kafka({{"readings", 1}}, 1);
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    kafka.write("readings", {reading("a", 1)});
+    const auto bridge = bridge_readings(cluster, kafka, {"--name", "meters", "--accept-gap"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0") == 1; }));
+    bridge->signal(SIGSTOP);
+    kafka.write("readings", {reading("a", 2)});  // The fetch that is under way gets this one.
+    std::this_thread::sleep_for(300ms);
+    write_until_the_oldest_go(kafka, "b");
+    bridge->signal(SIGCONT);
+    EXPECT_TRUE(eventually([&] { return position_of(cluster, "meters:0") == 17; }));
+}
+
+TEST(KafkaIn, TakesAnotherDestinationOnlyAfterAStopInGoodOrderAndThenRepeatsNothing) {
+    constexpr int records = 30'000;
+    const MockKafka kafka({{"readings", 1}}, 1);
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    const TempFolder files;
+    std::ofstream(files.path() / "quick") << "session.timeout.ms=2000\nheartbeat.interval.ms=300\n";
+    const auto bridge_to = [&](const std::string& to) {
+        return start_bridge(cluster, kafka,
+                            {"in", "--topic", "readings", "--to", to, "--message", "Reading", "--name", "meters",
+                             "--config", files.path() / "quick"});
+    };
+    const auto killed = bridge_to("home/a");
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0:to") != 0; }));
+    killed->signal(SIGKILL);
+    EXPECT_THAT(bridge_to("home/b")->finish().err, HasSubstr("did not stop in good order"));
+
+    const auto again = bridge_to("home/a");
+    kafka.write("readings", {reading("a", 1)});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0") == 1; }));
+    std::this_thread::sleep_for(1s);
+    kafka.write("readings", std::vector(records, reading("a", 1)));
+    ASSERT_TRUE(eventually([&] { return cluster.state("home/a").at("readings") != 1; }));
+    stop(*again);
+
+    kafka.write("readings", {reading("a", 1)});
+    const auto changed = bridge_to("home/b");
+    EXPECT_TRUE(eventually([&] { return position_of(cluster, "meters:0") == records + 2; }));
+    EXPECT_EQ(sum_over_homes(cluster, "readings"), records + 2);
+}
+
+TEST(KafkaIn, CopiesALargeBadRecordOrElseSaysWhereItLies) {
+    const MockKafka kafka({{"readings", 1}, {"refused", 1}}, 1);
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    const KafkaRecord large{"a", std::string(1'020'000, 'x')};
+    const kafka::Settings roomy{{"message.max.bytes", "2000000"}};
+    kafka.write("readings", {large}, roomy);
+    answer_once(kafka, produce_request, RD_KAFKA_RESP_ERR_NETWORK_EXCEPTION);
+    const auto bridge = bridge_readings(cluster, kafka, {"--name", "meters", "--refused-to", "refused"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0") == 1; }));
+
+    bridge->signal(SIGSTOP);
+    kafka.write("readings", {large}, roomy);
+    answer_once(kafka, produce_request, RD_KAFKA_RESP_ERR_MSG_SIZE_TOO_LARGE);
+    bridge->signal(SIGCONT);
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0") == 2; }));
+    const std::vector<KafkaRecord> refused = kafka.read("refused");
+    ASSERT_EQ(refused.size(), 2U);
+    EXPECT_TRUE(refused[0].value == large.value);
+    EXPECT_EQ(refused[1].value.size(), 0U);
+    EXPECT_EQ(refused[1].headers.at("tandem-offset"), "1");
+    EXPECT_EQ(refused[1].headers.at("tandem-left-out"), "1020000");
+}
+
+struct KafkaWrites : testing::Test {
+    KafkaWrites() { run(cluster, {"consumer", "set", "orders", "--prefix", "home/"}); }
+
+    std::unique_ptr<Program> start(const std::string& settings = "") {
+        std::ofstream(files.path() / "settings") << settings;
+        return start_bridge(
+            cluster, kafka,
+            {"out", "--consumer", "orders", "--topic", "orders", "--config", files.path() / "settings"});
+    }
+    void order() { cluster.send("home/a", "Dispatch", R"({"mode":"charge"})"); }
+    bool is_acknowledged() { return cluster.client().get("/v1/consumers/orders").at("records") == 0; }
+
+    MockKafka kafka{{{"orders", 1}}, 1};
+    TestCluster cluster{{.module = PLANT, .boxes = 3}};
+    TempFolder files;
+};
+
+TEST_F(KafkaWrites, GoOnAfterEachErrorThatKafkaCallsRetriableAndEndAtOneThatLasts) {
+    const auto bridge = start("topic.metadata.refresh.interval.ms=200\n");
+    for (const int code : retriable_errors) {
+        answer_once(kafka, produce_request, code);
+        order();
+        ASSERT_TRUE(eventually([&] { return is_acknowledged(); })) << code;
+    }
+    EXPECT_EQ(kafka.count("orders"), std::ssize(retriable_errors));
+    answer_once(kafka, produce_request, RD_KAFKA_RESP_ERR_MSG_SIZE_TOO_LARGE);
+    order();
+    EXPECT_THAT(bridge->finish().err, HasSubstr("too large"));
+    EXPECT_FALSE(is_acknowledged());
+}
+
+TEST_F(KafkaWrites, AreNotRepeatedAfterAStopThatFindsTheQueueFull) {
+    constexpr int orders = 200;
+    for (int made = 0; made < orders; ++made) order();
+    rd_kafka_mock_broker_set_rtt(kafka.mock(), 1, 100);
+    const auto slow = start("queue.buffering.max.messages=5\n");
+    ASSERT_TRUE(eventually([&] { return kafka.count("orders") != 0; }));
+    stop(*slow);
+    rd_kafka_mock_broker_set_rtt(kafka.mock(), 1, 0);
+    const auto next = start();
+    EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
+    EXPECT_EQ(kafka.count("orders"), orders);
+}
+
+TEST_F(KafkaWrites, RefuseAPartitionerThatIgnoresTheKey) {
+    EXPECT_THAT(start("partitioner = random\n")->finish().err, HasSubstr("partitioner cannot be random"));
+}
+
+}  // namespace
+}  // namespace tandem::support
