@@ -169,6 +169,13 @@ struct Followed {
     Stamp restored_birth = 0;
 };
 
+// In place of Followed from `protocol_of_0_6_1` on, if some of the stream's processes lie in a part that has been
+// acknowledged beyond `from`. The stream goes on from there all the same, for the sake of the others.
+struct FollowedBehindPart {
+    Followed followed;
+    StreamPosition furthest;  // Of those parts' acknowledgements.
+};
+
 struct Backlogs {
     std::vector<BacklogSummary> backlogs;
 };

@@ -107,6 +107,33 @@ struct Consumers : testing::Test {
     TestCluster cluster{{.module = TALKERS, .boxes = 3, .shards = 4}};
 };
 
+TEST_F(Consumers, TellAReaderThatResumesBehindANarrowerPartAndStillGiveItTheRest) {
+    put(cluster, "all", R"({"prefix":"talker/"})");
+    using Events = std::vector<rest::Event>;
+    const auto read = [&](const std::string& query, const std::string& after) {
+        rest::OutputReader reader(cluster.cluster_file(), {"/v1/consumers/all/output?" + query, after});
+        Events events{reader.next(patience).value()};
+        while (const std::optional<rest::Event> event = reader.next(1s)) events.push_back(*event);
+        return events;
+    };
+    have_all_say(cluster, 100, {});
+    const Events half = read("part=0/2&", "");
+    const Events whole = read("", "");
+    have_all_say(cluster, 100, {});
+    const Events quarter = read("part=0/4&", "");
+    rest::Request ack = acknowledgement("all", quarter.back().whole_id);
+    ack.target += "?part=0/4";
+    cluster.client().ask(ack);
+
+    for (const auto& [query, first] : {std::pair("part=0/2&", half), {"", whole}}) {
+        const Events resumed = read(query, first.back().whole_id);
+        EXPECT_EQ(resumed.front().name, "gap") << query;
+        EXPECT_GE(resumed.size() - 1, first.size() - quarter.size() / 2) << query;
+    }
+    EXPECT_EQ(read("part=0/2&", "").front().name, "");
+    EXPECT_EQ(read("part=1/2&", "").front().name, "");
+}
+
 TEST_F(Consumers, KeepOnlyWhatTheyAskForFromThenOnAndOfProcessesThatHaveEnded) {
     cluster.send("talker/a", "Farewell", "{}");
     put(cluster, "ends", R"({"prefix":"talker/a","types":["Farewell"]})");

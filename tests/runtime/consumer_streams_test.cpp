@@ -48,6 +48,19 @@ TEST_F(ConsumerStreams, OneThatLagsFillsNoQuotaAndLearnsWhatItLost) {
     EXPECT_TRUE(is<answer::Saved>(rig.run(a, {})));
 }
 
+TEST_F(ConsumerStreams, OneWhoseLeaseRanOutLearnsWhatAPartHasAcknowledged) {
+    rig.ask(0, request::PutConsumer{{"c"}});
+    rig.run(a, {{emit, 1}});
+    numbers(1);
+    const StreamPosition delivered = last;
+    rig.run(a, {{emit, 1}});
+    numbers(1);
+    rig.serve(100s);
+    rig.ask(0, request::AcknowledgePart{{"c", "", last}, {last.point, last.point + 1ULL}});
+    const answer::Any resumed = rig.ask(0, request::FollowBacklog{{"c", "", delivered, delivered}, 1});
+    EXPECT_EQ(std::get<answer::Followed>(resumed).from, last);
+}
+
 TEST_F(ConsumerStreams, AConsumerThatIsMadeAgainHasAnotherBirth) {
     rig.ask(0, request::PutConsumer{{"c"}});
     const Stamp first = follow(1).birth;

@@ -83,8 +83,9 @@ void BacklogReader::open() {
     }
     if (!after_) delivered_ = acknowledged_;
     sink_->on_open(bookmark_at(delivered_), standing.has_seen_other_history);
-    if (delivered_ >= acknowledged_ || is_stopped()) return;
-    delivered_ = acknowledged_;
+    const bool has_own_place = after_ && (standing.is_position_good || !standing.has_seen_other_history);
+    if (!has_own_place || delivered_ >= std::max(acknowledged_, furthest_part_) || is_stopped()) return;
+    delivered_ = std::max(delivered_, acknowledged_);
     sink_->on_gap(bookmark_at(delivered_));
 }
 
@@ -95,7 +96,7 @@ void BacklogReader::reopen_after_recovery() {
     if (std::exchange(is_open_, false)) after_ = bookmark_at(delivered_);
     issuer_.reset();
     births_.clear();
-    acknowledged_ = {};
+    acknowledged_ = furthest_part_ = {};
     stream_ = calls_.unique_number();
     latest_ = 0;
     least_latest_ = ~Stamp{0};
@@ -166,13 +167,17 @@ BacklogReader::Source* BacklogReader::answered_source(std::uint64_t tag) {
     return &source;
 }
 
-std::optional<BacklogSink::End> BacklogReader::check(ShardId shard, const answer::Followed& followed) {
+std::optional<BacklogSink::End> BacklogReader::check(ShardId shard, const answer::Followed& followed,
+                                                     StreamPosition furthest) {
     if (std::exchange(births_[shard], followed.birth).value_or(followed.birth) != followed.birth)
         return BacklogSink::End::no_consumer;
     // The stream opens past all that was acknowledged, so the first answer of a shard's child is judged as any other.
     const StreamPosition had = std::max(delivered_, sources_[shard].through.value_or(delivered_));
     if (is_open_ && followed.from > had) return BacklogSink::End::left_behind;
+    // Shards keep records for a stream of the whole, but not for that of a part.
+    if (is_open_ && part_ && furthest > std::max(had, furthest_part_)) return BacklogSink::End::left_behind;
     if (!is_open_) acknowledged_ = std::max(acknowledged_, followed.from);
+    if (!is_open_) furthest_part_ = std::max(furthest_part_, furthest);
     if (shard == 0 && !issuer_) {
         map_ = calls_.map();
         issuer_ = issuer_of(*map_, followed.birth);
@@ -185,8 +190,10 @@ void BacklogReader::on_answer(std::uint64_t tag, const answer::Any& answer) {
     Source* const source = answered_source(tag);
     if (source == nullptr) return;
     const auto* page = std::get_if<answer::Backlog>(&answer);
-    if (const auto* const followed = std::get_if<answer::Followed>(&answer)) {
-        if (const auto end = check(static_cast<ShardId>(tag), *followed))
+    const auto* const behind = std::get_if<answer::FollowedBehindPart>(&answer);
+    if (const auto* const followed = behind != nullptr ? &behind->followed : std::get_if<answer::Followed>(&answer)) {
+        if (const auto end =
+                check(static_cast<ShardId>(tag), *followed, behind != nullptr ? behind->furthest : StreamPosition{}))
             return std::exchange(sink_, nullptr)->on_end(*end);
         page = &followed->page;
     }

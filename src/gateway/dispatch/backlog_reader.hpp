@@ -15,7 +15,8 @@ public:
     // Every shard has the consumer. `is_reset` if the reader may have seen records that are not part of this history.
     // A recovery opens the stream again.
     virtual void on_open(Bookmark from, bool is_reset) = 0;
-    // Just after `on_open`: records that follow the reader's position were acknowledged, so the stream goes on at `to`.
+    // Just after `on_open`: records that follow the reader's position were acknowledged, and the stream goes on at
+    // `to`. That is the same position, if the acknowledgement was only for some of its processes.
     virtual void on_gap(Bookmark to) = 0;
     // False if it cannot take the record now. That is offered again after `BacklogReader::advance`, or a tick.
     virtual bool take(const KeptRecord& record, Bookmark bookmark) = 0;
@@ -60,7 +61,8 @@ private:
     Source* answered_source(std::uint64_t tag);
     void open();
     void reopen_after_recovery();
-    [[nodiscard]] std::optional<BacklogSink::End> check(ShardId shard, const answer::Followed& followed);
+    [[nodiscard]] std::optional<BacklogSink::End> check(ShardId shard, const answer::Followed& followed,
+                                                        StreamPosition furthest);
     void deliver();
     void ask(bool all);
     [[nodiscard]] Bookmark bookmark_at(StreamPosition position) const {
@@ -79,6 +81,7 @@ private:
     Stamp restored_birth_ = 0;
     std::vector<std::optional<Stamp>> births_;  // As each shard first said. A consumer that is made again has another.
     StreamPosition acknowledged_;               // The furthest that any shard told before the stream opened.
+    StreamPosition furthest_part_;              // The same for the parts that have some of its processes.
     StreamPosition delivered_;
     Stamp latest_ = 0;  // The highest that any shard has told. The next two are the lowest.
     Stamp least_latest_ = ~Stamp{0};

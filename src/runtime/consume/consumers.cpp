@@ -48,6 +48,20 @@ const AcknowledgedParts* find_parts(const ShardState& shard, const Consumer& con
     return found == all.end() ? nullptr : &*found;
 }
 
+// Zero before `protocol_of_0_6_1`, when no stream could be told of it.
+StreamPosition furthest_acknowledged(const ShardState& shard, const Consumer& consumer, Range part) {
+    const AcknowledgedParts* const parts = find_parts(shard, consumer);
+    return parts == nullptr || shard.protocol < protocol_of_0_6_1 ? StreamPosition{}
+                                                                  : furthest_acknowledged_in(*parts, part);
+}
+
+void answer_stream(Turn& turn, Subscriber client, const Consumer& consumer, Range part,
+                   const answer::Followed& followed) {
+    const StreamPosition furthest = furthest_acknowledged(turn.shard, consumer, part);
+    furthest > followed.from ? turn.answer(client, answer::FollowedBehindPart{followed, furthest})
+                             : turn.answer(client, followed);
+}
+
 // It goes by the records, since a part that has none never acknowledges anything.
 void drop_what_parts_have_acknowledged(Turn& turn, Consumer& consumer) {
     const AcknowledgedParts* const parts = find_parts(turn.shard, consumer);
@@ -84,7 +98,10 @@ StreamPosition note_stream(Turn& turn, Consumer& consumer, Subscriber reader, St
         if (streams.size() >= most_streams) {
             streams.erase(std::ranges::min_element(streams, {}, &ConsumerLife::Stream::last_read));
         }
-        stream = streams.insert(streams.end(), {reader, consumer.life.acknowledged});
+        // One that was open, and whose lease ran out, may also have lost what the parts have acknowledged.
+        const StreamPosition lost =
+            delivered == StreamPosition{} ? StreamPosition{} : furthest_acknowledged(turn.shard, consumer, all_points);
+        stream = streams.insert(streams.end(), {reader, std::max(consumer.life.acknowledged, lost)});
     }
     stream->last_read = turn.shard.served();
     return stream->delivered = std::max(stream->delivered, delivered);
@@ -284,7 +301,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::FollowBacklog&
     Buffer page;
     followed.page.stop = consumer->backlog.read(std::max(read.after, followed.from), read.page_bytes, page);
     followed.page.records = page.view();
-    turn.answer(client, followed);
+    answer_stream(turn, client, *consumer, all_points, followed);
 }
 
 void serve_consumer(Turn& turn, Subscriber client, const request::Acknowledge& acknowledge) {
@@ -344,7 +361,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::FollowPart& fo
         if (follow.part.contains(point_of(record.process))) of_part.append(bytes);
     });
     followed.page.records = of_part.view();
-    turn.answer(client, followed);
+    answer_stream(turn, client, *consumer, follow.part, followed);
 }
 
 void serve_consumer(Turn& turn, Subscriber client, const request::AcknowledgePart& of_part) {

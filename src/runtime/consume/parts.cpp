@@ -1,6 +1,7 @@
 #include "runtime/consume/parts.hpp"
 
 #include <algorithm>
+#include <span>
 
 namespace tandem::runtime {
 namespace {
@@ -9,6 +10,12 @@ using Piece = AcknowledgedParts::Piece;
 
 auto piece_holding(auto& pieces, std::uint64_t point) {
     return std::prev(std::ranges::upper_bound(pieces, point, {}, &Piece::from));
+}
+
+// At least one.
+std::span<const Piece> pieces_in(const AcknowledgedParts& parts, Range part) {
+    const auto first = piece_holding(parts.pieces, part.from);
+    return {first, std::ranges::lower_bound(std::next(first), parts.pieces.end(), part.to, {}, &Piece::from)};
 }
 
 void divide_pieces_at(std::vector<Piece>& pieces, std::uint64_t point) {
@@ -37,10 +44,12 @@ void acknowledge_parts(AcknowledgedParts& parts, const AcknowledgedParts& more) 
 
 StreamPosition acknowledged_in(const AcknowledgedParts& parts, Range part) {
     if (parts.pieces.empty()) return {};
-    auto piece = piece_holding(parts.pieces, part.from);
-    StreamPosition least = piece->through;
-    for (; piece != parts.pieces.end() && piece->from < part.to; ++piece) least = std::min(least, piece->through);
-    return least;
+    return std::ranges::min(pieces_in(parts, part), {}, &Piece::through).through;
+}
+
+StreamPosition furthest_acknowledged_in(const AcknowledgedParts& parts, Range part) {
+    if (parts.pieces.empty()) return {};
+    return std::ranges::max(pieces_in(parts, part), {}, &Piece::through).through;
 }
 
 }  // namespace tandem::runtime

@@ -11,5 +11,7 @@ void acknowledge_parts(AcknowledgedParts& parts, const AcknowledgedParts& more);
 
 // Every record of the part up to here has been acknowledged.
 StreamPosition acknowledged_in(const AcknowledgedParts& parts, Range part);
+// No record of the part past here has been.
+StreamPosition furthest_acknowledged_in(const AcknowledgedParts& parts, Range part);
 
 }  // namespace tandem::runtime
