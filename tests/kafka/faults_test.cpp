@@ -86,12 +86,9 @@ TEST(KafkaIn, TakesAnotherDestinationOnlyAfterAStopInGoodOrderAndThenRepeatsNoth
     constexpr int records = 30'000;
     const MockKafka kafka({{"readings", 1}}, 1);
     TestCluster cluster({.module = PLANT, .boxes = 3});
-    const TempFolder files;
-    std::ofstream(files.path() / "quick") << "session.timeout.ms=2000\nheartbeat.interval.ms=300\n";
     const auto bridge_to = [&](const std::string& to) {
         return start_bridge(cluster, kafka,
-                            {"in", "--topic", "readings", "--to", to, "--message", "Reading", "--name", "meters",
-                             "--config", files.path() / "quick"});
+                            {"in", "--topic", "readings", "--to", to, "--message", "Reading", "--name", "meters"});
     };
     const auto killed = bridge_to("home/a");
     ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0:to") != 0; }));
