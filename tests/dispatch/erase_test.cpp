@@ -38,7 +38,7 @@ TEST_F(Erasures, ReachAShardOneAtATimeAndOnlyWhileTheirClientsWait) {
         EXPECT_EQ(again[0].as<request::Erase>().name, name);
         rig.answer(again[0].id, answer::Erased{});
     }
-    EXPECT_THAT(outcomes, testing::ElementsAre(Outcome::done, Outcome::done, Outcome::done));
+    EXPECT_THAT(outcomes, testing::ElementsAre(Outcome::done, Outcome::withdrawn, Outcome::done, Outcome::done));
 }
 
 // The entries between the two answers may hold the process's last records.

@@ -68,9 +68,12 @@ void ErasureQueue::on_end(const ErasedFromState& erased) {
     }
     const Item ended = std::move(items_.front());
     items_.pop_front();
-    while (!items_.empty() && !items_.front().consent.is_wanted()) items_.pop_front();
+    std::vector<Item> withdrawn;
+    for (; !items_.empty() && !items_.front().consent.is_wanted(); items_.pop_front())
+        withdrawn.push_back(std::move(items_.front()));
     if (!items_.empty()) send_first();
     ended.done(erased);
+    for (const Item& item : withdrawn) item.done({ErasedFromState::Outcome::withdrawn});
 }
 
 }  // namespace tandem::gateway

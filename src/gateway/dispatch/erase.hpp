@@ -28,7 +28,7 @@ public:
     struct Item {
         std::string process;
         ProducerId once{};
-        Consent consent;  // If its client has left when its turn comes, the item is dropped without a word.
+        Consent consent;  // If it is no longer wanted when its turn comes, the item ends as withdrawn.
         std::function<void(const ErasedFromState&)> done;
         bool is_bare = false;  // As in request::Guarded.
     };
