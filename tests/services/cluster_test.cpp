@@ -135,6 +135,21 @@ TEST(Services, GetTheSameKeysFromTheRestoreOfABackupThatDidNotKnowThem) {
     EXPECT_EQ(market.keys(), 10U);
 }
 
+TEST(Services, ThatAreRemovedAndDroppedFromTheModuleLetTheirAskersGo) {
+    TestCluster cluster({.module = PAYERS, .boxes = 3, .shards = 8});
+    const HttpService down([](const ServiceRequest& /*request*/) { return ServiceResponse{503}; });
+    set_market(cluster, down.url(), {"--quota", "1048576"});
+    cluster.send("payer/first", "Pay", "{}");
+    ASSERT_TRUE(eventually([&] { return listed_market(cluster).at("failing") == 1; }));
+    // These fill their shard's share of the quota, and last beyond the deploy.
+    const std::string to = "market/" + std::string(190, 'x');
+    const std::string pay = fmt::format(R"({{"count":600,"timeout_ms":8000,"to":"{}"}})", to);
+    cluster.send("payer/a", "Pay", pay);
+    ASSERT_EQ(cluster.tandem({"service", "remove", "market"}).status, 0);
+    ASSERT_EQ(cluster.tandem({"deploy", PAYERS_WITHOUT_MARKET}).status, 0);
+    EXPECT_TRUE(eventually([&] { return cluster.state("payer/a").at("timeouts") == 600; }));
+}
+
 TEST(Services, NeverGetAKeyAgainFromALaterLifeOfTheSameName) {
     Market market;
     const HttpService service([&](const ServiceRequest& request) { return market.pay(request); });

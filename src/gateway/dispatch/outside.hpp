@@ -27,7 +27,7 @@ public:
 
     virtual ~Outside() = default;
 
-    // The services that the running module names.
+    // The services that any module has named. Their calls may outlast it, and only a caller has shards drop those.
     virtual std::vector<std::string> declared_services() = 0;
     // Calls `done` once, in a later turn of the gateway's thread. The attempt must not begin after `start_by`.
     virtual void attempt(const std::shared_ptr<const ServicePlace>& place, const ServiceCall& call, Instant start_by,

@@ -5,6 +5,7 @@
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/pchars.hpp>
 
+#include "gateway/dispatch/deployer.hpp"
 #include "module/schema/json.hpp"
 #include "module/schema/utf8.hpp"
 
@@ -52,7 +53,9 @@ CallOutcome outcome_of(PostResult result) {
 
 std::vector<std::string> HttpOutside::declared_services() {
     std::vector<std::string> names;
-    if (const schema::Schema* const schema = services_.catalog.current()) {
+    for (const std::string& module : services_.map().modules.known) {
+        const schema::Schema* const schema = services_.catalog.find(hash_of_module(module));
+        if (schema == nullptr) continue;
         for (const schema::Service& service : schema->services()) names.push_back(service.name);
     }
     return names;
