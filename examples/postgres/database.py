@@ -42,11 +42,23 @@ WRITE = """
     )
     SELECT count(*) FROM moved"""
 
-# Every role sees that a standby is connected, and how far a slot is. Only some see how far a standby with no slot is.
+# Every role sees that a sender is connected, and how far a slot is. Only some see how far one with no slot is, and
+# whether it replays the log. A backup, an archiver or a logical subscriber never becomes the primary. A sender that has
+# yet to show what it is holds records back, but is not missed when it goes.
 PROGRESS = """
-    SELECT (SELECT id FROM {positions} WHERE consumer = %(consumer)s), pg_current_wal_flush_lsn() - '0/0', ARRAY(
-        SELECT coalesce(flush_lsn, restart_lsn, '0/0') - '0/0' FROM pg_stat_replication
-        FULL JOIN (SELECT * FROM pg_replication_slots WHERE slot_type = 'physical') AS slots ON active_pid = pid)"""
+    WITH senders AS (
+        SELECT flush_lsn, restart_lsn, coalesce(NOT temporary, false) AS has_lasting_slot,
+               pid IS NULL OR state IS NULL OR replay_lsn IS NOT NULL AS has_shown,
+               coalesce(pid IN (SELECT pid FROM pg_stat_activity WHERE datid IS NOT NULL) OR replay_lsn IS NULL AND (
+                   state = 'backup' OR write_lsn IS NOT NULL OR application_name = ANY(%(copiers)s)), false) AS copies
+        FROM pg_stat_replication
+        FULL JOIN (SELECT * FROM pg_replication_slots WHERE slot_type = 'physical') AS slots ON active_pid = pid
+        WHERE NOT (pid IS NULL AND temporary))
+    SELECT (SELECT id FROM {positions} WHERE consumer = %(consumer)s), pg_current_wal_flush_lsn() - '0/0',
+           ARRAY(SELECT coalesce(flush_lsn, restart_lsn, '0/0') - '0/0' FROM senders WHERE NOT copies),
+           (SELECT count(*) FROM senders WHERE has_lasting_slot OR has_shown AND NOT copies)"""
+# The names that such programs give themselves, which every role sees.
+COPIERS = ["pg_basebackup", "pg_receivewal", "barman_streaming_backup", "barman_receive_wal"]
 
 # A machine that dies closes no connection. With these, each end gives the other up after 25 s, and not after two hours.
 KEEPALIVES = {"keepalives_idle": 10, "keepalives_interval": 5, "keepalives_count": 3, "tcp_user_timeout": 25_000}
@@ -57,6 +69,7 @@ class Progress(NamedTuple):
     position: str | None
     written: int  # A place in the database's log, at or past the commit that stored the position.
     standbys: list[int]  # How much of that log each has on disk, or 0 if that is unknown.
+    lasting: int  # How many senders and slots would be missed.
 
 
 def connect(conninfo: str, encoding: str) -> psycopg.Connection[Any]:
@@ -96,10 +109,10 @@ class Database:
 
     def progress(self) -> Progress:
         try:
-            [(position, written, standbys)] = self._run(PROGRESS)
+            [(position, written, standbys, lasting)] = self._run(PROGRESS, copiers=COPIERS)
         except (errors.InsufficientPrivilege, psycopg.NotSupportedError):
-            return Progress(self.position(), 1, [0])  # There may be a standby.
-        return Progress(position, int(written), [int(each) for each in standbys])
+            return Progress(self.position(), 1, [0], 1)  # There may be a standby.
+        return Progress(position, int(written), [int(each) for each in standbys], lasting)
 
     def write(self, after: str | None, records: list[tandem.ConsumedRecord], last: str) -> bool:
         """Adds the records, and moves the position to `last`. False, with no change, if that was not at `after`."""

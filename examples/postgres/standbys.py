@@ -31,7 +31,7 @@ class Standbys:
         if progress.position and not (awaited and awaited[-1].position == progress.position):
             awaited.append(Commit(progress.position, progress.written, now))
 
-        present = len(progress.standbys)
+        present = progress.lasting
         self.counted_at[present] = now
         is_one_away = any(count > present and now - at < self.longest_wait for count, at in self.counted_at.items())
         replicated = 0 if is_one_away else min(progress.standbys, default=progress.written)

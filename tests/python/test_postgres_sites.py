@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 
 from postgres_rig import DATABASE, PROGRAMS, HistorianTest, query, rows
-from rig import PATIENCE, SERVER_PORT, eventually
+from rig import PATIENCE, SERVER_PORT, eventually, new_folder
 
 SECOND_PORT = SERVER_PORT - 1
 SECOND = f"{DATABASE} port={SECOND_PORT}"
@@ -80,6 +80,31 @@ class Sites(HistorianTest):
         query("SELECT pg_promote()", SECOND)
         self.add(1)
         self.has_each_once(6, SECOND)
+
+    def test_waits_for_no_backup_archiver_or_logical_subscriber(self) -> None:
+        query("ALTER SYSTEM SET wal_level = logical")
+        self.server.stop(signal.SIGINT)
+        self.start_database()
+        query("CREATE ROLE plain LOGIN; GRANT ALL ON SCHEMA public TO plain")
+        for count, role in enumerate(("plain", "tester")):
+            historian = self.start_historian(database=f"{DATABASE} user={role}")
+            historian.wait_for("writing from")
+            # A role that sees what a sender does needs no name to go by.
+            source = ["-d", DATABASE + (" application_name=nightly" if role == "tester" else "")]
+            senders = [self.start([f"{PROGRAMS}/{program}", *source, *options]) for program, *options in (
+                ("pg_basebackup", "--checkpoint=fast", "--max-rate=32k", "-Xnone", "-D", new_folder()),
+                ("pg_receivewal", "--status-interval=1", "-D", new_folder()),
+                ("pg_recvlogical", "--create-slot", "--slot", role, "--start", "-f", "/dev/null"))]
+            eventually(lambda: query("SELECT count(*) FROM pg_stat_replication") == [(3,)])
+            self.add(1)
+            eventually(lambda: self.backlog() == 0)
+            for sender in senders:
+                sender.stop()
+            eventually(lambda: not query("SELECT 1 FROM pg_stat_replication"))
+            self.add(1)
+            eventually(lambda: self.backlog() == 0)
+            self.has_each_once(2 * count + 2)
+            historian.stop()
 
     def test_stops_rather_than_leave_a_gap_in_a_database_that_went_back(self) -> None:
         historian = self.start_historian()
