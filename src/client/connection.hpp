@@ -84,10 +84,10 @@ public:
     Duration take_broken_silence() { return std::exchange(broken_silence_, {}); }
     // Gives up on a gateway, and on whatever has not reached it. It can still be heard until this is destroyed.
     void abandon();
+    void fail(std::string why) { failure_ = std::move(why); }
     [[nodiscard]] pollfd interest() const;
 
 private:
-    void fail(std::string why) { failure_ = std::move(why); }
     void on(const to_client::Goodbye& goodbye);
     bool listen(Instant now);
     bool are_packets_arriving();

@@ -51,12 +51,31 @@ void Consumers::ask(CallId id) {
 void Consumers::attach(Outbox& outbox) {
     outbox_ = &outbox;
     retrying_.clear();
+    for (auto& [id, reader] : readers_) {
+        if (reader.no_room) reader.no_room->tries_here = 0;
+    }
     for (const auto& [id, reader] : readers_) ask(id);
     for (const auto& [id, acknowledgement] : acknowledgements_) ask(id);
 }
 
 void Consumers::retry() {
     for (const CallId id : std::exchange(retrying_, {})) ask(id);
+}
+
+bool Consumers::needs_another_box(Instant now, Duration patience) {
+    constexpr std::uint32_t tries_at_each_box = 50;  // About half a second. A move sends every open input again.
+    bool needs_one = false;
+    for (auto& [id, reader] : readers_) {
+        if (!reader.no_room || reader.no_room->tries_here < tries_at_each_box) continue;
+        needs_one = true;
+        if (!reader.no_room->since) reader.no_room->since = now;
+        if (now - *reader.no_room->since < patience) continue;
+        const std::string why =
+            fmt::format("cannot read consumer {} at any box: {}", reader.consumer, reader.no_room->why);
+        cancel(CallId{id});
+        throw ClientError(why, ClientError::Kind::unavailable);
+    }
+    return needs_one;
 }
 
 void Consumers::resume() {
@@ -78,6 +97,7 @@ void Consumers::on(const to_client::Consuming& frame) {
     const auto reader = readers_.find(frame.id);
     if (reader == readers_.end()) return;
     reader->second.has_begun = true;
+    reader->second.no_room.reset();
     reader->second.is_stale = false;
     reader->second.options.after = frame.after;
     reader->second.was_reset |= frame.is_reset;
@@ -115,6 +135,12 @@ void Consumers::on(const to_client::Consumed& frame) {
 
 void Consumers::on(const to_client::Failed& frame) {
     using to_client::Fault;
+    const auto reader = frame.fault == Fault::busy ? readers_.find(frame.id) : readers_.end();
+    if (reader != readers_.end() && !reader->second.options.prefix) {
+        std::optional<NoRoom>& no_room = reader->second.no_room;
+        if (!no_room) no_room.emplace(NoRoom{std::string(frame.detail)});
+        ++no_room->tries_here;
+    }
     if (frame.fault == Fault::busy || frame.fault == Fault::unknown) return retrying_.push_back(frame.id);
     const auto fail = [&](std::string_view action, const std::string& consumer) {
         throw ClientError(fmt::format("cannot {} consumer {}: {}", action, consumer, frame.detail),

@@ -37,8 +37,17 @@ public:
 
     [[nodiscard]] bool has_retries() const { return !retrying_.empty(); }
     void retry();
+    // Whether a reader has long found no room at this box. It ends one that has found none at any box for `patience`,
+    // and throws.
+    [[nodiscard]] bool needs_another_box(Instant now, Duration patience);
 
 private:
+    // Boxes have turned a reader's stream away, and none has begun it since.
+    struct NoRoom {
+        std::string why;
+        std::optional<Instant> since;
+        std::uint32_t tries_here = 0;
+    };
     struct Reader {
         std::string consumer;
         // The prefix goes once the consumer exists, so that a move never brings back one that has been deleted.
@@ -47,6 +56,7 @@ private:
         bool has_begun = false;
         bool was_reset = false;  // These two are since its last record.
         bool has_missed = false;
+        std::optional<NoRoom> no_room;
         bool is_stale = false;  // Its callback threw, so the rest of that stream is passed over.
     };
     // Each costs an entry in every shard's log, so a consumer has one under way, and the next takes in all since.

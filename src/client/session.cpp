@@ -103,6 +103,10 @@ bool Session::turn(Instant now) {
     if (now >= next_retry_) {
         next_retry_ = now + retry_interval;
         const std::size_t before = inputs_.size();
+        failures_.keep_any_from([&] {
+            if (boxes_.current() != nullptr && consumers_.needs_another_box(now, options_.patience))
+                boxes_.current()->fail("it has no room for another stream");
+        });
         consumers_.retry();
         queries_.retry();
         inputs_.retry();

@@ -1,5 +1,6 @@
 // Consumers from the C++ client.
 #include "consumers/fixture.hpp"
+#include "gateway/limits.hpp"
 
 namespace tandem::support {
 namespace {
@@ -43,6 +44,30 @@ TEST(ClientConsumer, HasEachRecordOnceThroughTheSilentDeathOfItsBox) {
                    [&](const ConsumedRecord& record) { ids.emplace_back(record.id); });
     ASSERT_TRUE(read_until(1));
     EXPECT_THAT(ids, testing::ElementsAre(first_time.back()));
+}
+
+TEST(ClientConsumer, LeavesABoxThatHasNoRoomAndThrowsIfNoneHas) {
+    TestCluster cluster({.module = TALKERS, .boxes = 3});
+    const auto ignore = [](const ConsumedRecord& /*record*/) {};
+    // Each fills the lane of box 0 at which it arrives, until one finds that full.
+    std::vector<Client> clients;
+    while (clients.size() < 20 && (clients.empty() || clients.back().endpoint() == 0)) {
+        Client& client = clients.emplace_back(client_of(cluster, {.first_endpoint = 0}));
+        if (clients.size() == 1) client.consume("all", {.prefix = "talker/"}, ignore);
+        client.flush();
+        for (std::size_t count = clients.size() == 1 ? 1 : 0; count < gateway::limits::consumer_streams; ++count)
+            client.consume("all", {}, ignore);
+        client.flush();
+    }
+    EXPECT_NE(clients.back().endpoint(), 0U);
+    clients.clear();
+
+    Client greedy = client_of(cluster, {.patience = 2s});
+    for (std::size_t count = 0; count <= gateway::limits::consumer_streams; ++count) greedy.consume("all", {}, ignore);
+    const auto poll_on = [&] {
+        for (const Instant deadline = steady_now() + patience; steady_now() < deadline;) greedy.poll(10ms);
+    };
+    EXPECT_THAT(poll_on, testing::ThrowsMessage<ClientError>(HasSubstr("too many streams")));
 }
 
 TEST(ClientConsumer, ThrowsForAMistakeAndCarriesOn) {
