@@ -209,6 +209,30 @@ TEST(Client, ReadersAreResetThoughAnOutputOnOlderDisksHasGrownPastThem) {
     EXPECT_THAT(seen.at(0), Pair(3, true));
 }
 
+TEST(KnownBugPlainReader, IsResetAfterEveryDiskWentBack) {
+    namespace fs = std::filesystem;
+    TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
+    const auto emit_after_restart = [&](int records, const auto& change_disk) {
+        cluster.stop_all();
+        for (const BoxId box : cluster.boxes()) change_disk(cluster.data(box), cluster.data(box).concat(".older"));
+        cluster.start_all();
+        cluster.wait_healthy();
+        Client sender(access_to(cluster));
+        for (int count = 0; count < records; ++count) sender.call("substation/0", grid::Command{"meter/1"});
+    };
+    emit_after_restart(
+        1, [](const fs::path& data, const fs::path& older) { fs::copy(data, older, fs::copy_options::recursive); });
+    const rest::OutputReader::Stream from_start{"/v1/processes/meter/1/output?", "0"};
+    const std::string id = rest::OutputReader(cluster.cluster_file(), from_start).next(support::patience)->whole_id;
+    emit_after_restart(2, [](const fs::path& data, const fs::path& older) {
+        fs::remove_all(data);
+        fs::rename(older, data);
+    });
+    ASSERT_EQ(cluster.records("meter/1", 2).size(), 2);
+    rest::OutputReader resumed(cluster.cluster_file(), {from_start.target, id});
+    EXPECT_EQ(resumed.next(support::patience)->name, "reset");
+}
+
 TEST(Client, EachChildOfAForkIsAProducerOfItsOwn) {
     const TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
     Client client(access_to(cluster), {.patience = 10s});

@@ -134,6 +134,23 @@ TEST_F(Consumers, TellAReaderThatResumesBehindANarrowerPartAndStillGiveItTheRest
     EXPECT_EQ(read("part=1/2&", "").front().name, "");
 }
 
+TEST_F(Consumers, AStreamTellsTheHistoryOfItsRecordsToAReaderThatKeepsOne) {
+    put(cluster, "all", R"({"prefix":"talker/"})");
+    rest::Connection connection(cluster.cluster_file(), cluster.cluster_file().endpoints.front(), patience);
+    const rest::Response head =
+        connection.open({.target = "/v1/consumers/all/output", .headers = {{"Tandem-History", "0"}}}, patience);
+    std::this_thread::sleep_for(50ms);
+    const auto mark_of = [](const rest::Response& response) {
+        return std::stoull(response.headers.at("tandem-history"));
+    };
+    have_all_say(cluster, 1, {});
+    std::string text;
+    while (text.find("talker/0") == std::string::npos) ASSERT_TRUE(connection.read_some(text, patience));
+    const std::size_t field = text.rfind("history: ", text.find("talker/0"));
+    ASSERT_NE(field, std::string::npos) << text;
+    EXPECT_GT(std::stoull(text.substr(field + 9)), mark_of(head));
+}
+
 TEST_F(Consumers, KeepOnlyWhatTheyAskForFromThenOnAndOfProcessesThatHaveEnded) {
     cluster.send("talker/a", "Farewell", "{}");
     put(cluster, "ends", R"({"prefix":"talker/a","types":["Farewell"]})");

@@ -19,6 +19,10 @@ def answer(body: bytes, status: int = 200, headers: bytes = b"") -> bytes:
     return b"HTTP/1.1 %d X\r\nConnection: close\r\n%bContent-Length: %d\r\n\r\n%b" % (status, headers, len(body), body)
 
 
+def problem(status: int) -> bytes:
+    return answer(b'{"detail":"no"}', status, b"Content-Type: application/problem+json\r\n")
+
+
 class OddAnswers(unittest.TestCase):
     def listen(self, serve: Callable[[bytes], bytes]) -> str:
         histories: list[str | None] = []
@@ -43,9 +47,10 @@ class OddAnswers(unittest.TestCase):
         self.addCleanup(server.shutdown)
         return f"http://127.0.0.1:{server.server_port}"
 
-    def connect(self, serve: Callable[[bytes], bytes], patience: float = 30) -> tandem.Client:
+    def connect(self, serve: Callable[[bytes], bytes], patience: float = 30, heartbeat: float = 60,
+                silence: float = 600) -> tandem.Client:
         client = tandem.Client({"endpoints": [self.listen(serve)], "token": "t"},
-                               patience=patience, heartbeat=60, silence=600)
+                               patience=patience, heartbeat=heartbeat, silence=silence)
         self.addCleanup(client.close)
         return client
 
@@ -97,7 +102,7 @@ class OddAnswers(unittest.TestCase):
 
     def test_each_try_at_making_a_consumer_names_a_version(self) -> None:
         answers = iter([answer(b"", 412, b'ETag: "7"\r\n'), answer(b"", 503), answer(b"", 412, b'ETag: "8"\r\n'),
-                        answer(b"", 403)])
+                        problem(403)])
         with self.assertRaises(tandem.TandemError):
             self.connect(lambda _: next(answers)).consume("billing", "a/")
         self.assertEqual(self.versions, ['"unknown"', '"7"', '"7"', '"8"'])
@@ -147,8 +152,32 @@ class OddAnswers(unittest.TestCase):
             client.inspect("a/b")
         self.assertEqual(self.histories, [None, "5", "5"])
 
+    def test_takes_an_error_that_is_no_boxs_for_a_lost_connection(self) -> None:
+        for status in (301, 400, 401, 403, 404, 410, 502, 504):
+            answers = iter([answer(b"no route", status), answer(b'{"state":{}}'),
+                            answer(b"", status), answer(EVENTS), problem(404)])
+            client = self.connect(lambda _: next(answers))
+            self.assertEqual(client.inspect("a/b"), {"state": {}})
+            self.assertEqual(next(client.follow("a/b", 2)).number, 3)
+            self.assertIsNone(client.inspect("a/b"))
+
+    def test_a_stream_that_flows_again_has_its_usual_waits(self) -> None:
+        answers = iter([problem(503)] * 5 + [answer(EVENTS)])
+        stream = self.connect(lambda _: next(answers), heartbeat=0.5, silence=5).follow("a/b", 2)
+        next(stream)
+        assert stream._exchange
+        self.assertEqual(stream._exchange._pulse.heartbeat, 0.5)
+        self.assertLess(stream._exchange._pulse.silence, 6)
+
+    def test_repeats_the_history_that_a_stream_has_told(self) -> None:
+        answers = iter([answer(b"history: 9\n" + EVENTS), answer(b"{}")])
+        client = self.connect(lambda _: next(answers))
+        next(client.follow("a/b", 2))
+        client.inspect("a/b")
+        self.assertEqual(self.histories, ["0", "9"])
+
     def test_gives_up_at_once_on_a_cluster_that_went_back(self) -> None:
-        client = self.connect(lambda _: answer(b"", 410))
+        client = self.connect(lambda _: problem(410))
         with self.assertRaises(tandem.TandemError) as raised:
             client.send("a/b", "Add", {})
         self.assertEqual((raised.exception.kind, raised.exception.status, len(self.histories)), ("denied", 410, 1))
@@ -158,7 +187,7 @@ class OddAnswers(unittest.TestCase):
 
         def serve(body: bytes) -> bytes:
             requests.append(json.loads(body))
-            return answer(EVENTS + b'data: {"reader":0,"number":4,') if len(requests) == 1 else answer(b"", 403)
+            return answer(EVENTS + b'data: {"reader":0,"number":4,') if len(requests) == 1 else problem(403)
 
         stream = self.connect(serve).follow("a/b")
         self.assertEqual(next(stream), ("a/b", 3, "A", {"text": "ü"}, 2, False, 7))

@@ -35,7 +35,11 @@ async function against(
     const box: RequestListener = (request, response) => {
         void text(request).then((body) => {
             const [status, answer] = answers[requests.push([request.url ?? "", body]) - 1] ?? [401, ""];
-            response.writeHead(status, { Connection: "close" }).end(answer);
+            // An error with no text of its own is a box's.
+            const isProblem = status >= 400 && answer === "";
+            const type = isProblem ? "application/problem+json" : "text/plain";
+            response.writeHead(status, { Connection: "close", "Content-Type": type });
+            response.end(isProblem ? '{"detail":"no"}' : answer);
         });
     };
     await withBoxes([box], use);
@@ -265,6 +269,39 @@ test("deadlines follow the link's measured delay and speed, and an old delay fad
     assert.equal(link.allowanceMs(500_000), 420);
     link.noteLateUpload(500_000);
     assert.ok(link.allowanceMs(500_000) > 30_000);
+});
+
+test("an error that is no box's counts as a lost connection", async () => {
+    for (const status of [400, 401, 403, 404, 410, 502, 504]) {
+        const answers: [number, string][] = [
+            [status, "no route"],
+            [200, '{"state":{}}'],
+            [404, ""],
+            [status, "no route"],
+            [200, record(1)],
+        ];
+        await against(answers, async (client) => {
+            assert.deepEqual(await client.inspect("tally/a"), { state: {} });
+            assert.equal(await client.inspect("tally/a"), undefined);
+            const records = await client.follow("tally/a", { after: 0 });
+            assert.equal((await records.next()).value?.number, 1);
+        });
+    }
+});
+
+test("a request repeats the history that a stream has told", async () => {
+    const histories: unknown[] = [];
+    const box: RequestListener = (request, response) => {
+        if (request.url === "/v1/ping") return void response.writeHead(204).end();
+        const isFirst = histories.push(request.headers["tandem-history"]) === 1;
+        if (isFirst) response.write("history: 9\n" + record(1));
+        else response.end("{}");
+    };
+    await withBoxes([box], async (client) => {
+        await (await client.follow("tally/a", { after: 0 })).next();
+        await client.inspect("tally/a");
+    });
+    assert.deepEqual(histories, ["0", "9"]);
 });
 
 test("each try at making a consumer names a version", async () => {

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlsplit
 
 from ._connection import Connection, Endpoint, Watch
-from ._errors import TandemError, error_of_status
+from ._errors import TandemError, error_of_status, error_of_stranger
 from ._pulse import LONGEST_GRACE, Pings, Pulse
 
 Result = TypeVar("Result")
@@ -152,11 +152,13 @@ class Boxes:
                 while connections:
                     connections.pop().close()
 
-    def headers(self) -> Mapping[str, str]:
-        return {"Authorization": f"Bearer {self._token}"} | ({_HISTORY: str(self._history)} if self._history else {})
+    def headers(self, is_stream: bool) -> Mapping[str, str]:
+        """A stream tells of the history only if its request has that header."""
+        history = {_HISTORY: str(self._history)} if self._history or is_stream else {}
+        return {"Authorization": f"Bearer {self._token}"} | history
 
-    def note_history(self, response: http.client.HTTPResponse) -> None:
-        if seen := response.getheader(_HISTORY):
+    def note_history(self, seen: str | None) -> None:
+        if seen:
             with self._lock:
                 self._history = max(self._history, int(seen))
 
@@ -209,12 +211,12 @@ class Exchange:
         self._response: http.client.HTTPResponse | None = None
         self._unfinished = bytearray()
         self.has_left = False  # Whether any of the request may have reached the box.
-        # The waits double with each failure in a row, so that a slow cluster is not taken for a dead one for ever.
-        heartbeat, silence, _ = timing or boxes.timing
-        growth = 1 << min(max(failures - 1, 0), 8)
-        silence = max(silence, min(silence * growth, _LONGEST_SILENCE)) + len(request.body) / _SLOWEST_UPLOAD
-        heartbeat = max(heartbeat, min(heartbeat * growth, 1))
-        self._pulse = Pulse(boxes.pings, endpoint, lambda: boxes.others_than(endpoint), heartbeat, silence)
+        self._timing = timing or boxes.timing
+        self._pulse = Pulse(boxes.pings, endpoint, lambda: boxes.others_than(endpoint), *self._waits_after(failures))
+
+    def forget_failures(self) -> None:
+        """For a stream that has begun to flow."""
+        self._pulse.heartbeat, self._pulse.silence = self._waits_after(0)
 
     def whole(self, parse: Callable[[bytes], Result]) -> Result:
         with self._guarded():
@@ -229,7 +231,7 @@ class Exchange:
     def more(self, separator: bytes, parse: Callable[[bytes], Result]) -> Result:
         """Waits for more of a stream. `parse` gets what has been completed by a separator, which may be nothing."""
         with self._guarded():
-            response = self._response or self._start()
+            response = self._response or self._start(is_stream=True)
             piece = bytearray(response.read1(_PIECE_BYTES))
             if not piece:
                 raise OSError("the box ended the stream")
@@ -255,7 +257,14 @@ class Exchange:
     def __del__(self) -> None:
         self.close()
 
-    def _start(self) -> http.client.HTTPResponse:
+    def _waits_after(self, failures: int) -> tuple[float, float]:
+        """They double with each failure in a row, so that a slow cluster is not taken for a dead one for ever."""
+        heartbeat, silence, _ = self._timing
+        growth = 1 << min(max(failures - 1, 0), 8)
+        silence = max(silence, min(silence * growth, _LONGEST_SILENCE)) + len(self._request.body) / _SLOWEST_UPLOAD
+        return max(heartbeat, min(heartbeat * growth, 1)), silence
+
+    def _start(self, is_stream: bool = False) -> http.client.HTTPResponse:
         # It must not refer to this object, so that one that is dropped closes its connection at once.
         boxes, pulse = self._boxes, self._pulse
 
@@ -266,15 +275,15 @@ class Exchange:
         self._connection = boxes.connect(self._endpoint, watch)
         self.has_left = True
         method, path, body, accept, version = self._request
-        headers = {**boxes.headers(), "Accept": accept} | ({"If-Match": version} if version else {})
+        headers = {**boxes.headers(is_stream), "Accept": accept} | ({"If-Match": version} if version else {})
         response = self._response = self._connection.request(method, path, headers, body)
-        boxes.note_history(response)
+        boxes.note_history(response.getheader(_HISTORY))
         if version and response.status == 412 and (present := response.getheader("ETag")):
             raise _OtherVersion(present)
         if response.status >= 300:
-            is_problem = response.getheader("Content-Type", "").startswith("application/problem+json")
-            detail = json.loads(response.read())["detail"] if is_problem else f"HTTP status {response.status}"
-            raise error_of_status(response.status, detail)
+            if not response.getheader("Content-Type", "").startswith("application/problem+json"):
+                raise error_of_stranger(response.status)
+            raise error_of_status(response.status, json.loads(response.read())["detail"])
         return response
 
     @contextmanager

@@ -38,6 +38,11 @@ class SendManyError(TandemError):
         return type(self), (self.taken, self.failures)
 
 
+def error_of_stranger(status: int) -> TandemError:
+    """For an answer that is no box's, as a proxy's. It counts as a lost connection, unless it is about the size."""
+    return TandemError("refused" if status in (413, 414, 431) else "unavailable", f"HTTP status {status}", status)
+
+
 def error_of_status(status: int, detail: str) -> TandemError:
     if status in (401, 403, 410):  # The last: the cluster has lost what this client saw.
         return TandemError("denied", detail, status)

@@ -64,15 +64,15 @@ class Pulse:
         self._pings = pings
         self._endpoint = endpoint
         self._others = others
-        self._heartbeat = heartbeat
-        self._silence = silence
+        self.heartbeat = heartbeat
+        self.silence = silence
         self.witness: Endpoint | None = None  # The box that answered in place of a dead one.
         self._pinged_at = heartbeat
         self._own: Ping | None = None
         self._witnesses: dict[Endpoint, Ping] = {}
 
     def watch(self, quiet: float) -> float:
-        if quiet > self._silence + 4 * self._pings.slowest():
+        if quiet > self.silence + 4 * self._pings.slowest():
             raise TimeoutError(f"silent for {quiet:.1f} s")
         if quiet == 0 or (self._own and self._own.is_answered):
             self._hear(quiet)
@@ -85,13 +85,13 @@ class Pulse:
         return _STEP
 
     def _hear(self, quiet: float) -> None:
-        self._pinged_at = quiet + self._heartbeat
+        self._pinged_at = quiet + self.heartbeat
         self._own = None
         self._witnesses = {}
 
     def _judge(self, unanswered: float) -> None:
         # The grace can grow meanwhile, since a slow witness shows a slow link.
-        grace = max(self._heartbeat * 2 / 3, min(1.5 * self._pings.slowest(), LONGEST_GRACE))
+        grace = max(self.heartbeat * 2 / 3, min(1.5 * self._pings.slowest(), LONGEST_GRACE))
         if unanswered < grace:
             return
         others = self._others()

@@ -21,6 +21,7 @@ class Event(NamedTuple):
     name: str  # Empty for a record.
     id: str | None
     data: Any
+    history: str | None = None
 
 
 def parse_events(text: bytes) -> list[Event]:
@@ -31,10 +32,10 @@ def parse_events(text: bytes) -> list[Event]:
         fields = dict(line.partition(": ")[::2] for line in block.split("\n"))
         if "retry" in fields:
             continue
-        heads.append((fields.get("event", "" if "data" in fields else "open"), fields.get("id")))
+        heads.append((fields.get("event", "" if "data" in fields else "open"), fields.get("id"), fields.get("history")))
         data.append(fields.get("data", "null"))
     values = json.loads(f"[{','.join(data)}]")
-    return [Event(name, id, value) for (name, id), value in zip(heads, values, strict=True)]
+    return [Event(name, id, value, history) for (name, id, history), value in zip(heads, values, strict=True)]
 
 
 class Stream(ABC, Generic[Item]):
@@ -118,9 +119,11 @@ class Stream(ABC, Generic[Item]):
     def _advance(self, failures: int) -> None:
         def hear_all(text: bytes) -> None:
             for event in parse_events(text):
+                self._boxes.note_history(event.history)
                 self._hear(event)
-                if event.name != "open":
+                if event.name != "open" and self._failures and self._exchange:
                     self._failures = 0
+                    self._exchange.forget_failures()
 
         try:
             self._exchange = self._exchange or Exchange(self._boxes, self._request(), failures)

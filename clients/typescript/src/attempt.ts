@@ -1,6 +1,6 @@
 // One request to one box. A dead box sends no reset, so each step of it has a deadline.
-import { errorOfStatus, type TandemError } from "./error.js";
-import type { History } from "./history.js";
+import { errorOfStatus, errorOfStranger, type TandemError } from "./error.js";
+import { historyHeader, type History } from "./history.js";
 import type { Link } from "./link.js";
 import type { Pulse } from "./pulse.js";
 
@@ -8,14 +8,14 @@ const mostVersionsTried = 8;
 
 async function failureOf(response: Response): Promise<TandemError> {
     const { status } = response;
-    const isProblem = response.headers.get("Content-Type")?.startsWith("application/problem+json");
-    const detail = isProblem ? ((await response.json()) as { detail: string }).detail : `HTTP status ${status}`;
-    return errorOfStatus(status, detail);
+    if (!response.headers.get("Content-Type")?.startsWith("application/problem+json")) return errorOfStranger(status);
+    return errorOfStatus(status, ((await response.json()) as { detail: string }).detail);
 }
 
 interface Manner {
     method?: string;
     accept?: string;
+    isStream?: boolean;
     /**
      * For a command: the version of what it changes, so that a try which is given up cannot undo a later command.
      * If the box has another, the command is sent again with that.
@@ -35,10 +35,12 @@ export class Attempt {
     constructor(
         readonly endpoint: string,
         private readonly token: string,
-        private readonly limitMs: (chars: number) => number,
+        private readonly limitMs: (chars: number, failures: number) => number,
         readonly pulse: Pulse,
         private readonly link: Link,
-        private readonly history: History,
+        readonly history: History,
+        /** In a row before it. A stream sets this to zero once it flows. */
+        public failures: number,
     ) {}
 
     /** The body of a success, as it arrives. Each piece is a sign of life. */
@@ -70,18 +72,23 @@ export class Attempt {
     }
 
     private async start(path: string, body?: string, manner: Manner = {}, tries = 1): Promise<Response> {
-        const { method, accept = "*/*", version } = manner;
+        const { method, accept = "*/*", isStream = false, version } = manner;
         const condition: Record<string, string> = version ? { "If-Match": version } : {};
         const began = performance.now();
         const chars = body?.length ?? 0;
         const request = fetch(this.endpoint + path, {
             method: method ?? (body === undefined ? "GET" : "POST"),
-            headers: { Authorization: `Bearer ${this.token}`, Accept: accept, ...this.history.headers(), ...condition },
+            headers: {
+                Authorization: `Bearer ${this.token}`,
+                Accept: accept,
+                ...this.history.headers(isStream),
+                ...condition,
+            },
             body,
             signal: this.aborter.signal,
         });
         const response = await this.inTime(request, chars);
-        this.history.note(response.headers);
+        this.history.note(response.headers.get(historyHeader));
         const present = version && response.status === 412 && response.headers.get("ETag");
         if (present) {
             await this.inTime(response.text());
@@ -98,7 +105,7 @@ export class Attempt {
         const began = performance.now();
         const check = (): void => {
             const waitedMs = performance.now() - began;
-            const leftMs = this.limitMs(chars) - waitedMs;
+            const leftMs = this.limitMs(chars, this.failures) - waitedMs;
             if (leftMs > 0) {
                 timer = setTimeout(check, leftMs);
                 return;
@@ -106,7 +113,7 @@ export class Attempt {
             this.link.noteLateUpload(chars);
             this.fail(`silent for ${Math.round(waitedMs)} ms`);
         };
-        let timer = setTimeout(check, this.limitMs(chars));
+        let timer = setTimeout(check, this.limitMs(chars, this.failures));
         this.waiting = true;
         this.pulse.watch();
         try {

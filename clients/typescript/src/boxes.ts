@@ -74,11 +74,12 @@ export class Boxes {
 
     /** The wait doubles with each failure in a row, so that a slow cluster is not taken for a dead one for ever. */
     begin(failures: number, { heartbeatMs, silenceMs }: Omit<Timing, "patienceMs"> = this.timing): Attempt {
-        const growth = 2 ** Math.max(failures - 1, 0);
-        const forBoxMs = Math.max(silenceMs, Math.min(silenceMs * growth, longestWaitMs));
-        const limitMs = (chars: number): number => forBoxMs + this.link.allowanceMs(chars);
+        const limitMs = (chars: number, inARow: number): number => {
+            const growth = 2 ** Math.max(inARow - 1, 0);
+            return Math.max(silenceMs, Math.min(silenceMs * growth, longestWaitMs)) + this.link.allowanceMs(chars);
+        };
         const pulse = this.pulseOf(this.current, heartbeatMs);
-        const attempt = new Attempt(this.current, this.token, limitMs, pulse, this.link, this.history);
+        const attempt = new Attempt(this.current, this.token, limitMs, pulse, this.link, this.history, failures);
         this.attempts.add(attempt);
         return attempt;
     }

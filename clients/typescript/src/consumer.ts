@@ -2,7 +2,7 @@
 import type { Attempt } from "./attempt.js";
 import { backOff, type Boxes, isFinal } from "./boxes.js";
 import { errorOfStatus, TandemError } from "./error.js";
-import { EventParser } from "./events.js";
+import { serverEventsOf } from "./events.js";
 import { parseJson } from "./json.js";
 import type { ConsumedRecord } from "./types.js";
 
@@ -57,7 +57,7 @@ export class Consumer<Outputs = Record<string, unknown>> {
             const end = (): void => attempt.end();
             this.signal?.addEventListener("abort", end);
             try {
-                yield* this.recordsFrom(attempt, () => (failures = 0));
+                yield* this.recordsFrom(attempt, () => (failures = attempt.failures = 0));
             } catch (error) {
                 if (isFinal(error)) throw error;
             } finally {
@@ -73,10 +73,10 @@ export class Consumer<Outputs = Record<string, unknown>> {
     }
 
     private async *recordsFrom(attempt: Attempt, onProgress: () => void): AsyncGenerator<ConsumedRecord<Outputs>> {
-        const parser = new EventParser();
         const after = this.after ? `&after=${encodeURIComponent(this.after)}` : "";
-        for await (const piece of attempt.pieces(`${this.path}/output?keepalive=${this.boxes.keepaliveMs()}${after}`)) {
-            for (const { id, event, data } of parser.take(piece)) {
+        const path = `${this.path}/output?keepalive=${this.boxes.keepaliveMs()}${after}`;
+        for await (const events of serverEventsOf(attempt, path)) {
+            for (const { id, event, data } of events) {
                 if (this.isOver()) return;
                 this.after = id ?? this.after;
                 if (data === undefined) continue;

@@ -18,6 +18,15 @@ export class TandemError extends Error {
     }
 }
 
+/** For an answer that is no box's, as a proxy's. It counts as a lost connection, unless it is about the size. */
+export function errorOfStranger(status: number): TandemError {
+    return new TandemError(
+        [413, 414, 431].includes(status) ? "refused" : "unavailable",
+        `HTTP status ${status}`,
+        status,
+    );
+}
+
 export function errorOfStatus(status: number, detail: string): TandemError {
     // 410: the cluster has lost what this client saw.
     if (status === 401 || status === 403 || status === 410) return new TandemError("denied", detail, status);

@@ -7,6 +7,7 @@ export interface ServerEvent {
     id?: string;
     event?: string;
     data?: string;
+    history?: string;
 }
 
 /** Splits a box's Server-Sent Events, however the network cuts them. An unfinished event is never returned. */
@@ -20,11 +21,23 @@ export class EventParser {
         return blocks.map((block) => {
             const event: ServerEvent = {};
             for (const line of block.split("\n")) {
-                const field = (["id", "event", "data"] as const).find((name) => line.startsWith(`${name}: `));
+                const field = (["id", "event", "data", "history"] as const).find((name) =>
+                    line.startsWith(`${name}: `),
+                );
                 if (field) event[field] = line.slice(field.length + 2);
             }
             return event;
         });
+    }
+}
+
+/** Those of each piece of the stream. */
+export async function* serverEventsOf(attempt: Attempt, path: string, body?: string): AsyncGenerator<ServerEvent[]> {
+    const parser = new EventParser();
+    for await (const piece of attempt.pieces(path, body, { isStream: true })) {
+        const events = parser.take(piece);
+        for (const { history } of events) if (history) attempt.history.note(history);
+        yield events;
     }
 }
 
@@ -54,10 +67,9 @@ export async function* eventsOf(
     positions: readonly Position[],
     keepaliveMs: number,
 ): AsyncGenerator<OutputEvent> {
-    const parser = new EventParser();
     const lines = positions.map(({ process, after, era = 0 }) => JSON.stringify({ process, after, era }));
-    for await (const piece of attempt.pieces(`/v1/outputs?keepalive=${keepaliveMs}`, lines.join("\n"))) {
-        for (const { event = "record", data } of parser.take(piece)) {
+    for await (const events of serverEventsOf(attempt, `/v1/outputs?keepalive=${keepaliveMs}`, lines.join("\n"))) {
+        for (const { event = "record", data } of events) {
             if (data === undefined) yield { kind: "open" };
             else yield Object.assign(parseJson(data) as object, { kind: event, chars: data.length }) as OutputEvent;
         }

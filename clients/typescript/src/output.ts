@@ -66,7 +66,7 @@ export class Outputs {
             if (this.readers.size === 0 || this.boxes.closed) break;
             const attempt = (this.stream = this.boxes.begin(failures));
             try {
-                await this.carry(attempt, () => (failures = 0));
+                await this.carry(attempt, () => (failures = attempt.failures = 0));
             } catch (error) {
                 if (isFinal(error)) {
                     for (const reader of this.readers.keys()) reader.error = error;

@@ -16,8 +16,9 @@ class Client {
 public:
     explicit Client(ClusterFile cluster, Duration patience = std::chrono::seconds(30));
 
-    // The first answer that is not "try again" (429 or 503). Throws Unreachable once patience has run out, or at once
-    // if nothing listens on any endpoint. Each try waits longer than the last, starting from `expected`.
+    // The first answer that is not "try again" (429, 503 or a proxy's error). Throws Unreachable once patience has run
+    // out, or at once if nothing listens on any endpoint. Each try waits longer than the last, starting from
+    // `expected`.
     Response call(const Request& request, Duration expected = std::chrono::seconds(2));
 
     // The same, but returns the body, and throws std::runtime_error with the cause unless the request succeeded.

@@ -139,6 +139,15 @@ bool Connection::read_some(std::string& body, Duration timeout) {
     return exchange_->read_some(body, steady_now() + timeout);
 }
 
+bool Response::asks_to_retry() const {
+    const auto type = headers.find("content-type");
+    if (type != headers.end() && type->second.starts_with("application/problem+json"))
+        return status == 429 || status == 503;
+    const bool is_too_large_for_a_proxy = status == 413 || status == 414 || status == 431;
+    const bool names_version = status == 412 && headers.contains("etag");
+    return status >= 300 && !is_too_large_for_a_proxy && !names_version;
+}
+
 boost::json::value Response::json() const {
     return parse_json(body);
 }

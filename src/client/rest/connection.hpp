@@ -24,7 +24,8 @@ struct Response {
     std::map<std::string, std::string> headers;  // Names in lower case.
 
     [[nodiscard]] bool ok() const { return status / 100 == 2; }
-    [[nodiscard]] bool asks_to_retry() const { return status == 429 || status == 503; }
+    // So does an error that is no box's, which counts as a lost connection: the request may have taken effect.
+    [[nodiscard]] bool asks_to_retry() const;
     [[nodiscard]] boost::json::value json() const;
     [[nodiscard]] std::string problem() const;  // The cause of an error, in words.
 };

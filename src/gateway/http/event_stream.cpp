@@ -24,7 +24,8 @@ EventStream::EventStream(Takeover takeover, const Exchange& exchange, Duration k
       token_(exchange.token),
       keepalive_(keepalive),
       head_(std::move(takeover.head)),
-      chunked_(takeover.chunked) {}
+      chunked_(takeover.chunked),
+      tells_history_(exchange.header("Tandem-History").has_value()) {}
 
 void EventStream::begin() {
     expect_next_event();
@@ -52,7 +53,11 @@ void EventStream::before_write() {
         out.append(chunked_ ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n");
     }
     if (!events_.empty()) {
-        if (chunked_) out.append(fmt::format(FMT_COMPILE("{:x}\r\n"), events_.size()));
+        // It joins the first event, so that nobody has a record without a mark that covers it.
+        const HistoryMark mark = tells_history_ ? services_.history().mark() : 0;
+        const std::string field = mark > mark_ ? fmt::format("history: {}\n", mark_ = mark) : "";
+        if (chunked_) out.append(fmt::format(FMT_COMPILE("{:x}\r\n"), field.size() + events_.size()));
+        out.append(field);
         out.append(events_.view());
         if (chunked_) out.append("\r\n");
         if (events_.size() > limits::unsent_bytes) events_ = Buffer();

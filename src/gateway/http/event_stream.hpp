@@ -57,6 +57,8 @@ private:
     std::string head_;  // Until it has been sent.
     Buffer events_;     // This turn's.
     bool chunked_;
+    bool tells_history_;
+    HistoryMark mark_ = 0;  // The latest that it has told.
     bool ended_ = false;
 };
 
