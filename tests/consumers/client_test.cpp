@@ -70,6 +70,32 @@ TEST(ClientConsumer, LeavesABoxThatHasNoRoomAndThrowsIfNoneHas) {
     EXPECT_THAT(poll_on, testing::ThrowsMessage<ClientError>(HasSubstr("too many streams")));
 }
 
+TEST(ClientConsumer, ReadsARecordFromBeforeADeployThatItHasSatThrough) {
+    TestCluster cluster({.module = TALKERS, .boxes = 3});
+    Client client = client_of(cluster, {.silence = 10s});
+    const auto read_first = [&](const auto& use) {
+        bool is_read = false;
+        const ReaderId reader = client.consume("all", {}, [&](const ConsumedRecord& record) {
+            use(record);
+            is_read = true;
+        });
+        for (const Instant deadline = steady_now() + patience; !is_read && steady_now() < deadline;) client.poll(10ms);
+        client.unfollow(reader);
+    };
+    ASSERT_EQ(cluster.tandem({"consumer", "set", "all", "--prefix", "talker/"}).status, 0);
+    have_all_say(cluster, 1, {});
+    read_first([](const ConsumedRecord& /*record*/) {});
+    ASSERT_EQ(cluster.tandem({"deploy", LOUDER_TALKERS}).status, 0);
+    // Its box has the map once it names the new module's field.
+    ASSERT_TRUE(eventually([&] {
+        return cluster.call(static_cast<BoxId>(client.endpoint()), {.target = "/v1/schema"}).body.find("volume") !=
+               std::string::npos;
+    }));
+    int volume = 0;
+    read_first([&](const ConsumedRecord& record) { volume = record.body.as<louder::Line>().value().volume; });
+    EXPECT_EQ(volume, 11);
+}
+
 TEST(ClientConsumer, ThrowsForAMistakeAndCarriesOn) {
     TestCluster cluster({.module = TALKERS, .boxes = 3});
     Client client = client_of(cluster);

@@ -1,10 +1,16 @@
 #include "talkers.hpp"
 
+#ifdef LOUDER
+using Said = louder::Line;
+#else
+using Said = Line;
+#endif
+
 struct Talker {
     std::uint64_t said = 0;
 
     void on(tandem::Context& ctx, const Say& say) {
-        for (std::uint32_t line = 0; line < say.lines; ++line) ctx.emit(Line{++said, std::string(say.bytes, 'x')});
+        for (std::uint32_t line = 0; line < say.lines; ++line) ctx.emit(Said{++said, std::string(say.bytes, 'x')});
     }
     static void on(tandem::Context& ctx, const Farewell& farewell) {
         ctx.emit(farewell);
@@ -15,7 +21,7 @@ TANDEM_FIELDS(Talker, said)
 
 struct Job {
     static void on(tandem::Context& ctx, const Say& say) {
-        ctx.emit(Line{1, std::string(say.bytes, 'x')});
+        ctx.emit(Said{1, std::string(say.bytes, 'x')});
         ctx.exit();
     }
 };

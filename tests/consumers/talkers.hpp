@@ -16,6 +16,16 @@ struct Line {
 };
 TANDEM_FIELDS(Line, count, text)
 
+// As a later version has it.
+namespace louder {
+struct Line {
+    std::uint64_t count = 0;
+    std::string text;
+    int volume = 11;
+};
+TANDEM_FIELDS(Line, count, text, volume)
+}  // namespace louder
+
 // The talker emits it again, and ends.
 struct Farewell {};
 TANDEM_FIELDS(Farewell)

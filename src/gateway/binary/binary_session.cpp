@@ -438,12 +438,11 @@ private:
     // Returns its place among the schemas that this client has been sent.
     std::uint32_t describe(const Schema& schema) {
         const auto place = std::ranges::find(sent_schemas_, &schema) - sent_schemas_.begin();
-        if (place == std::ssize(sent_schemas_)) {
-            send_schema(schema);
-            // The client can then tell a field that an old record lacks from one that is misspelt.
-            const Schema* const running = services_.catalog.current();
-            if (running != nullptr && running != &schema) send_schema(*running);
-        }
+        if (place == std::ssize(sent_schemas_)) send_schema(schema);
+        // The client takes the last for the running one, and so tells a field that an old record lacks from a misspelt
+        // one.
+        const Schema* const running = services_.catalog.current();
+        if (running != nullptr && running != sent_schemas_.back()) send_schema(*running);
         return static_cast<std::uint32_t>(place);
     }
 
