@@ -104,8 +104,15 @@ struct Positions {
     std::vector<ProducerPosition> positions;
 };
 
-using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
-                         ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts, CallKeyBasis>;
+// From `protocol_of_0_6_1` on, it follows the Head. A cluster that runs an earlier protocol would drop or misread some
+// of what follows.
+struct LeastProtocol {
+    Protocol protocol = 0;
+};
+
+using Any =
+    std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
+                 ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts, CallKeyBasis, LeastProtocol>;
 
 }  // namespace item
 

@@ -61,7 +61,7 @@ TEST(BucketAddress, IsShownWithoutItsPassword) {
 }
 
 TEST(BucketRequest, IsMadeAgainUnlessItIsRefusedAndNoOddAnswerPassesForAnEmptyPlace) {
-    const std::array statuses{503, 0, 500, 200, 403, 200, 404};
+    const std::array statuses{503, 0, 409, 500, 200, 403, 200, 404};
     std::atomic<std::size_t> turn = 0;
     const support::HttpService service([&](const support::ServiceRequest& /*request*/) {
         return support::ServiceResponse{statuses.at(turn++), "<html></html>"};

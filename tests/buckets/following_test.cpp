@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/hash.hpp"
+#include "base/os/file.hpp"
 #include "buckets/s3_server.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
@@ -113,6 +114,23 @@ TEST_F(BackupToABucket, ReplacesOnlySingleOnesFollowsThroughOutagesAndIsRestored
                      "restore", "--from", place});
     EXPECT_THAT(restore.finish(), AllOf(prints("Restored"), Field(&Outcome::err, HasSubstr("nothing keeps this cut"))));
     for (const char* invoice : {"invoice/1", "invoice/2"}) EXPECT_EQ(second.state(invoice).at("step"), "issued");
+}
+
+TEST(BackupThatFollows, IsRestoredByItsTimeThoughTheFoldersSingleBackupIsDamaged) {
+    const TempFolder folder;
+    TestCluster first({.module = INVOICES, .boxes = 3});
+    ASSERT_THAT(first.tandem({"backup", "--to", folder.path()}), prints("Backed up"));
+    os::replace_file(folder / "manifest", "damaged");
+    first.send("invoice/1", "Issue", R"({"due_in_seconds":9999})");
+    const FollowingBackup backup(first, {"--to", folder.path(), "--every", "1h"});
+    ASSERT_TRUE(eventually([&] { return !backup.cuts().empty(); }));
+    const std::string taken(backup.cuts().front().at("taken").as_string());
+    first.stop_all();
+
+    TestCluster second({.module = INVOICES, .boxes = 3});
+    EXPECT_THAT(second.tandem({"restore", "--from", folder.path()}), fails_with("give --at " + taken));
+    EXPECT_THAT(second.tandem({"restore", "--from", folder.path(), "--at", taken}), prints("Restored"));
+    EXPECT_EQ(second.state("invoice/1").at("step"), "issued");
 }
 
 TEST(BackupThatFollows, AddsOnlyChangesToAFolderDeletesOldCutsAndShowsItsAgeAtEveryBox) {

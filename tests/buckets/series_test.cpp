@@ -13,6 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 using enum BackupKind;
+using testing::ElementsAre;
+using testing::HasSubstr;
 
 class SeriesOfCuts : public testing::Test {
 protected:
@@ -68,6 +70,8 @@ protected:
             cut.read_shard(shard, [&](ByteView item) { got[shard].push_back(wire::Reader(item).get<std::string>()); });
         return got;
     }
+
+    void prune_all_but_the_last_cut(std::chrono::seconds keep) { prune(store, store.now + keep, keep); }
 
     // Runs `deed` at the first step that begins so.
     void at_step(const std::string& start, const std::function<void()>& deed) {
@@ -125,7 +129,7 @@ TEST_F(SeriesOfCuts, HasOnlyWholeCutsAndEveryConfirmedOneWhicheverRequestFails) 
             for (int cut = 0; cut < 6; ++cut) try {
                     change_a_little();
                     confirmed = add(*writer).taken;
-                    prune(store, following, confirmed - 5s);
+                    prune(store, confirmed + 10s, 15s);
                 } catch (const std::runtime_error& error) {
                     ASSERT_STREQ(error.what(), "lost");
                 }
@@ -151,7 +155,7 @@ TEST_F(SeriesOfCuts, IsRefusedIfAnObjectThatItNeedsIsMissingDamagedOrMisplaced) 
     const auto is_refused = testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("missing or damaged"));
     std::string another;
     for (const auto& [key, object] : sound) {
-        if (!key.starts_with("data/")) continue;
+        if (!key.starts_with("data/") || object.first.empty()) continue;
         std::string flipped = object.first;
         flipped[flipped.size() / 2] ^= 1;
         for (const std::string& bytes : {flipped, object.first.substr(0, flipped.size() / 2), another}) {
@@ -187,7 +191,7 @@ TEST_F(SeriesOfCuts, IsPrunedOnlyWhenNoTimeThatIsKeptNeedsIt) {
     for (int cut = 0; cut < 40; ++cut) {
         change_a_little();
         add(writer);
-        prune(store, following, store.now - 22s);
+        prune(store, store.now - 2s, 20s);
         ASSERT_TRUE(cut < 5 || restored(store.now - 22s) == offered.at(store.now - 25s));
         ASSERT_LE(store.list("data/", "").size(), 4);
     }
@@ -199,7 +203,7 @@ TEST_F(SeriesOfCuts, IsNotPrunedWhileARestoreReadsIt) {
     const WallTime first = add(writer).taken;
     change_a_little();
     add(writer);
-    at_step("get data/", [&] { prune(store, following, store.now); });
+    at_step("get data/", [&] { prune_all_but_the_last_cut(5s); });
     EXPECT_TRUE(restored(first) == offered.at(first));
     EXPECT_TRUE(has_meddled);
 
@@ -207,12 +211,12 @@ TEST_F(SeriesOfCuts, IsNotPrunedWhileARestoreReadsIt) {
     const Series old = list_series(store).front();
     std::optional<Pin> pin;
     at_step("remove series/", [&] { pin.emplace(store, old, 1h); });
-    prune(store, following, store.now);
+    prune_all_but_the_last_cut(5s);
     EXPECT_TRUE(pin && restored(first) == offered.at(first));
 
     store.now += 1h;  // As if that restore had died.
     add(writer);
-    prune(store, following, store.now);
+    prune_all_but_the_last_cut(5s);
     EXPECT_EQ(store.list("data/", "").size(), 1);
     EXPECT_EQ(store.list("pins/", "").size(), 1);
 }
@@ -232,18 +236,18 @@ TEST_F(SeriesOfCuts, LeavesNothingOfAFirstCutOrOfADeletionThatBrokeOff) {
     EXPECT_EQ(store.list("data/", "").size(), 1);
     add(writer);
     at_step("remove data/", [] { throw std::runtime_error("lost"); });
-    EXPECT_THROW(prune(store, following, store.now), std::runtime_error);
-    prune(store, following, store.now);
+    EXPECT_THROW(prune_all_but_the_last_cut(5s), std::runtime_error);
+    prune_all_but_the_last_cut(5s);
     EXPECT_EQ(store.list("data/", "").size(), 1);
 }
 
 TEST_F(SeriesOfCuts, MayHaveASecondWriterButOnlyOfTheSameCluster) {
-    SeriesWriter first(store, following);
-    SeriesWriter second(store, following);
+    SeriesWriter first(store, following, 24h);
+    SeriesWriter second(store, following, 24h);
     for (SeriesWriter* writer : {&first, &second, &first, &second, &first}) {
         change_a_little();
         add(*writer);
-        prune(store, following, store.now);
+        prune_all_but_the_last_cut(24h);
         EXPECT_TRUE(restored() == state);
     }
     SeriesWriter stranger(store, following);
@@ -252,43 +256,127 @@ TEST_F(SeriesOfCuts, MayHaveASecondWriterButOnlyOfTheSameCluster) {
 }
 
 TEST_F(SeriesOfCuts, ThatWasPrunedWhileItsWriterWasPausedTakesNoMoreCuts) {
-    SeriesWriter paused(store, following);
-    add(paused);
-    store.now += 10min;
-    SeriesWriter other(store, following);
-    add(other);
-    prune(store, following, store.now);
+    SeriesWriter paused(store, following, 24h);
+    const auto pause = [&] {
+        store.now += 10min;
+        SeriesWriter other(store, following, 24h);
+        add(other);
+        prune_all_but_the_last_cut(24h);
+    };
+    const Series first = add(paused).series;
+    pause();
     change_a_little();
-    EXPECT_THROW(add(paused), std::runtime_error);
-    add(paused);
+    EXPECT_NE(add(paused).series.name(), first.name());
     EXPECT_TRUE(restored() == state);
+
+    at_step("put data/", pause);
+    EXPECT_THROW(add(paused), std::runtime_error);
+    for (const Series& series : list_series(store)) {
+        for (const WallTime taken : list_cuts(store, series)) EXPECT_TRUE(restored(taken) == offered.at(taken));
+    }
 }
 
 TEST_F(SeriesOfCuts, ThatHasLostAnObjectIsReplacedWithinTenMinutes) {
     state[0][0] = noise(2'000'000);
     SeriesWriter writer(store, following);
-    add(writer);
     for (const char* kind : {"cut-", "pack-", "module-"}) {
-        store.now += 10min;
-        add(writer);
+        for (int cut = 0; cut < 70; ++cut) add(writer);  // More than one step reads back.
         const std::string folder = data_folder_of(list_series(store).back().name());
         store.remove(folder + store.list(folder, kind).at(0).name);
         store.now += 10min;
-        EXPECT_THROW(add(writer), std::runtime_error) << kind;
-        add(writer);
+        EXPECT_THAT(add(writer).remarks, ElementsAre(HasSubstr(kind)));
         EXPECT_TRUE(restored() == state) << kind;
     }
 }
 
-TEST_F(SeriesOfCuts, EndsWithItsNewestCutThoughTheClockGoesBack) {
-    SeriesWriter first(store, following);
-    SeriesWriter restarted(store, following);
-    for (SeriesWriter* writer : {&first, &first, &restarted}) {
-        change_a_little();
-        add(*writer);
-        EXPECT_TRUE(restored() == state);
-        clock_error += 100h;
+TEST_F(SeriesOfCuts, ThatIsDamagedIsReplacedOnceItHasBeenReadBack) {
+    state[0][0] = noise(2'000'000);
+    SeriesWriter writer(store, following);
+    for (const char* kind : {"cut-", "pack-", "module-"}) {
+        for (const int cuts : {3, 60}) {
+            for (int cut = 0; cut < cuts; ++cut) add(writer);
+            const std::string folder = data_folder_of(list_series(store).back().name());
+            store.objects.at(folder + store.list(folder, kind).at(0).name).first.back() ^= 1;
+            for (int step = 0; step <= cuts / 30; ++step) add(writer);
+            EXPECT_TRUE(restored() == state) << kind << cuts;
+        }
     }
+}
+
+TEST_F(SeriesOfCuts, IsNotPrunedForTheSakeOfACutThatIsDamaged) {
+    SeriesWriter writer(store, following, 5s);
+    const WallTime first = add(writer).taken;
+    const AddedCut second = add(writer);
+    store.objects.at(second.series.cut_key(second.taken)).first.back() ^= 1;
+    EXPECT_THROW(prune_all_but_the_last_cut(5s), std::runtime_error);
+    EXPECT_TRUE(restored(first) == state);
+}
+
+TEST_F(SeriesOfCuts, IsPrunedByItsOwnKeepWhoeverPrunes) {
+    std::optional<SeriesWriter> for_ever(std::in_place, store, following);
+    const WallTime first = add(*for_ever).taken;
+    for_ever.reset();
+    std::optional<SeriesWriter> longer(std::in_place, store, following, 100s);
+    SeriesWriter shorter(store, following, 10s);
+    for (int cut = 0; cut < 40; ++cut) {
+        change_a_little();
+        add(*longer);
+        add(shorter);
+        prune(store, store.now, 10s);
+        ASSERT_TRUE(cut < 11 || find(store.now - 100s).value().taken >= store.now - 105s) << cut;
+        ASSERT_LE(list_series(store).size(), 7);
+    }
+    longer.reset();
+    for (int cut = 0; cut < 25; ++cut) add(shorter);
+    prune(store, store.now, 10s);
+    EXPECT_EQ(find(store.now - 20s).value().taken, first);
+}
+
+TEST_F(SeriesOfCuts, IsRestoredAndKeptThoughItsEmptyObjectIsLost) {
+    SeriesWriter writer(store, following, 5s);
+    add(writer);
+    change_a_little();
+    const Series last = add(writer).series;
+    store.remove(last.key());
+    store.now += 10min;
+    const Pin of_the_pruner(store, {}, 60s);
+    prune(store, store.now, 5s);
+    EXPECT_TRUE(restored() == state);
+}
+
+TEST_F(SeriesOfCuts, KeepsTheTimeOfACutThatIsStoredAfterALaterOne) {
+    SeriesWriter prompt(store, following);
+    SeriesWriter restarted(store, following);
+    const WallTime latest = add(prompt).taken;
+    const State then = state;
+    for (SeriesWriter* late : {&restarted, &prompt}) {
+        change_a_little();
+        clock_error += 1min;
+        const AddedCut added = add(*late);
+        EXPECT_EQ(added.taken, store.now - clock_error);
+        EXPECT_THAT(added.remarks, ElementsAre(HasSubstr("has a later cut")));
+        EXPECT_TRUE(restored(added.taken) == state);
+        EXPECT_EQ(find(WallTime::max()).value().taken, latest);
+        EXPECT_TRUE(restored() == then);
+    }
+}
+
+TEST_F(SeriesOfCuts, OfASingleBackupReplacesOnlyThoseFromBeforeItsCut) {
+    const auto back_up = [&] {
+        SeriesWriter writer(store, single);
+        return add(writer);
+    };
+    clock_error = -1h;  // As a time that 0.6.0 has raised.
+    back_up();
+    clock_error = {};
+    const Pin of_a_restore(store, back_up().series, 1h);
+    const EarlierBackups earlier(store);
+    const WallTime newer = back_up().taken;
+    clock_error = 7s;
+    const WallTime own = back_up().taken;
+    EXPECT_EQ(earlier.drop_for(own).size(), 1);
+    EXPECT_EQ(list_series(store).size(), 3);
+    EXPECT_EQ(find(WallTime::max()).value().taken, newer);
 }
 
 }  // namespace

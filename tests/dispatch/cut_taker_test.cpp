@@ -13,7 +13,7 @@ TEST(CutTaker, BacksUpShardsThatRunOneModuleThoughOneHasMissedAnEarlierOne) {
     Dispatcher dispatcher(2, 1000);
     for (const ShardId shard : {0, 1}) dispatcher.deliver(Rig::frame_of(to_gateway::Led{shard, 0}));
     gateway::TakenCut taken{.layout = Layout(2), .problem = "it has not ended"};
-    gateway::take_cut(dispatcher.calls(), {}, {}, [&](const gateway::TakenCut& cut) { taken = cut; });
+    gateway::take_cut(dispatcher, {}, {}, [&](const gateway::TakenCut& cut) { taken = cut; });
     while (!dispatcher.outbox().empty()) {
         const Buffer sent = std::exchange(dispatcher.outbox(), {});
         wire::for_each_frame<from_gateway::Any>(sent.view(), [&](const from_gateway::Request& request) {
@@ -22,6 +22,22 @@ TEST(CutTaker, BacksUpShardsThatRunOneModuleThoughOneHasMissedAnEarlierOne) {
     }
     EXPECT_EQ(taken.problem, "");
     EXPECT_EQ(taken.modules, all);
+}
+
+TEST(CutTaker, DatesACutByItsShardsAndNotByItsSeal) {
+    using std::chrono::seconds;
+    Dispatcher dispatcher(2, 1000);
+    for (const ShardId shard : {0, 1}) dispatcher.deliver(Rig::frame_of(to_gateway::Led{shard, 0}));
+    WallTime taken;
+    gateway::take_cut(dispatcher, {}, {}, [&](const gateway::TakenCut& cut) { taken = cut.time; });
+    for (const int step_began : {100, 200, 300}) {  // The opening, the cut and the seal.
+        const Buffer sent = std::exchange(dispatcher.outbox(), {});
+        wire::for_each_frame<from_gateway::Any>(sent.view(), [&](const from_gateway::Request& request) {
+            dispatcher.deliver(Rig::frame_of(to_gateway::Committed{WallTime(seconds(step_began - request.shard))}));
+            dispatcher.deliver(Rig::answer_frame(request.id, answer::Cut{}));
+        });
+    }
+    EXPECT_EQ(taken, WallTime(seconds(200)));
 }
 
 }  // namespace

@@ -59,12 +59,18 @@ Seeds series_cut_seeds() {
 // The input is the keys of a store, one to a line. Pruning leaves the cut that a restore to its horizon would choose.
 bool series_keys(ByteView input) {
     cli::MemoryStore store;
-    for (const auto key : std::views::split(input, '\n')) store.put({key.begin(), key.end()}, "");
+    for (const auto line : std::views::split(input, '\n')) {
+        const std::string key(line.begin(), line.end());
+        // A series with a --keep of its own has another horizon.
+        if (key.find("/keep-") == std::string::npos) cli::put_sealed(store, key, wire::encode(cli::StoredCut{}));
+    }
+    const std::chrono::seconds keep(1);
     const WallTime horizon(std::chrono::seconds(6));
     const auto chosen = cli::find_cut(store, cli::list_series(store), horizon);
     cli::drop_unfinished_series(store);
-    cli::prune(store, cli::BackupKind::following, horizon);
-    TANDEM_CHECK(!chosen || (store.get(chosen->series.key()) && store.get(chosen->series.cut_key(chosen->taken))));
+    cli::prune(store, horizon + keep, keep);
+    TANDEM_CHECK(!chosen ||
+                 (!store.get(chosen->series.deletion_key()) && store.get(chosen->series.cut_key(chosen->taken))));
     return chosen.has_value();
 }
 

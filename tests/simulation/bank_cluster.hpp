@@ -59,9 +59,8 @@ struct Bank {
         const CutId id{++cuts << 8U};
         std::optional<gateway::TakenCut> taken;
         GatewayThread& thread = cluster.host(0)->lane(0).gateway();
-        thread.post(cluster.world().now(), [&] {
-            gateway::take_cut(thread.dispatcher().calls(), id, {kind}, [&](const auto& cut) { taken = cut; });
-        });
+        thread.post(cluster.world().now(),
+                    [&] { gateway::take_cut(thread.dispatcher(), id, {kind}, [&](const auto& cut) { taken = cut; }); });
         EXPECT_TRUE(cluster.run_until([&] { return taken.has_value(); }));
         return taken && taken->problem.empty() ? taken : std::nullopt;
     }

@@ -90,5 +90,21 @@ TEST_F(MixedCluster, ABackupOfThePreviousReleaseIsRestoredThoughADeployWouldRefu
     EXPECT_EQ(fresh.client().call(old_module).status, 409) << "as from a restore that had stalled";
 }
 
+TEST_F(MixedCluster, TakesABackupOfThisReleaseOnlyAfterTheUpgrade) {
+    const TempFolder backup;
+    {
+        TestCluster later({.module = PREVIOUS_GAMBLERS1, .boxes = 3, .shards = 3});
+        later.send("dealer/1", "Open", "{}");
+        ASSERT_THAT(later.tandem({"backup", "--to", backup.path()}), prints("Backed up"));
+    }
+    for (BoxId box = 0; box < 4; ++box) roll(box);
+    if (std::string_view(PREVIOUS_PROGRAM) != tandem_program()) {
+        EXPECT_THAT(cluster.tandem({"restore", "--from", backup.path()}), fails_with("Run `tandem upgrade` first"));
+    }
+    run({"upgrade"});
+    run({"restore", "--from", backup.path()});
+    EXPECT_EQ(cluster.state("dealer/1").at("dealt"), 1);
+}
+
 }  // namespace
 }  // namespace tandem::support

@@ -27,6 +27,8 @@ public:
 
     void on_map(const Map& map);
     void on_committed(WallTime time);
+    // By the shards' clock. No answer so far is from a later entry.
+    [[nodiscard]] WallTime latest_committed() const { return latest_committed_; }
     // For a client whose own mark stands. Zero if there is nothing to tell.
     [[nodiscard]] HistoryMark mark() const;
     [[nodiscard]] Verdict judge(HistoryMark seen) const;

@@ -14,14 +14,16 @@ ModuleHash latest_of(const std::vector<ModuleHash>& modules) {
 
 class CutTaker final : public Caller, public std::enable_shared_from_this<CutTaker> {
 public:
-    CutTaker(Calls& calls, CutId id, CutContents contents, std::function<void(const TakenCut&)> done, int tries_left)
-        : calls_(calls),
+    CutTaker(Dispatcher& dispatcher, CutId id, CutContents contents, std::function<void(const TakenCut&)> done,
+             int tries_left)
+        : dispatcher_(dispatcher),
+          calls_(dispatcher.calls()),
           contents_(std::move(contents)),
           done_(std::move(done)),
           tries_left_(tries_left),
-          taken_(calls.shard_count()),
-          cut_{id, calls.layout()} {
-        cut_.units.resize(calls.shard_count());
+          taken_(calls_.shard_count()),
+          cut_{id, calls_.layout()} {
+        cut_.units.resize(calls_.shard_count());
     }
 
     void open() {
@@ -67,7 +69,7 @@ private:
         if (!is_lost_ || tries_left_ == 0) return finish();
         TANDEM_RARE("dispatch: a cut is taken again");
         const CutId next{static_cast<std::uint64_t>(cut_.id) + 1};
-        std::make_shared<CutTaker>(calls_, next, contents_, done_, tries_left_ - 1)->open();
+        std::make_shared<CutTaker>(dispatcher_, next, contents_, done_, tries_left_ - 1)->open();
     }
 
     void take() {
@@ -98,6 +100,7 @@ private:
     }
 
     void seal() {
+        cut_.time = dispatcher_.history().latest_committed();
         ask_each(
             [&](ShardId shard) {
                 return request::AdvanceCut{cut_.id, CutStep::seal, std::move(taken_[shard])};
@@ -107,6 +110,7 @@ private:
 
     void finish() { done_(cut_); }
 
+    Dispatcher& dispatcher_;
     Calls& calls_;
     CutContents contents_;
     std::function<void(const TakenCut&)> done_;
@@ -122,9 +126,10 @@ private:
 
 }  // namespace
 
-void take_cut(Calls& calls, CutId id, const CutContents& contents, std::function<void(const TakenCut&)> done) {
+void take_cut(Dispatcher& dispatcher, CutId id, const CutContents& contents,
+              std::function<void(const TakenCut&)> done) {
     constexpr int retries = 30;
-    std::make_shared<CutTaker>(calls, id, contents, std::move(done), retries)->open();
+    std::make_shared<CutTaker>(dispatcher, id, contents, std::move(done), retries)->open();
 }
 
 void tell_every_shard(Calls& calls, CutId id, CutStep step) {

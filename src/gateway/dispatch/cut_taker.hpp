@@ -5,13 +5,14 @@
 #include <functional>
 #include <set>
 
-#include "gateway/dispatch/calls.hpp"
+#include "gateway/dispatch/dispatcher.hpp"
 
 namespace tandem::gateway {
 
 struct TakenCut {
     CutId id{};
     Layout layout;
+    WallTime time;                     // By the shards' clock, which never steps back. No shard has cut later.
     std::string problem;               // If it is not empty there is no cut, and trying again is safe.
     std::vector<std::uint64_t> units;  // For each shard, how far its cursor will go.
     std::vector<ModuleHash> modules;   // Those that a backup may need. The last is running.
@@ -20,7 +21,7 @@ struct TakenCut {
 
 // `id` must be random. A split undoes a cut that is being taken, and the next id is then tried.
 // Afterwards any gateway can read the cut with request::ReadCut.
-void take_cut(Calls& calls, CutId id, const CutContents& contents, std::function<void(const TakenCut&)> done);
+void take_cut(Dispatcher& dispatcher, CutId id, const CutContents& contents, std::function<void(const TakenCut&)> done);
 
 // For `keep` and `drop`, which need no answer.
 void tell_every_shard(Calls& calls, CutId id, CutStep step);

@@ -93,7 +93,7 @@ CutId new_cut_id() {
 void post_cut(Exchange& exchange) {
     const std::uint64_t origin = exchange.services.map().latest_origin();
     const auto owner = static_cast<CutOwner>(exchange.target.count("owner").value_or(0));
-    take_cut(exchange.services.calls(), with_owner(new_cut_id(), owner), {},
+    take_cut(exchange.services.dispatcher, with_owner(new_cut_id(), owner), {},
              [&services = exchange.services, reply = exchange.reply, origin](const TakenCut& cut) {
                  if (!cut.problem.empty()) return reply.problem(Status::service_unavailable, cut.problem);
                  std::vector<ErasureNumber> erasures(cut.units.size());
@@ -106,8 +106,7 @@ void post_cut(Exchange& exchange) {
                      {"cut", static_cast<std::uint64_t>(cut.id)},
                      {"splits", rest::splits_json(cut.layout)},
                      {"origin", origin},
-                     {"taken_ms",
-                      std::chrono::ceil<std::chrono::milliseconds>(services.control.now()).time_since_epoch().count()},
+                     {"taken_ms", std::chrono::ceil<std::chrono::milliseconds>(cut.time).time_since_epoch().count()},
                      {"erasures", json::value_from(erasures)},
                      {"units", json::value_from(cut.units)},
                      {"modules", std::move(modules)}}));

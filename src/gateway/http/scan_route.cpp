@@ -34,7 +34,7 @@ public:
         has_fields_ = !contents.fields.empty();
         connection().hand_over(shared_from_this());
         note_progress();
-        take_cut(services_.calls(), cut_, contents, [self = shared_from_this()](const TakenCut& cut) {
+        take_cut(services_.dispatcher, cut_, contents, [self = shared_from_this()](const TakenCut& cut) {
             if (!cut.problem.empty()) return self->break_off(cut.problem);
             self->is_taken_ = true;
             self->cut_ = cut.id;

@@ -176,6 +176,7 @@ void Image::prefetch(std::uint64_t unit) const {
 void Image::write_tables(Buffer& out) const {
     if (!contents_.is_backup()) return;
     put_item(out, item::Head{snapshot_format, shard_.served(), wire::encode(shard_.losses.running), shard_.era});
+    if (shard_.protocol >= protocol_of_0_6_1) put_item(out, item::LeastProtocol{shard_.protocol});
     put_item(out, item::Tables{saved(shard_.endings), saved(shard_.last_records), saved(shard_.producer_names)});
     put_table_items(shard_, out);
     if (shard_.protocol >= protocol_of_true_answers) put_item(out, item::Clock{shard_.now});

@@ -55,6 +55,11 @@ public:
                });
     }
 
+    // Before protocol 10 this refuses as 0.6.0 does, which cannot read the item.
+    bool operator()(const item::LeastProtocol& least) const {
+        return shard_.protocol >= std::max(least.protocol, protocol_of_0_6_1);
+    }
+
     bool operator()(const item::Clock& clock) {
         if (shard_.protocol < protocol_of_true_answers) return false;
         shard_.skip_to(bounded(clock.now));

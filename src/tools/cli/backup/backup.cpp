@@ -25,7 +25,7 @@ AddedCut take_and_store_cut(Session& session, ConnectionPool<rest::Client>& clie
     for (int cuts = 1;; ++cuts) {
         try {
             LiveCut live(session, clients, following);
-            const AddedCut added = store(live);
+            AddedCut added = store(live);
             live.tell_cluster_it_is_stored();
             return added;
         } catch (const CutLost&) {
@@ -35,6 +35,7 @@ AddedCut take_and_store_cut(Session& session, ConnectionPool<rest::Client>& clie
 }
 
 void report_cut(const Session& session, const std::string& place, const AddedCut& cut) {
+    for (const std::string& remark : cut.remarks) complain(remark);
     if (session.wants_json()) {
         return say_json(boost::json::object{{"status", "backed_up"},
                                             {"shards", cut.shards},
@@ -83,22 +84,26 @@ AddedCut back_up_to_folder(Session& session, const std::string& folder) {
     });
 }
 
-void prune_or_complain(ObjectStore& store, BackupKind kind, WallTime horizon) {
-    try {
-        prune(store, kind, horizon);
-    } catch (const std::runtime_error& error) {
-        complain(fmt::format("old cuts have not been deleted: {}", error.what()));
-    }
-}
-
 AddedCut back_up_to_bucket(Session& session, ObjectStore& store) {
     claim_for_backups(store);  // A mistake then shows before the cluster is troubled.
+    const EarlierBackups earlier(store);
     SeriesWriter writer(store, BackupKind::single);
     ConnectionPool<rest::Client> clients = clients_of(session);
-    const AddedCut added =
-        take_and_store_cut(session, clients, {}, [&](const LiveCut& live) { return writer.add(live.cut()); });
-    prune_or_complain(store, BackupKind::single, added.taken);
-    return added;
+    return take_and_store_cut(session, clients, {}, [&](const LiveCut& live) {
+        AddedCut added = writer.add(live.cut());
+        require_sound(store, {added.series, added.taken});
+        try {
+            for (const Series& kept : earlier.drop_for(added.taken)) {
+                added.remarks.push_back(fmt::format(
+                    "the backup of {} has not been deleted, since another command is using it, or was within the last "
+                    "hour. It still has what was erased after it. Back up again later to delete it",
+                    exact_moment_text(kept.begun)));
+            }
+        } catch (const std::runtime_error& error) {
+            added.remarks.push_back(fmt::format("earlier backups have not been deleted: {}", error.what()));
+        }
+        return added;
+    });
 }
 
 std::string host_name() {
@@ -114,7 +119,7 @@ public:
           store_(store),
           every_(std::chrono::seconds(options.every_seconds)),
           keep_(std::chrono::seconds(options.keep_seconds)),
-          writer_(store, BackupKind::following, keep_ == 0s ? longest_series : keep_) {
+          writer_(store, BackupKind::following, keep_) {
         claim_for_backups(store);
         if (names_a_bucket(options.place)) return;
         if (const std::optional<Manifest> single = Archive(options.place).earlier_manifest()) origin_ = single->origin;
@@ -125,7 +130,8 @@ public:
         Instant began = steady_now();
         report_cut(session_, store_.name(), add_cut());
         std::optional<Repeater> pruner;
-        if (keep_ != 0s) pruner.emplace(std::min<Duration>(keep_ / 4, 1min), [this] { delete_old_cuts(); });
+        if (keep_ != keep_for_ever)
+            pruner.emplace(std::min<Duration>(Duration(keep_) / 4, 1min), [this] { delete_old_cuts(); });
         for (Duration gap = every_;;) {
             std::this_thread::sleep_until(began + gap);
             began = steady_now();
@@ -137,7 +143,7 @@ public:
 
 private:
     AddedCut add_cut() {
-        const AddedCut added = take_and_store_cut(session_, clients_, {every_, owner_}, [&](const LiveCut& live) {
+        AddedCut added = take_and_store_cut(session_, clients_, {every_, owner_}, [&](const LiveCut& live) {
             if (origin_ && *origin_ != live.cut().origin) throw AnotherClustersBackup(store_.name());
             return writer_.add(live.cut());
         });
@@ -158,13 +164,17 @@ private:
 
     // By the earlier of two clocks, so that one which jumps ahead deletes nothing.
     void delete_old_cuts() {
-        prune_or_complain(store_, BackupKind::following, std::min(latest_.load(), local_now()) - keep_);
+        try {
+            prune(store_, std::min(latest_.load(), local_now()), keep_);
+        } catch (const std::runtime_error& error) {
+            complain(fmt::format("old cuts have not been deleted: {}", error.what()));
+        }
     }
 
     Session& session_;
     ObjectStore& store_;
     const Duration every_;
-    const Duration keep_;
+    const std::chrono::seconds keep_;
     const CutOwner owner_ = static_cast<CutOwner>(hash64(host_name() + ' ' + store_.name()));
     std::optional<std::uint64_t> origin_;  // Of a single backup in the same folder.
     ConnectionPool<rest::Client> clients_ = clients_of(session_);

@@ -43,10 +43,9 @@ LiveCut::LiveCut(Session& session, ConnectionPool<rest::Client>& clients, Follow
       keeper_(cut_lease / 6, [this] {
           tell_cluster({"POST", path_});
       }) {
-    const std::uint64_t taken_ms = count_at(taken_, "taken_ms");  // A box of 0.5.1 does not say.
     cut_ = {.id = count_at(taken_, "cut"),
             .origin = count_at(taken_, "origin"),
-            .taken = moment_at(taken_ms != 0 ? taken_ms : milliseconds_of(local_now()) + 1),
+            .taken = moment_at(count_at(taken_, "taken_ms")),
             .modules = boost::json::value_to<std::vector<std::string>>(taken_.at("modules")),
             .read_shard = std::bind_front(&LiveCut::read_shard, this),
             .read_module = [&session](const std::string& name) {

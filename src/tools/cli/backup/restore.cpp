@@ -30,8 +30,26 @@ void check_whole(const Archive& archive, const Manifest& manifest) {
     });
 }
 
+// A cluster is restored only once, so this must show before it is given anything.
+void require_protocol_for(const Cut& cut, Protocol of_cluster) {
+    if (of_cluster == newest_protocol) return;
+    side_by_side(cut.ranges.size(), [&](std::size_t shard) {
+        cut.read_shard(static_cast<ShardId>(shard), [&](ByteView bytes) {
+            const std::optional<item::Any> item = decode_item(bytes);
+            const auto* const least = item ? std::get_if<item::LeastProtocol>(&*item) : nullptr;
+            if (least == nullptr || least->protocol <= of_cluster) return;
+            throw std::runtime_error(
+                fmt::format("the backup needs protocol {}, and this cluster runs {}, so nothing was restored. Run "
+                            "`tandem upgrade` first",
+                            least->protocol, of_cluster));
+        });
+    });
+}
+
 // The same cut always gives a shard the same bytes, so a restore that broke off can simply be run again.
-void send_items(rest::Client& client, const std::string& path, const Cut& cut, ShardId to, Range range) {
+void send_items(rest::Client& client, const std::string& path, const Cut& cut, ShardId to, Range range,
+                Protocol protocol) {
+    bool has_key_basis = false;
     Buffer unsent;
     std::uint64_t offset = 0;
     const auto send_part = [&] {
@@ -44,14 +62,21 @@ void send_items(rest::Client& client, const std::string& path, const Cut& cut, S
         if (!cut.ranges[from].overlaps(range)) continue;
         cut.read_shard(from, [&](ByteView bytes) {
             // The shard refuses one that is malformed.
-            if (const auto item = decode_item(bytes); !item || is_restored_on(*item, range)) unsent.append(bytes);
+            const std::optional<item::Any> item = decode_item(bytes);
+            if (!item || is_restored_on(*item, range)) unsent.append(bytes);
+            has_key_basis |= item && std::holds_alternative<CallKeyBasis>(*item);
             while (unsent.size() >= part_bytes) send_part();
         });
     }
-    if (!unsent.empty()) send_part();
+    // An older backup has none. Two restores of it must still give a service that is deployed later the same keys.
+    if (!has_key_basis && protocol >= protocol_of_0_6_1)
+        put_item(unsent, CallKeyBasis{.salt = wire::Fixed64{cut.origin}});
+    while (!unsent.empty()) send_part();
 }
 
 void load_cut(Session& session, const Cut& cut) {
+    const auto protocol = static_cast<Protocol>(count_at(session.status(), "protocol"));
+    require_protocol_for(cut, protocol);
     const std::string path = fmt::format("/v1/restores/{}", cut.id);
     const json::value begun = session.change({"POST", path}).json();
     const auto shards = static_cast<std::uint32_t>(count_at(begun, "shards"));
@@ -66,7 +91,7 @@ void load_cut(Session& session, const Cut& cut) {
         ConnectionPool<rest::Client> clients = clients_of(session);
         side_by_side(shards, [&](std::size_t number) {
             const auto shard = static_cast<ShardId>(number);
-            send_items(*clients.borrow(), path, cut, shard, layout.range_of(shard));
+            send_items(*clients.borrow(), path, cut, shard, layout.range_of(shard), protocol);
             progress.advance(1);
         });
     }
@@ -93,6 +118,17 @@ std::string why_there_is_no_cut(ObjectStore& store, const std::optional<Manifest
            exact_moment_text(std::chrono::ceil<std::chrono::milliseconds>(first));
 }
 
+// The folder's single backup. If its manifest is damaged then its time is unknown, and it may be the one that is wanted
+// unless another cut has exactly that time.
+std::optional<Manifest> rival_in(const Archive& archive, const std::optional<CutInSeries>& found, WallTime at) try {
+    return found && found->taken == at ? std::nullopt : archive.manifest();
+} catch (const std::runtime_error& error) {
+    if (!found) throw;
+    throw std::runtime_error(
+        fmt::format("{0}. That single backup may be later than the cut of {1}. To restore that cut, give --at {1}",
+                    error.what(), exact_moment_text(found->taken)));
+}
+
 }  // namespace
 
 void restore(Session& session, const BackupOptions& options) {
@@ -101,8 +137,8 @@ void restore(Session& session, const BackupOptions& options) {
     const Archive archive(options.place);
     std::optional<os::File> lock;
     if (!names_a_bucket(options.place)) lock = archive.open_for_reading();
-    const std::optional<Manifest> single = lock ? archive.manifest() : std::nullopt;
     const std::optional<CutInSeries> found = find_cut(*store, list_series(*store), at);
+    const std::optional<Manifest> single = lock ? rival_in(archive, found, at) : std::nullopt;
 
     if (single && single->taken <= at && (!found || found->taken < single->taken)) {
         check_whole(archive, *single);

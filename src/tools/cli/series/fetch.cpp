@@ -178,7 +178,7 @@ Cut fetch_cut(ObjectStore& store, const CutInSeries& wanted) {
     } catch (const std::runtime_error& error) {
         complain(fmt::format("going on, though nothing keeps this cut from being deleted meanwhile: {}", error.what()));
     }
-    if (!store.get(wanted.series.key())) {
+    if (store.get(wanted.series.deletion_key())) {
         throw std::runtime_error(
             fmt::format("the cut of {} has just been deleted from {}", exact_moment_text(wanted.taken), store.name()));
     }

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
-#include <set>
+#include <map>
 #include <span>
 
 #include "tools/cli/backup/cut.hpp"
@@ -32,31 +32,57 @@ bool is_pinned(ObjectStore& store, const std::string& series_name) {
     return is_found;
 }
 
-void delete_data(ObjectStore& store, const std::string& series_name) {
-    const std::string folder = data_folder_of(series_name);
+std::vector<Series> series_of_kind(ObjectStore& store, BackupKind kind) {
+    std::vector<Series> all = list_series(store);
+    std::erase_if(all, [&](const Series& series) { return series.kind != kind; });
+    return all;
+}
+
+// The mark goes last, so that a deletion which breaks off is finished later.
+void delete_marked(ObjectStore& store, const Series& series) {
+    store.remove(series.key());
+    const std::string folder = data_folder_of(series.name());
     const std::vector<ObjectStore::Entry> objects = store.list(folder, "");
     side_by_side(objects.size(), [&](std::size_t place) { store.remove(folder + objects[place].name); });
     store.remove(folder);
+    store.remove(series.deletion_key());
 }
 
-void drop_unless_it_reaches(ObjectStore& store, const Series& series, WallTime time) {
-    const auto is_needed = [&] {
-        if (is_pinned(store, series.name())) return true;
-        const std::vector<WallTime> cuts = list_cuts(store, series);
-        return !cuts.empty() && cuts.back() >= time;
-    };
-    if (is_needed()) return;
+bool is_pinned_or_reaches(ObjectStore& store, const Series& series, WallTime time) {
+    if (is_pinned(store, series.name())) return true;
+    const std::vector<WallTime> cuts = list_cuts(store, series);
+    return !cuts.empty() && cuts.back() >= time;
+}
+
+// Returns whether it has. A restore of 0.6.0 looks only for the series' key, so that goes before the second look.
+bool drop_unless_it_reaches(ObjectStore& store, const Series& series, WallTime time) {
+    if (is_pinned_or_reaches(store, series, time)) return false;
+    store.put(series.deletion_key(), "");
     store.remove(series.key());
-    is_needed() ? store.put(series.key(), "") : delete_data(store, series.name());
+    if (is_pinned_or_reaches(store, series, time)) {
+        store.put(series.key(), "");
+        store.remove(series.deletion_key());
+        return false;
+    }
+    delete_marked(store, series);
+    return true;
 }
 
-// A writer lists its series before it writes any data, so data that is not listed is of a deletion that broke off.
-void finish_deletions(ObjectStore& store, const std::vector<Series>& listed) {
-    std::set<std::string> names;
-    for (const Series& series : listed) names.insert(series.name());
-    for (const auto& [name, unused] : store.list("data/", "")) {
-        if (!names.contains(name) && !is_pinned(store, name) && !store.get("series/" + name)) delete_data(store, name);
-    }
+// Returns those that are pinned.
+std::vector<Series> finish_deletions(ObjectStore& store) {
+    std::vector<Series> pinned;
+    for (const Series& series : list_deleted_series(store))
+        is_pinned(store, series.name()) ? pinned.push_back(series) : delete_marked(store, series);
+    return pinned;
+}
+
+void drop_those_before(ObjectStore& store, std::vector<Series> all, const CutInSeries& oldest_kept) {
+    std::erase_if(all, [&](const Series& series) {
+        return series.begun >= oldest_kept.taken || series.name() == oldest_kept.series.name() ||
+               is_pinned_or_reaches(store, series, oldest_kept.taken);
+    });
+    if (!all.empty()) require_sound(store, oldest_kept);
+    for (const Series& series : all) drop_unless_it_reaches(store, series, oldest_kept.taken);
 }
 
 }  // namespace
@@ -80,14 +106,21 @@ Pin::~Pin() {
     }
 }
 
-void prune(ObjectStore& store, BackupKind kind, WallTime horizon) {
-    std::vector<Series> all = list_series(store);
-    finish_deletions(store, all);
-    std::erase_if(all, [&](const Series& series) { return series.kind != kind; });
-    const std::optional<CutInSeries> oldest_kept = find_cut(store, all, horizon);
-    for (const Series& series : all) {
-        if (oldest_kept && series.begun < oldest_kept->taken && series.name() != oldest_kept->series.name())
-            drop_unless_it_reaches(store, series, oldest_kept->taken);
+void prune(ObjectStore& store, WallTime now, std::chrono::seconds keep) {
+    finish_deletions(store);
+    const std::vector<Series> all = series_of_kind(store, BackupKind::following);
+    std::map<std::chrono::seconds, std::vector<Series>> by_keep;
+    for (const Series& series : all) by_keep[stored_keep(store, series).value_or(keep)].push_back(series);
+    for (const auto& [their_keep, theirs] : by_keep) {
+        if (their_keep == keep_for_ever) continue;
+        // Only their own cuts count, since another command's may go sooner.
+        std::optional<CutInSeries> oldest_kept = find_cut(store, theirs, now - their_keep);
+        if (!oldest_kept) continue;
+        // Once they have all passed their time, the last one goes too, for the sake of a cut that is kept.
+        if (their_keep != keep &&
+            find_cut(store, theirs, WallTime::max()).value_or(*oldest_kept).taken == oldest_kept->taken)
+            oldest_kept = find_cut(store, all, now - keep);
+        if (oldest_kept) drop_those_before(store, theirs, *oldest_kept);
     }
 }
 
@@ -101,6 +134,22 @@ void drop_unfinished_series(ObjectStore& store) {
         if (std::ranges::count(store.list(folder, first), first, &ObjectStore::Entry::name) == 0)
             drop_unless_it_reaches(store, series, WallTime::min());
     }
+}
+
+EarlierBackups::EarlierBackups(ObjectStore& store) : store_(store), series_(series_of_kind(store, BackupKind::single)) {
+    if (const std::optional<CutInSeries> latest = find_cut(store, series_, WallTime::max()))
+        latest_cut_ = latest->taken;
+}
+
+std::vector<Series> EarlierBackups::drop_for(WallTime new_cut) const {
+    std::vector<Series> pinned = finish_deletions(store_);
+    // A command that was still at work may have lost its cut, and have stored one that is newer than ours.
+    const WallTime newer = std::max(new_cut, latest_cut_) + std::chrono::milliseconds(1);
+    for (const Series& series : series_) {
+        if (!drop_unless_it_reaches(store_, series, newer) && is_pinned(store_, series.name()))
+            pinned.push_back(series);
+    }
+    return pinned;
 }
 
 }  // namespace tandem::cli

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "tools/cli/backup/cut.hpp"
+#include "tools/cli/backup/threads.hpp"
 #include "tools/cli/moment.hpp"
 
 namespace tandem::cli {
@@ -30,11 +31,33 @@ std::uint64_t take_number(std::string_view& text, int base) {
     return number;
 }
 
+std::set<std::string> names_in(ObjectStore& store, const std::string& folder) {
+    std::set<std::string> names;
+    for (ObjectStore::Entry& entry : store.list(folder, "")) names.insert(std::move(entry.name));
+    return names;
+}
+
+std::vector<Series> series_named(const std::set<std::string>& names) {
+    std::vector<Series> all;
+    for (const std::string& name : names) {
+        std::string_view rest = name;
+        const Series series{moment_at(take_number(rest, 10)), take_number(rest, 16), take_number(rest, 16),
+                            rest == "single" ? BackupKind::single : BackupKind::following};
+        if (series.name() == name) all.push_back(series);
+    }
+    std::ranges::sort(all, {}, [](const Series& series) { return std::pair(series.begun, series.writer); });
+    return all;
+}
+
 }  // namespace
 
 std::string Series::name() const {
     return fmt::format("{}-{:016x}-{:016x}-{}", milliseconds_of(begun), origin, writer,
                        kind == BackupKind::single ? "single" : "following");
+}
+
+std::string Series::keep_key(std::chrono::seconds keep) const {
+    return fmt::format("{}keep-{}", data_folder_of(name()), keep.count());
 }
 
 std::string Series::cut_key(WallTime taken) const {
@@ -50,15 +73,15 @@ std::string Series::module_key(const std::string& module) const {
 }
 
 std::vector<Series> list_series(ObjectStore& store) {
-    std::vector<Series> all;
-    for (const ObjectStore::Entry& entry : store.list("series/", "")) {
-        std::string_view rest = entry.name;
-        const Series series{moment_at(take_number(rest, 10)), take_number(rest, 16), take_number(rest, 16),
-                            rest == "single" ? BackupKind::single : BackupKind::following};
-        if (series.name() == entry.name) all.push_back(series);
-    }
-    std::ranges::sort(all, {}, [](const Series& series) { return std::pair(series.begun, series.writer); });
-    return all;
+    // A restore must not take an older cut because one empty object is lost, so data counts by itself.
+    std::set<std::string> names = names_in(store, "series/");
+    names.merge(names_in(store, "data/"));
+    for (const std::string& name : names_in(store, "deleted/")) names.erase(name);
+    return series_named(names);
+}
+
+std::vector<Series> list_deleted_series(ObjectStore& store) {
+    return series_named(names_in(store, "deleted/"));
 }
 
 std::vector<Series> list_series_of(ObjectStore& store, std::uint64_t origin) {
@@ -78,6 +101,17 @@ std::vector<WallTime> list_cuts(ObjectStore& store, const Series& series) {
     }
     std::ranges::sort(times);
     return times;
+}
+
+std::optional<std::chrono::seconds> stored_keep(ObjectStore& store, const Series& series) {
+    constexpr std::string_view start = "keep-";
+    const std::string folder = data_folder_of(series.name());
+    for (const ObjectStore::Entry& entry : store.list(folder, start)) {
+        std::string_view rest = std::string_view(entry.name).substr(start.size());
+        const std::chrono::seconds keep(std::min(take_number(rest, 10), std::uint64_t{1} << 40U));
+        if (series.keep_key(keep) == folder + entry.name) return keep;
+    }
+    return std::nullopt;
 }
 
 // The series of two writers can overlap, so the one that began last may not have the last cut.
@@ -122,6 +156,33 @@ std::optional<std::string> get_sealed(ObjectStore& store, const std::string& key
     std::string content(size, '\0');
     if (ZSTD_decompress(content.data(), size, packed.data(), packed.size()) != size) return std::nullopt;
     return content;
+}
+
+void require_sound(ObjectStore& store, const CutInSeries& cut) {
+    const auto damaged = [&](const std::string& key) {
+        return std::runtime_error(fmt::format("the cut of {} in {} cannot be restored, since {} is missing or damaged",
+                                              exact_moment_text(cut.taken), store.name(), key));
+    };
+    const Series& series = cut.series;
+    std::vector<std::string> parts;
+    for (std::optional<WallTime> taken = cut.taken; taken;) {
+        const auto stored = wire::decode<StoredCut>(get_sealed(store, series.cut_key(*taken)).value_or(""));
+        if (!stored || stored->earlier >= taken) throw damaged(series.cut_key(*taken));
+        for (std::uint64_t pack = 0; pack < stored->packs; ++pack) parts.push_back(series.pack_key(*taken, pack));
+        if (taken == cut.taken) {
+            for (const std::string& name : stored->modules) parts.push_back(series.module_key(name));
+        }
+        taken = stored->earlier;
+    }
+    if (const std::optional<std::string> key = find_damaged_object(store, parts)) throw damaged(*key);
+}
+
+std::optional<std::string> find_damaged_object(ObjectStore& store, std::span<const std::string> keys) {
+    std::atomic<const std::string*> damaged = nullptr;
+    side_by_side(keys.size(), [&](std::size_t place) {
+        if (damaged == nullptr && !get_sealed(store, keys[place])) damaged = &keys[place];
+    });
+    return damaged == nullptr ? std::nullopt : std::optional(*damaged);
 }
 
 }  // namespace tandem::cli

@@ -2,14 +2,18 @@
 // before. A series has one writer and shares nothing with another, so writers need no lock, and a series is deleted as
 // a whole. journal/following-backups.md has the reasons.
 //
-//   series/NAME            Empty. The series may be used only while this is there.
+//   series/NAME            Empty. It shows that a writer has begun, and 0.6.0 knows a series only by it.
+//   deleted/NAME           Empty. The series may not be used, and only this lets anybody delete its data.
 //   data/NAME/cut-TIME     A StoredCut. It is written last, and so makes its cut exist.
 //   data/NAME/pack-TIME-N  The bytes that a cut adds, in runs of `pack_bytes`.
 //   data/NAME/module-HASH
+//   data/NAME/keep-SECONDS Empty. The --keep of the command that wrote the series, where 0 is for ever.
 //   pins/NAME+...          See pruning.hpp.
 //
 // Every function throws std::runtime_error, saying what is wrong.
 #pragma once
+
+#include <span>
 
 #include "base/layout.hpp"
 #include "tools/cli/series/difference.hpp"
@@ -20,6 +24,8 @@ namespace tandem::cli {
 inline constexpr std::size_t pack_bytes = std::size_t{8} << 20U;
 // No cut is later than this after its series began, which bounds a restore's work and the search for a cut.
 inline constexpr Duration longest_series = std::chrono::hours(24);
+
+inline constexpr std::chrono::seconds keep_for_ever{0};
 
 // Each kind of backup deletes only its own kind.
 enum class BackupKind : std::uint8_t { single, following };
@@ -32,6 +38,8 @@ struct Series {
 
     [[nodiscard]] std::string name() const;
     [[nodiscard]] std::string key() const { return "series/" + name(); }
+    [[nodiscard]] std::string deletion_key() const { return "deleted/" + name(); }
+    [[nodiscard]] std::string keep_key(std::chrono::seconds keep) const;
     [[nodiscard]] std::string cut_key(WallTime taken) const;
     [[nodiscard]] std::string pack_key(WallTime taken, std::uint64_t number) const;
     [[nodiscard]] std::string module_key(const std::string& module) const;
@@ -55,11 +63,14 @@ struct CutInSeries {
     WallTime taken;  // In whole milliseconds.
 };
 
-// These three give the oldest first.
+// These four give the oldest first.
 std::vector<Series> list_series(ObjectStore& store);
+std::vector<Series> list_deleted_series(ObjectStore& store);
 // Throws AnotherClustersBackup unless all are of that cluster.
 std::vector<Series> list_series_of(ObjectStore& store, std::uint64_t origin);
 std::vector<WallTime> list_cuts(ObjectStore& store, const Series& series);
+// Empty for a series of 0.6.0, which did not say.
+std::optional<std::chrono::seconds> stored_keep(ObjectStore& store, const Series& series);
 // The last that was taken at or before that time.
 std::optional<CutInSeries> find_cut(ObjectStore& store, const std::vector<Series>& all, WallTime at);
 
@@ -67,5 +78,10 @@ std::optional<CutInSeries> find_cut(ObjectStore& store, const std::vector<Series
 std::uint64_t put_sealed(ObjectStore& store, const std::string& key, ByteView content);
 // Empty if it is missing or damaged.
 std::optional<std::string> get_sealed(ObjectStore& store, const std::string& key);
+
+// Reads the objects, and returns the key of one that is missing or damaged.
+std::optional<std::string> find_damaged_object(ObjectStore& store, std::span<const std::string> keys);
+// Reads all that a restore of the cut may need, and throws if any of it is missing or damaged.
+void require_sound(ObjectStore& store, const CutInSeries& cut);
 
 }  // namespace tandem::cli

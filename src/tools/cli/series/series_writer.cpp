@@ -1,6 +1,9 @@
 #include "tools/cli/series/series_writer.hpp"
 
+#include <fmt/format.h>
+
 #include "module/module_file.hpp"
+#include "tools/cli/moment.hpp"
 
 namespace tandem::cli {
 namespace {
@@ -8,7 +11,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr std::chrono::seconds writers_lease{60};
-constexpr std::chrono::minutes series_is_listed_every{10};  // Listing a day's cuts takes seconds.
 constexpr std::size_t largest_last_pack = std::size_t{1} << 20U;
 // A restore unpacks at most about so many times the state, or this much if that is more.
 constexpr std::uint64_t most_states_in_series = 5;
@@ -70,38 +72,47 @@ private:
 }  // namespace
 
 AddedCut SeriesWriter::add(const Cut& cut) {
-    taken_ = std::max<WallTime>(std::chrono::ceil<milliseconds>(cut.taken), taken_ + milliseconds(1));
-    if (!can_add_to_series(cut)) begin_series(cut);
-    const AddedCut added = add_to_series(cut);
-    if (finds_series_whole()) return added;
+    // A restore chooses by this time, so it is never raised. But the cuts under one writer's id must rise.
+    const WallTime earlier = std::exchange(taken_, std::chrono::ceil<milliseconds>(cut.taken));
+    if (taken_ <= earlier) {
+        open_.reset();
+        id_ = random_bits();
+    }
+    std::vector<std::string> remarks;
+    if (open_) close_series_if_damaged(remarks);
+    if (!can_add_to_series(cut)) begin_series(cut, remarks);
+    AddedCut added = add_to_series(cut);
+    added.remarks = std::move(remarks);
+    // A command that was paused for longer than its pin holds may have lost its series meanwhile.
+    if (store_.get(added.series.key()) && !store_.get(added.series.deletion_key())) return added;
     open_.reset();
+    store_.remove(added.series.cut_key(taken_));
     throw std::runtime_error("another program has deleted the cuts that this one builds on");
 }
 
 bool SeriesWriter::can_add_to_series(const Cut& cut) const {
-    return open_ && open_->series.origin == cut.origin && taken_ - open_->series.begun < series_lasts_ &&
+    const Duration series_lasts = keep_ == keep_for_ever ? longest_series : std::min<Duration>(keep_, longest_series);
+    return open_ && open_->series.origin == cut.origin && taken_ - open_->series.begun < series_lasts &&
            open_->restore_bytes < std::max(most_states_in_series * open_->cut_bytes, least_full_series);
 }
 
-// A command that was paused for longer than its pin holds may have lost its series. One lost object spoils all later
-// cuts too.
-bool SeriesWriter::finds_series_whole() {
-    OpenSeries& open = *open_;
-    if (!store_.get(open.series.key())) return false;
-    if (taken_ - open.listed.value_or(open.series.begun) < series_is_listed_every) return true;
-    const std::string folder = data_folder_of(open.series.name());
-    std::set<std::string> found;
-    for (const ObjectStore::Entry& entry : store_.list(folder, "")) found.insert(folder + entry.name);
-    open.listed = taken_;
-    return std::ranges::includes(found, open.keys);
+void SeriesWriter::close_series_if_damaged(std::vector<std::string>& remarks) {
+    const std::optional<std::string> damaged = open_->watch.find_damage(store_, taken_);
+    if (!damaged) return;
+    remarks.push_back(
+        fmt::format("{} is missing or damaged, so cuts from {} on may be lost. This one begins a new series", *damaged,
+                    exact_moment_text(open_->series.begun)));
+    open_.reset();
 }
 
-void SeriesWriter::begin_series(const Cut& cut) {
+void SeriesWriter::begin_series(const Cut& cut, std::vector<std::string>& remarks) {
     open_.reset();
     claim_for_backups(store_);
-    // A restore takes the cut with the latest time, so that must be this one, even if a clock has gone back.
-    if (const auto last = find_cut(store_, list_series_of(store_, cut.origin), WallTime::max()))
-        taken_ = std::max<WallTime>(taken_, last->taken + milliseconds(1));
+    const auto last = find_cut(store_, list_series_of(store_, cut.origin), WallTime::max());
+    if (last && last->taken > taken_) {
+        remarks.push_back(fmt::format("{} has a later cut, of {}. A restore without --at takes the latest",
+                                      store_.name(), exact_moment_text(last->taken)));
+    }
     const Series series{taken_, cut.origin, id_, kind_};
     auto pin = std::make_unique<Pin>(store_, series, writers_lease);
     drop_unfinished_series(store_);
@@ -112,12 +123,13 @@ void SeriesWriter::begin_series(const Cut& cut) {
         store_.remove(series.key());
         throw;
     }
-    open_ = std::make_unique<OpenSeries>(OpenSeries{series, std::move(pin)});
+    if (kind_ == BackupKind::following) store_.put(series.keep_key(keep_), "");
+    open_ = std::make_unique<OpenSeries>(OpenSeries{series, std::move(pin), SeriesWatch(series)});
 }
 
 AddedCut SeriesWriter::add_to_series(const Cut& cut) {
     OpenSeries& open = *open_;
-    AddedCut added{taken_, cut.ranges.size()};
+    AddedCut added{.taken = taken_, .shards = cut.ranges.size(), .series = open.series};
     StoredCut stored{open.latest, cut.modules, cut.ranges, std::vector<StreamRecipe>(added.shards)};
     std::vector<Chunks> chunks(added.shards);
     open.chunks.resize(added.shards);
@@ -130,11 +142,11 @@ AddedCut SeriesWriter::add_to_series(const Cut& cut) {
         });
         packs.finish(stored);
         for (const std::string& name : cut.modules) {
-            if (open.keys.contains(open.series.module_key(name))) continue;
+            if (open.modules.contains(name)) continue;
             const std::string file = cut.read_module(name);
             if (module_hash(file) != name) throw std::runtime_error("the cluster's module " + name + " is damaged");
-            put_sealed(store_, open.series.module_key(name), file);
-            open.keys.insert(open.series.module_key(name));
+            open.watch.add(open.series.module_key(name), put_sealed(store_, open.series.module_key(name), file));
+            open.modules.insert(name);
         }
     } catch (...) {
         packs.take_back();
@@ -142,10 +154,12 @@ AddedCut SeriesWriter::add_to_series(const Cut& cut) {
     }
     // If this fails the cut may exist all the same, so its packs stay.
     const std::string encoded = wire::encode(stored);
-    added.added_bytes = packs.stored() + put_sealed(store_, open.series.cut_key(taken_), encoded);
+    const std::uint64_t cut_object_bytes = put_sealed(store_, open.series.cut_key(taken_), encoded);
+    added.added_bytes = packs.stored() + cut_object_bytes;
     for (const StreamRecipe& shard : stored.shards) added.bytes += shard.size;
-    open.keys.insert(open.series.cut_key(taken_));
-    for (std::uint64_t pack = 0; pack < stored.packs; ++pack) open.keys.insert(open.series.pack_key(taken_, pack));
+    open.watch.add(open.series.cut_key(taken_), cut_object_bytes);
+    for (std::uint64_t pack = 0; pack < stored.packs; ++pack)
+        open.watch.add(open.series.pack_key(taken_, pack), packs.stored() / stored.packs);
     open.latest = taken_;
     open.chunks = std::move(chunks);
     open.cut_bytes = added.bytes;

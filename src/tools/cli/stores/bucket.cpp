@@ -56,9 +56,11 @@ struct BucketAnswer {
         return code == CURLE_OK && status == 404 && error("Code") == "NoSuchKey";
     }
     [[nodiscard]] bool is_worth_repeating() const {
-        if (code == CURLE_OK)
-            return status == 408 || status == 429 || status >= 500 ||
-                   (status == 400 && error("Code") == "RequestTimeout");
+        if (code == CURLE_OK && status == 400) {  // These say that the body was held up or damaged on its way.
+            constexpr std::array passing{"RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch"};
+            return std::ranges::count(passing, error("Code")) != 0;
+        }
+        if (code == CURLE_OK) return status == 408 || status == 409 || status == 429 || status >= 500;
         return code != CURLE_PEER_FAILED_VERIFICATION && code != CURLE_SSL_CACERT_BADFILE &&
                code != CURLE_URL_MALFORMAT;
     }
