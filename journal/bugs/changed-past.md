@@ -13,9 +13,9 @@ For `ctx.state` the digest has three parts, because each alone misses something:
 | The nearest 64 parts of the handler's variables that it uses | The same function with another amount |
 | The engine's hash of the code of each function among those | A wrapper such as `update(ctx, change)`, which is one function for all its callers |
 
-A hash of the function's text would change when the bundler renames a variable. Whole bodies in the journal would be parsed at every resume. The syntax has the same hash
+A call of a method leads to all the program's methods that may implement it. A hash of the function's text would change when the bundler renames a variable. Whole bodies in the journal would be parsed at every resume. The syntax has the same hash
 with TypeScript 4.8 and 5.9. A journal of 0.6.0 has no digests and is judged as before, and a module of 0.6.0 passes over them.
 
-**Cost.** A deploy that changes a helper, or a sleep's length, now waits until no handler has that in its past. Each call of an async handler encodes its body twice, and adds six bytes a field to its journal.
+**Cost.** A deploy that changes a helper, or a sleep's length, now waits until no handler has that in its past. Each call of an async handler encodes its body twice, which halves the largest that an event can send. It adds six bytes a field to its journal.
 
 **Test.** `tests/typescript/pasts.test.ts`, which also pins the hashes.

@@ -11,8 +11,12 @@ JavaScript gives, but a wrong guess about which copy is the object's would then 
 keeps those, and the way from the function's variables to the object, so that a replay finds it without running the function. If an event has changed the object, and
 the process's copy still has the earlier value of what changed, the event fails. An array's items move, so there an item counts only if it equals the earlier object.
 
-**Not caught.** A lost change to an array's item that other code has changed too, and objects that a module of 0.6.0 took.
+The first version took its snapshots in JavaScript and followed every object. The largest batch of rows that one call could put into a Store fell from 52,000 to 6,700, which would
+have parked code that works. The engine now copies and compares, and a handler's first 2,000 objects are followed. That batch is 47,000 again.
 
-**Cost.** Each event of such a handler packs its taken objects twice.
+**Not caught.** A lost change to an array's item that other code has changed too, objects after those 2,000, and objects that a module of 0.6.0 took.
 
-**Test.** `tests/typescript/exact.test.ts`: five ways to lose a change, and five sound ways to make one.
+**Cost.** Each event of such a handler copies its taken objects, and compares them. Finding them in a large array costs too: 200 calls that each store one row of an array ran
+with 9,300 rows in it, and now run with 4,900.
+
+**Test.** `tests/typescript/exact.test.ts`: six ways to lose a change, and six sound ways to make one.

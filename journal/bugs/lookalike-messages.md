@@ -16,4 +16,4 @@ primitive, and passed `pick(on, off)`.
 
 **Cost.** A program that mixes two such types, and elsewhere sends one with an inferred type, must now write that type.
 
-**Test.** `tests/typescript/build.test.ts`: twenty ways to lose the name, and a program that has lookalikes and builds.
+**Test.** `tests/typescript/build.test.ts`: 24 ways to lose the name, and a program that has lookalikes and builds.

@@ -32,6 +32,7 @@ public:
             {"reply", &Calls::give<&abi::Calls::reply>},
             {"replyTo", &Calls::reply_to},
             {"defer", &Calls::defer},
+            {"endDeferral", &Calls::end_deferral},
             {"refuse", &Calls::refuse},
             {"log", &Calls::log},
             {"after", &Calls::after},
@@ -59,6 +60,8 @@ public:
             {"digestMessage", &Calls::digest_message},
             {"digest", &Calls::digest},
             {"partsOf", &Calls::parts_of},
+            {"snapshot", &Calls::snapshot},
+            {"areAlike", &Calls::are_alike},
             {"setClock", &Calls::set_clock},
             {"runJobs", &Calls::run_jobs},
             {"throwUnhandled", &Calls::throw_unhandled},
@@ -128,6 +131,9 @@ private:
     [[nodiscard]] const Shapes& shapes() const { return event_.program_.shapes; }
     [[nodiscard]] const OwnTypes& own() const { return event_.program_.plan.own; }
     static abi::Bytes bytes_of(std::string_view text) { return {text.data(), text.size()}; }
+    static abi::Asker to_abi(const Asker& asker) {
+        return {bytes_of(asker.process), asker.is_client, asker.producer, asker.number};
+    }
 
     [[nodiscard]] abi::Context* node() const {
         if (event_.node_ == nullptr) throw Trap("the context and random numbers exist only inside a handler");
@@ -193,9 +199,16 @@ private:
     Value reply_to() {
         const TypeId type = next_type();
         const auto asker = next_own<Asker>(own().asker);
-        const abi::Asker given{bytes_of(asker.process), asker.is_client, asker.producer, asker.number};
+        const abi::Asker given = to_abi(asker);
         detail::Scratch out;
         return asker ? require(node()->calls->reply_to(node(), &given, next_message(type, out))) : undefined;
+    }
+
+    // To a client, an empty reply is none. A process that asked can only time out.
+    Value end_deferral() {
+        const auto asker = next_own<Asker>(own().asker);
+        const abi::Asker given = to_abi(asker);
+        return asker.is_client ? require(node()->calls->reply_to(node(), &given, {})) : undefined;
     }
 
     // `to_us` turns the script's time or delay into the one that the node takes.
@@ -260,10 +273,11 @@ private:
     Value flows_store() { return tagged(engine_tag_int, event_.state_->stores.size() - 1); }
 
     Value save_state() {
-        TakenObjects taken(engine_, event_.walk_of_handler_);
+        const Value process = next();
+        TakenObjects taken(engine_, event_.walk_of_handler_, static_cast<std::size_t>(next_number()));
         const std::unique_ptr<TakenObjects*, decltype([](TakenObjects** own) { *own = nullptr; })> end(&event_.taken_);
         event_.taken_ = &taken;
-        event_.take_state(*event_.state_, next());
+        event_.take_state(*event_.state_, process);
         return taken.to_value();
     }
 
@@ -383,7 +397,20 @@ private:
         return digest.to_value();
     }
 
-    Value parts_of() { return engine_(tandem_engine_parts_of, next()); }
+    Value parts_of() {
+        const Value holder = next();
+        const Value only = next();
+        const bool is_one = has_tag(only, engine_tag_int);
+        return engine_(tandem_engine_parts_of, holder, is_one ? static_cast<std::uint32_t>(only) : 0,
+                       is_one ? 1 : INT32_MAX);
+    }
+
+    Value snapshot() { return engine_(tandem_engine_copy_of, next()); }
+
+    Value are_alike() {
+        const Value one = next();
+        return tagged(engine_tag_bool, engine_(tandem_engine_are_alike, one, next()));
+    }
 
     Value set_clock() {
         event_.clock_ms_ = next_number();

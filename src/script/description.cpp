@@ -51,16 +51,17 @@ std::uint64_t hash_shape(const description::Module& module, TypeId id) {
     return hash_shape(module, id, enclosing);
 }
 
-// Whether some bytes of this type are no value of it in TypeScript.
-bool is_restricted(const Shapes& shapes, TypeId id, std::set<TypeId>& seen) {
+// Whether some bytes of this type are no value of it in TypeScript. A state's list may be too long for the engine.
+bool is_restricted(const Shapes& shapes, TypeId id, bool is_state, std::set<TypeId>& seen) {
     if (!seen.insert(id).second) return false;
     const Shape& shape = shapes[id];
     const Kind kind = shape.type.kind;
     const bool is_wide = (kind == Kind::signed_integer || kind == Kind::unsigned_integer) && shape.type.size == 8;
+    if (is_state && kind == Kind::list) return true;
     if (shape.form == Form::typed_array || shape.form == Form::bigint) return false;
     return is_wide || !shape.choices.empty() || kind == Kind::text || kind == Kind::set || kind == Kind::map ||
            std::ranges::any_of(shape.type.parts,
-                               [&](const auto& part) { return is_restricted(shapes, part.type, seen); });
+                               [&](const auto& part) { return is_restricted(shapes, part.type, is_state, seen); });
 }
 
 class Addition {
@@ -120,9 +121,9 @@ private:
         conversions_.push_back({job, type});
     }
 
-    bool offer_vetting(TypeId type) {
+    bool offer_vetting(TypeId type, bool is_state = false) {
         std::set<TypeId> seen;
-        const bool is_needed = is_restricted(program_.shapes, type, seen);
+        const bool is_needed = is_restricted(program_.shapes, type, is_state, seen);
         if (is_needed) offer(Job::vet, type);
         return is_needed;
     }
@@ -204,7 +205,7 @@ private:
         for (const TypeId type : plan.internal) rules.internal.push_back(message(type).fingerprint);
         for (const TypeId type : plan.starts_on) rules.starts_on.push_back(message(type).fingerprint);
         for (const Method& hook : plan.hooks) process.upgrades_from.push_back(first_ + hook.takes);
-        note(offer_vetting(plan.state) ? remark::always_vetted : remark::always_loads, plan.state,
+        note(offer_vetting(plan.state, /*is_state=*/true) ? remark::always_vetted : remark::always_loads, plan.state,
              program_.has_flows(its_class.initial) ? slow_vetting : "");
         note_initial_values(its_class.initial);
         module_.processes.push_back(std::move(process));

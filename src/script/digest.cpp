@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <cstring>
 
 namespace tandem::script {
 
@@ -58,14 +59,43 @@ void Digest::add_nearest_parts(Value root) {
     for (std::size_t next = 0; next < found.size(); ++next) {
         const auto [path, value] = found[next];
         // The compiler has a better hash of the function that a handler gives to ctx.state.
-        if (next > 0 || engine_.kind_of(root) != engine_other) add_surface(value, hashes_[path]);
+        if (next > 0 || engine_.kind_of(root) != engine_other) add_glance(value, hashes_[path]);
         if (found.size() == most_parts) continue;
-        const Value parts = engine_(tandem_engine_parts_of, value);
+        const Value parts = engine_(tandem_engine_parts_of, value, 0, most_parts - found.size());
         const std::size_t count = engine_(tandem_engine_length_of, parts);
-        for (std::size_t place = 0; place < count && found.size() < most_parts; place += 2)
+        for (std::size_t place = 0; place < count; place += 2)
             found.emplace_back(path + "." + engine_.text_of(engine_.item(parts, place)),
                                engine_.item(parts, place + 1));
         engine_.release(parts);
+    }
+}
+
+void Digest::add_glance(Value value, detail::ShapeHash& hash) const {
+    constexpr std::uint32_t longest = 128;
+    const std::uint32_t kind = engine_.kind_of(value);
+    if (kind == engine_string) {
+        const Value head = engine_(tandem_engine_head_of, value, longest);
+        hash.add(engine_(tandem_engine_length_of, value));
+        add_surface(head, hash);
+        engine_.release(head);
+    } else if (kind >= engine_typed_array) {
+        const std::string_view bytes = engine_.bytes_at(engine_(tandem_engine_bytes_of, value));
+        hash.add(bytes.size());
+        add_bytes(bytes.substr(0, longest), hash);
+    } else {
+        add_surface(value, hash);
+    }
+}
+
+// It burns fuel, or a loop of calls would meet the node's limit first.
+void Digest::add_bytes(std::string_view bytes, detail::ShapeHash& hash) const {
+    constexpr std::size_t word = sizeof(std::uint64_t);
+    engine_.machine().raw()->fuel -= static_cast<std::int64_t>(bytes.size() / word);
+    hash.add(bytes.size());
+    for (std::size_t at = 0; at < bytes.size(); at += word) {
+        std::uint64_t bits = 0;
+        std::memcpy(&bits, bytes.data() + at, std::min(word, bytes.size() - at));
+        hash.add(bits);
     }
 }
 
@@ -77,12 +107,9 @@ void Digest::add_surface(Value value, detail::ShapeHash& hash) const {
         std::isnan(number) ? hash.add("NaN") : hash.add(std::bit_cast<std::uint64_t>(number));
     } else if (kind == engine_string || kind == engine_bigint || value == undefined || value == null ||
                has_tag(value, engine_tag_bool)) {
-        engine_.with_text(value, [&](std::string_view text) { hash.add(text); });
+        engine_.with_text(value, [&](std::string_view text) { add_bytes(text, hash); });
     } else if (kind >= engine_typed_array) {
-        constexpr std::size_t most_bytes = 4096;  // This burns no fuel, and a handler may do it a thousand times.
-        const std::string_view bytes = engine_.bytes_at(engine_(tandem_engine_bytes_of, value));
-        hash.add(bytes.size());
-        hash.add(bytes.substr(0, most_bytes));
+        add_bytes(engine_.bytes_at(engine_(tandem_engine_bytes_of, value)), hash);
     } else {
         hash.add(kind == engine_array ? engine_(tandem_engine_length_of, value)
                                       : engine_(tandem_engine_hash_of_code, value));

@@ -25,7 +25,10 @@ public:
 private:
     void add_encoded(ValueReader& reader, TypeId type, const std::string& path, std::size_t depth, Width width);
     void add_items(ValueReader& reader, const Shape& shape, const std::string& path, std::size_t depth);
+    // Of a long string or typed array it takes the length and the beginning, since a handler may use one in every call.
+    void add_glance(Value value, detail::ShapeHash& hash) const;
     void add_surface(Value value, detail::ShapeHash& hash) const;
+    void add_bytes(std::string_view bytes, detail::ShapeHash& hash) const;
 
     const Shapes& shapes_;
     const Engine& engine_;

@@ -2,6 +2,7 @@
 
 #include <tandem/asking.hpp>
 
+#include "module/schema/utf8.hpp"
 #include "script/errors.hpp"
 
 namespace tandem::script {
@@ -18,6 +19,18 @@ Opened open_message(std::string_view message) {
     in.copy_to(&opened.fingerprint, sizeof opened.fingerprint);
     opened.body = in.take(in.left());
     return opened;
+}
+
+// The reason in an Undelivered comes from another's code, or was cut short, and must not park the process that is told.
+std::string with_sound_text(std::string_view undelivered) {
+    Undelivered returned;
+    if (!decode_value(undelivered, returned)) throw Malformed();
+    for (std::size_t at = 0; at < returned.why.size();) {
+        const std::size_t size = schema::utf8_character_size(std::string_view(returned.why).substr(at));
+        if (size == 0) returned.why.replace(at, 1, "\uFFFD");
+        at += size;
+    }
+    return encode_value(returned);
 }
 
 Event& event_of(TandemMachine* machine) {
@@ -149,7 +162,9 @@ void Event::take_state(State& state, Value object) {
 abi::Status Event::handle(const Class& its_class, State& state, std::string_view message) {
     using Ending = abi::Ending::Kind;
     attend(its_class, state);
-    const auto [fingerprint, body] = open_message(message);
+    auto [fingerprint, body] = open_message(message);
+    std::string mended;
+    if (fingerprint == program_.fingerprints[program_.plan.own.undelivered]) body = mended = with_sound_text(body);
     const auto is_this = [&, wanted = fingerprint](TypeId type) { return program_.fingerprints[type] == wanted; };
     const ProcessPlan& plan = *its_class.plan;
     const auto handler = std::ranges::find_if(plan.handlers, is_this, &Method::takes);
@@ -223,6 +238,12 @@ void Event::rehearse(const Class& its_class, State& state, const Method* hook) {
                          hook == nullptr ? undefined : engine_.string(hook->name));
         });
     }
+}
+
+void Event::copy_in_and_out(const Class& its_class, State& state) {
+    attend(its_class, state);
+    run("a trial of its state, which every event copies. Keep a large collection in a Store",
+        [&] { take_state(state, make_object(state, 0, &its_class)); });
 }
 
 void Event::upgrade(const Class& its_class, const Method& hook, State& earlier, State& state) {

@@ -25,6 +25,8 @@ public:
     // Runs each waiting async handler up to its `await`, with no effect, to see that this code still gets there.
     // `hook` is the one that has just made the state, or null.
     void rehearse(const Class& its_class, State& state, const Method* hook);
+    // As an event does with a handler that does nothing.
+    void copy_in_and_out(const Class& its_class, State& state);
 
     // For loading. `run` turns whatever stops the script into such a sentence.
     void run(std::string_view place, const auto& body) {

@@ -89,6 +89,19 @@ void rehearse(const Class& its_class, State& state, const Method* hook = nullptr
         without_node([&](Event& event) { event.rehearse(its_class, state, hook); });
 }
 
+// A state from C++, or one whose Store has become a Map, has never been in the engine.
+void require_room_in_engine(const Class& its_class, std::string_view saved) {
+    constexpr std::size_t few_bytes = 1 << 20;
+    const Shapes& shapes = the_program().shapes;
+    State state(shapes, its_class.initial.type);
+    ValueReader reader(shapes, saved, ValueReader::Purpose::skipping);
+    reader.read_fields(state.type, state.field_count(shapes), undefined);
+    const std::string_view fields(saved.data(), reader.input().position());
+    if (reader.was_small() && fields.size() <= few_bytes) return;
+    state.fields = fields;
+    without_node([&](Event& event) { event.copy_in_and_out(its_class, state); });
+}
+
 // The functions of abi.hpp have no argument that could name a type. So there is one for each place, which knows it.
 template <class Code, class Function, std::size_t... Place>
 constexpr auto numbered(std::index_sequence<Place...> /*places*/) {
@@ -136,7 +149,9 @@ struct Convert {
         const Program& program = the_program();
         ValueReader(program.shapes, bytes, ValueReader::Purpose::vetting).read_whole(type);
         const Class* const its_class = class_of(type);
-        if (its_class == nullptr || !program.has_flows(its_class->initial)) return;
+        if (its_class == nullptr) return;
+        require_room_in_engine(*its_class, bytes);
+        if (!program.has_flows(its_class->initial)) return;
         State state = its_class->initial;
         state.load(program.shapes, bytes);
         rehearse(*its_class, state);

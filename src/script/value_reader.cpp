@@ -14,7 +14,14 @@ void ValueReader::require_finished() const {
     if (!in_.ok() || in_.left() != 0) throw Malformed();
 }
 
+bool ValueReader::was_small() const {
+    constexpr std::size_t few_values = 20'000;
+    constexpr std::size_t shallow = 100;
+    return values_ <= few_values && deepest_ <= shallow;
+}
+
 Value ValueReader::read(TypeId type, Width width) {
+    ++values_;
     const Shape& shape = shapes_[type];
     switch (shape.type.kind) {
         case Kind::boolean: {
@@ -39,6 +46,7 @@ Value ValueReader::read(TypeId type, Width width) {
         default: {
             constexpr std::size_t deepest = 1000;  // As the node's own walks.
             if (++depth_ > deepest || !in_.ok()) throw Malformed();
+            deepest_ = std::max(deepest_, depth_);
             const Value value = read_parts(type);
             --depth_;
             return value;

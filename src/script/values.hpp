@@ -64,6 +64,8 @@ public:
 
     detail::Input& input() { return in_; }
     void require_finished() const;
+    // Whether what it has read is far within the engine's limits on work, memory and depth.
+    [[nodiscard]] bool was_small() const;
 
 private:
     Value read_integer(const Shape& shape, Width width);
@@ -78,17 +80,20 @@ private:
     const Engine* engine_ = nullptr;
     bool checks_ = true;
     std::size_t depth_ = 0;
+    std::size_t deepest_ = 0;
+    std::size_t values_ = 0;
 };
 
 // Collects the objects of an async handler that `ctx.state` has put into the process, each with its way there.
 class TakenObjects {
 public:
     // The handler's objects are those that this walk has found.
-    TakenObjects(const Engine& engine, std::uint32_t walk) : engine_(engine), walk_(walk) {}
+    TakenObjects(const Engine& engine, std::uint32_t walk, std::size_t most)
+        : engine_(engine), walk_(walk), most_(most) {}
 
     // Runs `write` for a value that its holder has under `key()`. What a taken object holds is not listed again.
     void within(const auto& key, Value value, const auto& write) {
-        if (is_in_taken_) return write();
+        if (is_in_taken_ || found_.size() == most_) return write();
         const std::size_t first = found_.size();
         is_in_taken_ = static_cast<std::int64_t>(value) < 0 && engine_(tandem_engine_was_found_by, value, walk_) != 0;
         if (is_in_taken_) found_.push_back({engine_(tandem_engine_keep, value)});
@@ -103,6 +108,7 @@ public:
 private:
     const Engine& engine_;
     std::uint32_t walk_;
+    std::size_t most_;
     bool is_in_taken_ = false;
     std::vector<std::vector<Value>> found_;  // An object, and then the keys from it up to the process.
 };

@@ -6,6 +6,7 @@ elseif(NOT TARGET typescript)
 endif()
 
 tandem_test(script tandem_script)
+add_subdirectory(cluster)
 add_executable(tandem-event-costs event_costs.cpp)
 target_link_libraries(tandem-event-costs PRIVATE tandem_sdk)
 

@@ -66,6 +66,10 @@ const mistaken = [
     withBody("const all = [on]; all.push(off); ctx.emit(all[1]!);"),
     withBody("for (const { what } of [{ what: on }, { what: off }]) ctx.emit(what);"),
     withBody("for (const each of go.n ? [on] : [off]) ctx.emit(each);"),
+    withBody("const [ons, offs] = [[on], [off]]; for (const each of [...ons, ...offs]) ctx.emit(each);"),
+    withBody("for (const each of [on].concat([off])) ctx.emit(each);"),
+    withBody("for (const each of [1].map((n) => (n ? on : off))) ctx.emit(each);"),
+    withBody("const tell = (what = on) => ctx.emit(what); tell(off);"),
     withBody("for (const each of Object.values({ on, off })) ctx.emit(each);"),
     withBody("ctx.emit(new Map([[0, on], [1, off]]).get(go.n)!);"),
     withBody("const given: { next?: Off } = {}; const { next = on } = given; ctx.emit(next);"),
@@ -95,7 +99,7 @@ await describe("tandem build", { concurrency: 4 }, () => {
         test(`refuses to name the message of ${program}`, () =>
             assert.rejects(
                 buildText(head + lookalikes + program),
-                /:2: (this would go as a On even if|a message needs one)/,
+                /:2: (this would go as On even if|a message needs one)/,
             ));
     }
 

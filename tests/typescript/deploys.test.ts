@@ -112,3 +112,22 @@ for (const [field, from, to, why] of renumberings) {
         await cluster.close();
     });
 }
+
+test("a deploy is refused if a Store would become a Map that is too large for the engine", async () => {
+    const program = (kind: string): Promise<string> =>
+        buildText(`import { Store, type Context, type Int } from "tandem";
+            interface Fill { from: Int }
+            export class Meter {
+                days = new ${kind}<Int, { low: number[] }>();
+                onFill(_: Context, { from }: Fill) { for (let day = from; day < from + 20_000; day++) this.days.set(day, { low: [] }); }
+            }`);
+    const [stored, mapped] = await Promise.all([program("Store"), program("Map")]);
+    const cluster = await TestCluster.start(stored, { boxes: 3 });
+    await cluster.submit("meter/1", "Fill", { from: 0 });
+    await cluster.deploy(mapped);
+    await cluster.deploy(stored);
+    for (let from = 0; from < 300_000; from += 20_000) await cluster.submit("meter/1", "Fill", { from });
+    await cluster.runUntilSaved();
+    await assert.rejects(cluster.deploy(mapped), /Keep a large collection in a Store/);
+    await cluster.close();
+});

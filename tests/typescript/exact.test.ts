@@ -11,7 +11,7 @@ async function attempt(what: string): Promise<string> {
 }
 
 const fields = { "in a Store": "orders", "at once": "last", "in an array": "queue", "in a Map": "notes" };
-for (const [how, field] of Object.entries({ ...fields, "beside another change": "orders" })) {
+for (const [how, field] of Object.entries({ ...fields, "in a date": "marks", "beside another change": "orders" })) {
     test(`a change to an object that the process has taken is an error if it is lost ${how}`, () =>
         assert.rejects(
             attempt(`lost ${how}`),
@@ -19,7 +19,14 @@ for (const [how, field] of Object.entries({ ...fields, "beside another change": 
         ));
 }
 
-for (const what of ["stored again", "changed in both", "taken out first", "stored as a copy", "exited"])
+for (const what of [
+    "stored again",
+    "stored in bulk",
+    "changed in both",
+    "taken out first",
+    "stored as a copy",
+    "exited",
+])
     test(`a handler may change its object: ${what}`, async () => assert.equal(await attempt(what), "sent"));
 
 test("a result keeps the fields that its type lacks, also through a deploy", async () => {
@@ -39,3 +46,23 @@ test("a field that a table lacks is absent", async () => {
 test("a handler catches what ctx.state throws, and each replay catches the like", async () => {
     assert.equal(await attempt("caught"), "true,RangeError: 5 too little,5,TypeError: why,7,2");
 });
+
+test("a client is told at once that a handler has ended without a reply", async () => {
+    const began = await cluster.now();
+    await assert.rejects(cluster.call("clerk/quiet", "Settings", { floor: 0 }));
+    assert.ok((await cluster.now()) - began < 5000);
+});
+
+test("a refusal that was cut inside a character parks nobody", async () => {
+    await cluster.submit("clerk/1", "Try", { what: `a${"ż".repeat(5000)}` });
+    await cluster.runFor(3000);
+    assert.match((await cluster.state<{ told: string }>("clerk/1")).told, /^aż{2000,}\uFFFD?$/);
+});
+
+test("a service that has succeeded has not refused, even if its answer does not fit", async () => {
+    await cluster.serve("bank", () => ({ tries: 2n ** 60n }));
+    assert.equal(await attempt("misfit"), "unexpected");
+});
+
+test("a rejection that nothing has handled is an error when its handler exits", () =>
+    assert.rejects(attempt("exit"), /nobody sees me/));

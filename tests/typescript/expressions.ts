@@ -2,14 +2,6 @@
 
 type Random = (below: number) => number;
 
-export function seeded(seed: number): Random {
-    let state = seed;
-    return (below) => {
-        state = (state * 48271) % (2 ** 31 - 1);
-        return state % below;
-    };
-}
-
 const words = (text: string): string[] => text.trim().split(/\s+/);
 const edges = [7, 8, 15, 16, 30, 31, 32, 33, 52, 53, 54, 62, 63, 64, 65, 95, 96, 127, 128];
 

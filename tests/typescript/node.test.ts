@@ -2,7 +2,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Context } from "tandem";
-import { fill, pureTemplates, seeded, stateTemplates } from "./expressions.js";
+import { seeded } from "../web/seeded.js";
+import { fill, pureTemplates, stateTemplates } from "./expressions.js";
 import { Evaluator, type Ran } from "./modules/evaluator.js";
 import { buildFile, TestCluster } from "./support.js";
 

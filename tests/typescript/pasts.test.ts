@@ -39,7 +39,8 @@ const otherValue = /a ctx\.state that it has passed now uses a variable with ano
 const refused: Record<string, [RegExp, ...Edit[]]> = {
     "swaps two reads": [otherCode, [tariff, ""], [kwh, kwh + tariff]],
     "reads another field": [otherCode, ["account.total)", "account.tries)"]],
-    "changes a method": [otherCode, ["balance -= cents", "balance += cents"]],
+    "changes a method": [otherCode, ["balance -= round", "balance += round"]],
+    "changes what implements a method": [otherCode, ["Math.floor", "Math.ceil"]],
     "changes a helper": [otherCode, ["Math.min", "Math.max"]],
     "changes a constant": [otherCode, ["fee: 5", "fee: 6"]],
     "changes a variable": [otherValue, ["held = { cents }", "held = { cents: 1 }"]],
@@ -55,6 +56,10 @@ const refused: Record<string, [RegExp, ...Edit[]]> = {
         /the hook may change what total means/,
         withHook("Object.assign(this, old); this.total /= 1000;"),
         ["total) / 1000", "total)"],
+    ],
+    "converts what was read, and then hands it over": [
+        /what total means/,
+        withHook("old.total /= 1000; Object.assign(this, old);"),
     ],
     "changes in place what was read": [
         /what tariff means/,
@@ -128,7 +133,7 @@ test("a journal has the hashes that earlier releases gave it, or no rebuild coul
     };
     assert.deepEqual(
         [...calls.map(({ given }) => given[1]), ...forms].join(" "),
-        "DpbUsP 3aSx2T bPEJ0YnrbZkimtkT8i _WV9G2A7kq7g t1-C7gFJ2a5gmtkT8i10f-BGt1-C7g_XwSYItBKUpT BDEU23 TopUp vOx_VX Receipt --N7Zm",
+        "DpbUsP 3aSx2T hF7EkGnrbZkimtkT8i _WV9G2A7kq7g t1-C7gFJ2a5gmtkT8i10f-BGt1-C7gCsgD9StBKUpT BDEU23 TopUp vOx_VX Receipt --N7Zm",
     );
     await cluster.close();
 });

@@ -4,6 +4,7 @@ import { Kind, type TypeId } from "./plan.js";
 import type { Shapes } from "./shapes.js";
 import { forEachNode, withoutWrappers } from "./source.js";
 import { ts } from "./tools.js";
+import { assignedBy } from "./writes.js";
 
 const isThis = (node: TS.Node): boolean => node.kind === ts.SyntaxKind.ThisKeyword;
 
@@ -38,6 +39,7 @@ export function fieldsRewrittenBy(
         for (const name of names) kept.add(name);
         if (names.length > 0) continue;
         forEachNode(statement, (node) => {
+            for (const target of assignedBy(node)) if (fieldOf(target, isOld)) touched.add(fieldOf(target, isOld));
             if (!isThis(node) && !isOld(node)) return;
             const name = fieldOf(node.parent, (owner) => owner === node);
             // A method, or whatever gets the whole object, may change any field.

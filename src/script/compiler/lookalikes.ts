@@ -2,14 +2,8 @@
 // the inferred type is just Connect. A message goes by its type's name, so that type must then be written down.
 import type TS from "typescript";
 import type { Shapes } from "./shapes.js";
-import { forEachNode, resultsOf, withoutWrappers, type Source } from "./source.js";
+import { forEachNode, resultsOf, withoutWrappers, type Checker, type Source } from "./source.js";
 import { ts } from "./tools.js";
-
-/** TypeScript 4.8 has these too, but does not declare them. */
-interface Checker extends TS.TypeChecker {
-    getAwaitedType(type: TS.Type): TS.Type | undefined;
-    isTypeAssignableTo(from: TS.Type, to: TS.Type): boolean;
-}
 
 /** The expressions that one chooses between, or undefined for any other expression. */
 function branchesOf(node: TS.Node): TS.Expression[] | undefined {
@@ -44,7 +38,7 @@ export class Lookalikes {
         private readonly source: Source,
         private readonly shapes: Shapes,
     ) {
-        this.checker = source.checker as Checker;
+        this.checker = source.checker;
         for (const file of source.files) forEachNode(file, (node) => this.visit(node));
     }
 
@@ -56,8 +50,8 @@ export class Lookalikes {
         const [name, place] = [this.shapes.nameOf(message) ?? "", this.source.placeOf(other.node)];
         this.source.fail(
             node,
-            `this would go as a ${name} even if it is a ${other.name}, since TypeScript takes one for the other at ` +
-                `${place}. Give each message a call of its own, or ${advice}`,
+            `this would go as ${name} even if it is ${other.name}, since TypeScript takes one for the other at ` +
+                `${place}. Give each message a call of its own. If ${name} is always meant, ${advice}`,
         );
     }
 

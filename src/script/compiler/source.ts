@@ -40,8 +40,14 @@ function createProgram(file: string): TS.Program {
     return ts.createProgram([file, ownDeclarations], options, host);
 }
 
+/** TypeScript 4.8 has these too, but does not declare them. */
+export interface Checker extends TS.TypeChecker {
+    getAwaitedType(type: TS.Type): TS.Type | undefined;
+    isTypeAssignableTo(from: TS.Type, to: TS.Type): boolean;
+}
+
 export class Source {
-    readonly checker: TS.TypeChecker;
+    readonly checker: Checker;
     readonly entry: TS.SourceFile;
     /** The user's own TypeScript. */
     readonly files: TS.SourceFile[];
@@ -53,7 +59,7 @@ export class Source {
         const program = createProgram(file);
         const problems = ts.getPreEmitDiagnostics(program);
         if (problems.length > 0) failFor(...problems);
-        this.checker = program.getTypeChecker();
+        this.checker = program.getTypeChecker() as Checker;
         this.entry = program.getSourceFile(file) as TS.SourceFile;
         this.files = program
             .getSourceFiles()

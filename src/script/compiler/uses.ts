@@ -120,12 +120,36 @@ export class Use {
         }
         this.spell(access.expression);
         if (!declaration) return;
+        for (const override of this.overridesOf(declaration)) this.follow(override);
         const isStatic = ts.getCombinedModifierFlags(declaration) & ts.ModifierFlags.Static;
-        const isStringMember =
-            ts.isEnumMember(declaration) && declaration.initializer && ts.isStringLiteral(declaration.initializer);
+        const hasOwnValue = ts.isEnumMember(declaration) && declaration.initializer;
         const isExported = ts.isVariableDeclaration(declaration);
         if (ts.isAccessor(declaration)) for (const each of symbol?.declarations ?? []) this.follow(each);
-        else if (isStatic || isStringMember || isExported || "body" in declaration) this.follow(declaration);
+        else if (isStatic || hasOwnValue || isExported || "body" in declaration) this.follow(declaration);
+    }
+
+    /** The program's other methods that a call of this one may reach. */
+    private overridesOf(method: TS.Declaration): TS.Node[] {
+        const { checker, files } = this.source;
+        const [name, found] = [ts.getNameOfDeclaration(method)?.getText(), [] as TS.Node[]];
+        const visit = (node: TS.Node): void => {
+            if (
+                node === method ||
+                !(ts.isMethodDeclaration(node) || ts.isAccessor(node)) ||
+                node.name.getText() !== name
+            )
+                return;
+            if (
+                checker.isTypeAssignableTo(
+                    checker.getTypeAtLocation(node.parent),
+                    checker.getTypeAtLocation(method.parent),
+                )
+            )
+                found.push(node);
+        };
+        const isMethod = ts.isMethodSignature(method) || (ts.isClassElement(method) && "body" in method);
+        if (isMethod) for (const file of files) forEachNode(file, visit);
+        return found;
     }
 
     private isConstant(node: TS.Node): boolean {

@@ -15,7 +15,7 @@ function targetsIn(pattern: TS.Node): TS.Node[] {
     return ts.isBinaryExpression(pattern) ? targetsIn(pattern.left) : [pattern];
 }
 
-function assignedBy(node: TS.Node): TS.Node[] {
+export function assignedBy(node: TS.Node): TS.Node[] {
     const { FirstAssignment, LastAssignment, PlusPlusToken, MinusMinusToken } = ts.SyntaxKind;
     if (ts.isBinaryExpression(node)) {
         const { kind } = node.operatorToken;

@@ -32,7 +32,8 @@ foreach(source ${here}/bindings.c ${here}/heap.c ${quickjs}/cutils.c ${quickjs}/
         OUTPUT ${name}.wasm.o
         COMMAND ${clang} ${wasm} -fwrapv -DNDEBUG -DEMSCRIPTEN -D_GNU_SOURCE -DCONFIG_VERSION="${quickjs_version}"
                 -isystem ${quickjs} -isystem . -c ${source} -o ${name}.wasm.o
-        DEPENDS ${source} ${here}/contents.h ${here}/heap.h ${here}/interface.h ${here}/parts.h patched_quickjs.c
+        DEPENDS ${source} ${here}/contents.h ${here}/heap.h ${here}/interface.h ${here}/parts.h
+                ${here}/copies.h patched_quickjs.c
         VERBATIM)
     list(APPEND wasm_objects ${name}.wasm.o)
 endforeach()

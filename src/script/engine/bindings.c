@@ -34,6 +34,8 @@ static JSValue unhandled;  // A map from each rejected promise that has no handl
 
 #include "contents.h"
 #include "parts.h"
+// This one needs parts.h.
+#include "copies.h"
 
 static uint64_t halves(uint32_t upper, uintptr_t lower) {
     return (uint64_t)upper << 32 | lower;

@@ -125,10 +125,15 @@ EXPORT(void, mark_as_scratch, EngineValue value);
 // Where a function begins, or the constructor of an object's class. Zero for any other part.
 EXPORT(uint32_t, line_of_maker, EngineAddress part);
 
-// An array of a label and then a value, for each thing that the value holds directly. See parts.h.
-EXPORT(EngineValue, parts_of, EngineValue value);
+// An array of a label and then a value, for a range of the things that the value holds directly. See parts.h.
+EXPORT(EngineValue, parts_of, EngineValue value, uint32_t first, uint32_t most);
+EXPORT(EngineValue, head_of, EngineValue string, uint32_t most);
 // Of a function's own code, without its variables' names. Zero for any other value.
 EXPORT(uint32_t, hash_of_code, EngineValue value);
+
+// Deep ones, of data. The order of an object's fields does not count, nor does a field that is undefined.
+EXPORT(EngineValue, copy_of, EngineValue value);
+EXPORT(uint32_t, are_alike, EngineValue one, EngineValue other);
 
 #undef EXPORT
 #undef IMPORT

@@ -10,42 +10,67 @@ static int holds_data(const JSObject* object, int place) {
            JS_AtomGetKind(js, named->atom) != JS_ATOM_KIND_SYMBOL && object->prop[place].u.value != JS_UNDEFINED;
 }
 
-static void add_part(JSValue parts, JSValue label, JSValueConst value) {
-    engine_add(parts, label, JS_UNDEFINED);
-    engine_add(parts, JS_IsUninitialized(value) ? JS_UNDEFINED : JS_DupValue(js, value), JS_UNDEFINED);
+typedef struct {
+    JSValue found;
+    uint32_t next;  // The number of the next part.
+    uint32_t first;
+    uint32_t end;
+} Parts;
+
+// A part with no name has its number for a label.
+static void add_part(Parts* parts, JSAtom name, JSValueConst value) {
+    const uint32_t number = parts->next++;
+    if (number < parts->first || number >= parts->end) return;
+    engine_add(parts->found, name == JS_ATOM_NULL ? JS_NewInt32(js, number) : JS_AtomToString(js, name), JS_UNDEFINED);
+    engine_add(parts->found, JS_IsUninitialized(value) ? JS_UNDEFINED : JS_DupValue(js, value), JS_UNDEFINED);
 }
 
-static void add_numbered_parts(JSValue parts, const JSObject* array) {
-    for (uint32_t place = 0; place < array->u.array.count; ++place)
-        add_part(parts, JS_NewInt32(js, place), array->u.array.u.values[place]);
+static void add_items(Parts* parts, const JSObject* array) {
+    parts->next = min_uint32(parts->first, array->u.array.count);
+    while (parts->next < min_uint32(parts->end, array->u.array.count))
+        add_part(parts, JS_ATOM_NULL, array->u.array.u.values[parts->next]);
 }
 
-// A function holds the handler's variables that it uses. They are numbered in the order of their first use.
-static void add_variables(JSValue parts, const JSObject* function) {
-    for (int place = 0, number = 0; place < function->u.func.function_bytecode->closure_var_count; ++place) {
+static void add_entries(Parts* parts, JSObject* collection) {
+    struct list_head* link;
+    list_for_each(link, &collection->u.map_state->records) {
+        const JSMapRecord* const record = list_entry(link, JSMapRecord, link);
+        if (parts->next >= parts->end) return;
+        if (record->empty) continue;
+        add_part(parts, JS_ATOM_NULL, record->key);
+        if (collection->class_id == JS_CLASS_MAP) add_part(parts, JS_ATOM_NULL, record->value);
+    }
+}
+
+// A function holds the handler's variables that it uses, in the order of their first use.
+static void add_variables(Parts* parts, const JSObject* function) {
+    for (int place = 0; place < function->u.func.function_bytecode->closure_var_count; ++place) {
         const JSVarRef* const variable = function->u.func.var_refs[place];
-        if (!is_of_image(variable)) add_part(parts, JS_NewInt32(js, number++), *variable->pvalue);
+        if (!is_of_image(variable)) add_part(parts, JS_ATOM_NULL, *variable->pvalue);
     }
 }
 
 // What was there once the program had loaded has no parts, and nor has what is marked as scratch.
-EngineValue engine_parts_of(EngineValue value) {
-    const JSValue parts = JS_NewArray(js);
+EngineValue engine_parts_of(EngineValue value, uint32_t first, uint32_t most) {
+    Parts parts = {JS_NewArray(js), 0, first, first + most};
     JSObject* const object = JS_IsObject(value) ? JS_VALUE_GET_OBJ(value) : NULL;
-    if (object == NULL || is_of_image(object) || *note_of(object) == scratch_note) return parts;
-    if (object->class_id == JS_CLASS_ARRAY) add_numbered_parts(parts, object);
-    if (js_class_has_bytecode(object->class_id)) add_variables(parts, object);
-    if (object->class_id == JS_CLASS_MAP || object->class_id == JS_CLASS_SET) {
-        const JSValue flat = engine_flatten(value);
-        add_numbered_parts(parts, JS_VALUE_GET_OBJ(flat));
-        JS_FreeValue(js, flat);
-    }
-    for (int place = 0; place < object->shape->prop_count; ++place) {
+    if (object == NULL || is_of_image(object) || *note_of(object) == scratch_note) return parts.found;
+    if (object->class_id == JS_CLASS_ARRAY) add_items(&parts, object);
+    if (object->class_id == JS_CLASS_MAP || object->class_id == JS_CLASS_SET) add_entries(&parts, object);
+    if (js_class_has_bytecode(object->class_id)) add_variables(&parts, object);
+    for (int place = 0; place < object->shape->prop_count && parts.next < parts.end; ++place) {
         const JSShapeProperty* const named = &object->shape->prop[place];
         if (holds_data(object, place) && (named->flags & JS_PROP_TMASK) == JS_PROP_NORMAL)
-            add_part(parts, JS_AtomToString(js, named->atom), object->prop[place].u.value);
+            add_part(&parts, named->atom, object->prop[place].u.value);
     }
-    return parts;
+    return parts.found;
+}
+
+EngineValue engine_head_of(EngineValue string, uint32_t most) {
+    const JSValue flat = JS_ToString(js, string);
+    const JSValue head = js_sub_string(js, JS_VALUE_GET_STRING(flat), 0, min_uint32(most, engine_length_of(flat)));
+    JS_FreeValue(js, flat);
+    return head;
 }
 
 static uint32_t hash_text(JSValueConst value, uint32_t hash) {

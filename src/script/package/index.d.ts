@@ -161,6 +161,9 @@ export interface Flow<Process> extends Basics {
 }
 
 export class AskError extends Error {
-    /** A timeout does not mean that the message was lost. "unexpected" is for a reply of another type. */
+    /**
+     * A timeout does not mean that the message was lost. "unexpected" is for a reply of another type, and for a service
+     * that succeeded but whose answer does not fit.
+     */
     readonly kind: "timeout" | "refused" | "unexpected";
 }

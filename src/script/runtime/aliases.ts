@@ -1,7 +1,7 @@
 // The process gets a copy of an object that a handler puts into it. In JavaScript it would have the object itself, so a
 // later change to the handler's object is lost unless the handler brings the process up to date. That is an error.
 import { host, type TakenObject } from "./host.js";
-import { isSame, pack, unpack, type Packed } from "./packed.js";
+import { pack, unpack, type Packed } from "./packed.js";
 import { Store } from "./store.js";
 
 type Label = string | number;
@@ -33,6 +33,14 @@ export function describeAliases(use: object, taken: TakenObject[]): Alias[] {
     });
 }
 
+function partOf(holder: unknown, label: Label): unknown {
+    if (typeof label === "number") return host.partsOf(holder, label)[1];
+    const property = Object.getOwnPropertyDescriptor(holder ?? {}, label);
+    if (property) return property.value;
+    const parts = host.partsOf(holder); // It may be a #private field.
+    return parts.find((_, place) => place % 2 === 1 && parts[place - 1] === label);
+}
+
 /** The values that the keys lead to. */
 function follow(holder: unknown, [key, ...rest]: unknown[]): unknown[] {
     if (typeof holder !== "object" || holder === null) return [];
@@ -42,56 +50,51 @@ function follow(holder: unknown, [key, ...rest]: unknown[]): unknown[] {
     return rest.length === 0 ? values : values.flatMap((value) => follow(value, rest));
 }
 
-function isStruct(value: Packed | undefined): value is Record<string, Packed> {
-    return typeof value === "object" && value !== null && !Array.isArray(value);
+function isStruct(value: unknown): value is Record<string, unknown> {
+    return Object.prototype.toString.call(value) === "[object Object]";
 }
 
 /** Whether the copy still has the earlier value of something that has changed. */
-function hasMissedChange(copy: Packed | undefined, before: Packed | undefined, now: Packed | undefined): boolean {
-    if (!isStruct(copy) || !isStruct(before) || !isStruct(now)) return !isSame(before, now) && isSame(before, copy);
+function hasMissedChange(copy: unknown, before: unknown, now: unknown): boolean {
+    if (host.areAlike(before, now)) return false;
+    if (!isStruct(copy) || !isStruct(before) || !isStruct(now)) return host.areAlike(before, copy);
     return Object.keys({ ...before, ...now }).some((field) => hasMissedChange(copy[field], before[field], now[field]));
 }
 
+/** Each costs every later event of its handler some work, and one that stores a large batch must still get through. */
+const mostAliases = 2000;
+
 export class Aliases {
-    #all: { object: unknown; to: Packed[]; before?: Packed }[] = [];
+    #all: { object: unknown; to: Packed[]; before?: unknown }[] = [];
+    #watched = 0;
+
+    get room(): number {
+        return mostAliases - this.#all.length;
+    }
 
     add(use: object, aliases: Alias[]): void {
-        const known = new Map<unknown, Map<unknown, unknown>>();
-        const partOf = (holder: unknown, label: Label): unknown => {
-            if (!known.has(holder)) known.set(holder, mapOfPairs(host.partsOf(holder)));
-            return known.get(holder)?.get(label);
-        };
         for (const { from, to } of aliases) this.#all.push({ object: from.reduce<unknown>(partOf, use), to });
     }
 
     /** Changes count from now on. Earlier events have judged those before. */
     watch(): void {
-        for (let place = this.#all.length - 1; ; place--) {
-            const alias = this.#all[place];
-            if (!alias || "before" in alias) return;
-            alias.before = pack(alias.object);
-        }
+        for (const alias of this.#all.slice(this.#watched)) alias.before = host.snapshot(alias.object);
+        this.#watched = this.#all.length;
     }
 
     requireNoChangeLost(): void {
         let process: object | undefined;
         for (const { object, to, before } of this.#all) {
-            const now = pack(object);
-            if (isSame(before, now)) continue;
-            const copies = follow((process ??= host.loadState()), to.map(unpack)).map(pack);
-            const isStale = (copy: Packed): boolean =>
-                to.includes(null) ? isSame(copy, before) : hasMissedChange(copy, before, now);
-            if (copies.some((copy) => isSame(copy, now)) || !copies.some(isStale)) continue;
+            if (host.areAlike(before, object)) continue;
+            const copies = follow((process ??= host.loadState()), to.map(unpack));
+            const now = host.snapshot(object);
+            const isStale = (copy: unknown): boolean =>
+                to.includes(null) ? host.areAlike(copy, before) : hasMissedChange(copy, before, now);
+            if (copies.some((copy) => host.areAlike(copy, now)) || !copies.some(isStale)) continue;
             host.fail(
                 `an object was changed after ctx.state had put it into the field ${to[0] as string}, which has only ` +
                     "a copy. Put it there again before the next await, or change the process inside ctx.state",
             );
         }
     }
-}
-
-function mapOfPairs(flat: unknown[]): Map<unknown, unknown> {
-    const map = new Map<unknown, unknown>();
-    for (let place = 0; place < flat.length; place += 2) map.set(flat[place], flat[place + 1]);
-    return map;
 }

@@ -1,4 +1,5 @@
 // The three ways in which the host runs an async handler.
+import type { Undelivered } from "../package/index.js";
 import type { WaitingHandler } from "../package/own.js";
 import { enterFlow } from "./flow.js";
 import { host, type Outline, type TypeMark } from "./host.js";
@@ -45,7 +46,9 @@ export class Flows {
         if (type === undefined) {
             if (call.awaits !== true) result.failure = { kind: "timeout", why: "no reply came in time" };
         } else if (type === this.outline.undelivered) {
-            result.failure = { kind: "refused", why: (value as { why: string }).why };
+            const { why } = value as Undelivered;
+            // The service has then done what was asked, and only its answer is of no use.
+            result.failure = { kind: why.startsWith("the service succeeded") ? "unexpected" : "refused", why };
         } else if (replay.nameOf(type) === call.awaits) {
             result.value = replay.record(type, value);
         } else {

@@ -27,6 +27,8 @@ export interface Host {
     reply: (type: TypeMark, message: unknown) => void;
     replyTo: (type: TypeMark, asker: Asker, message: unknown) => void;
     defer: () => Asker;
+    /** Tells a client that no reply will come. */
+    endDeferral: (asker: Asker) => void;
     refuse: (why: string) => void;
     log: (line: string) => void;
     after: Schedule;
@@ -43,7 +45,7 @@ export interface Host {
 
     /** A new object with the process's fields, and the way back. */
     loadState: () => object;
-    saveState: (process: object) => TakenObject[];
+    saveState: (process: object, mostTaken: number) => TakenObject[];
     /** The Store that holds the process's waiting handlers. */
     flowsStore: () => number;
     storeGet: (store: StoreNumber, key: Key) => unknown;
@@ -60,8 +62,12 @@ export interface Host {
     digestMessage: (type: TypeMark, message: unknown) => Digest;
     /** Of any value's nearest parts. Those of a function are the handler's variables that it uses. */
     digest: (value: unknown) => Digest;
-    /** A label and then a value, for each thing that it holds directly. No getter runs. */
-    partsOf: (value: unknown) => unknown[];
+    /** A label and then a value, for each thing that it holds directly, or only that of this number. No getter runs. */
+    partsOf: (value: unknown, only?: number) => unknown[];
+    /** A deep copy of any data. */
+    snapshot: (value: unknown) => unknown;
+    /** The order of an object's fields does not count, nor does a field that is undefined. */
+    areAlike: (one: unknown, other: unknown) => boolean;
     /** Sets what `now` and Date give for the rest of the event. */
     setClock: (ms: number) => void;
     /** Runs promises' reactions until none is left. */

@@ -56,6 +56,9 @@ export interface Journal {
     forms?: string[];
 }
 
+/** Among the enumerators, it makes a module of 0.6.0 refuse a journal that it would misread. */
+export const needsLaterModule = "a module that was built with 0.6.1 or later";
+
 /** Returns the item's place. */
 export function addOnce(list: string[], item: string): number {
     const place = list.indexOf(item);

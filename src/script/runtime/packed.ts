@@ -65,18 +65,6 @@ export function findLostField(earlier: Packed, later: Packed | undefined): strin
     return undefined;
 }
 
-function isAbsent(value: Packed | undefined): boolean {
-    return value === undefined || (Array.isArray(value) && value[0] === "undefined");
-}
-
-/** The order of fields does not count, nor does a field that is undefined. */
-export function isSame(one: Packed | undefined, other: Packed | undefined): boolean {
-    if (one === other || (isAbsent(one) && isAbsent(other))) return true;
-    if (typeof one !== "object" || typeof other !== "object" || one === null || other === null) return false;
-    const [ones, others] = [one, other] as [Record<string, Packed>, Record<string, Packed>];
-    return Object.keys({ ...ones, ...others }).every((field) => isSame(ones[field], others[field]));
-}
-
 const plainPrototypes = new Set<unknown>([null, Object.prototype]);
 const collectionPrototypes = new Set<unknown>([Array.prototype, Map.prototype, Set.prototype]);
 const leafPrototypes = new Set<unknown>([Date, ...Object.values(typedArrays)].map((each): unknown => each.prototype));

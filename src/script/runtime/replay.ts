@@ -8,6 +8,7 @@ import {
     addOnce,
     findChangedField,
     keepDigest,
+    needsLaterModule,
     type Call,
     type Failure,
     type Journal,
@@ -47,7 +48,7 @@ export class Replay {
     /** While `ctx.state` runs its function. That runs only once, so its calls go straight to the host. */
     isInState = false;
     hasExited = false;
-    #aliases: Aliases | undefined;
+    readonly aliases = new Aliases();
     #hasAnswered = false;
     #made = 0;
     #given = 0;
@@ -92,8 +93,8 @@ export class Replay {
 
     addAliases(use: object, aliases: Alias[]): void {
         if (this.rehearsal) return;
-        (this.#aliases ??= new Aliases()).add(use, aliases);
-        if (this.isLive) this.#aliases.watch();
+        this.aliases.add(use, aliases);
+        if (this.isLive) this.aliases.watch();
     }
 
     recall(type: TypeMark, packed: Packed | undefined): unknown {
@@ -190,7 +191,7 @@ export class Replay {
         for (const result of journal.results) {
             this.#requireMade(result.after);
             if (++this.#given === journal.results.length && !this.rehearsal) this.#requireSameProgress();
-            if (this.isLive) this.#aliases?.watch();
+            if (this.isLive) this.aliases.watch();
             host.setClock(result.time);
             this.#resumers[result.call]?.(result);
             this.#settle();
@@ -217,19 +218,19 @@ export class Replay {
 
     #conclude(): void {
         const { journal, handler, isWaiting } = this;
-        if (!this.hasExited) this.#aliases?.requireNoChangeLost();
+        if (!this.hasExited) this.aliases.requireNoChangeLost();
         const owesReply = handler.reply !== undefined && !this.#hasAnswered && !journal.hasReturned;
         const reply = this.#outcome?.reply;
         if (owesReply && handler.reply !== undefined && reply !== undefined) {
             if (this.#given === 0) host.reply(handler.reply, reply);
             else if (this.asker) host.replyTo(handler.reply, this.asker, reply);
         }
+        if (owesReply && this.#outcome && reply === undefined && this.asker) host.endDeferral(this.asker);
         if (owesReply && !this.#outcome && this.#given === 0) this.asker = host.defer();
         journal.hasReturned = this.#outcome !== undefined;
-        if (isWaiting) return;
-        // Until now, the handler could still have come to await a promise that was rejected.
-        host.throwUnhandled();
-        if (!this.#outcome) host.fail(`${handler.name} awaits a promise that no ask or sleep can settle`);
+        // Until it ends, the handler could still come to await a promise that was rejected.
+        if (!isWaiting || this.hasExited) host.throwUnhandled();
+        if (!isWaiting && !this.#outcome) host.fail(`${handler.name} awaits a promise that no ask or sleep can settle`);
     }
 
     #requireMade(count: number): void {
@@ -259,7 +260,9 @@ export class Replay {
     #requireSameTypes(): void {
         const hooked = this.journal.forms?.find((form) => this.outline.hookedForms.includes(form));
         if (hooked !== undefined) this.stray(`it holds a ${hooked.replace(/ .*/, "")}, which would miss its hook`);
-        const now = new Set(Object.values(this.outline.recorded).flatMap((type) => type.enumerators));
+        const now = new Set(Object.values(this.outline.recorded).flatMap((type) => type.enumerators)).add(
+            needsLaterModule,
+        );
         const changed = this.journal.enumerators.find((enumerator) => !now.has(enumerator));
         if (changed !== undefined) this.stray(`its journal needs ${changed}`);
     }

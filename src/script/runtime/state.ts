@@ -1,7 +1,7 @@
 // `ctx.state`: the one call of an async handler that runs its author's code, and only once.
 import { describeAliases } from "./aliases.js";
 import { host, type Digest, type StateUse } from "./host.js";
-import type { Call } from "./journal.js";
+import { addOnce, needsLaterModule, type Call } from "./journal.js";
 import { addUndeclared, pack, unpack } from "./packed.js";
 import type { Replay } from "./replay.js";
 import { packThrown, unpackThrown } from "./thrown.js";
@@ -10,7 +10,7 @@ type UseFunction = (process: object, ctx: object) => unknown;
 type Outcome = { result: unknown } | { error: unknown };
 
 /** As in JavaScript, what the function did before it threw stays done. */
-function run(use: UseFunction, context: object, call: Call): Outcome {
+function run(replay: Replay, use: UseFunction, context: object, call: Call): Outcome {
     const process = host.loadState();
     const outcome = host.callInState(use, (): Outcome => {
         try {
@@ -20,7 +20,7 @@ function run(use: UseFunction, context: object, call: Call): Outcome {
         }
     });
     try {
-        const taken = host.saveState(process);
+        const taken = host.saveState(process, replay.aliases.room);
         if (taken.length > 0) call.aliases = describeAliases(use, taken);
     } catch (misfit) {
         throw "error" in outcome ? outcome.error : misfit;
@@ -32,6 +32,7 @@ function keepOutcome(replay: Replay, { result: type }: StateUse, call: Call, out
     if ("error" in outcome) {
         call.thrown = packThrown(outcome.error);
         if (!call.thrown) throw outcome.error;
+        addOnce(replay.journal.enumerators, needsLaterModule);
     } else if (type !== undefined) {
         const copy = host.copy(type, outcome.result);
         call.value = replay.record(type, copy);
@@ -60,7 +61,7 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
     const act = (call: Call): void => {
         replay.isInState = true;
         try {
-            keepOutcome(replay, use, call, (outcome = run(itsFunction, context, call)));
+            keepOutcome(replay, use, call, (outcome = run(replay, itsFunction, context, call)));
         } catch (error) {
             // Some of its effects may have happened, and a replay could not throw the same error.
             replay.abort(error);

@@ -1,4 +1,4 @@
-import { Store, table, type Context, type Flow, type Int } from "tandem";
+import { service, Store, table, type AskError, type Undelivered, type Context, type Flow, type Int } from "tandem";
 
 interface Try { what: string }
 interface Done { text: string }
@@ -7,6 +7,7 @@ interface Settings { floor: number; onLifeSupport?: boolean; contacts?: { name: 
 interface Rules { floor?: Int; fee?: Int }
 
 const rules = table<Rules>("rules");
+service<Try, Order>("bank");
 const usual: { floor: number; contacts?: { name: string }[] } = { floor: 0 };
 
 class Overdrawn extends RangeError {
@@ -40,7 +41,19 @@ const attempts: Record<string, Attempt> = {
         await ctx.sleep(1);
         order.status = "paid";
     },
+    "lost in a date": async (ctx) => {
+        const marks = { at: new Date(0), seen: new Set([1]), bytes: new Uint8Array(2), byName: new Map([["a", [1]]]) };
+        ctx.state((shop) => { shop.marks = marks; });
+        await ctx.sleep(1);
+        marks.at.setTime(1);
+    },
 
+    "stored in bulk": async (ctx, order) => {
+        const all = Array.from({ length: 20_000 }, (_, id) => ({ ...order, id: String(id) }));
+        ctx.state((shop) => { for (const each of all) shop.orders.set(each.id, each); });
+        await ctx.sleep(1);
+        return (order.status = "sent");
+    },
     "stored again": async (ctx, order) => {
         for (const status of ["new", "paid", "new", "sent"]) { order.status = status; keep(ctx, order); await ctx.sleep(1); }
         return ctx.state((shop) => shop.orders.get("a")!.status);
@@ -69,6 +82,8 @@ const attempts: Record<string, Attempt> = {
         await ctx.sleep(3_600_000);
         ctx.state((shop) => { shop.settings = { ...settings, floor: -5 }; });
     },
+    misfit: async (ctx) => ctx.ask<Try, Order>("bank/pay", { what: "" }, 9000).catch((error: AskError) => error.kind),
+    exit: async (ctx) => { void Promise.reject(new Error("nobody sees me")); void ctx.sleep(1); ctx.exit(); },
     table: async (ctx) => ctx.state((_, plain) => JSON.stringify({ floor: 0, fee: 10, ...plain.table(rules) })),
     caught: async (ctx) => {
         const seen: unknown[] = [];
@@ -90,9 +105,22 @@ export class Shop {
     queue: Order[] = [];
     notes = new Map<bigint, { notes: string[] }>();
     last?: Order;
+    marks?: { at: Date; seen: Set<number>; bytes: Uint8Array; byName: Map<string, number[]> };
     settings: Settings = { floor: 0, onLifeSupport: true, contacts: [{ name: "a", phone: "1" }] };
 
     static async onTry(ctx: Flow<Shop>, { what }: Try): Promise<Done> {
         return { text: String(await attempts[what]!(ctx, { id: "a", status: "new", tries: 0 })) };
     }
+}
+
+export class Clerk {
+    told = "";
+
+    static async onSettings(ctx: Flow<Clerk>, { floor }: Settings): Promise<Done | undefined> {
+        await ctx.sleep(10);
+        return floor > 0 ? { text: "too high" } : undefined;
+    }
+    onTry(ctx: Context, { what }: Try) { ctx.send<Done>("clerk/other", { text: what }); }
+    onDone(ctx: Context, { text }: Done) { ctx.refuse(text); }
+    onUndelivered(_ctx: Context, { why }: Undelivered) { this.told = why; }
 }

@@ -10,6 +10,11 @@ service<Payment, Receipt>("bank");
 
 const prices = { fee: 5, perKwh: 30 };
 
+interface Rounding { round(cents: number): Int }
+class Down implements Rounding { round(cents: number) { return Math.floor(cents); } }
+const roundings = new Map<string, Rounding>();
+roundings.set("down", new Down());
+
 function feeOf(cents: Int): Int { return Math.min(cents, prices.fee); }
 function update(ctx: Flow<Account>, change: (account: Account) => void) { ctx.state((account) => { change(account); }); }
 
@@ -19,7 +24,7 @@ export class Account {
     total: Int = 0;
     tariff = { name: "day" };
 
-    charge(cents: Int) { this.balance -= cents; }
+    charge(cents: Int) { this.balance -= roundings.get("down")!.round(cents); }
     onReading(_ctx: Context, { wattHours }: Reading) { this.total += wattHours; }
 
     static async onTopUp(ctx: Flow<Account>, topUp: TopUp): Promise<void> {
