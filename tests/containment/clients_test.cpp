@@ -153,7 +153,9 @@ TEST_F(Clients, MailForAParkedProcessIsPushedBackAndNoneThatWasSavedIsLost) {
     EXPECT_EQ(summary_of("account/a").at("records"), saved);
 }
 
-TEST_F(Clients, AStateThatOutgrowsItsLimitParksItsProcess) {
+class ClientsInMemory : private DataInMemory, public Clients {};
+
+TEST_F(ClientsInMemory, AStateThatOutgrowsItsLimitParksItsProcess) {
     Bystanders bystanders(cluster);
     std::uint64_t grown = 0;
     do {
@@ -179,7 +181,7 @@ TEST_F(Clients, AStateOf64MebibytesCanBeReadThroughAnotherBoxWhileItsShardIsBusy
     EXPECT_EQ(failovers(), 0);
 }
 
-TEST_F(Clients, LargeAnswersDoNotCrowdOutTheLog) {
+TEST_F(ClientsInMemory, LargeAnswersDoNotCrowdOutTheLog) {
     client.call("account/a", Grow{15 * mib});
     const BoxId backup = cluster.boxes_of("account/a").back();
     Bystanders bystanders(cluster);

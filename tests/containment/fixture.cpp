@@ -41,6 +41,17 @@ std::uint64_t spilled_by(pid_t process) {
     return sum;
 }
 
+DataInMemory::DataInMemory() {
+    constexpr const char* memory = "/dev/shm";
+    std::error_code missing;
+    const std::uintmax_t room = std::filesystem::space(memory, missing).available;
+    if (!missing && room >= 16'384 * mib) ::setenv("TMPDIR", memory, 1);
+}
+
+DataInMemory::~DataInMemory() {
+    ::setenv("TMPDIR", usual_.c_str(), 1);
+}
+
 Contained::Contained(std::size_t boxes) : cluster(small_boxes(boxes)), client(client_of(cluster)) {}
 
 json::value Contained::summary_of(const std::string& name) {

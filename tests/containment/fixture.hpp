@@ -56,4 +56,17 @@ protected:
     Client client;
 };
 
+// While it exists, temporary folders lie in memory if there is room. As a fixture's first base, it keeps a stall of the
+// machine's one disk, which all boxes would share, out of the test's bounds.
+class DataInMemory {
+public:
+    DataInMemory();
+    DataInMemory(const DataInMemory&) = delete;
+    DataInMemory& operator=(const DataInMemory&) = delete;
+    ~DataInMemory();
+
+private:
+    std::filesystem::path usual_ = std::filesystem::temp_directory_path();
+};
+
 }  // namespace tandem::containment

@@ -59,7 +59,9 @@ TEST_F(Load, AShortBurstOfVerySlowMessagesHoldsUpNoNeighbour) {
     expect_no_long_pause(bystanders);
 }
 
-TEST_F(Load, FloodsSlowTheirSendersAndMemoryLevelsOff) {
+class LoadInMemory : private DataInMemory, public Load {};
+
+TEST_F(LoadInMemory, FloodsSlowTheirSendersAndMemoryLevelsOff) {
     // A parcel costs the sink about 0.3 ms, and 40,000 a second are offered.
     const Flood feed{.to = "flooder/sink", .burst = 1, .period = 25ms, .length = 24s, .work = 250'000};
     Bystanders bystanders(cluster);
