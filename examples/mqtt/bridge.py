@@ -22,6 +22,7 @@ import tandem
 from broker import Address, Broker, stay_connected
 from commands import Commands
 from delivery import TOPICS, Delivery
+from other_bridges import PREFIX, TYPES, unacknowledged_commands
 from queues import Queues
 from readings import Readings
 from receipts import Receipts
@@ -60,24 +61,28 @@ def main() -> None:
                         help="how long a command waits in the consumer before it moves to its device's outbox")
     parser.add_argument("--most-waiting", type=int, default=100_000, metavar="COMMANDS",
                         help="how far the bridge reads past the first command that it cannot acknowledge")
+    parser.add_argument("--no-queues", action="store_true",
+                        help="no bridge has ever used an inbox or an outbox here, so the token need not reach them")
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
 
     cluster = tandem.Client(options.cluster, patience=math.inf)
     name = options.name or consumer_for(options.host, options.port)
-    consumer = cluster.consume(name, "device/", types=["Switch"])
+    consumer = cluster.consume(name, PREFIX, types=TYPES)
     log.info("commands come from the consumer %s", name)
     delivery = Delivery()
-    commands = Commands(consumer, Queues(cluster, "outbox", name), delivery, options.outbox_after, options.most_waiting)
+    outboxes = Queues(cluster, "outbox", name, are_used=not options.no_queues)
+    commands = Commands(consumer, outboxes, delivery, options.outbox_after, options.most_waiting)
     receipts = Receipts()
-    readings = Readings(options.cluster, receipts)
+    readings = Readings(options.cluster, receipts, uses_inboxes=not options.no_queues)
 
     address = Address(options.host, options.port)
     subscriber = partial(Broker, address, "tandem-readings", topics_of_all("readings"), keeps_session=True)
     publisher = partial(Broker, address, "tandem-commands", TOPICS, keeps_session=False)
     notifier = partial(Broker, address, "tandem-receipts", [], keeps_session=False)
     run_until_one_fails(partial(stay_connected, subscriber, readings.carry), readings.empty_inboxes,
-                        partial(stay_connected, publisher, delivery.carry), commands.carry,
+                        partial(stay_connected, publisher, delivery.carry),
+                        partial(commands.carry, partial(unacknowledged_commands, cluster, name)),
                         partial(stay_connected, notifier, receipts.carry))
 
 
@@ -85,6 +90,7 @@ if __name__ == "__main__":
     try:
         main()
     except tandem.TandemError as failure:
-        raise SystemExit(f"bridge: {failure}")
+        advice = ". See docs/bridges.md for the token that the bridge needs" if failure.status == 403 else ""
+        raise SystemExit(f"bridge: {failure}{advice}")
     except KeyboardInterrupt:
         pass

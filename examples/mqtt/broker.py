@@ -31,13 +31,14 @@ class Broker(mqtt.Client):  # type: ignore
         self.name = name
         self.topics = topics
         self.granted: list[str] | None = None  # Those of the topics that have QoS 1, once the broker has answered.
+        self.had_session = False
         self.inbox: list[Any] = []
         self.answers: list[tuple[int, int]] = []  # The id of a published message, and the broker's reason code.
         self.window = 0  # How many published messages may await their answers.
         self.largest_packet = LARGEST_PACKET
         self.alive_at = 0.0  # The broker has answered a probe that was sent at this time.
         self.probed_at = 0.0
-        self.on_connect = lambda _client, _data, _flags, *answer: self._hear_welcome(*answer)
+        self.on_connect = lambda _client, _data, flags, *answer: self._hear_welcome(flags, *answer)
         self.on_subscribe = lambda _client, _data, _id, codes, *_: self._hear_grants(codes)
         self.on_unsubscribe = lambda *_: setattr(self, "alive_at", self.probed_at)
         self.on_message = lambda _client, _data, message: self.inbox.append(message)
@@ -77,9 +78,10 @@ class Broker(mqtt.Client):  # type: ignore
             self.probed_at = time.monotonic()
             self.unsubscribe("devices/probe")
 
-    def _hear_welcome(self, code: Any, properties: Any = None) -> None:
+    def _hear_welcome(self, flags: dict[str, int], code: Any, properties: Any = None) -> None:
         if code != 0:
             raise ConnectionError(f"it refuses the bridge: {mqtt.connack_string(code) if type(code) is int else code}")
+        self.had_session = bool(flags["session present"])
         self.window = min(BATCH, getattr(properties, "ReceiveMaximum", BATCH))
         self.largest_packet = getattr(properties, "MaximumPacketSize", LARGEST_PACKET)
         if self.topics:

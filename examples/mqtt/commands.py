@@ -3,10 +3,12 @@ import json
 import logging
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 import tandem
 from delivery import Command, Delivery
+from other_bridges import PREFIX
 from queues import Queues
 
 log = logging.getLogger("bridge")
@@ -14,7 +16,7 @@ log = logging.getLogger("bridge")
 
 class Taken(NamedTuple):
     command: Command
-    id: str
+    id: str | None  # None if it is from another consumer.
     at: float
 
 
@@ -30,13 +32,16 @@ class Commands:
         self.most_waiting = most_waiting
         self.unacknowledged: deque[Taken] = deque()
 
-    def carry(self) -> None:
-        self.consumer.open()  # First, so that whatever the stream lacks is in the outboxes by the time they are read.
+    def carry(self, find_older_commands: Callable[[], list[tandem.ConsumedRecord]]) -> None:
+        # A command moves only from a consumer to an outbox, so looking in this order misses none.
+        self.consumer.open()
+        self._take(find_older_commands(), are_own=False)
         self._read_outboxes()
+        self.delivery.begin()
         tidied_at = time.monotonic()
         while True:
             is_full = len(self.unacknowledged) >= self.most_waiting
-            if self.delivery.is_connected and not is_full:
+            if not is_full:
                 self._take(self.consumer.read(timeout=0.25))
             else:
                 time.sleep(0.05)
@@ -49,16 +54,21 @@ class Commands:
                     elif is_full and self.outboxes.are_missing():
                         self._drop_unwanted(tidied_at)
                 tidied_at = time.monotonic()
-            self.outboxes.drop_through(self.delivery.take_arrivals())
-            self._acknowledge(kept_before)
+            self._settle(kept_before)
 
-    def _take(self, records: list[tandem.ConsumedRecord]) -> None:
+    def _take(self, records: list[tandem.ConsumedRecord], *, are_own: bool = True) -> None:
         if any(record.missed for record in records):  # Another bridge has the same name.
             self._read_outboxes()
-        for record in records:
+        keys = [record.process.removeprefix(PREFIX) for record in records]
+        self._look_into_outboxes(self.delivery.strangers_among(keys))
+        for key, record in zip(keys, records):
             payload = json.dumps({"number": record.plain_id, "type": record.type, "body": record.body})
-            command = self.delivery.add(Command(record.process.removeprefix("device/"), record.plain_id, payload))
-            self.unacknowledged.append(Taken(command, record.id, time.monotonic()))
+            command = self.delivery.add(Command(key, record.plain_id, payload))
+            self.unacknowledged.append(Taken(command, record.id if are_own else None, time.monotonic()))
+
+    def _look_into_outboxes(self, keys: list[str]) -> None:
+        for key, outbox in self.outboxes.load_some(keys).items():
+            self.delivery.learn(key, outbox)
 
     def _read_outboxes(self) -> None:
         for key, outbox in self.outboxes.load().items():
@@ -78,9 +88,15 @@ class Commands:
     def _overdue(self, before: float) -> list[Command]:
         return [command for command, _, at in self.unacknowledged if at < before and not command.has_arrived]
 
-    def _acknowledge(self, kept_before: float) -> None:
-        taken, last = self.unacknowledged, None
+    def _settle(self, kept_before: float) -> None:
+        """Tells the outboxes what has arrived, and only then lets the consumer forget it."""
+        taken, last_id = self.unacknowledged, None
         while taken and (taken[0].command.has_arrived or taken[0].at < kept_before):
-            last = taken.popleft()
-        if last:
-            self.consumer.ack(last.id)
+            last_id = taken.popleft().id or last_id
+        news = self.delivery.take_news()
+        self.outboxes.keep((each.key, each.number, each.payload, False) for each in news.on_brokers_word)
+        self.outboxes.drop_through(news.arrivals)
+        self._look_into_outboxes(news.first_confirmed)
+        self.delivery.let_go_on(news.first_confirmed)
+        if last_id:
+            self.consumer.ack(last_id)

@@ -3,6 +3,7 @@
 A device drops a command whose number is not above the last, so none may overtake one that got lost. Each device
 therefore has one command under way at a time. It has arrived when the device confirms it. For a device that has never
 confirmed any, it counts as arrived once the broker has queued it for a subscriber, and has had time to save it.
+That subscriber may be somebody else, so the outbox gives such commands back when the device first confirms.
 """
 import json
 import logging
@@ -12,7 +13,7 @@ import threading
 import time
 from collections import OrderedDict, defaultdict, deque
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 from broker import Broker
 from queues import Queue
@@ -37,6 +38,12 @@ class Command:
     payload: str
     accepted_at: float = 0
     has_arrived: bool = False
+
+
+class News(NamedTuple):
+    on_brokers_word: list[Command]
+    arrivals: list[tuple[str, int, bool]]  # A key, the last number that has arrived, and whether the device said so.
+    first_confirmed: list[str]  # Nothing is published to these until `let_go_on`.
 
 
 @dataclass
@@ -64,20 +71,35 @@ class Delivery:
 
     def __init__(self) -> None:
         self.is_connected = False
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._devices: defaultdict[str, Device] = defaultdict(Device)  # Only those that have commands.
+        self._has_begun = False
+        self._known: set[str] = set()  # These have had a command or an outbox, or have spoken.
         self._confirming: set[str] = set()
+        self._first_confirmed: set[str] = set()  # Their outboxes may have earlier commands for them.
+        self._checked: set[str] = set()  # These confirm, and their outboxes have been looked into.
         self._due: OrderedDict[str, None] = OrderedDict()  # These may have a command to publish.
         self._offers: dict[int, Command] = {}
         self._has_just_refused = False  # In the broker's last answer.
-        self._arrivals: dict[str, int] = {}
+        self._arrivals: dict[tuple[bool, str], int] = {}  # By whether the device has said so, and its key.
+        self._on_brokers_word: list[Command] = []
         self._dropped: bytes | None = None
         self._reported_at: deque[float] = deque(maxlen=2)
+
+    def begin(self) -> None:
+        """Nothing is published until this says that all earlier commands have been added."""
+        self._has_begun = True
+
+    def strangers_among(self, keys: list[str]) -> list[str]:
+        """Those for which another bridge may know better, as that they confirm."""
+        with self._lock:
+            return list(set(keys) - self._checked)
 
     def add(self, command: Command) -> Command:
         """Returns the command, or the one that it repeats."""
         with self._lock:
             device = self._devices[command.key]
+            self._known.add(command.key)
             self._due[command.key] = None
             latest = device.unsent or device.accepted
             if not latest or latest[-1].number < command.number:
@@ -93,20 +115,32 @@ class Delivery:
     def learn(self, key: str, outbox: Queue) -> None:
         """Of what an earlier run or another broker's bridge has left in the cluster."""
         with self._lock:
+            self._known.add(key)
             if outbox.device_confirms:
                 self._confirming.add(key)
+                self._checked.add(key)
             device = self._devices.get(key, Device())
             known = {each.number for each in (*device.accepted, *device.unsent)}
             if outbox.device_confirms or device.reason == NO_SUBSCRIBER:
-                self._arrive_through(device, outbox.passed)
-        for number in sorted(outbox.waiting.keys() - known):
-            self.add(Command(key, number, outbox.waiting[number]))
+                self._arrive_through(device, outbox.passed, by_device=outbox.device_confirms)
+            for number in sorted(outbox.waiting.keys() - known):
+                self.add(Command(key, number, outbox.waiting[number]))
 
-    def take_arrivals(self) -> list[tuple[str, int, bool]]:
-        """For each device with news: its key, the last number that has arrived, and whether it confirms."""
+    def take_news(self) -> News:
         with self._lock:
-            arrivals, self._arrivals = self._arrivals, {}
-            return [(key, number, key in self._confirming) for key, number in arrivals.items()]
+            first_confirmed = list(self._first_confirmed & self._known)
+            arrivals = {(True, key): 0 for key in first_confirmed} | self._arrivals
+            news = News(self._on_brokers_word,
+                        [(key, number, by_device) for (by_device, key), number in sorted(arrivals.items())],
+                        first_confirmed)
+            self._on_brokers_word, self._arrivals = [], {}
+            return news
+
+    def let_go_on(self, keys: list[str]) -> None:
+        with self._lock:
+            self._first_confirmed.difference_update(keys)
+            self._checked.update(keys)
+            self._due.update(dict.fromkeys(keys))
 
     def has_no_subscriber(self, key: str) -> bool:
         with self._lock:
@@ -115,11 +149,11 @@ class Delivery:
     def give_up(self, command: Command) -> None:
         """Treats it, and its device's earlier ones, as if they had arrived."""
         with self._lock:
-            self._arrive_through(self._devices[command.key], command.number)
+            self._arrive_through(self._devices[command.key], command.number, by_device=False)
 
     def has_trouble(self) -> bool:
         with self._lock:
-            return any(device.failing_since for device in self._devices.values())
+            return any(device.failing_since or not self.is_connected for device in self._devices.values())
 
     def carry(self, broker: Broker) -> None:
         try:
@@ -136,7 +170,7 @@ class Delivery:
                     if time.monotonic() - swept_at > 0.25:
                         swept_at = time.monotonic()
                         self._sweep(broker)
-                    if self.is_connected:
+                    if self.is_connected and self._has_begun:
                         self._publish(broker)
         finally:
             self._forget_connection()
@@ -163,6 +197,8 @@ class Delivery:
             if not device or not device.unsent or device.is_offered or time.monotonic() < device.retry_at:
                 continue
             command = device.unsent[0]
+            if command.key in self._first_confirmed:
+                continue
             if not broker.fits(topic := topic_of(command.key, "commands"), command.payload):
                 self._hear_answer(command, TOO_LARGE)
                 continue
@@ -194,7 +230,7 @@ class Delivery:
             self._hear_drops(message.payload)
         else:
             try:
-                self._hear_confirmation(key_in(message.topic), json.loads(message.payload)["number"])
+                self._hear_confirmation(key_in(message.topic), json.loads(message.payload)["number"], message.retain)
             except (ValueError, TypeError, KeyError, RecursionError) as error:
                 log.warning("ignored a confirmation on %r: %r", message.topic, error)
 
@@ -208,22 +244,24 @@ class Delivery:
                     device.pause()
         self._dropped = count
 
-    def _hear_confirmation(self, key: str, number: int) -> None:
+    def _hear_confirmation(self, key: str, number: int, is_retained: bool) -> None:
         device = self._devices[key]
+        if not is_retained:  # A retained one may be of a device that has been erased, which must get no new outbox.
+            self._known.add(key)
         if key not in self._confirming:
             self._confirming.add(key)
-            self._arrivals.setdefault(key, 0)
+            self._first_confirmed.add(key)
         device.start_again()
         if any(each.number == number for each in device.unsent):
-            self._arrive_through(device, number)
+            self._arrive_through(device, number, by_device=True)
             self._due[key] = None
 
-    def _arrive_through(self, device: Device, number: int) -> None:
+    def _arrive_through(self, device: Device, number: int, *, by_device: bool) -> None:
         for commands in (device.accepted, device.unsent):
             while commands and commands[0].number <= number:
                 command = commands.popleft()
                 command.has_arrived = True
-                self._arrivals[command.key] = command.number
+                self._arrivals[by_device, command.key] = command.number
                 device.retry_at, device.failing_since = 0, None
 
     def _sweep(self, broker: Broker) -> None:
@@ -234,7 +272,8 @@ class Delivery:
             if key in self._confirming:
                 device.start_again()
             while device.accepted and device.accepted[0].accepted_at < safe_before:
-                self._arrive_through(device, device.accepted[0].number)
+                self._on_brokers_word.append(device.accepted[0])
+                self._arrive_through(device, device.accepted[0].number, by_device=False)
             if device.unsent and device.retry_at <= time.monotonic():
                 self._due[key] = None
             if not (device.unsent or device.accepted or device.is_offered):

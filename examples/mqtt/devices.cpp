@@ -1,6 +1,8 @@
 // A process for each device behind an MQTT broker. MQTT delivers at least once, so each end drops what it has had.
 #include <algorithm>
+#include <map>
 #include <tandem/tandem.hpp>
+#include <utility>
 
 // From the device, which numbers its readings in rising order for life.
 struct Reading {
@@ -48,38 +50,56 @@ struct Passed {
 };
 TANDEM_FIELDS(Passed, number, by_device, bridge)
 
-// From the bridge, before it passes on a reading that might overtake those that another bridge has left.
+// From the bridge, before it passes on something that might overtake what another bridge has left.
 struct ExpectEmpty {};
 TANDEM_FIELDS(ExpectEmpty)
 
 // What waits for one device or its process. It sends and emits nothing, so it is not pressed when that process is.
+template <std::size_t MostUnconfirmed>
 struct Queue {
     std::vector<Keep> waiting;  // By number.
     std::uint64_t passed = 0;
     bool device_confirms = false;
+    // The latest that have passed on a broker's word. Its subscriber may have been somebody else, such as a logger, so
+    // they wait again when the device first confirms.
+    std::map<std::uint64_t, std::string> unconfirmed;
 
-    void on(tandem::Context& /*ctx*/, const Keep& keep) {
-        const auto copies = std::ranges::equal_range(waiting, keep.number, {}, &Keep::number);
-        if (std::ranges::count(copies, keep.bridge, &Keep::bridge) == 0) waiting.insert(copies.end(), keep);
-    }
+    void on(tandem::Context& /*ctx*/, const Keep& keep) { add(keep); }
 
     void on(tandem::Context& /*ctx*/, const Passed& news) {
         if (device_confirms && !news.by_device) return;
+        if (!device_confirms && news.by_device) {
+            for (auto& [number, json] : std::exchange(unconfirmed, {})) add({number, std::move(json), {}});
+            passed = 0;
+        }
         device_confirms = news.by_device;
         passed = std::max(passed, news.number);
         std::erase_if(waiting, [&](const Keep& each) {
-            return each.number <= news.number && (news.by_device || each.bridge.empty() || each.bridge == news.bridge);
+            const bool has_passed =
+                each.number <= news.number && (news.by_device || each.bridge.empty() || each.bridge == news.bridge);
+            if (has_passed && !news.by_device) unconfirmed[each.number] = each.json;
+            return has_passed;
         });
+        while (unconfirmed.size() > MostUnconfirmed) unconfirmed.erase(unconfirmed.begin());
     }
 
     void on(tandem::Context& ctx, const ExpectEmpty& /*check*/) const {
-        if (!waiting.empty()) ctx.refuse("the queue is not empty");
+        if (!waiting.empty()) return ctx.refuse("the queue is not empty");
+        if (device_confirms) ctx.refuse("the device confirms");
+    }
+
+    void add(const Keep& keep) {
+        const auto copies = std::ranges::equal_range(waiting, keep.number, {}, &Keep::number);
+        if (std::ranges::count(copies, keep.bridge, &Keep::bridge) == 0) waiting.insert(copies.end(), keep);
     }
 };
-TANDEM_FIELDS(Queue, waiting, passed, device_confirms)
+using Inbox = Queue<0>;
+using Outbox = Queue<100>;
+TANDEM_FIELDS(Inbox, waiting, passed, device_confirms, unconfirmed)
+TANDEM_FIELDS(Outbox, waiting, passed, device_confirms, unconfirmed)
 
 TANDEM_MODULE(types) {
     types.process<Device, Reading, Switch>("device");
-    types.process<Queue, Keep, Passed, ExpectEmpty>("inbox");
-    types.process<Queue, Keep, Passed>("outbox", tandem::ignoring<ExpectEmpty>);
+    types.process<Inbox, Keep, Passed, ExpectEmpty>("inbox");
+    types.process<Outbox, Keep, Passed, ExpectEmpty>("outbox");
 }

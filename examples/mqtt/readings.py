@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import tandem
 from broker import Broker
-from queues import Queue, Queues
+from queues import LARGEST_KEPT, Queue, Queues, persist
 from receipts import Receipts
 from topics import key_in
 
@@ -51,16 +51,23 @@ def reading_of(key: str, payload: bytes | str) -> Reading:
     return Reading(key, int(serial), body)
 
 
+def fits_inbox(reading: Reading) -> bool:
+    """One that does not gets no receipt, so its device sends it again."""
+    if not (fits := len(json.dumps(json.dumps(reading.body))) <= LARGEST_KEPT):
+        log.warning("left out reading %d of %r: it is too large to wait in an inbox", reading.serial, reading.key)
+    return fits
+
+
 class Readings:
     """The broker sends only so many unacknowledged readings, so those of a pressed process go to its inbox."""
 
-    def __init__(self, access: str, receipts: Receipts) -> None:
+    def __init__(self, access: str, receipts: Receipts, *, uses_inboxes: bool) -> None:
         # With no window, a client takes all of a device's readings before it can give any up, so they stay in order.
         self.cluster = tandem.Client(access, patience=PATIENCE, window=sys.maxsize)
         # A client of their own keeps the readings that are tried again out of the batches of new ones.
         self.slow_cluster = tandem.Client(access, patience=PATIENCE, window=sys.maxsize)
         self.receipts = receipts
-        self.inboxes = Queues(self.cluster, "inbox")
+        self.inboxes = Queues(self.cluster, "inbox", are_used=uses_inboxes)
         self.lock = threading.Lock()
         self.waiting: dict[str, list[Reading]] = {}  # What this bridge knows to be in each inbox, by serial.
         # For each device, a serial up to which every saved reading is in its process or in `waiting`.
@@ -71,7 +78,7 @@ class Readings:
         is_subscribed = False
         while True:
             broker.turn(1)
-            self._save(self._parse(broker.inbox))
+            self._save(self._parse(broker))
             if broker.granted is not None and not is_subscribed:
                 if broker.topics[0] not in broker.granted:
                     raise ConnectionError("it does not let the bridge have the readings")
@@ -92,14 +99,24 @@ class Readings:
                     if rest := [each for each in self.waiting.pop(key) if each.serial > serial]:
                         self.waiting[key] = rest
 
-    def _parse(self, messages: list[Any]) -> list[Reading]:
+    def _parse(self, broker: Broker) -> list[Reading]:
         readings = []
-        for message in messages:
+        for message in broker.inbox:
             try:
-                readings.append(reading_of(key_in(message.topic), message.payload))
+                reading = reading_of(key_in(message.topic), message.payload)
+                # Each subscription brings the retained readings again, which must not bring back an erased device.
+                # A session has had them all already.
+                if not message.retain or (not broker.had_session and self._is_running(reading.key)):
+                    readings.append(reading)
             except (ValueError, ArithmeticError, RecursionError) as error:
                 log.warning("dropped a reading on %r: %s", message.topic, error)
         return readings
+
+    def _is_running(self, key: str) -> bool:
+        try:
+            return persist(f"device/{key}", lambda: self.cluster.inspect(f"device/{key}")) is not None
+        except tandem.TandemError as error:
+            raise ValueError(f"it is retained, and its process cannot be read: {error}") from None
 
     def _save(self, readings: list[Reading]) -> None:
         """Returns once each is refused, or is saved in its process or its inbox."""
@@ -109,6 +126,7 @@ class Readings:
                 direct = [each for each in readings if each.key not in self.waiting]
                 readings = [each for each in readings if each.key in self.waiting]
             readings += self._send(self.cluster, direct)
+            readings = [each for each in readings if self.inboxes.are_missing() or fits_inbox(each)]
             if self.inboxes.keep((each.key, each.serial, json.dumps(each.body), True) for each in readings):
                 break
             time.sleep(0.1)

@@ -21,4 +21,6 @@ def topics_of_all(leaf: str) -> list[str]:
 
 def key_in(topic: str) -> str:
     levels = topic.split("/")
-    return levels[1] if len(levels) == 3 else unquote(levels[2], errors="strict")
+    if not (key := levels[1] if len(levels) == 3 else unquote(levels[2], errors="strict")):
+        raise ValueError("the topic names no device")
+    return key

@@ -2,6 +2,7 @@
 import json
 import subprocess
 import sys
+from pathlib import Path
 
 from rig import PATIENCE, SERVER_PORT, SOURCES, ClusterTest, Program, eventually, new_folder
 
@@ -13,6 +14,11 @@ KEYS = ["a", "b", "c"]
 def publish(key: str, payloads: list[str], port: int = SERVER_PORT) -> None:
     subprocess.run(["mosquitto_pub", *BROKER, "-p", str(port), "-t", f"devices/{key}/readings", "-l"],
                    input="\n".join(payloads) + "\n", text=True, check=True, timeout=PATIENCE)
+
+
+def confirm(key: str, number: int, port: int = SERVER_PORT) -> None:
+    subprocess.run(["mosquitto_pub", *BROKER, "-p", str(port), "-r", "-t", f"devices/{key}/confirmations",
+                    "-m", json.dumps({"number": number})], check=True, timeout=PATIENCE)
 
 
 def readings(first: int, count: int) -> list[str]:
@@ -32,6 +38,8 @@ def commands_had_by(device: Program) -> list[bool]:
 
 
 class BridgeTest(ClusterTest):
+    access: Path | None = None
+
     def setUp(self) -> None:
         super().setUp()
         self.config = new_folder() / "mosquitto.conf"
@@ -50,8 +58,8 @@ class BridgeTest(ClusterTest):
         self.broker.wait_for(" running")
 
     def start_bridge(self, until: str = "subscribed", *options: object) -> None:
-        self.bridge = self.start([sys.executable, EXAMPLE / "bridge.py", self.cluster.file, "--port", SERVER_PORT,
-                                  *options])
+        self.bridge = self.start([sys.executable, EXAMPLE / "bridge.py", self.access or self.cluster.file,
+                                  "--port", SERVER_PORT, *options])
         self.bridge.wait_for(until)
 
     def start_other_broker(self, port: int) -> Program:
@@ -63,6 +71,16 @@ class BridgeTest(ClusterTest):
                                         "--outbox-after", 0.2])
         self.other_bridge.wait_for("subscribed")
         return other
+
+    def use_token(self, name: str, *limits: str) -> None:
+        """For the bridges that start from now on."""
+        access = json.loads(self.cluster.file.read_text())
+        access["token"] = self.cluster.command("token", "create", name, "--role", "send", *limits).split()[0]
+        self.access = new_folder() / "cluster.json"
+        self.access.write_text(json.dumps(access))
+
+    def switch(self, key: str, *commands: bool) -> None:
+        self.client.send_many((f"device/{key}", "Switch", {"on": on}) for on in commands)
 
     def listen(self, key: str, *more: str) -> Program:
         return self.start(["mosquitto_sub", *BROKER, "-c", "-i", key, "-t", f"devices/{key}/commands", *more])

@@ -66,6 +66,10 @@ TEST(Examples, BridgeLosesNothingThatItsBrokerLoses) {
     run_python("test_mqtt_losses", DEVICES);
 }
 
+TEST(Examples, BridgePassesNothingOnBeforeItHasSeenWhatMayBeEarlier) {
+    run_python("test_mqtt_unseen", DEVICES);
+}
+
 TEST(Examples, HistorianWorksWithPoolersStandbysAndFewRights) {
     run_python("test_postgres_sites", TALLY);
 }

@@ -75,6 +75,8 @@ class Calls(ClusterTest):
         self.assert_fails("denied", "", lambda: self.connect(token="wrong").send("tally/a", "Add", ONE))
         reader = self.connect(token=self.cluster.token("b", "--prefix", "tally/b"))
         self.assert_fails("denied", "", lambda: reader.send("tally/b", "Note", {"text": "x" * 900_000}))
+        sender = self.connect(token=self.cluster.token("c", "--role", "send", "--prefix", "tally/c"))
+        self.assert_fails("denied", "tally/c", lambda: sender.send_many([("tally/a", "Add", ONE)], print))
         self.assert_fails("denied", "tally/a", lambda: reader.follow("tally/a"))
         self.assert_fails("denied", "tally/a", lambda: next(reader.follow("tally/a", 0)))
         self.assert_fails("refused", "cluster.json", lambda: tandem.Client(new_folder() / "missing"))

@@ -2,21 +2,14 @@
 import json
 import signal
 import subprocess
+import time
 
-from mqtt_rig import BROKER, BridgeTest, commands_had_by, publish, readings
+from mqtt_rig import BROKER, BridgeTest, commands_had_by, confirm, publish, readings
 from rig import FIRST_PORT, PATIENCE, SERVER_PORT, Cluster, eventually, new_folder
-
-
-def confirm(key: str, number: int) -> None:
-    subprocess.run(["mosquitto_pub", *BROKER, "-r", "-t", f"devices/{key}/confirmations",
-                    "-m", json.dumps({"number": number})], check=True, timeout=PATIENCE)
 
 
 class Losses(BridgeTest):
     boxes = 3
-
-    def switch(self, key: str, *commands: bool) -> None:
-        self.client.send_many((f"device/{key}", "Switch", {"on": on}) for on in commands)
 
     def restart_broker(self, settings: str = "", how: signal.Signals = signal.SIGTERM) -> None:
         self.broker.stop(how)
@@ -93,12 +86,11 @@ class Losses(BridgeTest):
 
     def test_without_outboxes_a_command_is_kept_until_it_would_stop_all_others(self) -> None:
         self.bridge.stop()
-        access = json.loads(self.cluster.file.read_text())
-        access["token"] = self.cluster.token("bridge", "--role", "send", "--prefix", "device/")
-        self.cluster.file.write_text(json.dumps(access))
-        self.start_bridge("subscribed", "--outbox-after", 0.2, "--most-waiting", 3)
+        self.use_token("bridge", "--prefix", "device/")
+        self.start_bridge("subscribed", "--no-queues", "--outbox-after", 0.2, "--most-waiting", 3)
         self.switch("late", True)
-        self.bridge.wait_for("cannot write to outbox/")
+        self.bridge.wait_for("nobody subscribes")
+        time.sleep(1)  # By now it is overdue.
         late = self.listen("late")
         eventually(lambda: commands_had_by(late) == [True])
 

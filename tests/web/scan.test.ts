@@ -45,6 +45,12 @@ test("a scan adds up while money moves, also when its box is dead", async () => 
     await eventually(async () => assert.ok((await client.status()).boxes.every((box) => box.state === "up")));
 });
 
+test("an input beyond its token's prefix is denied", async () => {
+    const made = await administer("POST", "/v1/tokens", { name: "s", role: "send", prefix: "account/s" });
+    const sender = connect(boxNamed("b0"), (made as { token: string }).token);
+    await assert.rejects(sender.send("account/1", "Deposit", { amount: 1 }), { kind: "denied", status: 403 });
+});
+
 test("a scan keeps to its fields and its token's prefix", async () => {
     await connect(boxNamed("b0")).send("account/a +ü", "Deposit", { amount: 2n ** 60n });
     const made = await administer("POST", "/v1/tokens", { name: "a", role: "read", prefix: "account/a" });

@@ -149,6 +149,10 @@ class Client:
             raise TandemError("refused", "types: a consumer gets them when it is created, so give its prefix too")
         return Consumer(self._boxes, name, after)
 
+    def consumers(self) -> list[dict[str, Any]]:
+        """Each with its "name", "prefix", "types" and the number of "records" that it keeps."""
+        return list(self._boxes.call(Request("GET", "/v1/consumers"))["consumers"])
+
     @overload
     def scan(self, prefix: str = "", fields: Sequence[str] = (), *, mail: Literal[False] = False) -> Iterator[State]:
         ...

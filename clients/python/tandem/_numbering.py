@@ -38,7 +38,7 @@ class Input:
         self.place = place
         self.seq = 0
         self.first_sent = 0.0  # By the wall clock, which goes on while the machine sleeps.
-        self.refusal: str | None = None  # While this is set, a blank is sent in the input's place.
+        self.refusal: TandemError | None = None  # While this is set, a blank is sent in the input's place.
 
 
 class _Nobody:
@@ -62,6 +62,12 @@ def is_sound(answer: Answer) -> bool:
     if "compared" in answer and type(answer["next"]) is not int:
         return False
     return status in ("saved", "duplicate", "unknown") or (status == "refused" and "detail" in answer)
+
+
+def _error_of_refusal(answer: Answer) -> TandemError:
+    if "denied" in answer:
+        return TandemError("denied", answer["detail"], 403)
+    return TandemError("refused", explain_refusal(answer["detail"]))
 
 
 def _why_no_reply(answer: Answer) -> str | None:
@@ -88,7 +94,7 @@ class Numbering:
     def add(self, item: Input) -> None:
         while self._numbered < self._sent:  # A stray copy of an input that was given up must not follow this one.
             blank = Input(b"", _Nobody(), 0)
-            blank.refusal = ""
+            blank.refusal = TandemError("refused", "")
             self._number(blank)
         self._number(item)
 
@@ -145,14 +151,14 @@ class Numbering:
             elif "reused" in answer:
                 is_behind_reuse = True
                 dead_end = _NUMBER_TAKEN
-                self._refuse_unless_adrift(item, answer["detail"])
+                self._refuse_unless_adrift(item, TandemError("refused", answer["detail"]))
             elif item.refusal is not None:  # Even the blank is refused, as when the name or the token is at fault.
                 dead_end = answer["detail"]
                 self._refuse_unless_adrift(item, item.refusal)
             elif item.seq <= self._used:
                 item.caller.failed(item, self._doubt(answer["detail"]))
             else:
-                item.refusal = explain_refusal(answer["detail"])
+                item.refusal = _error_of_refusal(answer)
                 still_open.append(item)
             has_progress = True
         self.queue[:self._in_flight] = still_open
@@ -179,7 +185,7 @@ class Numbering:
         elif ("perhaps_refused" if item.refusal is None else "compared") in answer:
             item.caller.failed(item, self._doubt(_OUTCOME_LOST))
         elif item.refusal is not None:
-            item.caller.failed(item, TandemError("refused", item.refusal))
+            item.caller.failed(item, item.refusal)
         elif item.caller.wants_reply and (why := _why_no_reply(answer)):
             item.caller.failed(item, TandemError("unknown", f"the input is saved, but {self._process} {why}"))
         else:
@@ -199,9 +205,9 @@ class Numbering:
     def _doubt(self, why: str) -> TandemError:
         return TandemError("unknown", f"an input to {self._process} may or may not be applied: {why}")
 
-    def _refuse_unless_adrift(self, item: Input, why: str) -> None:
+    def _refuse_unless_adrift(self, item: Input, refusal: TandemError) -> None:
         may_be_applied = item.seq <= max(self._adrift, self._used)
-        item.caller.failed(item, self._doubt(why) if may_be_applied else TandemError("refused", why))
+        item.caller.failed(item, self._doubt(str(refusal)) if may_be_applied else refusal)
 
     def _give_up_through(self, seq: int, why: str) -> None:
         error = self._doubt(why)

@@ -24,6 +24,10 @@ function whyNoReply({ parked, deferred, forgotten }: Applied): string | undefine
     return forgotten ? "no longer has its reply" : undefined;
 }
 
+function errorOfRefusal({ detail, denied }: { detail: string; denied?: boolean }): TandemError {
+    return denied ? new TandemError("denied", detail, 403) : new TandemError("refused", explainRefusal(detail));
+}
+
 interface Expired {
     status: "expired";
     now: number;
@@ -32,7 +36,7 @@ interface Expired {
 
 export type Answer =
     | ({ status: "saved" | "duplicate" } & Applied)
-    | ({ status: "refused"; detail: string; reused?: boolean; by_handler?: boolean } & Applied)
+    | ({ status: "refused"; detail: string; denied?: boolean; reused?: boolean; by_handler?: boolean } & Applied)
     /** The request was turned down before any box looked at the line, so this says nothing of earlier copies. */
     | { status: "unread"; detail: string }
     | { status: "gap"; expected: number }
@@ -51,7 +55,7 @@ export interface Input {
 interface Numbered extends Input {
     seq: number;
     /** While this is set, a blank is sent in the input's place. */
-    refusal?: string | undefined;
+    refusal?: TandemError | undefined;
     deferredAt?: number;
     /** By the wall clock, which goes on while the machine sleeps. */
     firstSentMs?: number | undefined;
@@ -143,7 +147,7 @@ export class Numbering {
                     this.conclude(input, answer);
                 }
             } else if (answer.status === "refused" && answer.by_handler) {
-                this.conclude({ ...input, refusal: answer.detail }, {});
+                this.conclude({ ...input, refusal: new TandemError("refused", answer.detail) }, {});
             } else if ((answer.status !== "refused" && answer.status !== "unread") || isBehindReuse) {
                 open.push(input);
                 continue;
@@ -151,7 +155,7 @@ export class Numbering {
                 isBehindReuse = true;
                 if (input.refusal === undefined) {
                     deadEnd = numberTaken;
-                    this.refuseUnlessAdrift(input, answer.detail);
+                    this.refuseUnlessAdrift(input, new TandemError("refused", answer.detail));
                 } else {
                     // A stray copy came before the blank. A repeat of the input gets that copy's answer.
                     this.used = Math.max(this.used, input.seq, Math.min((answer.next ?? 0) - 1, this.sent));
@@ -164,7 +168,7 @@ export class Numbering {
             } else if (input.seq <= this.used) {
                 input.reject(this.doubt(answer.detail));
             } else {
-                open.push({ ...input, refusal: explainRefusal(answer.detail) });
+                open.push({ ...input, refusal: errorOfRefusal(answer) });
             }
             hasProgress = true;
         }
@@ -190,7 +194,7 @@ export class Numbering {
         if (input.refusal === undefined ? answer.perhaps_refused : answer.compared === false) {
             input.reject(this.doubt(outcomeLost));
         } else if (input.refusal !== undefined) {
-            input.reject(new TandemError("refused", input.refusal));
+            input.reject(input.refusal);
         } else if (input.wantsReply && why !== undefined) {
             input.reject(new TandemError("unknown", `the input is saved, but ${this.process} ${why}`));
         } else {
@@ -202,9 +206,9 @@ export class Numbering {
         return new TandemError("unknown", `an input to ${this.process} may or may not be applied: ${why}`);
     }
 
-    private refuseUnlessAdrift(input: Numbered, why: string): void {
+    private refuseUnlessAdrift(input: Numbered, refusal: TandemError): void {
         const mayBeApplied = input.seq <= Math.max(this.adrift, this.used);
-        input.reject(mayBeApplied ? this.doubt(why) : new TandemError("refused", why));
+        input.reject(mayBeApplied ? this.doubt(refusal.message) : refusal);
     }
 
     private giveUpThrough(seq: number, why: string): void {

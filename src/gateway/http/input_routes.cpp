@@ -107,6 +107,10 @@ std::string expired_members(const answer::Expired& expired) {
                        expired.is_forgotten);
 }
 
+Status status_of(const answer::Refused& refused) {
+    return refused.detail == producer_is_anothers ? Status::forbidden : Status::bad_request;
+}
+
 // Appends the line for an input that has used up its number. False for any other answer.
 bool append_applied(const Catalog& catalog, const answer::Any& answer, std::string_view more_members, Buffer& out) {
     const bool is_saved = std::holds_alternative<answer::Saved>(answer);
@@ -147,8 +151,7 @@ void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any
                              fmt::format(R"(,"expected":{})", gap->expected));
     }
     if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
-        const bool is_denied = refused->detail == producer_is_anothers;
-        return reply.problem(is_denied ? Status::forbidden : Status::bad_request, refused->detail);
+        return reply.problem(status_of(*refused), refused->detail);
     }
     if (const auto* reused = std::get_if<answer::Reused>(&answer)) {
         const std::string next = reused->next == 0 ? "" : fmt::format(R"(,"next":{})", reused->next);
@@ -207,7 +210,9 @@ public:
         if (const auto* expired = std::get_if<answer::Expired>(&answer)) {
             return answer_with(line, fmt::format(R"({{"status":"expired"{}}})", expired_members(*expired)));
         }
-        if (const auto* refused = std::get_if<answer::Refused>(&answer)) return refuse(line, refused->detail);
+        if (const auto* refused = std::get_if<answer::Refused>(&answer)) {
+            return refuse(line, refused->detail, status_of(*refused));
+        }
         if (std::holds_alternative<answer::NotFound>(answer)) return refuse(line, cannot_start);
         if (const auto* full = std::get_if<answer::Full>(&answer)) return refuse(line, full->detail);
         if (const auto* reused = std::get_if<answer::Reused>(&answer)) {
@@ -226,8 +231,9 @@ public:
     [[nodiscard]] bool has_left() const override { return reply_.has_lost_client(); }
     [[nodiscard]] bool waits_for_reply(std::uint64_t /*line*/) const override { return waits_for_replies_; }
 
-    void refuse(std::size_t line, std::string_view detail) {
-        answer_with(line, fmt::format(R"({{"status":"refused","detail":{}}})", json_string(detail)));
+    void refuse(std::size_t line, std::string_view detail, Status status = Status::bad_request) {
+        const std::string_view denied = status == Status::forbidden ? R"("denied":true,)" : "";
+        answer_with(line, fmt::format(R"({{"status":"refused",{}"detail":{}}})", denied, json_string(detail)));
     }
 
     void reply_if_complete() {
@@ -365,7 +371,7 @@ private:
             }
         } catch (const Refusal& refusal) {
             ++services_.figures->refusals;
-            batch_->refuse(place, refusal.what());
+            batch_->refuse(place, refusal.what(), refusal.status());
         }
     }
 
