@@ -158,7 +158,7 @@ public:
 
     bool operator()(const CallKeyBasis& saved) { return restore_call_keys(turn_, saved); }
 
-    bool operator()(const auto& /*of_a_scan*/) { return false; }
+    bool operator()(const auto& /*of_a_scan*/) const { return false; }
 
 private:
     // A split leaves each half a copy of the other's keys and endings, which goes stale. A backup has both copies.
