@@ -132,6 +132,34 @@ TEST(KafkaIn, CopiesALargeBadRecordOrElseSaysWhereItLies) {
     EXPECT_EQ(refused[1].headers.at("tandem-left-out"), "1020000");
 }
 
+TEST(KafkaIn, StopsAtATopicThatWasMadeAnewAndHasOutgrownItsPosition) {
+    const MockKafka first({{"readings", 1}}, 1);
+    const MockKafka anew({{"readings", 1}}, 1);
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    first.write("readings", {reading("a", 1), reading("a", 2)});
+    const auto killed = bridge_readings(cluster, first, {"--name", "meters"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0") == 2; }));
+    killed->signal(SIGKILL);
+    anew.write("readings", {reading("b", 1), reading("a", 2), reading("b", 3)});
+    EXPECT_THAT(bridge_readings(cluster, anew, {"--name", "meters"})->finish().err,
+                HasSubstr("has another record at offset"));
+    EXPECT_EQ(sum_over_homes(cluster, "readings"), 2);
+}
+
+TEST(KafkaIn, CopiesARecordWhoseRefusalTheClusterHasForgotten) {
+    const MockKafka kafka({{"readings", 1}, {"refused", 1}}, 1);
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    cluster.send("home/a", "Reading", reading("a", 5).value);
+    kafka.write("readings", {reading("a", 1)});
+    ASSERT_THAT(bridge_readings(cluster, kafka, {"--name", "meters"})->finish().err, HasSubstr("has gone back"));
+    run(cluster, {"erase", "home/a"});  // It forgets the refusal, as ten minutes would.
+    const auto bridge = bridge_readings(cluster, kafka, {"--name", "meters", "--refused-to", "refused"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0") == 1; }));
+    const std::vector<KafkaRecord> refused = kafka.read("refused");
+    ASSERT_EQ(refused.size(), 1U);
+    EXPECT_THAT(refused[0].headers.at("tandem-refusal"), testing::StartsWith("perhaps:"));
+}
+
 struct KafkaWrites : testing::Test {
     KafkaWrites() { run(cluster, {"consumer", "set", "orders", "--prefix", "home/"}); }
 

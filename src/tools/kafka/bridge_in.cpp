@@ -73,6 +73,7 @@ private:
     struct Reader {
         std::int32_t partition = 0;
         Queue queue;
+        Landmark landmark;
         bool has_caught_up = false;
         std::jthread thread;
     };
@@ -161,9 +162,8 @@ private:
         return all;
     }
 
-    [[nodiscard]] std::int64_t first_offset(std::int32_t partition, std::uint64_t position,
-                                            const PatientClient& client) const {
-        const auto [oldest, end] = offsets_of(partition, client);
+    [[nodiscard]] std::int64_t first_offset(std::int32_t partition, std::uint64_t position, Offsets offsets) const {
+        const auto [oldest, end] = offsets;
         const auto offset = static_cast<std::int64_t>(position);
         if (offset > end) {
             throw std::runtime_error(fmt::format(
@@ -185,9 +185,13 @@ private:
         for (rd_kafka_topic_partition_t& given : partitions) {
             client.pause({});
             const std::uint64_t position = read_position(client, producer_of(options_, given.partition));
-            given.offset = first_offset(given.partition, position, client);
+            const Landmark landmark(options_, given.partition, client);
+            const Offsets offsets = offsets_of(given.partition, client);
+            given.offset =
+                landmark.offset_to_read_from(first_offset(given.partition, position, offsets), offsets.oldest);
             Reader& reader = readers_.emplace_back(
-                given.partition, Queue(rd_kafka_queue_get_partition(handle_.get(), given.topic, given.partition)));
+                given.partition, Queue(rd_kafka_queue_get_partition(handle_.get(), given.topic, given.partition)),
+                landmark);
             rd_kafka_queue_forward(reader.queue.get(), nullptr);
             reader.thread = std::jthread([this, &reader, position](const std::stop_token& stop) {
                 guarded([&] { read_partition(reader, position, stop); });
@@ -232,12 +236,17 @@ private:
             if (std::exchange(position, feeder.position()) != feeder.position()) show_position(reader, position);
         };
         for (Instant stored_at; !must_end();) {
-            feeder.feed(take_records(reader));
+            std::vector<Record> records = take_records(reader);
+            reader.landmark.pass(records);
+            if (reader.landmark.is_due()) reader.landmark.store(client);
+            std::erase_if(records, [&](const Record& record) { return std::cmp_less(record->offset, position); });
+            feeder.feed(records);
             if (steady_now() - stored_at < position_interval) continue;
             stored_at = steady_now();
             store_position();
         }
         store_position();
+        reader.landmark.store(client);
         claim.give_up(reader.has_caught_up);
     }
 

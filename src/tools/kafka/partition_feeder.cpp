@@ -198,8 +198,11 @@ bool PartitionFeeder::settle(const Input& input, std::string_view answer) {
         latest = std::max(latest, input.number());
     };
     if (answer.starts_with(R"({"status":"saved")") || answer.starts_with(R"({"status":"duplicate")")) {
-        if (answer.find(R"(,"forgotten":true,"perhaps_refused":true)") != std::string_view::npos)
+        if (answer.find(R"(,"forgotten":true,"perhaps_refused":true)") != std::string_view::npos) {
             log("A handler has had {}, and may have refused it.", place_of_record(options_, *input.record));
+            if (!options_.refused_to.empty())
+                refusals_.push_back({input.record, "perhaps: a handler has had it, and its answer is forgotten"});
+        }
         note_applied();
         return true;
     }

@@ -17,6 +17,21 @@ constexpr std::uint64_t name_has_begun = 2;
 constexpr unsigned serial_shift = 33;
 constexpr std::uint64_t destination_mask = 0xFFFF'FFFFU;
 
+// The position of NAME:PARTITION:seen has a record's offset plus one, and below that its digest.
+constexpr unsigned digest_bits = 20;
+constexpr Duration landmark_interval = std::chrono::seconds(10);  // A bridge that starts reads that much again.
+
+std::uint64_t landmark_at(const rd_kafka_message_t& record) {
+    const auto time = static_cast<std::uint64_t>(rd_kafka_message_timestamp(&record, nullptr));
+    const std::uint64_t digest = hash64(value_of(record), hash64(key_of(record), time));
+    const std::uint64_t number = static_cast<std::uint64_t>(record.offset) + 1;
+    return number > UINT64_MAX >> digest_bits ? 0 : number << digest_bits | digest >> (64 - digest_bits);
+}
+
+std::int64_t offset_of_landmark(std::uint64_t landmark) {
+    return static_cast<std::int64_t>(landmark >> digest_bits) - 1;
+}
+
 std::string position_path(std::string_view producer) {
     return fmt::format("/v1/producers/{}/position", rest::percent_encode(producer));
 }
@@ -85,6 +100,39 @@ void PartitionClaim::give_up(bool has_caught_up) {
 
 void PartitionClaim::store(bool is_open) {
     raise_position(client_, producer_, 0, ++serial_ << serial_shift | destination_ << 1U | (is_open ? 1U : 0U));
+}
+
+Landmark::Landmark(const InOptions& options, std::int32_t partition, PatientClient& client)
+    : options_(options),
+      producer_(producer_of(options, partition) + ":seen"),
+      stored_(read_position(client, producer_)) {}
+
+std::int64_t Landmark::offset_to_read_from(std::int64_t first, std::int64_t oldest) const {
+    const std::int64_t offset = offset_of_landmark(stored_);
+    return std::clamp(offset < oldest ? first - 1 : offset, oldest, first);
+}
+
+void Landmark::pass(const std::vector<Record>& records) {
+    if (records.empty()) return;
+    const auto found = std::ranges::find(records, offset_of_landmark(stored_), &rd_kafka_message_t::offset);
+    if (found != records.end() && landmark_at(**found) != stored_) {
+        throw std::runtime_error(fmt::format(
+            "partition {} of {} has another record at offset {} than the cluster has had. If the topic has been made "
+            "anew, give another --name. To go on from the position all the same, delete the producer {}",
+            (*found)->partition, options_.topic, (*found)->offset, producer_));
+    }
+    latest_ = landmark_at(*records.back());
+}
+
+void Landmark::store(PatientClient& client) {
+    if (latest_ <= stored_) return;
+    raise_position(client, producer_, 0, latest_);
+    stored_ = latest_;
+    next_store_ = steady_now() + landmark_interval;
+}
+
+bool Landmark::is_due() const {
+    return steady_now() >= next_store_;
 }
 
 }  // namespace tandem::kafka

@@ -46,4 +46,26 @@ private:
     bool was_left_open_ = false;
 };
 
+// An offset does not say which topic it is one of. So this keeps the offset and a digest of a record that was read
+// lately, and a reader begins by finding that record again.
+class Landmark {
+public:
+    Landmark(const InOptions& options, std::int32_t partition, PatientClient& client);
+
+    // For a reader that goes on at `first`. With no landmark yet, the record before that can become one.
+    [[nodiscard]] std::int64_t offset_to_read_from(std::int64_t first, std::int64_t oldest) const;
+    // Throws std::runtime_error if another record lies in its place.
+    void pass(const std::vector<Record>& records);
+    // Moves it to the last record that was passed.
+    void store(PatientClient& client);
+    [[nodiscard]] bool is_due() const;
+
+private:
+    const InOptions& options_;
+    std::string producer_;
+    std::uint64_t stored_;
+    std::uint64_t latest_ = 0;
+    Instant next_store_;
+};
+
 }  // namespace tandem::kafka
