@@ -18,6 +18,7 @@ from database import Database
 from standbys import Standbys
 
 LARGEST_BATCH = 5000
+QUOTA_PERCENT_FOR_STANDBYS = 75
 log = logging.getLogger("historian")
 
 
@@ -25,7 +26,7 @@ class Historian:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.cluster = tandem.Client(options.cluster, patience=math.inf)
-        self.standbys = Standbys(options.standby_wait)
+        self.standbys = Standbys(options.standby_wait, self.has_room)
         self.batch = LARGEST_BATCH
         self.accepts_gap: bool = options.accept_gap
         self.has_consumer = False
@@ -114,6 +115,10 @@ class Historian:
             if error.status != HTTPStatus.CONFLICT:  # It is of another history, so the stream begins with a reset.
                 raise
 
+    def has_room(self) -> bool:
+        with self.cluster.consume(self.options.name) as consumer:
+            return bool(consumer.backlog()["quota_percent"] < QUOTA_PERCENT_FOR_STANDBYS)
+
     @staticmethod
     def stand_by(database: Database) -> None:
         log.info("the stored position has moved, so this historian waits until nobody else writes")
@@ -129,8 +134,9 @@ def main() -> None:
     parser.add_argument("--prefix", help="only the processes whose names start so")
     parser.add_argument("--name", default="historian", help="the consumer's name")
     parser.add_argument("--schema", help="where the tables are, if not on the role's search path")
-    parser.add_argument("--standby-wait", type=float, default=600, metavar="SECONDS",
-                        help="how long Tandem keeps records that a standby of the database is not known to have")
+    parser.add_argument("--standby-wait", type=float, metavar="SECONDS",
+                        help="how long Tandem keeps records that a standby of the database is not known to have; by "
+                             "default for 600 s, and then until they fill three quarters of the quota")
     parser.add_argument("--accept-gap", action="store_true", help="go on, once, though the database has lost records")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     Historian(parser.parse_args()).run()

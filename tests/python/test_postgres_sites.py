@@ -1,10 +1,11 @@
 """examples/postgres against a database that is run as large sites run one."""
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 from postgres_rig import DATABASE, PROGRAMS, HistorianTest, query, rows
-from rig import PATIENCE, SERVER_PORT, eventually, new_folder
+from rig import PATIENCE, SERVER_PORT, SOURCES, eventually, new_folder
 
 SECOND_PORT = SERVER_PORT - 1
 SECOND = f"{DATABASE} port={SECOND_PORT}"
@@ -80,6 +81,20 @@ class Sites(HistorianTest):
         query("SELECT pg_promote()", SECOND)
         self.add(1)
         self.has_each_once(6, SECOND)
+
+    def test_waits_for_a_standby_for_as_long_as_the_quota_has_room(self) -> None:
+        query("SELECT pg_create_physical_replication_slot('away', true)")
+        program = "import standbys, historian; standbys.USUAL_WAIT = 0; historian.main()"
+        historian = self.start([sys.executable, "-c", program, self.cluster.file, DATABASE],
+                               cwd=SOURCES / "examples/postgres")
+        historian.wait_for("writing from")
+        for count in range(1, 4):  # Before each write, it has acknowledged what it will of the last.
+            self.add(1)
+            self.has_each_once(count)
+        self.assertEqual(self.backlog(), 3)
+        self.cluster.command("consumer", "set", "historian", "--prefix", "", "--quota", 1)
+        historian.wait_for("a failover may lose them")
+        eventually(lambda: self.backlog() == 0)
 
     def test_waits_for_no_backup_archiver_or_logical_subscriber(self) -> None:
         query("ALTER SYSTEM SET wal_level = logical")

@@ -47,6 +47,10 @@ class Consumer(Stream[ConsumedRecord]):
         """Returns once the cluster has let go, for good, of the record with this id and of all before it."""
         self._boxes.call(Request("POST", self._path + "/ack", to_json({"id": id})))
 
+    def backlog(self) -> dict[str, Any]:
+        """What the cluster keeps for this consumer, such as its "records" and "quota_percent"."""
+        return self._boxes.call(Request("GET", self._path))
+
     def _request(self) -> Request:
         after = f"&after={escape(self._after)}" if self._after else ""
         return Request("GET", f"{self._path}/output?keepalive={self._boxes.keepalive_ms()}{after}")
