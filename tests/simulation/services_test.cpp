@@ -115,6 +115,28 @@ TEST_F(ServiceCalls, AnAnswerThatTwoBoxesGetAfterTheTimeoutIsLateOnce) {
     EXPECT_EQ(state_of(0).late, 1);
 }
 
+TEST_F(ServiceCalls, AnAnswerThatTakesAsLongAsAnAttemptMayIsLateOnce) {
+    serve({}, [](const Payment& /*payment*/) { return std::pair(CallKind::replied, 119s); });
+    send(0, Pay{.timeout_ms = 3000});
+    cluster.run_for(300ms);
+    cluster.pause(calling_box(), 2s);
+    cluster.run_for(130s);
+    EXPECT_GE(attempts, 2U);
+    EXPECT_EQ(state_of(0).timeouts, 1);
+    EXPECT_EQ(state_of(0).late, 1);
+}
+
+using KnownBugServiceCalls = ServiceCalls;
+
+TEST_F(KnownBugServiceCalls, AProcessLearnsOfAPaymentThatTimedOutThoughTheCallingBoxDies) {
+    serve({}, [](const Payment& /*payment*/) { return std::pair(CallKind::replied, 4s); });
+    send(0, Pay{.timeout_ms = 1000});
+    cluster.run_for(2s);
+    cluster.power_off(calling_box());
+    cluster.run_for(20s);
+    EXPECT_EQ(state_of(0).late, 1);
+}
+
 TEST_F(ServiceCalls, ARefusalThatTwoBoxesGetComesOnce) {
     const ExpectRarePath rare_path("a service refuses a call");
     serve({}, [](const Payment& /*payment*/) { return std::pair(CallKind::refused, 4s); });

@@ -18,7 +18,8 @@ using namespace std::chrono_literals;
 
 // Replays depend on all of these.
 constexpr Duration revisit_after = 200ms;
-constexpr Duration answers_remembered_for = 60s;
+constexpr Duration answers_remembered_for = 180s;  // An attempt may take two minutes, and then meet a take-over.
+constexpr Duration answers_remembered_by_0_6_0_for = 60s;
 constexpr std::size_t fresh_page_bytes = 64 * limits::kib;
 constexpr std::size_t revisited_page_bytes = 256 * limits::kib;
 constexpr std::uint32_t most_passed_over = 512;  // In one request, or many failing calls would slow every other.
@@ -80,6 +81,14 @@ std::optional<ServiceCall> open_call_in(ShardState& shard, const KeptRecord& rec
     return is_open ? call : std::nullopt;
 }
 
+// The queue may have dropped the answers up to here. From `protocol_of_0_6_1` on, it keeps that as its acknowledgement.
+Stamp forgotten_through(const ShardState& shard, const Consumer& answered) {
+    const Stamp noted = answered.life.acknowledged.stamp;
+    return noted == 0 || shard.protocol < protocol_of_0_6_1
+               ? stamp_at(answered, shard.now - answers_remembered_by_0_6_0_for)
+               : std::max(noted, stamp_at(answered, shard.now - answers_remembered_for));
+}
+
 class CallTaker {
 public:
     CallTaker(Turn& turn, const request::TakeCalls& take)
@@ -98,7 +107,8 @@ public:
         Consumer& answered = queues_.answered;
         answered.latest = std::max(answered.latest, stamp_at(answered, shard_.now));
         // Whole blocks only, since dropping part of one means writing it again.
-        const StreamPosition old = StreamPosition::last_at(stamp_at(answered, shard_.now - answers_remembered_for));
+        const StreamPosition old = StreamPosition::last_at(forgotten_through(shard_, answered));
+        if (shard_.protocol >= protocol_of_0_6_1) answered.life.acknowledged = old;
         const auto& blocks = answered.backlog.blocks();
         if (blocks.empty() || blocks.front()->last <= old) answered.backlog.drop_through(block_site(turn_), old);
 
@@ -160,7 +170,7 @@ private:
 
 // For a call that is not open. True too if it is no longer known.
 bool may_have_been_answered(const Turn& turn, const Consumer& answered, const request::AnswerCall& outcome) {
-    if (outcome.since <= stamp_at(answered, turn.shard.now - answers_remembered_for)) return true;
+    if (outcome.since <= forgotten_through(turn.shard, answered)) return true;
     Buffer since;
     answered.backlog.read(StreamPosition::last_at(outcome.since), SIZE_MAX, since);
     bool is_found = false;

@@ -1,0 +1,9 @@
+# A service's answer was dropped if it took over a minute
+
+- **Found by** a model that listed the limits which the manual admits.
+- **How it showed.** An ask timed out, and its payment succeeded more than a minute after the attempt began. The process got no `Late` reply, though no box had failed.
+- **Cause.** A shard tells a late answer from a repeated one by the answers of the last minute, and drops what it cannot tell. But an attempt may take two minutes.
+- **Fix.** From protocol 10 on it remembers three minutes. The queue notes how far it has forgotten, or an answer that was dropped just before the upgrade could be delivered again.
+- **Cost.** Three times as many remembered answers, each of a name and about 12 bytes.
+- **Still open: the calling box dies during the attempt.** Only that box's connection could get the answer. To get it again means to post the call again, and if the first attempt never arrived, that makes a payment which the process has given up.
+- **Test.** `ServiceCalls.AnAnswerThatTakesAsLongAsAnAttemptMayIsLateOnce`. `KnownBugServiceCalls.*` shows what is open.
