@@ -2,6 +2,7 @@
 // to the families in requests.hpp, from `protocol_of_0_6` on.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -12,14 +13,20 @@ namespace tandem {
 struct LogPause {
     WallTime from;
     WallTime to;
+
+    [[nodiscard]] Duration length() const { return to - from; }
     friend bool operator==(const LogPause&, const LogPause&) = default;
 };
 
-// Keeps the latest of those that are long enough for every box to have restarted.
-inline void note_pause(std::vector<LogPause>& pauses, LogPause pause) {
-    constexpr std::size_t most_kept = 32;
-    if (pause.to - pause.from < std::chrono::milliseconds(250)) return;
-    if (pauses.size() >= most_kept) pauses.erase(pauses.begin());
+// Keeps the latest of those that are long enough for every box to have restarted. From `protocol_of_0_6_1` on it also
+// `keeps_longest` of the earlier ones: putting disks back takes far longer than a take-over.
+inline void note_pause(std::vector<LogPause>& pauses, LogPause pause, bool keeps_longest) {
+    constexpr std::ptrdiff_t latest_kept = 32;
+    const std::ptrdiff_t longest_kept = keeps_longest ? 96 : 0;
+    if (pause.length() < std::chrono::milliseconds(250)) return;
+    if (std::ssize(pauses) >= latest_kept + longest_kept)
+        pauses.erase(
+            std::ranges::min_element(pauses.begin(), pauses.begin() + longest_kept + 1, {}, &LogPause::length));
     pauses.push_back(pause);
 }
 

@@ -73,6 +73,56 @@ TEST(ClientsAsWitnesses, ShowThatEveryDiskHasGoneBackByOneInput) {
     EXPECT_EQ(verdict_on(cluster, lost), MarkVerdict::is_lost) << "after a split and a blackout";
 }
 
+// Returns the mark of an input that the disks then lack.
+HistoryMark put_every_disk_back(Story& story, Duration clock_error) {
+    mark_after_an_input(story);
+    std::map<BoxId, Disk> copies;
+    for (const BoxId box : box_ids(story.cluster.box_count())) copies[box] = story.cluster.machine(box).disk;
+    story.cluster.run_for(20s);
+    const HistoryMark lost = mark_after_an_input(story);
+    restart_every_box(story, [&](BoxId box, Machine& machine) {
+        machine.disk = copies[box];
+        machine.clock_error = clock_error;
+    });
+    return lost;
+}
+
+TEST(ClientsAsWitnesses, ShowALossThatLiesFortyBlackoutsBack) {
+    Options options = with_boxes(3);
+    options.shards = 1;
+    Story story(options);
+    story.expect_loss();
+    const HistoryMark lost = put_every_disk_back(story, {});
+    for (int blackouts = 0; blackouts < 40; ++blackouts) restart_every_box(story, [](BoxId, Machine&) {});
+    EXPECT_EQ(verdict_on(story.cluster, lost), MarkVerdict::is_lost);
+}
+
+TEST(ClientsAsWitnesses, AreJudgedByTheLatestPausesAndTheLongest) {
+    const LogPause longest{WallTime(), WallTime(1h)};
+    std::vector<LogPause> all{longest};
+    std::vector<LogPause> kept = all;
+    for (int count = 1; count < 500; ++count) {
+        all.push_back({WallTime(count * 1h), WallTime(count * 1h + (500 - count) * 1s)});
+        note_pause(kept, all.back(), /*keeps_longest=*/true);
+    }
+    ASSERT_EQ(kept.size(), 128);
+    EXPECT_EQ(kept.front(), longest);
+    EXPECT_TRUE(std::equal(kept.end() - 32, kept.end(), all.end() - 32));
+}
+
+TEST(KnownBugWitnesses, ShowThatEveryDiskHasGoneBackTogetherWithItsClock) {
+    Story story(with_boxes(3));
+    story.expect_loss();
+    const HistoryMark lost = put_every_disk_back(story, -20s);
+    EXPECT_EQ(verdict_on(story.cluster, lost), MarkVerdict::is_lost);
+}
+
+// The story's own checks find that an acknowledged input is gone.
+TEST(KnownBugWitnesses, AreNotNeededToSpareANewClientTheEarlierState) {
+    Story story(with_boxes(3));
+    put_every_disk_back(story, {});
+}
+
 TEST(ClientsAsWitnesses, AreNotMisledByClocksThatStepInABlackout) {
     Story story(with_boxes(5));
     story.expect_loss();
