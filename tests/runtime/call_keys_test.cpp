@@ -224,5 +224,15 @@ TEST_F(CallKeys, ABackupFromBeforeTheServiceHasItsSaltAndSoHasACallBeforeAnyGate
     EXPECT_EQ(key_of(by_text::Payment{}, wire::Fixed64{1}), key);
 }
 
+using KnownBugCallKeys = CallKeys;
+
+TEST_F(KnownBugCallKeys, ANewUnnamedCallDoesNotGetTheKeyOfOneThatARestoreHasUndone) {
+    first_key_of(by_text::Payment{}, newest_protocol);
+    const std::string backup = back_up();
+    const std::string undone = key_of(by_text::Payment{});
+    restore(backup, {version<&paying_by<by_text::Payment>>()});
+    EXPECT_NE(key_of(by_text::Payment{}), undone);
+}
+
 }  // namespace
 }  // namespace tandem::rig
