@@ -204,6 +204,36 @@ TEST_F(KafkaWrites, AreNotRepeatedAfterAStopThatFindsTheQueueFull) {
     EXPECT_EQ(kafka.count("orders"), orders);
 }
 
+TEST_F(KafkaWrites, AreNotRepeatedAfterABridgeThatEndedBeforeItsAcknowledgement) {
+    for (int made = 0; made < 3; ++made) order();
+    const Outcome token = cluster.tandem({"token", "create", "reader", "--role", "read", "--json"});
+    const std::string secret(rest::parse_json(token.out).at("token").as_string());
+    const std::vector<std::string> denied{"out", "--consumer", "orders", "--topic", "orders", "--token", secret};
+    ASSERT_TRUE(eventually(
+        [&] { return start_bridge(cluster, kafka, denied)->finish().status == 1 && kafka.count("orders") != 0; }));
+    const auto next = start();
+    EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
+    order();
+    EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
+    EXPECT_EQ(kafka.count("orders"), 4);
+}
+
+using KnownBugKafkaWrites = KafkaWrites;
+
+TEST_F(KnownBugKafkaWrites, AreNotRepeatedByABridgeThatWakesAfterAnotherTookItsPlace) {
+    const auto frozen = start();
+    order();
+    ASSERT_TRUE(eventually([&] { return is_acknowledged(); }));
+    frozen->signal(SIGSTOP);
+    const auto next = start();
+    order();
+    ASSERT_TRUE(eventually([&] { return is_acknowledged(); }));
+    frozen->signal(SIGCONT);
+    std::this_thread::sleep_for(1s);
+    stop(*frozen);
+    EXPECT_EQ(kafka.count("orders"), 2);
+}
+
 TEST_F(KafkaWrites, RefuseAPartitionerThatIgnoresTheKey) {
     EXPECT_THAT(start("partitioner = random\n")->finish().err, HasSubstr("partitioner cannot be random"));
 }

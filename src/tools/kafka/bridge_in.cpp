@@ -149,14 +149,7 @@ private:
     [[nodiscard]] std::vector<Offsets> offsets_of_all(const PatientClient& client) const {
         const Topic topic(rd_kafka_topic_new(handle_.get(), options_.topic.c_str(), nullptr));
         int count = 0;
-        ask_until_answered(client, [&] {
-            const rd_kafka_metadata_t* found = nullptr;
-            if (const rd_kafka_resp_err_t error = rd_kafka_metadata(handle_.get(), 0, topic.get(), &found, query_ms))
-                return error;
-            count = found->topic_cnt == 1 ? found->topics->partition_cnt : 0;
-            rd_kafka_metadata_destroy(found);
-            return count == 0 ? RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART : RD_KAFKA_RESP_ERR_NO_ERROR;
-        });
+        ask_until_answered(client, [&] { return count_partitions(handle_, topic, query_ms, count); });
         std::vector<Offsets> all;
         while (std::ssize(all) < count) all.push_back(offsets_of(static_cast<std::int32_t>(all.size()), client));
         return all;

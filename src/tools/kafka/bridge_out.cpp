@@ -8,6 +8,7 @@
 #include "module/schema/json_reader.hpp"
 #include "tools/kafka/bridges.hpp"
 #include "tools/kafka/running.hpp"
+#include "tools/kafka/topic_tail.hpp"
 
 namespace tandem::kafka {
 namespace {
@@ -56,9 +57,18 @@ private:
     void take(const rest::Event& event) {
         if (event.name == "reset") return log("The cluster has been restored or recovered. Numbers may come again.");
         if (!event.name.empty()) return log("Another reader of {} has acknowledged some records.", options_.consumer);
+        if (latest_id_.empty()) written_before_ = find_written_ids(options_, event.whole_id);
+        if (written_before_.erase(event.whole_id) == 0 && !write(event)) return;
+        written_before_.erase(written_before_.begin(), written_before_.lower_bound(event.whole_id));
+        latest_id_ = event.whole_id;
+        is_marked_ = false;
+    }
+
+    // False if it must end first.
+    bool write(const rest::Event& event) {
         std::string_view body;
         std::array<Header, 4> headers{
-            {{"tandem-number"}, {"tandem-plain-id"}, {"tandem-type"}, {"tandem-id", event.whole_id}}};
+            {{"tandem-number"}, {"tandem-plain-id"}, {"tandem-type"}, {id_header, event.whole_id}}};
         schema::JsonReader json(event.data, event.data.size());
         json.object([&](std::string_view key) {
             if (key == "process") return static_cast<void>(process_ = json.string());
@@ -70,24 +80,23 @@ private:
             if (is_body) body = value;
         });
         while (!writer_.write(process_, body, headers)) {
-            if (must_end()) return;
+            if (must_end()) return false;
             tend(10);
         }
-        latest_id_ = event.whole_id;
+        return true;
     }
 
     [[nodiscard]] bool must_end() const { return is_interrupted() || writer_.failure(); }
 
     [[nodiscard]] bool is_settled() const {
         const bool has_confirmed_mark = !marks_.empty() && marks_.front().written <= writer_.confirmed();
-        return marked_ == writer_.written() && writer_.is_idle() && !has_confirmed_mark && !acknowledging_.valid();
+        return is_marked_ && writer_.is_idle() && !has_confirmed_mark && !acknowledging_.valid();
     }
 
     void tend(int wait_ms) {
         writer_.poll(wait_ms);
-        if (steady_now() >= next_mark_ && marked_ != writer_.written()) {
-            marked_ = writer_.written();
-            marks_.push_back({marked_, latest_id_});
+        if (steady_now() >= next_mark_ && !std::exchange(is_marked_, true)) {
+            marks_.push_back({writer_.written(), latest_id_});
             next_mark_ = steady_now() + acknowledgement_interval;
         }
         if (acknowledging_.valid() && acknowledging_.wait_for(0s) == std::future_status::ready) acknowledging_.get();
@@ -109,7 +118,8 @@ private:
     std::string process_;
     std::string type_;
     std::string latest_id_;
-    std::uint64_t marked_ = 0;
+    std::set<std::string> written_before_;
+    bool is_marked_ = true;
     Instant next_mark_;
     std::deque<Mark> marks_;  // Ids to acknowledge, each once Kafka has so many records.
     std::future<void> acknowledging_;

@@ -80,6 +80,15 @@ Handle make_handle(rd_kafka_type_t type, Config config) {
     return handle;
 }
 
+rd_kafka_resp_err_t count_partitions(const Handle& handle, const Topic& topic, int wait_ms, int& count) {
+    const rd_kafka_metadata_t* found = nullptr;
+    if (const rd_kafka_resp_err_t error = rd_kafka_metadata(handle.get(), 0, topic.get(), &found, wait_ms))
+        return error;
+    count = found->topic_cnt == 1 ? found->topics->partition_cnt : 0;
+    rd_kafka_metadata_destroy(found);
+    return count == 0 ? RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART : RD_KAFKA_RESP_ERR_NO_ERROR;
+}
+
 std::string_view key_of(const rd_kafka_message_t& record) {
     return {static_cast<const char*>(record.key), record.key_len};
 }

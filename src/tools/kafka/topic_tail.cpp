@@ -1,0 +1,106 @@
+#include "tools/kafka/topic_tail.hpp"
+
+#include "tools/kafka/running.hpp"
+
+namespace tandem::kafka {
+namespace {
+
+constexpr Duration time_to_read_tails = std::chrono::seconds(5);
+constexpr std::size_t most_written_ids = 1'000'000;
+// One would do for a single writer. The records of several lie only roughly in the order of their ids.
+constexpr std::int64_t earlier_records_wanted = 2000;
+
+class TailReader {
+public:
+    TailReader(const OutOptions& options, std::string_view first_id, std::set<std::string>& ids)
+        : options_(options), first_id_(first_id), ids_(ids) {}
+
+    // Reads so many records of each partition. False if some partition may have more of the ids before those.
+    bool read(std::int64_t depth) {
+        Settings settings = options_.settings;
+        settings["enable.auto.commit"] = settings["auto.commit.enable"] = "false";
+        settings["enable.partition.eof"] = "true";
+        settings["auto.offset.reset"] = "earliest";
+        const Handle handle = make_handle(RD_KAFKA_CONSUMER, make_config({{"fetch.wait.max.ms", "10"}}, settings, {}));
+        const Topic topic(rd_kafka_topic_new(handle.get(), options_.topic.c_str(), nullptr));
+        const Queue queue(rd_kafka_queue_new(handle.get()));
+        int count = 0;
+        require(count_partitions(handle, topic, milliseconds_left(), count));
+        std::vector<Tail> tails(static_cast<std::size_t>(count));
+        for (int partition = 0; partition < count; ++partition)
+            rd_kafka_consume_start_queue(topic.get(), partition, RD_KAFKA_OFFSET_TAIL(depth), queue.get());
+        const rd_kafka_resp_err_t error = read_to_ends(queue, tails);
+        for (int partition = 0; partition < count; ++partition) rd_kafka_consume_stop(topic.get(), partition);
+        require(error);
+        return std::ranges::all_of(tails, [&](const Tail& tail) {
+            return tail.earlier_records >= std::min(earlier_records_wanted, tail.records) || tail.records < depth / 2;
+        });
+    }
+
+private:
+    struct Tail {
+        std::int64_t records = 0;
+        std::int64_t earlier_records = 0;  // Before the first that has one of the ids.
+        bool has_ended = false;
+    };
+
+    static void require(rd_kafka_resp_err_t error) {
+        if (error != RD_KAFKA_RESP_ERR_NO_ERROR) throw KafkaError(error, rd_kafka_err2str(error));
+    }
+
+    [[nodiscard]] int milliseconds_left() const {
+        return static_cast<int>(std::max<Duration>(limit_ - steady_now(), {}) / std::chrono::milliseconds(1));
+    }
+
+    rd_kafka_resp_err_t read_to_ends(const Queue& queue, std::vector<Tail>& tails) {
+        for (std::size_t open = tails.size(); open != 0;) {
+            if (milliseconds_left() == 0 || is_interrupted()) return RD_KAFKA_RESP_ERR__TIMED_OUT;
+            if (ids_.size() >= most_written_ids) return RD_KAFKA_RESP_ERR__QUEUE_FULL;
+            const Record record(rd_kafka_consume_queue(queue.get(), 100));
+            if (!record) continue;
+            if (record->err != RD_KAFKA_RESP_ERR_NO_ERROR && record->err != RD_KAFKA_RESP_ERR__PARTITION_EOF)
+                return record->err;
+            Tail& tail = tails.at(static_cast<std::size_t>(record->partition));
+            if (record->err == RD_KAFKA_RESP_ERR__PARTITION_EOF) {
+                open -= std::exchange(tail.has_ended, true) ? 0 : 1;
+                continue;
+            }
+            if (!note_id(*record) && tail.earlier_records == tail.records) ++tail.earlier_records;
+            ++tail.records;
+        }
+        return RD_KAFKA_RESP_ERR_NO_ERROR;
+    }
+
+    bool note_id(const rd_kafka_message_t& record) {
+        rd_kafka_headers_t* headers = nullptr;
+        const void* value = nullptr;
+        std::size_t size = 0;
+        if (rd_kafka_message_headers(&record, &headers) != RD_KAFKA_RESP_ERR_NO_ERROR ||
+            rd_kafka_header_get_last(headers, id_header, &value, &size) != RD_KAFKA_RESP_ERR_NO_ERROR)
+            return false;
+        const std::string_view id(static_cast<const char*>(value), size);
+        if (id >= first_id_) ids_.emplace(id);
+        return id >= first_id_;
+    }
+
+    const OutOptions& options_;
+    std::string_view first_id_;
+    std::set<std::string>& ids_;
+    Instant limit_ = steady_now() + time_to_read_tails;
+};
+
+}  // namespace
+
+std::set<std::string> find_written_ids(const OutOptions& options, std::string_view first_id) {
+    std::set<std::string> ids;
+    try {
+        TailReader reader(options, first_id, ids);
+        for (std::int64_t depth = 2 * earlier_records_wanted; !reader.read(depth);) depth *= 8;
+    } catch (const std::runtime_error& error) {
+        log("Cannot read the end of {}, so what a killed bridge wrote last may be written again: {}", options.topic,
+            error.what());
+    }
+    return ids;
+}
+
+}  // namespace tandem::kafka

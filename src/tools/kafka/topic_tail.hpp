@@ -1,0 +1,16 @@
+// What an earlier bridge wrote to the topic, and did not live to acknowledge.
+#pragma once
+
+#include <set>
+
+#include "tools/kafka/bridges.hpp"
+
+namespace tandem::kafka {
+
+inline constexpr const char* id_header = "tandem-id";
+
+// The ids from `first_id` on that lie at the ends of the topic's partitions. Kafka has each of them. Some are missing
+// if it cannot be read within a few seconds, which is logged.
+std::set<std::string> find_written_ids(const OutOptions& options, std::string_view first_id);
+
+}  // namespace tandem::kafka
