@@ -17,6 +17,10 @@ namespace {
 constexpr std::int64_t fair_share = 256;
 // A backup that has the node to itself holds up nobody, so its usual replay need not be copied into a queue.
 constexpr std::int64_t lone_share = 4096;
+// An entry's time counts as one more step for each of these, so that slow handlers end a turn too.
+constexpr Duration time_per_step{100};
+// Then the other shards wait too, so that the node's outputs leave and it hears of new entries.
+constexpr Duration longest_round{50'000};
 
 ShardId shard_in(const to_node::Execute& execute) {
     return wire::Reader(execute.entry).get<ShardId>();
@@ -39,7 +43,7 @@ public:
     }
 
     std::size_t receive(ByteView frames, Buffer& out) {
-        ++round_;
+        begin_round();
         prefetch_bytes(this, sizeof *this);
         workspace_.worklist.on_waking();
         if (records().has_any_on_disk()) prefetch_from_disk(frames);
@@ -51,18 +55,14 @@ public:
     }
 
     void work(Buffer& out) {
-        ++round_;
+        begin_round();
         if (!loading_.empty()) load_next_piece(out);
         is_wiping_ = is_wiping_ && records().wipe_a_free_page();
-        std::erase_if(waiting_, [&](ShardId shard) {
-            Slot& slot = slots_[shard];
-            const auto obey_order = [&](const auto& order) { this->obey(slot, order, out); };
-            wire::Reader orders(slot.backlog.view());
-            while (!orders.done() && has_share(slot)) wire::read_frame<to_node::Any>(orders, obey_order);
-            slot.backlog.consume(slot.backlog.size() - orders.rest().size());
-            if (slot.backlog.empty()) slot.backlog = Buffer();
-            return slot.backlog.empty();
-        });
+        for (std::size_t left = waiting_.size(); left != 0 && round_time_ < longest_round; --left) {
+            const ShardId shard = waiting_.front();
+            waiting_.pop_front();
+            if (!work_off(slots_[shard], out)) waiting_.push_back(shard);
+        }
         for (const ShardId shard : std::vector(snapshotting_.begin(), snapshotting_.end()))
             write_piece(slots_[shard], out);
         reports_.flush(out);
@@ -152,8 +152,23 @@ private:
         wire::put_frame<to_node::Any>(slot.backlog, order);
     }
 
+    void begin_round() {
+        ++round_;
+        round_time_ = {};
+    }
+
+    // False if some of its backlog is left.
+    bool work_off(Slot& slot, Buffer& out) {
+        const auto obey_order = [&](const auto& order) { this->obey(slot, order, out); };
+        wire::Reader orders(slot.backlog.view());
+        while (!orders.done() && has_share(slot)) wire::read_frame<to_node::Any>(orders, obey_order);
+        slot.backlog.consume(slot.backlog.size() - orders.rest().size());
+        if (slot.backlog.empty()) slot.backlog = Buffer();
+        return slot.backlog.empty();
+    }
+
     bool has_share(Slot& slot) const {
-        if (slot.loading) return false;
+        if (slot.loading || round_time_ >= longest_round) return false;
         if (std::exchange(slot.round, round_) != round_) {
             const bool is_lone_backup = slots_.size() == 1 && slot.copy && !slot.copy->is_leading();
             slot.share_left = is_lone_backup ? lone_share : fair_share;
@@ -181,6 +196,8 @@ private:
         if (++slot.entries % runtime::Snapshotter::entries_in_stretch == 0) slot.snapshotter->end_stretch();
         if (records().memory().resident() > records().budget()) press_next_shard(slot.copy->state().now);
         const Duration work = now() - began;
+        slot.share_left -= work / time_per_step;
+        round_time_ += work;
         advise_on_splitting(slot, work, out);
         slot.unsaved_work += work;
         if (slot.unsaved_work < snapshot_options_.longest_replay) return;
@@ -327,7 +344,8 @@ private:
     runtime::Reports reports_;
     std::uint64_t round_ = 0;
     boost::unordered_flat_map<ShardId, Slot> slots_;
-    std::vector<ShardId> waiting_;  // Those with a backlog, in the order that they got it.
+    Duration round_time_{};        // That its entries have taken.
+    std::deque<ShardId> waiting_;  // Those with a backlog, in the order of their turns.
     std::deque<ShardId> loading_;
     std::set<ShardId> snapshotting_;
     bool is_wiping_ = false;  // The pages of a dropped shard, whose processes may be erased elsewhere.

@@ -81,6 +81,7 @@ protected:
     Family cold{{}, {}, start, {file, budget, 16 * runtime::limits::kib}};
     std::vector<std::string> names;
     std::map<std::string, std::uint64_t> seqs;
+    SendNumber parcels = 0;
 };
 
 TEST_F(ColdShard, KeepsToItsBudgetAndItsFileLevelsOff) {
@@ -117,6 +118,26 @@ TEST_F(ColdShard, IsSweptListedAndSplitWithoutBeingRead) {
     cold.inherit();
     EXPECT_LE(file->reads, 5);
     EXPECT_GT(cold.child.processes.size(), count / 3);
+}
+
+TEST_F(ColdShard, LetsProcessesRestThatAreHeldAndFiresTheirTimersAfterwards) {
+    const auto signal_all = [&](std::uint8_t hops) {
+        for (const std::string& name : names) {
+            Buffer letter;
+            wire::put_frame<runtime::letter::Any>(letter, runtime::letter::Pressure{name, name_on(1), {hops}});
+            log(event::Message{1, ++parcels, letter.view()});
+        }
+    };
+    for (const std::string& name : names) run(name, {{grow, ballast}, {after, 1000}, {emit, 1}});
+    signal_all(1);
+    pass(40s, 200ms);
+    EXPECT_LT(memory().resident(), budget + budget / 10);
+    EXPECT_EQ(cold.parent.timers.next_due(), WallTime::max());
+    expect_copies_alike();
+    signal_all(0);
+    pass(1s, 200ms);
+    EXPECT_EQ(count_of([](const runtime::Process& each) { return each.latest_record() == 1; }), count);
+    expect_copies_alike();
 }
 
 using KnownBugColdShard = ColdShard;

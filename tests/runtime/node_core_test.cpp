@@ -60,10 +60,28 @@ protected:
     }
 
     HeapShelf shelf;
-    NodeCore core{{shard_count, first_version, test_module, nullptr, &shelf}};
+    NodeCore core{{.shard_count = shard_count,
+                   .first_module = first_version,
+                   .modules = test_module,
+                   .shelf = &shelf,
+                   .snapshots = {.clock = handler_clock}}};
     Buffer orders;
     Buffer out;
 };
+
+TEST_F(Node, SlowEntriesTakeTurnsAndEachIsReportedBeforeTheNext) {
+    for (ShardId shard = 0; shard < 3; ++shard) queue(to_node::Load{.shard = shard});
+    for (ShardId shard = 0; shard < 3; ++shard) {
+        for (std::uint64_t index = 1; index <= 2; ++index) queue_input(shard, index, {{toil, 60'000}});
+    }
+    std::vector<ShardId> turns;
+    for (flush(); !out.empty(); core.work(out)) {
+        ASSERT_THAT(reports<from_node::Executed>(), SizeIs(1));
+        turns.push_back(reports<from_node::Executed>().front().shard);
+        out.clear();
+    }
+    EXPECT_THAT(turns, ElementsAre(0, 0, 1, 2, 1, 2));
+}
 
 TEST_F(Node, AShardWithABacklogDoesNotHoldUpAnother) {
     queue(to_node::Load{.shard = 0});

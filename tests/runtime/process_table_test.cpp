@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "base/os/cpu_clock.hpp"
+
 namespace tandem::runtime {
 namespace {
 
@@ -23,6 +25,28 @@ TEST(ProcessTable, AgreesWithAMapThroughGrowthAndRemovals) {
         }
         ASSERT_EQ(table.size(), expected.size());
     }
+}
+
+TEST(ProcessTable, FindsFewNamesByTheirPrefixWithoutAWalkOnceItIsOftenAsked) {
+    ProcessTable table;
+    for (int key = 0; key < 200'000; ++key) table.find_or_add("w/" + std::to_string(key));
+    const auto time_of_searches = [&](int count) {
+        const std::chrono::nanoseconds before = os::cpu_time();
+        for (int each = 0; each < count; ++each) EXPECT_EQ(table.names_under("w/12345").size(), 11U);
+        return os::cpu_time() - before;
+    };
+    const std::chrono::nanoseconds ten_walks = time_of_searches(10);
+    time_of_searches(100);
+    EXPECT_LT(time_of_searches(100), ten_walks);
+
+    table.tidy(*table.find("w/123456"));
+    table.tidy(*table.find("w/123457"));
+    table.find_or_add("w/123457");
+    table.find_or_add("w/123457x");
+    std::vector<std::string_view> found = table.names_under("w/123457");
+    std::ranges::sort(found);
+    EXPECT_EQ(found, (std::vector<std::string_view>{"w/123457", "w/123457x"}));
+    EXPECT_TRUE(table.names_under("w/123456").empty());
 }
 
 TEST(Directory, AgreesWithAListThroughGrowthAndRemovals) {

@@ -21,6 +21,42 @@ TEST_F(RollCalls, ADeadlineWaitsForTheUnsentLettersOfANeighbour) {
     EXPECT_THAT(rig.records(a), ElementsAre(Report{bids, ""}));
 }
 
+TEST_F(RollCalls, AGroupsLongJobHoldsUpOnlyItsOwnDeadlines) {
+    constexpr std::int64_t pieces = 20'000;
+    const std::string worker = "w/{job}worker";
+    const ShardId shard = first_shard_of(worker, shard_count);
+    const std::vector<std::string> others{name_on(shard), name_on((shard + 1) % shard_count)};
+    rig.run("w/{job}boss", {{send_each, pieces, "w/{job}other"}, {add, 1}});
+    rig.run("w/{job}boss", {{send, 0, worker}, {add, 1}});
+    rig.run(worker, {{deadline, 1}, {emit, 1}});
+    for (const std::string& other : others) rig.run(other, {{deadline, 1}, {emit, 1}});
+    rig.pass(500ms);
+    for (const std::string& other : others) EXPECT_THAT(rig.records(other), SizeIs(1));
+    EXPECT_THAT(rig.records(worker), IsEmpty());
+    restart_from_snapshots();
+    rig.work_off();
+    rig.pass(200ms);
+    EXPECT_THAT(rig.records(worker), ElementsAre(Report{1, ""}));
+}
+
+TEST_F(RollCalls, ADeadlineWaitsForALetterBehindAnotherGroupsLongJob) {
+    rig.run(b, {{send_each, 20'000, b}, {add, 1}});
+    rig.run(b, {{send, 0, a}, {add, 1}});
+    rig.run(a, {{deadline, 1}, {emit, 1}});
+    rig.pass(200ms);
+    restart_from_snapshots();
+    rig.work_off();
+    rig.pass(200ms);
+    EXPECT_THAT(rig.records(a), ElementsAre(Report{1, ""}));
+}
+
+TEST_F(RollCalls, ADeadlineFiresWhileItsOwnGroupAlwaysHasUnsentLetters) {
+    rig.run("w/{job}spinner", {{spin, 1}});
+    rig.run("w/{job}waiter", {{deadline, 1}, {emit, 1}});
+    rig.pass(1s);
+    EXPECT_THAT(rig.records("w/{job}waiter"), SizeIs(1));
+}
+
 TEST_F(RollCalls, ADeadlineFiresWhileAProcessOfAnotherShardAlwaysHasUnsentLetters) {
     rig.run(b, {{spin, 1}});
     rig.run(a, {{deadline, 1}, {emit, 1}});

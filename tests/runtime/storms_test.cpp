@@ -89,6 +89,59 @@ TEST_F(Storms, ABackupWaitsAWhileForABroadcast) {
     EXPECT_EQ(woken(), many);
 }
 
+TEST_F(Storms, ManyNarrowBroadcastsReachJustTheProcessesOfTheirTime) {
+    give_each({});
+    const std::string prefix = "w/{" + members.front() + "}";
+    const ShardId shard = first_shard_of(prefix, shard_count);
+    ASSERT_EQ(shard, 0);
+    const auto broadcast_to_few = [&] { rig.run(c, {{broadcast, 0, prefix}, {add, 1}}); };
+    rig.run(prefix + "early", {});
+    for (int each = 0; each < 100; ++each) broadcast_to_few();
+    rig.run(prefix + "late", {});
+    rig.run(prefix + "early", {{exit}});
+    rig.run(prefix + "early", {});
+    broadcast_to_few();
+    rig.reload_backup(0);  // It now has no index.
+    broadcast_to_few();
+    rig.work_off();
+    EXPECT_EQ(rig.state(prefix + "early").total, 2);
+    EXPECT_EQ(rig.state(prefix + "late").total, 2);
+}
+
+// Each of 250 processes of one shard takes 40 ms for its event.
+class SlowStorms : public Story {
+protected:
+    void give_each(const std::vector<Action>& script) {
+        for (int key = 0; key < 250; ++key) rig.run("w/{slow}" + std::to_string(key), script);
+    }
+    void expect_short_ticks() {
+        std::vector<Duration> ticks;
+        for (const Instant end = handler_clock() + 2 * 250 * 40ms; handler_clock() < end && ticks.size() < 1000;) {
+            const Instant before = handler_clock();
+            rig.jump(50ms);
+            rig.tick(shard);
+            ticks.push_back((handler_clock() - before) / 2);  // Both copies move the clock.
+        }
+        EXPECT_LE(std::ranges::max(ticks), 500ms);
+        EXPECT_LE(std::ranges::count_if(ticks, [](Duration tick) { return tick > 100ms; }), 1);
+        rig.restart(shard);
+        for (int key = 0; key < 250; ++key) EXPECT_EQ(rig.state("w/{slow}" + std::to_string(key)).total, 1);
+    }
+
+    const ShardId shard = first_shard_of("w/{slow}0", shard_count);
+};
+
+TEST_F(SlowStorms, OfTimersLeaveRoomForInputs) {
+    give_each({{after, 10}, {toil, 40'000}, {add, 1}});
+    expect_short_ticks();
+}
+
+TEST_F(SlowStorms, OfABroadcastLeaveRoomForInputs) {
+    give_each({});
+    rig.run(c, {{broadcast, 0, "w/{slow}"}, {toil, 40'000}, {add, 1}});
+    expect_short_ticks();
+}
+
 using KnownBugBroadcasts = Storms;
 
 // The oldest is then handed out in one entry.

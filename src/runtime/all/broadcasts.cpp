@@ -4,6 +4,7 @@
 
 #include "runtime/execute/letters.hpp"
 #include "runtime/execute/run.hpp"
+#include "runtime/execute/tick_part.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -16,11 +17,9 @@ constexpr Duration step_interval = 10ms;
 constexpr std::size_t few_receivers = 128;
 constexpr std::size_t most_pending = 16;  // One more, and the oldest is finished at once.
 
-Receivers receivers_of(const ProcessTable& processes, const letter::Broadcast& broadcast) {
+Receivers receivers_of(ProcessTable& processes, const letter::Broadcast& broadcast) {
     std::vector<Receivers::Receiver> receivers;
-    for (std::size_t place = 0; place < processes.size(); ++place) {
-        const std::string_view name = processes.name_at(place);
-        if (!name.starts_with(broadcast.prefix)) continue;
+    for (const std::string_view name : processes.names_under(broadcast.prefix)) {
         if (stays_in_group(name, broadcast.from) != broadcast.is_for_own_group()) continue;
         const Point point = point_of(name);
         if (broadcast.is_for_own_group() || broadcast.points.range().contains(point))
@@ -82,23 +81,31 @@ std::size_t fetch_next_receivers(const ProcessTable& processes, const Pending& b
     return broadcast.passed + fetched;
 }
 
-void hand_out(Turn& turn, Pending& broadcast, std::size_t count) {
+// False if `ends_before(name)` has held for one of them.
+bool hand_out(Turn& turn, Pending& broadcast, std::size_t count, const auto& ends_before) {
     for (std::size_t fetched = 0; broadcast.passed < count; ++broadcast.passed) {
         if (broadcast.passed >= fetched) fetched = fetch_next_receivers(turn.shard.processes, broadcast, count);
-        catch_up(turn, broadcast.from, broadcast.receivers.name_at(broadcast.passed), &broadcast);
+        const std::string_view name = broadcast.receivers.name_at(broadcast.passed);
+        if (ends_before(name)) return false;
+        catch_up(turn, broadcast.from, name, &broadcast);
         hand_to(turn, broadcast, broadcast.passed);
     }
+    return true;
 }
 
-void finish_one(Turn& turn, const std::deque<Pending>::iterator& broadcast) {
-    std::deque<Pending>& pending = turn.shard.broadcasts->pending;
-    hand_out(turn, *broadcast, broadcast->receivers.size());
-    pending.erase(broadcast);
-    if (pending.empty()) turn.shard.broadcasts.reset();
+void hand_out(Turn& turn, Pending& broadcast, std::size_t count) {
+    hand_out(turn, broadcast, count, [](std::string_view /*name*/) { return false; });
+}
+
+void forget_broadcast(ShardState& shard, const std::deque<Pending>::iterator& broadcast) {
+    shard.broadcasts->pending.erase(broadcast);
+    if (shard.broadcasts->pending.empty()) shard.broadcasts.reset();
 }
 
 void finish_oldest(Turn& turn) {
-    finish_one(turn, turn.shard.broadcasts->pending.begin());
+    const auto oldest = turn.shard.broadcasts->pending.begin();
+    hand_out(turn, *oldest, oldest->receivers.size());
+    forget_broadcast(turn.shard, oldest);
 }
 
 }  // namespace
@@ -161,24 +168,34 @@ void catch_up_within_run(Turn& turn, ByteView process) {
 
 void step_broadcasts(Turn& turn, std::span<const Broadcasts::Share> shares) {
     turn.shard.broadcasts->stepped = turn.shard.now;
-    for (const auto& [salt, last_receiver] : shares) {
+    TickPart part(turn, TickWork::broadcasts);
+    for (const Broadcasts::Share& share : shares) {
         if (!turn.shard.broadcasts) return;
         std::deque<Pending>& pending = turn.shard.broadcasts->pending;
-        const auto broadcast = std::ranges::find(pending, salt, &Pending::salt);
+        const auto broadcast = std::ranges::find(pending, share.salt, &Pending::salt);
         if (broadcast == pending.end()) continue;  // It has been finished since the Tick was planned.
-        last_receiver.empty() ? finish_one(turn, broadcast)
-                              : hand_out(turn, *broadcast, broadcast->receivers.count_through(last_receiver));
+        const auto ends_before = [&](std::string_view name) {
+            return part.ends_before([&] {
+                return line::PlaceInTick{&share - shares.data(), Receivers::turn_at(point_of(name)), name};
+            });
+        };
+        const bool finishes = share.last_receiver.empty();
+        const Receivers& receivers = broadcast->receivers;
+        const std::size_t count = finishes ? receivers.size() : receivers.count_through(share.last_receiver);
+        if (!hand_out(turn, *broadcast, count, ends_before)) return;
+        if (finishes) forget_broadcast(turn.shard, broadcast);
     }
 }
 
-bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most,
+bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most, std::size_t affordable,
                           std::vector<Broadcasts::Share>& shares) {
     const std::deque<Pending>& pending = shard.broadcasts->pending;
     bool is_held_back = false;
     for (const Pending& broadcast : pending) {
-        const std::size_t due = receivers_due(broadcast, at);
-        const std::size_t count = std::min(due, broadcast.passed + 1 + most / pending.size());
-        if (is_small(broadcast) || count == broadcast.receivers.size()) {
+        const std::size_t due = is_small(broadcast) ? broadcast.receivers.size() : receivers_due(broadcast, at);
+        const std::size_t runs = is_small(broadcast) ? affordable : std::min(most, affordable);
+        const std::size_t count = std::min(due, broadcast.passed + 1 + runs / pending.size());
+        if (count == broadcast.receivers.size()) {
             shares.push_back({broadcast.salt});
         } else if (count > broadcast.passed) {
             shares.push_back({broadcast.salt, broadcast.receivers.name_at(count - 1)});

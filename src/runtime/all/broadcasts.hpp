@@ -60,7 +60,8 @@ void catch_up_before_run(Turn& turn, ByteView process);
 void catch_up_within_run(Turn& turn, ByteView process);
 void step_broadcasts(Turn& turn, std::span<const Broadcasts::Share> shares);
 // The primary's choice for a Tick at that time. Returns whether it would have liked to wake more than `most`.
-bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most,
+// Small broadcasts need only stay within `affordable`.
+bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most, std::size_t affordable,
                           std::vector<Broadcasts::Share>& shares);
 [[nodiscard]] WallTime next_broadcast_step(const ShardState& shard);
 // Before protocol 9 the time alone set the pace, but for those that arrived by `finish_through`.

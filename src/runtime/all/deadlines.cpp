@@ -3,6 +3,15 @@
 #include "runtime/state/shard_state.hpp"
 
 namespace tandem::runtime {
+namespace {
+
+const HeldGroup* find_held(const ShardState& shard, std::string_view group) {
+    const std::vector<HeldGroup>& held = shard.later.since_9.since_10.held_groups;
+    const auto found = std::ranges::lower_bound(held, group, std::less(), &HeldGroup::name);
+    return found != held.end() && found->name == group ? &*found : nullptr;
+}
+
+}  // namespace
 
 void Deadlines::set(const std::string& process, std::optional<WallTime> time) {
     if (const auto known = by_name_.find(process); known != by_name_.end()) {
@@ -27,18 +36,40 @@ Deadlines Deadlines::take(Range range) {
     return taken;
 }
 
+std::vector<std::string> Deadlines::due_by(WallTime time) const {
+    std::vector<std::string> names;
+    for (auto next = in_order_.begin(); next != in_order_.end() && next->first <= time; ++next)
+        names.emplace_back(next->second);
+    return names;
+}
+
+WallTime delivered_before(const ShardState& shard, std::string_view group) {
+    if (const HeldGroup* const held = find_held(shard, group)) return held->delivered_before;
+    return shard.roll_call ? shard.roll_call->logged.delivered_before : WallTime{};
+}
+
 // While mail waits the deadline stays one, because an ordinary timer may overtake the mail of a slow process.
 void tend_deadlines(ShardState& shard, Process& process) {
     if (!process.is_behind()) {
-        process.timers->release_deadlines(ensure(shard.roll_call).logged.delivered_before);
+        process.timers->release_deadlines(delivered_before(shard, group_of(process.name)));
         shard.timers.enqueue(process);
     }
     index_deadlines(shard, process);
 }
 
 void index_deadlines(ShardState& shard, const Process& process) {
-    RollCall& roll_call = ensure(shard.roll_call);
-    roll_call.deadlines.set(process.name, process.timers->deadline_after(roll_call.logged.delivered_before));
+    const WallTime released = delivered_before(shard, group_of(process.name));
+    ensure(shard.roll_call).deadlines.set(process.name, process.timers->deadline_after(released));
+}
+
+void index_held_deadlines(ShardState& shard) {
+    if (shard.later.since_9.since_10.held_groups.empty()) return;
+    const ProcessTable& processes = shard.processes;
+    processes.peek_at_each(
+        [&](std::size_t place) { return find_held(shard, group_of(processes.name_at(place))) != nullptr; },
+        [&](const Process& process) {
+            if (process.has_deadlines()) index_deadlines(shard, process);
+        });
 }
 
 void forget_deadlines(ShardState& shard, const Process& process) {
@@ -47,8 +78,7 @@ void forget_deadlines(ShardState& shard, const Process& process) {
 
 void release_deadlines(ShardState& shard) {
     const RollCall& roll_call = *shard.roll_call;
-    while (roll_call.deadlines.earliest() <= roll_call.logged.delivered_before) {
-        const std::string name = roll_call.deadlines.earliest_process();
+    for (const std::string& name : roll_call.deadlines.due_by(roll_call.logged.delivered_before)) {
         shard.roll_call->deadlines.set(name, std::nullopt);
         Process* const process = shard.processes.find(name);
         if (process != nullptr && process->timers) tend_deadlines(shard, *process);

@@ -1,6 +1,7 @@
 #include "runtime/all/roll_call.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
@@ -19,6 +20,35 @@ constexpr std::uint8_t most_doublings = 6;
 
 WallTime next_allowed(const RollCall::Logged& call) {
     return call.unfinished == 0 ? call.allowed_at : call.allowed_at + first_patience * (1U << (call.unfinished - 1U));
+}
+
+void for_each_author(ShardState& shard, const auto& visit) {
+    for (const std::string& name : shard.awaiting_tick) {
+        const Process* const process = shard.processes.find_to_read(name);
+        if (process != nullptr && process->ties && !process->ties->unsent.empty()) visit(*process);
+    }
+}
+
+// A deadline waits for the letters of its own microsecond too.
+WallTime just_before(WallTime time) {
+    return std::max(time - Duration{1}, WallTime{});
+}
+
+// The groups that lag behind that time.
+std::vector<HeldGroup> find_held_groups(ShardState& shard, WallTime others_before) {
+    std::map<std::string_view, WallTime> held;
+    for_each_author(shard, [&](const Process& author) {
+        const Ties& ties = *author.ties;
+        const std::string_view group = group_of(author.name);
+        const WallTime before = std::max(just_before(ties.unsent_age.all_since), delivered_before(shard, group));
+        if (ties.unsent.size() == ties.unsent_leaving || before >= others_before) return;
+        WallTime& least = held.try_emplace(group, before).first->second;
+        least = std::min(least, before);
+    });
+    std::vector<HeldGroup> groups;
+    groups.reserve(held.size());
+    for (const auto& [name, before] : held) groups.push_back({std::string(name), before});
+    return groups;
 }
 
 }  // namespace
@@ -52,14 +82,16 @@ void on_roll_call(Turn& turn, const letter::RollCall& call) {
     const letter::Present of_author{.points = call.caller, .call = call.call, .now = shard.now};
     letter::Present of_shard = of_author;
     of_shard.answering_points = call.points.range().width();
-    for (const std::string& name : shard.awaiting_tick) {
-        const Process* const process = shard.processes.find_to_read(name);
-        if (process == nullptr || !process->ties || process->ties->unsent.empty()) continue;
-        ++of_shard.authors;
-        Process& author = shard.processes.at(process->place);
-        keep_unsent(turn, author, of_author);
-        reconsider(turn, author);
-    }
+    for_each_author(shard, [&](const Process& author) {
+        if (shard.protocol < protocol_of_0_6_1) {
+            ++of_shard.authors;
+            keep_unsent(turn, shard.processes.at(author.place), of_author);
+            reconsider(turn, shard.processes.at(author.place));
+        } else if (author.ties->unsent_leaving != 0) {
+            const UnsentAge& age = author.ties->unsent_age;
+            of_shard.now = std::min(of_shard.now, just_before(std::max(age.all_since, age.leaving_since)));
+        }
+    });
     turn.post(of_shard);
 }
 
@@ -72,8 +104,11 @@ void on_present(Turn& turn, const letter::Present& answer) {
     call.earliest_answer = std::min(call.earliest_answer, answer.now);
     if (call.missing_points != 0 || call.missing_authors != 0) return;
     call.unfinished = 0;
-    call.delivered_before =
+    const WallTime before =
         std::max(call.delivered_before, std::min(call.earliest_answer, handed_out_before(turn.shard)));
+    if (turn.shard.protocol >= protocol_of_0_6_1)
+        turn.shard.later.since_9.since_10.held_groups = find_held_groups(turn.shard, before);
+    call.delivered_before = before;
     release_deadlines(turn.shard);
     advance_table_change(turn);
 }

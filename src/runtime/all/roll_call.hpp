@@ -2,6 +2,9 @@
 // far. Channels keep their order, so once every point of the hash range has answered, two things hold: every shard has
 // taken what this one sent before the call, and this one has taken all that was sent to it before the earliest of those
 // clocks. Both letters go by range, so a call carries on through splits (journal/roll-calls.md).
+//
+// Letters that still wait with their authors hold up no call. A shard answers with an earlier time while any that leave
+// their group are unsent, and those within a group hold only that group's deadlines.
 #pragma once
 
 #include "runtime/all/deadlines.hpp"
@@ -16,7 +19,7 @@ struct RollCall {
     struct Logged {
         std::uint64_t id = 0;  // Of the latest call.
         std::uint64_t missing_points = 0;
-        std::int64_t missing_authors = 0;  // Those that had unsent letters, and so answer for themselves.
+        std::int64_t missing_authors = 0;  // Before protocol 10, those that had unsent letters answered for themselves.
         WallTime earliest_answer;
         std::uint8_t unfinished = 0;  // Calls in a row, the latest included.
         WallTime allowed_at;          // For the next, if the latest has finished.

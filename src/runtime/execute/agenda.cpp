@@ -2,6 +2,7 @@
 
 #include "base/planted.hpp"
 #include "runtime/execute/run.hpp"
+#include "runtime/execute/tick_part.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -41,9 +42,21 @@ void run_due_timers(Turn& turn, std::optional<TimerKey> last) {
     for (const Process* const process : turn.shard.timers.take_due(std::min(last.value_or(all_due), all_due))) {
         // Whether one that cannot fire is still queued is in no snapshot, so it must not count. `reconsider` puts it
         // back.
-        if (!process->pressed && !process->is_behind()) wire::put(names, process->name);
+        if (process->pressed || process->is_behind()) continue;
+        const TimerKey key = process->timers->earliest().value_or(all_due);
+        wire::put(names, line::PlaceInTick{key.due.time_since_epoch().count(), key.id, process->name});
     }
-    for (wire::Reader reader(names.view()); !reader.done();) run_timers(turn, reader.get<ByteView>());
+    TickPart part(turn, TickWork::timers);
+    bool has_ended = false;
+    for (wire::Reader reader(names.view()); !reader.done();) {
+        const auto next = reader.get<line::PlaceInTick>();
+        has_ended = has_ended || part.ends_before([&] { return next; });
+        if (!has_ended) {
+            run_timers(turn, next.process);
+        } else if (Process* const process = turn.shard.processes.find_to_read(next.process)) {
+            turn.shard.timers.enqueue(*process);
+        }
+    }
 }
 
 WallTime when_ready(const Process* process, WallTime now) {
@@ -66,7 +79,9 @@ void ease_hold(ShardState& shard, std::string_view name, std::int64_t most_steps
 
 void run_backlogs(Turn& turn, const Agenda& agenda) {
     const std::vector<std::uint32_t>& bounds = agenda.later.most_steps;
+    TickPart part(turn, TickWork::backlogs);
     for (std::size_t place = 0; place < agenda.backlogs.size(); ++place) {
+        if (part.ends_before([&] { return line::PlaceInTick{.minor = place}; })) return;
         const ByteView process = agenda.backlogs[place];
         const std::int64_t most_steps = place < bounds.size() ? bounds[place] : limits::steps_per_tick;
         const std::uint32_t steps_before = turn.steps;
@@ -130,13 +145,15 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
     bool is_behind = shard.timers.next_due() <= shard.now;
     const std::size_t timers =
         pace_.runs(is_behind ? shard.now - shard.timers.next_due() : Duration{}, patience_of_timers);
-    Agenda agenda{shard.timers.cut(std::min(timers, limits::timer_runs_per_tick), at + usual_lateness)};
+    Agenda agenda{shard.timers.cut(std::min({timers, limits::timer_runs_per_tick, affordable(TickWork::timers)}),
+                                   at + usual_lateness)};
 
+    const std::size_t backlogs = std::min(most_backlogs, affordable(TickWork::backlogs));
     Names& waiting = shard.awaiting_tick;
     auto name = waiting.upper_bound(last_named_);
     std::size_t first_letters = 0;  // Each is sent whatever its size.
     for (std::size_t left = waiting.size();
-         left != 0 && agenda.backlogs.size() < most_backlogs && first_letters < limits::send_bytes_per_entry; --left) {
+         left != 0 && agenda.backlogs.size() < backlogs && first_letters < limits::send_bytes_per_entry; --left) {
         if (name == waiting.end()) name = waiting.begin();
         const Process* const process = shard.processes.find(*name);
         if (when_ready(process, shard.now) == never) {
@@ -157,7 +174,8 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
     std::vector<Broadcasts::Share>& shares = agenda.later.since_9.broadcasts;
     if (shard.broadcasts && shard.protocol >= protocol_of_0_6) {
         const Duration age = shard.now - shard.broadcasts->pending.front().arrived;
-        is_behind |= share_out_broadcasts(shard, at, pace_.runs(age, patience_of_broadcasts), shares);
+        is_behind |= share_out_broadcasts(shard, at, pace_.runs(age, patience_of_broadcasts),
+                                          affordable(TickWork::broadcasts), shares);
     } else if (shard.broadcasts) {
         agenda.last_broadcast = latest_small_broadcast(shard);
     }

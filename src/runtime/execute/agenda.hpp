@@ -33,13 +33,21 @@ public:
     // Appends the agenda for a Tick at that time.
     void plan(ShardState& shard, WallTime at, Buffer& out);
     void learn(const TimedBacklog& timed);
-    void note_entry(const Turn& turn) { pace_.on_entry(turn.shard.now, turn.ticked); }
+    void note_entry(const Turn& turn) {
+        pace_.on_entry(turn.shard.now, turn.ticked);
+        for (std::size_t work = 0; turn.ticked && work < affordable_.size(); ++work)
+            affordable_[work].learn(turn.tick_costs[work]);
+    }
 
 private:
     static WallTime next_backlog(ShardState& shard);
     [[nodiscard]] std::uint32_t steps_for(const Process& process) const;
+    [[nodiscard]] std::size_t affordable(TickWork work) const {
+        return affordable_[static_cast<std::size_t>(work)].most();
+    }
 
     TickPace pace_;
+    std::array<AffordableRuns, 3> affordable_;
     std::uint64_t insertions_ = 0;
     std::string last_named_;                                   // Those that await a Tick take turns.
     std::map<std::string, std::uint32_t, std::less<>> steps_;  // How many each of them can run in a slice's time.

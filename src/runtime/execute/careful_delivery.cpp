@@ -20,7 +20,7 @@ namespace {
 
 [[gnu::cold]] void park_on(Turn& turn, Process& process, const Event& event, std::string reason) {
     TANDEM_RARE("parked on an event");
-    if (!turn.workspace.transcriber.pass(turn, process, line::Failure{reason})) {
+    if (!turn.workspace.transcriber.note_failure(turn, process, reason)) {
         note_earlier_run(turn.shard, process);
         reason += event_has_run;
     }

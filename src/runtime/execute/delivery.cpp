@@ -1,5 +1,6 @@
 #include "runtime/execute/delivery.hpp"
 
+#include "runtime/execute/mail_notes.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/execute/routine.hpp"
 #include "runtime/execute/watches.hpp"
@@ -99,13 +100,13 @@ void handle_first_mail(Turn& turn, Process& process) {
     // The client was told "saved" when its input was kept. A repeat can now get the reply as well.
     const ByteView reply = turn.workspace.reply.view();
     if (mail.cause == Cause::input && !reply.empty()) keep_reply(turn, process, mail.producer, mail.seq, reply);
-    apply_first_watches(turn, process);
+    apply_first_notes(turn, process);
     reconsider(turn, process);
 }
 
 void skip_first_mail(Turn& turn, Process& process) {
     note_dropped(turn, process, take_mail(process).view());
-    apply_first_watches(turn, process);
+    apply_first_notes(turn, process);
     if (turn.shard.protocol < protocol_of_0_6_1 || !process.instance || process.events != 0) return;
     undo_start(turn, process);
     turn.killed = true;

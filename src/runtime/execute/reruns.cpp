@@ -38,8 +38,10 @@ void update_earlier_runs(ShardState& shard, const event::Park& park) {
         if (run.ended || run.entry != park.step.index || process == nullptr || !process->is_parked()) continue;
         const std::optional<TimerKey> timer = process->timers ? process->timers->earliest() : std::nullopt;
         run.ended = shard.now;
-        run.went_further = process->ties->mail.size() > 1 || !process->ties->unsent.empty() ||
-                           process->has_deadlines() || (timer && timer->due <= shard.now);
+        std::uint64_t events = 0;
+        process->ties->mail.for_each([&](const Event& mail) { events += mail.is_note() ? 0 : 1; });
+        run.went_further = events > 1 || !process->ties->unsent.empty() || process->has_deadlines() ||
+                           (timer && timer->due <= shard.now);
     }
 }
 

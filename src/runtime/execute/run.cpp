@@ -17,9 +17,12 @@ bool send_unsent(Turn& turn, Process& process) {
     const auto send = [&](const auto& letter) {
         if (!send_within_run(turn, letter)) return false;
         ties.debt.bytes -= static_cast<std::int64_t>(weight_of(letter));
+        ties.unsent_leaving -= leaves_group(letter) ? 1 : 0;
         return true;
     };
     while (!ties.unsent.empty() && std::visit(send, ties.unsent.front().letter())) ties.unsent.pop_front();
+    if (turn.shard.protocol >= protocol_of_0_6_1)
+        ties.unsent_age.note_sent(waiting - ties.unsent.size(), ties.unsent.size(), turn.shard.now);
     reconsider(turn, process);
     return ties.unsent.size() != waiting;
 }
@@ -70,11 +73,16 @@ bool work_off_backlog(Turn& turn, Process& process, bool in_tick) {
 void keep_unsent(Turn& turn, Process& author, const letter::Any& letter) {
     TANDEM_RARE("a letter waits for a later run");
     Ties& ties = ensure(author.ties);
+    // The letters that a restore brings were made earlier.
+    const bool is_dated = turn.shard.protocol >= protocol_of_0_6_1 && !turn.shard.hold;
+    if (is_dated && ties.unsent.empty()) ties.unsent_age = UnsentAge::beginning_at(turn.shard.now);
     Buffer frame;
     std::visit(
         [&](const auto& kept) {
             wire::put_frame<letter::Any>(frame, kept);
             ties.debt.bytes += static_cast<std::int64_t>(weight_of(kept));
+            if (leaves_group(kept) && ties.unsent_leaving++ == 0 && is_dated)
+                ties.unsent_age.leaving_since = turn.shard.now;
         },
         letter);
     ties.unsent.push_back(turn.workspace.spill, {frame.view()});
@@ -91,6 +99,7 @@ void drop_messages_to_itself(Turn& turn, Process& author) {
             ties.unsent.push_back(turn.workspace.spill, unsent);
         }
     });
+    if (ties.unsent.empty()) ties.unsent_age = {};
 }
 
 void finish_long_run(Turn& turn, std::string_view process) {

@@ -23,23 +23,6 @@ namespace tandem::runtime {
     turn.workspace.transcriber.address_run(turn, addressee);
 }
 
-// Quicker than a search, for a name of the usual length. Every byte from '{' up gets its top bit set.
-[[gnu::always_inline]] inline bool may_have_braces(std::string_view name) {
-    if (name.size() < sizeof(std::uint64_t) || name.size() > 2 * sizeof(std::uint64_t)) return true;
-    const auto high_bytes = [](const char* at) {
-        const auto word = word_at<std::uint64_t>(at);
-        return (word | (word + 0x0505050505050505U)) & 0x8080808080808080U;
-    };
-    return (high_bytes(name.data()) | high_bytes(name.end() - sizeof(std::uint64_t))) != 0;
-}
-
-[[gnu::always_inline]] inline bool stays_in_group(std::string_view to, std::string_view from) {
-    if (!may_have_braces(to)) return same_bytes(to, from);
-    const std::string_view group = group_of(to);
-    const bool has_braces = group.size() != to.size();
-    return same_bytes(group, has_braces ? group_of(from) : from);
-}
-
 template <class Letter>
 [[gnu::always_inline]] inline bool is_local(const ShardState& shard, const Letter& letter) {
     // An answer to a roll call names no process. Protocol 7 took its two empty names for one group, and so lost it.

@@ -93,6 +93,7 @@ void begin_sweep(Turn& turn) {
     shard.keys.expire(shard.served());
     shard.subscriptions.expire(shard.now, shard.processes);
     shard.endings.expire();
+    shard.processes.forget_idle_index();
     expire_consumers(shard);
     if (!shard.in_format_2) forget_finished_backlogs(shard);
     if (is_sweeping(shard)) return;

@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "base/rare.hpp"
+#include "runtime/execute/mail_notes.hpp"
 #include "runtime/execute/records.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
@@ -12,7 +13,7 @@ namespace tandem::runtime {
 namespace {
 
 // For lines that the process's handler has not asked for on this copy. Returns the reply among them.
-ByteView adopt_lines(Turn& turn, Process& process, ByteView lines) {
+ByteView adopt_lines(Turn& turn, Process& process, ByteView lines, bool has_failed) {
     ByteView reply;
     Publisher publisher(turn, process);
     const wire::Overloaded adopt{
@@ -23,6 +24,11 @@ ByteView adopt_lines(Turn& turn, Process& process, ByteView lines) {
         },
         [&](const line::DeferredReply& later) { keep_deferred_reply(turn, process, later.claim, later.message); },
         [&](const line::Reply& logged) { reply = logged.reply; },
+        // The event may yet run and draw that count again. If it is dropped instead, no later call may get its key.
+        [&](const line::CallCount& drawn) {
+            const Event note{.cause = Cause::call_count, .producer = drawn.counter, .seq = drawn.count};
+            has_failed ? keep_note_second(turn, process, note) : apply_or_keep_note(turn, process, note);
+        },
         [&](line::Overran /*overran*/) { hold_back(turn, process); },
         [](const auto& /*other*/) {},
     };
@@ -36,11 +42,13 @@ ByteView adopt_lines(Turn& turn, Process& process, ByteView lines) {
 void Transcriber::begin_entry(const Turn& turn) {
     written_.clear_after_burst();
     scratch_.clear_after_burst();
+    written_last_.clear();
     script_.clear();
     turned_away_.clear();
+    out_of_time_.clear();
     lines_ = {};
     next_ = 0;
-    may_have_lines_ = false;
+    may_have_lines_ = has_failed_ = false;
     overruns_.drop_sample();
     if (turn.shard.protocol < protocol_of_0_6) {
         mode_ = Mode::off;
@@ -55,8 +63,10 @@ void Transcriber::begin_entry(const Turn& turn) {
 
 std::optional<ByteView> Transcriber::written() {
     if (mode_ != Mode::writing) return std::nullopt;
-    for (const line::TurnedAway& input : turned_away_) wire::put_frame<line::Any>(written_, input);
-    turned_away_.clear();
+    if (!written_last_.empty()) [[unlikely]] {
+        written_.append(written_last_.view());
+        written_last_.clear();
+    }
     constexpr std::size_t fewest_compressed = 64 * limits::kib;
     return written_.size() < fewest_compressed ? written_.view() : pack_events(written_.view(), scratch_);
 }
@@ -74,11 +84,12 @@ void Transcriber::read_script(ByteView logged) {
         const auto begin_nameless_part = [&](const line::AtAddressee& at) {
             begin_part({static_cast<std::uint32_t>(at.place.run + 1), at.place});
         };
-        const auto list = [&](const line::TurnedAway& input) { turned_away_.push_back(input); };
-        const wire::Overloaded read{begin_part, begin_nameless_part, list, [](const auto& /*other*/) {}};
-        if (!wire::read_frame<line::Any>(reader, read) || (script_.empty() && turned_away_.empty()))
-            throw std::runtime_error("a transcript is malformed");
-        if (!turned_away_.empty()) continue;
+        const wire::Overloaded read{
+            begin_part, begin_nameless_part, [&](const line::TurnedAway& input) { turned_away_.push_back(input); },
+            [&](const line::OutOfTime& end) { out_of_time_.push_back(end); }, [](const auto& /*other*/) {}};
+        const bool is_read = wire::read_frame<line::Any>(reader, read);
+        if (is_read && !(turned_away_.empty() && out_of_time_.empty())) continue;
+        if (!is_read || script_.empty()) throw std::runtime_error("a transcript is malformed");
         ByteView& lines = script_.back().lines;
         lines = {lines.data(), reader.rest().data()};
         script_.back().end = transcript.size() - reader.rest().size();
@@ -93,7 +104,21 @@ const line::TurnedAway* Transcriber::find_turned_away() const {
 
 void Transcriber::note_turned_away(Protocol protocol, bool is_final, bool was_tried) {
     if (mode_ == Mode::writing && protocol >= protocol_of_0_6_1)
-        turned_away_.push_back({place_.run, is_final, was_tried});
+        wire::put_frame<line::Any>(written_last_, line::TurnedAway{place_.run, is_final, was_tried});
+}
+
+const line::PlaceInTick* Transcriber::find_end(std::uint32_t logged_runs, TickWork work) const {
+    for (const line::OutOfTime& end : out_of_time_) {
+        if (end.logged_runs == logged_runs && end.work == work) return &end.before;
+    }
+    return nullptr;
+}
+
+bool Transcriber::note_end(Protocol protocol, const line::OutOfTime& end) {
+    if (mode_ != Mode::writing || protocol < protocol_of_0_6_1) return false;
+    TANDEM_RARE("a Tick runs out of time");
+    wire::put_frame<line::Any>(written_last_, end);
+    return true;
 }
 
 void Transcriber::name_addressee(Turn& turn) {
@@ -135,7 +160,9 @@ void Transcriber::finish_lines(Turn& turn, Process& process, Cause cause) {
         if (cause == Cause::input && !reply.empty()) pass(turn, process, line::Reply{reply.view()});
         return;
     }
-    const ByteView logged = lines_.empty() ? ByteView{} : adopt_lines(turn, process, std::exchange(lines_, {}));
+    const ByteView logged =
+        lines_.empty() ? ByteView{}
+                       : adopt_lines(turn, process, std::exchange(lines_, {}), std::exchange(has_failed_, false));
     if (cause != Cause::input) return;
     reply.clear();
     reply.append(logged);
@@ -147,7 +174,7 @@ void Transcriber::adopt_next(Turn& turn) {
     // A caller may be holding the process, so only one that is made here may be tidied away.
     const bool is_known = processes.find(heading.process) != nullptr;
     Process& process = processes.find_or_add(heading.process);
-    adopt_lines(turn, process, lines);
+    adopt_lines(turn, process, lines, /*has_failed=*/false);
     if (!is_known) processes.tidy(process);
 }
 

@@ -13,6 +13,8 @@ namespace tandem::runtime {
 
 struct Turn;
 
+enum class TickWork : std::uint8_t { timers, broadcasts, backlogs };
+
 // A transcript is frames of this family.
 namespace line {
 
@@ -62,14 +64,37 @@ struct PutOff {
 // After this event the process was held back for the time that it had taken (flow/overruns.hpp). It comes last.
 struct Overran {};
 
-// The input of this logged run was new, and was not taken. These come last, under no heading. From protocol 10 on.
+// The event made a call to a service that has no name, and so drew this count for its key. From protocol 10 on.
+struct CallCount {
+    ProducerId counter{};
+    std::uint64_t count = 0;
+};
+
+// The next two are from protocol 10 on. They come at the end of the transcript, under no heading.
+
+// The input of this logged run was new, and was not taken.
 struct TurnedAway {
     std::uint64_t run = 0;
     bool is_final = false;   // Its client will not send it again.
     bool was_tried = false;  // It was given to its process, which could not decode it or put it off.
 };
 
-using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure, PutOff, Overran, TurnedAway>;
+struct PlaceInTick {
+    std::int64_t major = 0;
+    std::uint64_t minor = 0;
+    ByteView process;
+    friend auto operator<=>(const PlaceInTick&, const PlaceInTick&) = default;
+};
+
+// That part of a Tick ended before this place (tick_part.hpp).
+struct OutOfTime {
+    std::uint32_t logged_runs = 0;
+    TickWork work = TickWork::timers;
+    PlaceInTick before;
+};
+
+using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure, PutOff, Overran, TurnedAway,
+                         OutOfTime, CallCount>;
 
 }  // namespace line
 
@@ -120,6 +145,13 @@ public:
         return own;
     }
 
+    // For an event on which the process parks. False if the log shows that it ran well, and so has its lines.
+    bool note_failure(const Turn& turn, const Process& process, ByteView reason) {
+        const bool is_agreed = pass(turn, process, line::Failure{reason}).has_value();
+        has_failed_ = !lines_.empty();
+        return is_agreed;
+    }
+
     // Whether the event is put off at that point. The log overrules this copy's `own` verdict.
     bool puts_off(const Turn& turn, const Process& process, line::PutOff point, bool own) {
         if (mode_ != Mode::following) return own && pass(turn, process, point);
@@ -146,6 +178,12 @@ public:
     // These two are for the input of the present run.
     [[nodiscard]] const line::TurnedAway* find_turned_away() const;
     void note_turned_away(Protocol protocol, bool is_final, bool was_tried);
+
+    [[nodiscard]] Duration handler_time() const { return overruns_.handler_time(); }
+    // Null unless the log has that part of the Tick end early.
+    [[nodiscard]] const line::PlaceInTick* find_end(std::uint32_t logged_runs, TickWork work) const;
+    // False if this copy may not decide that.
+    bool note_end(Protocol protocol, const line::OutOfTime& end);
 
 private:
     enum class Mode : std::uint8_t { off, writing, following };
@@ -176,6 +214,7 @@ private:
     Mode mode_ = Mode::off;
     bool has_heading_ = false;
     bool may_have_lines_ = false;  // For the present run, when following.
+    bool has_failed_ = false;      // The present event, which has lines left.
     line::Place place_;
     ByteView addressee_;
     ByteView lines_;  // What is left of the present event's, when following.
@@ -184,7 +223,9 @@ private:
     std::vector<Part> script_;
     std::vector<std::pair<line::Place, std::size_t>> by_place_;  // Sorted, with each part's place in `script_`.
     std::vector<line::TurnedAway> turned_away_;                  // By run.
+    std::vector<line::OutOfTime> out_of_time_;
     Buffer written_;
+    Buffer written_last_;  // The lines that have no heading.
     Buffer scratch_;  // A long transcript is logged compressed. This has the form that it was not made or given in.
 };
 

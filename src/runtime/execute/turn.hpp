@@ -1,6 +1,7 @@
 // The execution of one entry: the shard's state, and the ways out of it.
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "runtime/execute/workspace.hpp"
@@ -49,6 +50,7 @@ struct Turn {
     bool tries_loading = false;                // Every state, once the entry's events have run.
     std::optional<Pace> new_pace;              // For the primary to propose.
     std::vector<TimedBacklog> timed_backlogs;  // For its Planner.
+    std::array<TickCost, 3> tick_costs{};      // Likewise. By TickWork.
     // These have overrun, and get no more mail in this entry. A Park counts steps, and would name another event
     // if the entry were run again and they overran elsewhere.
     std::vector<std::string> held_back;

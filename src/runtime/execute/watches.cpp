@@ -4,6 +4,7 @@
 
 #include "base/rare.hpp"
 #include "runtime/execute/delivery.hpp"
+#include "runtime/execute/mail_notes.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/flow/pressure.hpp"
 
@@ -27,22 +28,6 @@ bool is_watching(const Process& watcher, std::string_view watched, std::uint64_t
 // Mail that an exit has left over may start no life, and nothing would then end the watch.
 bool has_life_to_watch(const Turn& turn, const Process& process) {
     return turn.shard.protocol >= protocol_of_true_answers ? process.is_running() : process.is_alive();
-}
-
-void apply_watch(Turn& turn, Process& process, const letter::Watch& letter) {
-    auto& watchers = process.ties->watchers;
-    const std::string watcher(letter.from);
-    if (letter.life == Life::none) {
-        watchers.erase(watcher);
-        turn.shard.endings.forget_told(process.name, watcher);  // The news, if any, came too late.
-    } else if (letter.life == Life::latest && !has_life_to_watch(turn, process) && !watchers.contains(watcher) &&
-               turn.shard.endings.is_news(process.name, watcher)) {
-        TANDEM_RARE("a watch on a process that has just ended");
-        tell_watcher(turn, process, watcher, letter.id);
-        reconsider(turn, process);
-    } else {
-        watchers[watcher] = letter.id;
-    }
 }
 
 }  // namespace
@@ -78,22 +63,25 @@ void end_watches(Turn& turn, Process& process) {
 
 void on_watch(Turn& turn, const letter::Watch& letter) {
     Process& process = turn.shard.processes.find_or_add(letter.to);
-    if (ensure(process.ties).mail.empty() || turn.shard.protocol < protocol_of_0_6_1) {
-        apply_watch(turn, process, letter);
-    } else {
-        keep_mail(turn, process, {Cause::watch, letter.from, wire::encode(letter.life), {}, letter.id}, MailEnd::back);
-    }
+    apply_or_keep_note(turn, process, {Cause::watch, letter.from, wire::encode(letter.life), {}, letter.id});
     turn.shard.processes.tidy(process);
 }
 
-void apply_kept_watch(Turn& turn, Process& process, const Event& mail) {
-    apply_watch(turn, process, {process.name, mail.sender, mail.seq, wire::Reader(mail.message).get<Life>()});
-}
-
-void apply_first_watches(Turn& turn, Process& process) {
-    const Spool<Event>& mail = process.ties->mail;
-    while (!mail.empty() && mail.front().cause == Cause::watch)
-        apply_kept_watch(turn, process, take_mail(process).view());
+void apply_watch(Turn& turn, Process& process, const Event& note) {
+    auto& watchers = ensure(process.ties).watchers;
+    const std::string watcher(note.sender);
+    const auto life = wire::Reader(note.message).get<Life>();
+    if (life == Life::none) {
+        watchers.erase(watcher);
+        turn.shard.endings.forget_told(process.name, watcher);  // The news, if any, came too late.
+    } else if (life == Life::latest && !has_life_to_watch(turn, process) && !watchers.contains(watcher) &&
+               turn.shard.endings.is_news(process.name, watcher)) {
+        TANDEM_RARE("a watch on a process that has just ended");
+        tell_watcher(turn, process, watcher, note.seq);
+        reconsider(turn, process);
+    } else {
+        watchers[watcher] = note.seq;
+    }
 }
 
 // The watcher may have exited while the news was on its way. It must not be started again by it, nor its next life

@@ -14,9 +14,8 @@ void begin_watch(Turn& turn, Process& watcher, std::string_view watched, std::ui
 void end_watches(Turn& turn, Process& process);
 
 void on_watch(Turn& turn, const letter::Watch& letter);
-void apply_kept_watch(Turn& turn, Process& process, const Event& mail);
-// Call when the first piece of mail has been dealt with.
-void apply_first_watches(Turn& turn, Process& process);
+// When its turn has come (mail_notes.hpp).
+void apply_watch(Turn& turn, Process& process, const Event& note);
 void on_exited(Turn& turn, const letter::Exited& letter);
 // Whether this life of the watcher asked for the Exited with that id. If so, the caller must now have it handled.
 bool accept_exit(Turn& turn, Process& watcher, std::string_view watched, std::uint64_t id);

@@ -56,6 +56,7 @@ struct Workspace {
     std::string notice;            // On its way to a client.
     std::size_t leaked_bytes = 0;  // By crashes that were undone, as their saved states measure it.
     bool has_freed_much = false;
+    WallTime wary_of_ticks_until;  // See tick_part.hpp.
     ModuleHash first_module;
     Programs programs;
     TableValues table_values;  // After the modules that destroy them.

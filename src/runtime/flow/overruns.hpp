@@ -22,6 +22,7 @@ public:
     [[nodiscard, gnu::always_inline]] bool has_sample() const {
         return handler_time_.load(std::memory_order_relaxed) != counted_;
     }
+    [[nodiscard]] Duration handler_time() const { return handler_time_.load(std::memory_order_relaxed); }
     void drop_sample() { counted_ = handler_time_.load(std::memory_order_relaxed); }
     // True if the process must now wait. `now` is the logged time, which pays its debt off.
     bool charge(std::string_view process, WallTime now);

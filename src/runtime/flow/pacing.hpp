@@ -23,6 +23,12 @@ struct TimedBacklog {
     Duration took{};
 };
 
+// What one part of a Tick took.
+struct TickCost {
+    std::size_t runs = 0;
+    Duration took{};
+};
+
 struct Pace {
     std::string process;
     std::uint32_t slice = 0;  // Zero: no limit.

@@ -218,6 +218,7 @@ void on_hold_query(Turn& turn, const letter::HoldQuery& query) {
 void owe_only_unsent(Turn& turn, Process& process) {
     Ties& ties = *process.ties;
     ties.debt = {};
+    if (turn.shard.hold) ties.unsent_age = {};  // Another cluster's clock gave it.
     ties.unsent.for_each([&](const Unsent& unsent) {
         ties.debt.bytes += std::visit([](const auto& letter) { return static_cast<std::int64_t>(weight_of(letter)); },
                                       unsent.letter());

@@ -3,9 +3,9 @@
 #include "base/rare.hpp"
 #include "runtime/consume/consumers.hpp"
 #include "runtime/execute/delivery.hpp"
+#include "runtime/execute/mail_notes.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/execute/run.hpp"
-#include "runtime/execute/watches.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/guards.hpp"
 #include "runtime/serve/resume_tallies.hpp"
@@ -61,14 +61,31 @@ bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes) {
     return was_running;
 }
 
+// The time of a name's erasure is kept as one of its keys. A key lasts a day from its first use, so each half day has
+// its own.
+KeyId key_of_erasure_time(WallTime served) {
+    const auto half_day = static_cast<std::uint64_t>(served.time_since_epoch() / (limits::key_age / 2));
+    return KeyId{wire::Fixed64{hash64("erased at", half_day)}};
+}
+
+void note_erasure_time(ShardState& shard, std::string_view name) {
+    const KeyId key = key_of_erasure_time(shard.served());
+    shard.keys.add(name, key, 0, "", shard.served());
+    shard.keys.set_reply(name, key.low, wire::encode(shard.now));
+}
+
 }  // namespace
 
-void kill_process(Turn& turn, Process& process) {
-    if (process.ties && turn.shard.protocol >= protocol_of_0_6_1) {
-        process.ties->mail.for_each([&](const Event& mail) {
-            if (mail.cause == Cause::watch) apply_kept_watch(turn, process, mail);
-        });
+std::optional<WallTime> lately_erased_at(const ShardState& shard, std::string_view name) {
+    for (const WallTime served : {shard.served(), shard.served() - limits::key_age / 2}) {
+        if (const auto time = wire::decode<WallTime>(shard.keys.reply(name, key_of_erasure_time(served).low)))
+            return time;
     }
+    return std::nullopt;
+}
+
+void kill_process(Turn& turn, Process& process) {
+    apply_all_notes(turn, process);
     end_process(turn, process);
     if (!process.ties) return;
     if (process.ties->inputs_in_mail != 0) {
@@ -91,6 +108,7 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
     if (shard.keys.find(erase.name, once) == nullptr) {
         const bool was_running = erase_traces(turn, {hash64(erase.name)});
         shard.keys.add(erase.name, once, 0, was_running ? "was running" : "", shard.served());
+        if (shard.protocol >= protocol_of_0_6_1) note_erasure_time(shard, erase.name);
     }
     if (shard.protocol >= protocol_of_0_6) shard.later.since_9.latest_erasure = {shard.id, shard.position};
     turn.answer(client, answer::Erased{shard.position, !shard.keys.find(erase.name, once)->reply.empty()});

@@ -297,6 +297,7 @@ void SnapshotLoader::load_after_processes() {
     load_draining(shard_, tables_);
     shard_.later = tables_.get<wire::Tail<StateOfProtocol8>>();
     shard_.sweep_walk = shard_.later.since_9.sweep_walk;
+    index_held_deadlines(shard_);
     if (!load_lives_of_consumers(shard_, std::exchange(shard_.later.consumers, {}))) tables_.fail();
     if (!tables_.ok() || !tables_.done()) throw std::runtime_error("the snapshot is malformed");
 }

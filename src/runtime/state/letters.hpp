@@ -167,6 +167,28 @@ std::size_t weight_of(const Letter& letter) {
     return weight;
 }
 
+// Quicker than a search, for a name of the usual length. Every byte from '{' up gets its top bit set.
+[[gnu::always_inline]] inline bool may_have_braces(std::string_view name) {
+    if (name.size() < sizeof(std::uint64_t) || name.size() > 2 * sizeof(std::uint64_t)) return true;
+    const auto high_bytes = [](const char* at) {
+        const auto word = word_at<std::uint64_t>(at);
+        return (word | (word + 0x0505050505050505U)) & 0x8080808080808080U;
+    };
+    return (high_bytes(name.data()) | high_bytes(name.end() - sizeof(std::uint64_t))) != 0;
+}
+
+[[gnu::always_inline]] inline bool stays_in_group(std::string_view to, std::string_view from) {
+    if (!may_have_braces(to)) return same_bytes(to, from);
+    const std::string_view group = group_of(to);
+    const bool has_braces = group.size() != to.size();
+    return same_bytes(group, has_braces ? group_of(from) : from);
+}
+
+template <class Letter>
+bool leaves_group(const Letter& letter) {
+    return letter.to.empty() || !stays_in_group(letter.to, letter.from);
+}
+
 // A letter that waits with its author.
 struct Unsent {
     ByteView frame;

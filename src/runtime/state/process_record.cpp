@@ -45,6 +45,7 @@ struct TiesOfProtocol8 {
     bool on_trial = false;
     std::uint32_t inputs_since_tick = 0;
     WallTime holds_queried;
+    wire::Tail<UnsentAge> unsent_age;  // From protocol 10 on.
     friend bool operator==(const TiesOfProtocol8&, const TiesOfProtocol8&) = default;
 };
 
@@ -94,8 +95,12 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
     wire::put(out, TiesOfFormat3{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
     wire::put(out, ties.unsent.size());
     ties.unsent.save(out);
-    wire::Tail<TiesOfProtocol8> latest{
-        {{}, {ties.claims.begin(), ties.claims.end()}, ties.on_trial, ties.inputs_since_tick, ties.holds_queried}};
+    wire::Tail<TiesOfProtocol8> latest{{{},
+                                        {ties.claims.begin(), ties.claims.end()},
+                                        ties.on_trial,
+                                        ties.inputs_since_tick,
+                                        ties.holds_queried,
+                                        {ties.unsent_age}}};
     for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
     wire::put(out, latest);
 }
@@ -131,6 +136,11 @@ void load_ties(Process& process, wire::Reader& in, std::uint32_t format, Spill* 
     ties.on_trial = latest.on_trial;
     ties.inputs_since_tick = latest.inputs_since_tick;
     ties.holds_queried = latest.holds_queried;
+    ties.unsent_age = latest.unsent_age;
+    ties.unsent.for_each([&](const Unsent& unsent) {
+        ties.unsent_leaving +=
+            std::visit([](const auto& letter) { return leaves_group(letter); }, unsent.letter()) ? 1 : 0;
+    });
     process.pressed = saved.pressed;
 }
 

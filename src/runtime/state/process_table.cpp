@@ -31,6 +31,27 @@ std::string_view ProcessTable::name_with_hash(std::uint64_t hash) const {
     return place ? name_at(*place) : std::string_view();
 }
 
+std::vector<std::string_view> ProcessTable::names_under(std::string_view prefix) {
+    constexpr std::size_t many_names = 1024;
+    constexpr std::uint64_t walks_as_dear_as_index = 64;
+    std::vector<std::string_view> found;
+    if (in_order_) {
+        in_order_->find_under(prefix, found);
+        std::erase_if(found, [&](std::string_view name) { return !names_.find(name, hash64(name)); });
+    } else {
+        for (std::size_t place = 0; place < size(); ++place) {
+            if (name_at(place).starts_with(prefix)) found.push_back(name_at(place));
+        }
+    }
+    if (size() >= many_names && found.size() < size() / 8) ++narrow_searches_;
+    if (!in_order_ && narrow_searches_ >= walks_as_dear_as_index) in_order_ = std::make_unique<NamesInOrder>(names_);
+    return found;
+}
+
+void ProcessTable::forget_idle_index() {
+    if (std::exchange(narrow_searches_, 0) == 0) in_order_.reset();
+}
+
 const ProcessType* ProcessTable::type_at(std::size_t place) const {
     if (rests(place)) return habit_at(place).type;
     const Instance& instance = homes_[place].process()->instance;
@@ -55,6 +76,13 @@ Process& ProcessTable::add(std::string_view name) {
     fresh->name = name;
     fresh->place = static_cast<std::uint32_t>(size());
     names_.add(fresh->name);
+    if (in_order_) [[unlikely]] {
+        in_order_->add(fresh->name);
+        if (in_order_->is_outgrown()) {
+            in_order_.reset();
+            narrow_searches_ = 0;
+        }
+    }
     make_room_in(homes_);
     homes_.emplace_back(nullptr, 0);
     Process& process = settle_awake(std::move(fresh));
@@ -167,6 +195,7 @@ void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_mo
     const std::vector<Home> homes = std::exchange(homes_, {});
     const Directory names = std::exchange(names_, {});
     const LeastTree ranks = std::exchange(timer_ranks_, {});
+    in_order_.reset();
     awake_ = {};
     awake_bytes_ = 0;
     woken_.clear();
@@ -203,6 +232,7 @@ void ProcessTable::swap_records(ProcessTable& other) {
     woken_.swap(other.woken_);
     std::swap(timer_ranks_, other.timer_ranks_);
     std::swap(names_, other.names_);
+    in_order_.swap(other.in_order_);
     records_.swap(other.records_);
     std::swap(awake_bytes_, other.awake_bytes_);
 }

@@ -11,6 +11,7 @@
 #include "runtime/state/change_watcher.hpp"
 #include "runtime/state/directory.hpp"
 #include "runtime/state/least_tree.hpp"
+#include "runtime/state/names_in_order.hpp"
 #include "runtime/state/place_set.hpp"
 #include "runtime/state/resting.hpp"
 #include "runtime/state/sweep_mark.hpp"
@@ -72,6 +73,10 @@ public:
     [[nodiscard]] std::uint64_t checksum() const { return names_.checksum(); }
     // Valid until a process comes or goes.
     [[nodiscard]] std::string_view name_at(std::size_t place) const { return names_.name_at(place); }
+    // In no order, and valid as long. It builds an index if it is often asked for few of many names.
+    std::vector<std::string_view> names_under(std::string_view prefix);
+    // Call now and then. It frees that index unless it has been used since the last call.
+    void forget_idle_index();
     // Empty if there is none.
     [[nodiscard]] std::string_view name_with_hash(std::uint64_t hash) const;
     [[nodiscard]] bool rests(std::size_t place) const { return homes_[place].rests(); }
@@ -244,6 +249,8 @@ private:
     ChangeWatcher* watcher_ = nullptr;
     ChangeWatcher* cut_watcher_ = nullptr;
     std::unique_ptr<PlaceSet> changes_before_cut_;  // Moved out of `changes_`, so that they are noted again.
+    std::unique_ptr<NamesInOrder> in_order_;
+    std::uint64_t narrow_searches_ = 0;  // Since `forget_idle_index`, or since the index was outgrown.
 };
 
 }  // namespace tandem::runtime

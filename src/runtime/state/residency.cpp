@@ -27,8 +27,10 @@ std::size_t contents_of(const Process& process) {
     constexpr std::size_t each_further = 128;
     const std::size_t timers = process.timers ? process.timers->size() : 0;
     const Ties* const ties = process.ties.get();
-    const std::size_t tied =
-        ties == nullptr ? 0 : ties->watchers.size() + ties->watching.size() + ties->log.lines.size();
+    const std::size_t tied = ties == nullptr ? 0
+                                             : ties->watchers.size() + ties->watching.size() + ties->log.lines.size() +
+                                                   ties->holds.size() + ties->feeders.size() + ties->told_of.size() +
+                                                   ties->claims.size();
     return process.instance.last_saved_size() + (process.output ? process.output->log.bytes() : 0) +
            process.producers.bytes() + each_further * (timers - std::min(timers, TimerSet::held_inline) + tied);
 }
@@ -45,9 +47,7 @@ std::uint32_t memory_of(const Process& process) {
 
 // Other tables point to the rest, or count on finding them awake.
 bool can_rest(const ShardState& shard, const Process& process) {
-    if (process.cannot_rest || process.pressed ||
-        (process.ties && (!process.ties->is_still() || process.ties->empty())))
-        return false;
+    if (process.cannot_rest || (process.ties && (!process.ties->is_still() || process.ties->empty()))) return false;
     if (process.output && (!process.output->subscribers.empty() || process.latest_record() == 0)) return false;
     if (shard.in_format_2 && (process.timers || process.ties || process.output)) return false;
     if (!process.instance) return process.output || process.ties || !process.producers.empty();
@@ -74,7 +74,8 @@ bool Residency::rest(Process& process, RecordStore& store) {
     if (!packed) return false;
     const std::size_t place = process.place;
     const SweepMark mark(shard_.next_expiry_of(process), shard_.served());
-    shard_.timers.enqueue_exactly(process);
+    // One that is pressed fires no timer, and `reconsider` puts it back.
+    process.pressed ? shard_.timers.remove(process) : shard_.timers.enqueue_exactly(process);
     shard_.digests.keep_name(process.name);
     table.free_awake(place);
     table.homes_[place] = {*packed, mark};

@@ -42,6 +42,8 @@ using Tally = from_node::Census::OfType;
 // It must keep its defaults until the shard runs that protocol, so that a box of 0.6.0 can load the snapshot.
 struct StateOfProtocol10 {
     CallKeyBasis call_keys;
+    std::vector<HeldGroup> held_groups;                // By name.
+    std::vector<std::string> consumers_owed_a_record;  // They are full, and their readers have nothing to acknowledge.
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 
@@ -169,6 +171,7 @@ struct ShardState {
     // Before this served time, no sweep changes a process that can rest.
     [[nodiscard]] WallTime next_expiry_of(const Process& process) const {
         if (!process.instance && process.has_log()) return {};  // Its lines age by another clock.
+        if (process.ties && process.ties->awaits_sweep()) return {};
         const WallTime of_replies = process.producers.next_expiry();
         if (!process.output) return of_replies;
         return std::min(of_replies, process.output->log.next_expiry(retention_of(process.name), !process.instance));

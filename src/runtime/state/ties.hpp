@@ -13,12 +13,13 @@
 #include "runtime/state/holds.hpp"
 #include "runtime/state/letters.hpp"
 #include "runtime/state/log_lines.hpp"
+#include "runtime/state/unsent_age.hpp"
 
 namespace tandem::runtime {
 
 // Only mail is a `broadcast`. When its turn comes, it is handled as a message or dropped.
-// Only mail is a `watch` too, from protocol 10 on, and never the first piece. It runs no handler (execute/watches.hpp).
-enum class Cause : std::uint8_t { input, message, timer, exit, broadcast, watch };
+// The last two are notes in the mail (execute/mail_notes.hpp).
+enum class Cause : std::uint8_t { input, message, timer, exit, broadcast, watch, call_count };
 
 // Something for a process to handle. `Text` borrows its bytes on the hot path, and owns them when taken from the mail.
 template <class Text>
@@ -26,11 +27,12 @@ struct BasicEvent {
     Cause cause = Cause::input;
     Text sender;  // For an input, the name of the token that sent it, if that is logged.
     Text message;
-    ProducerId producer{};  // This and `seq` are for an input.
+    ProducerId producer{};  // This and `seq` are for an input, or are a counter of calls and its count.
     std::uint64_t seq = 0;  // In the mail, the id of a watch's letter, or of an exit's that has yet to be accepted.
 
     [[nodiscard]] BasicEvent<ByteView> view() const { return {cause, sender, message, producer, seq}; }
     [[nodiscard]] ByteView sending_process() const { return cause == Cause::input ? ByteView() : ByteView(sender); }
+    [[nodiscard]] bool is_note() const { return cause == Cause::watch || cause == Cause::call_count; }
     [[nodiscard]] bool is_from_process() const { return cause == Cause::message || cause == Cause::broadcast; }
 };
 using Event = BasicEvent<ByteView>;
@@ -78,8 +80,10 @@ struct Ties {
     Spool<Event> mail;  // Events that wait, because it is parked or has not yet worked off what gathered then.
     std::uint64_t mail_bytes = 0;
     std::uint64_t inputs_in_mail = 0;
-    bool draining = false;  // It is in ShardState::draining.
-    Spool<Unsent> unsent;   // Letters for which their run had no room, and all that it has sent since.
+    bool draining = false;             // It is in ShardState::draining.
+    Spool<Unsent> unsent;              // Letters for which their run had no room, and all that it has sent since.
+    std::uint64_t unsent_leaving = 0;  // So many of those leave its group. It follows from them.
+    UnsentAge unsent_age;
 
     std::uint32_t slice = 0;  // How many messages it may handle before `slice_ends`. Zero: any number.
     std::uint32_t slice_used = 0;
@@ -134,14 +138,15 @@ struct Ties {
                    : std::visit([](const auto& letter) { return weight_of(letter); }, unsent.front().letter());
     }
 
-    [[nodiscard]] bool has_nothing_pending() const {
-        return !parked && !on_trial && mail.empty() && unsent.empty() && !draining && debt == Debt{} && holds.empty() &&
-               feeders.empty() && told_of.empty() && claims.empty();
+    [[nodiscard]] bool has_no_work() const {
+        return !parked && !on_trial && mail.empty() && unsent.empty() && !draining && debt == Debt{};
     }
-    // Nothing here changes until the process has an event.
-    [[nodiscard]] bool is_still() const { return has_nothing_pending() && !has_backlog() && signal == Signal{}; }
+    [[nodiscard]] bool awaits_sweep() const { return !holds.empty() || !told_of.empty() || !claims.empty(); }
+    // Nothing here changes until a letter, a request or a sweep looks the process up.
+    [[nodiscard]] bool is_still() const { return has_no_work() && !has_backlog(); }
     [[nodiscard]] bool empty() const {
-        return has_nothing_pending() && slice == 0 && watchers.empty() && watching.empty() && log.lines.empty();
+        return has_no_work() && !awaits_sweep() && feeders.empty() && slice == 0 && watchers.empty() &&
+               watching.empty() && log.lines.empty();
     }
 };
 

@@ -1,0 +1,43 @@
+#include "runtime/execute/mail_notes.hpp"
+
+#include "runtime/execute/watches.hpp"
+#include "runtime/flow/pressure.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+void apply_note(Turn& turn, Process& process, const Event& note) {
+    if (note.cause == Cause::watch) return apply_watch(turn, process, note);
+    if (process.producers.numbering(note.producer).seq < note.seq)
+        process.producers.skip_through(note.producer, note.seq);
+}
+
+bool may_have_notes(const Turn& turn, const Process& process) {
+    return process.ties && !process.ties->mail.empty() && turn.shard.protocol >= protocol_of_0_6_1;
+}
+
+}  // namespace
+
+void apply_or_keep_note(Turn& turn, Process& process, const Event& note) {
+    may_have_notes(turn, process) ? keep_mail(turn, process, note, MailEnd::back) : apply_note(turn, process, note);
+}
+
+void keep_note_second(Turn& turn, Process& process, const Event& note) {
+    const Mail failed = take_mail(process);
+    keep_mail(turn, process, note, MailEnd::front);
+    keep_mail(turn, process, failed.view(), MailEnd::front);
+}
+
+void apply_first_notes(Turn& turn, Process& process) {
+    while (may_have_notes(turn, process) && process.ties->mail.front().is_note())
+        apply_note(turn, process, take_mail(process).view());
+}
+
+void apply_all_notes(Turn& turn, Process& process) {
+    if (!may_have_notes(turn, process)) return;
+    process.ties->mail.for_each([&](const Event& mail) {
+        if (mail.is_note()) apply_note(turn, process, mail);
+    });
+}
+
+}  // namespace tandem::runtime
