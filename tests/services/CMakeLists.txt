@@ -8,7 +8,7 @@ target_compile_definitions(payers_with_fees PRIVATE WITH_FEES)
 tandem_add_module(payers_without_market payers.cpp)
 target_compile_definitions(payers_without_market PRIVATE WITHOUT_MARKET)
 
-tandem_test(services tandem_test_kit tandem_test_cluster tandem_http_service tandem_gateway
+tandem_test(services tandem_test_kit tandem_test_cluster tandem_http_service tandem_gateway tandem_storage
             UNITS ServiceAnswers.*:ServiceAsks.*:ServiceDeclarations.*)
 tandem_give_strings(services_test PAYERS="$<TARGET_FILE:payers>" PAYERS_WITH_FEES="$<TARGET_FILE:payers_with_fees>")
 tandem_give_strings(services_test PAYERS_WITHOUT_MARKET="$<TARGET_FILE:payers_without_market>")

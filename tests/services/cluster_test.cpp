@@ -2,10 +2,12 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <latch>
 
 #include "base/hash.hpp"
 #include "io/config/keys.hpp"
 #include "services/market.hpp"
+#include "storage/search.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -31,6 +33,30 @@ void set_market(TestCluster& cluster, const std::string& url, std::vector<std::s
 
 boost::json::value listed_market(TestCluster& cluster) {
     return cluster.client().get("/v1/services").at("services").at(1);
+}
+
+TEST(Services, AnAnswerThatComesAfterAnErasureReachesNoNewLifeAndStaysInNoFile) {
+    const std::string secret = "Erika-Mustermann-of-Heidestrasse-17";
+    std::atomic<bool> is_asked = false;
+    std::latch erased(1);
+    const HttpService service([&](const ServiceRequest& /*request*/) {
+        is_asked = true;
+        erased.wait();
+        return ServiceResponse{400, secret};
+    });
+    TestCluster cluster({.module = PAYERS, .boxes = 3});
+    set_market(cluster, service.url());
+    cluster.send("payer/a", "Pay", "{}");
+    EXPECT_TRUE(eventually([&] { return is_asked.load(); }));
+    EXPECT_EQ(cluster.tandem({"erase", "payer/a"}).status, 0);
+    cluster.send("payer/a", "CallOff", "{}");
+    const auto latest_purge = [&] { return cluster.status().at_pointer("/boxes/0/figures/erased_through"); };
+    const boost::json::value first_purge = latest_purge();
+    erased.count_down();
+    EXPECT_TRUE(eventually([&] { return latest_purge() != first_purge; }));
+    for (const BoxId box : cluster.boxes())
+        EXPECT_TRUE(eventually([&] { return storage::files_that_hold(cluster.data(box), secret).empty(); })) << box;
+    EXPECT_TRUE(cluster.state("payer/a").at("refusals").as_array().empty());
 }
 
 TEST(Services, PayExactlyOnceThroughFailuresKillsASplitAndADeploy) {

@@ -9,6 +9,7 @@
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/outside/call_keys.hpp"
+#include "runtime/serve/erasing.hpp"
 #include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
@@ -180,6 +181,14 @@ bool may_have_been_answered(const Turn& turn, const Consumer& answered, const re
     return is_found;
 }
 
+bool is_for_erased_life(ShardState& shard, const request::AnswerCall& outcome) {
+    constexpr Duration stamps_run_ahead = 10ms;  // Each of one entry's calls takes the next.
+    const std::optional<WallTime> erased_at = lately_erased_at(shard, outcome.process);
+    if (!erased_at || open_ask(shard.processes.find_to_read(outcome.process), outcome.ask)) return false;
+    const Consumer& answered = call_queue(shard, service_of(outcome.to), " answered");
+    return outcome.since <= stamp_at(answered, *erased_at + stamps_run_ahead);
+}
+
 // The asker would park on a reply that it cannot decode, which the service and not the module is to blame for.
 schema::Problem why_refused(Turn& turn, const ProcessType& type, const request::AnswerCall& outcome) {
     if (outcome.reply.empty()) return std::string(outcome.why_refused);
@@ -269,6 +278,7 @@ void serve_calls(Turn& turn, Subscriber client, const request::TakeCalls& take) 
 void serve_calls(Turn& turn, Subscriber client, const request::AnswerCall& outcome) {
     ShardState& shard = turn.shard;
     if (shard.protocol < protocol_of_0_6 || shard.program == nullptr) return turn.answer(client, answer::Busy{});
+    if (is_for_erased_life(shard, outcome)) return turn.answer(client, answer::AskerIsErased{shard.id, shard.position});
     if (outcome.module != shard.program->hash()) return turn.answer(client, answer::Modules{shard.program->hash()});
     turn.answer(client, answer::Done{});
     Process* const asker = shard.processes.find(outcome.process);
