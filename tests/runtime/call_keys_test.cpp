@@ -53,11 +53,19 @@ REQUEST(by_longer_enum, Payment, Month)
 REQUEST(by_struct, Payment, Invoice)
 REQUEST(by_wider_struct, Payment, Invoice)
 
+bool& throws_on_replay() {
+    static bool throws = false;
+    return throws;
+}
+
 // It passes on each request as it is.
 struct Payer {
     template <class Request>
     requires requires(Request request) { request.idempotency_key; }
-    static void on(Context& ctx, const Request& request) { ctx.ask("market/pay", request, 1h, ForBill{}); }
+    static void on(Context& ctx, const Request& request) {
+        if (throws_on_replay()) throw std::runtime_error("on a whim");
+        ctx.ask("market/pay", request, 1h, ForBill{});
+    }
     static void on(Context& /*ctx*/, const Receipt& /*receipt*/, const ForBill& /*bill*/) {}
     static void on(Context& /*ctx*/, Timeout /*timeout*/, const ForBill& /*bill*/) {}
 };
@@ -232,6 +240,41 @@ TEST_F(KnownBugCallKeys, ANewUnnamedCallDoesNotGetTheKeyOfOneThatARestoreHasUndo
     const std::string undone = key_of(by_text::Payment{});
     restore(backup, {version<&paying_by<by_text::Payment>>()});
     EXPECT_NE(key_of(by_text::Payment{}), undone);
+}
+
+// Two equal bills have been paid under counted keys, and then the first of those events fails on a replay.
+class KeysAfterAFailedReplay : public CallKeys {
+protected:
+    KeysAfterAFailedReplay() {
+        begin_with<by_text::Payment>();
+        rig.drops_notes = true;
+        for (int bill = 0; bill < 2; ++bill) paid.push_back(new_key());
+        throws_on_replay() = true;
+        rig.restart(home);
+        throws_on_replay() = false;
+    }
+    std::string new_key() {
+        rig.input(p, by_text::Payment{});
+        return take_calls(origin).back();
+    }
+
+    std::vector<std::string> paid;
+};
+
+TEST_F(KeysAfterAFailedReplay, ASkipLeavesTheLaterEventItsKey) {
+    rig.ask(request::Resume{p, true, rig.fresh_key()});
+    EXPECT_THAT(take_calls(origin), ElementsAre(paid[1]));
+    EXPECT_THAT(paid, testing::Not(testing::Contains(new_key())));
+}
+
+TEST_F(KeysAfterAFailedReplay, AKillFreesNone) {
+    rig.ask(request::Kill{p, rig.fresh_key()});
+    EXPECT_THAT(paid, testing::Not(testing::Contains(new_key())));
+}
+
+TEST_F(KeysAfterAFailedReplay, EventsThatRunAgainGetTheirOwn) {
+    rig.ask(request::RunAgain{p, rig.fresh_key()});
+    EXPECT_EQ(take_calls(origin), paid);
 }
 
 }  // namespace

@@ -89,6 +89,8 @@ CallKey next_key(Turn& turn, Process& asker, std::string_view salted, TimerKey t
     const ProducerId counter = counter_of(service_of(to), kind);
     asker.producers.advance(counter, /*digest=*/1);
     const std::uint64_t count = asker.producers.numbering(counter).seq;
+    if (turn.shard.protocol >= protocol_of_0_6_1)
+        turn.workspace.transcriber.pass(turn, asker, line::CallCount{counter, count});
     if (count == 1) {
         const std::string_view which = kind == Unnamed::by_zero_bytes ? "" : " with blank names";
         turn.shard.producer_names.add(counter, fmt::format("calls to {}{}", service_of(to), which), protocol_of_0_6);
