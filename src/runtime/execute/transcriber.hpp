@@ -165,6 +165,10 @@ public:
         ByteView lines = lines_;
         return take<line::Failure>(lines);
     }
+    // What is left of the present event's, if the log has its transcript.
+    [[nodiscard]] std::optional<ByteView> logged_lines() const {
+        return mode_ == Mode::following ? std::optional(lines_) : std::nullopt;
+    }
     [[nodiscard]] bool logs_a_failure() const {
         return lines_.starts_with(char{wire::tag_of<line::Any, line::Failure>});
     }

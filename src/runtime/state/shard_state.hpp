@@ -7,6 +7,7 @@
 #include "runtime/all/roll_call.hpp"
 #include "runtime/all/tables.hpp"
 #include "runtime/consume/consumers.hpp"
+#include "runtime/consume/prompts.hpp"
 #include "runtime/cut/cuts.hpp"
 #include "runtime/cut/hold.hpp"
 #include "runtime/deploy/deploys.hpp"
@@ -42,8 +43,8 @@ using Tally = from_node::Census::OfType;
 // It must keep its defaults until the shard runs that protocol, so that a box of 0.6.0 can load the snapshot.
 struct StateOfProtocol10 {
     CallKeyBasis call_keys;
-    std::vector<HeldGroup> held_groups;                // By name.
-    std::vector<std::string> consumers_owed_a_record;  // They are full, and their readers have nothing to acknowledge.
+    std::vector<HeldGroup> held_groups;  // By name.
+    std::vector<Prompt> prompts;
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 
