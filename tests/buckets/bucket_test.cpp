@@ -99,5 +99,16 @@ TEST_F(RealBucket, KeepsListsAndDeletesObjectsForThoseWhoSignRightly) {
                 throws_with("SignatureDoesNotMatch"));
 }
 
+TEST_F(RealBucket, KeepsNoVersionOfWhatADeletedFolderHeld) {
+    const std::string enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    ASSERT_EQ(server->ask("PUT", "/plant?versioning=", enabled).status, 0);
+    const auto bucket = open_place("s3://plant/grid", "", 60s);
+    for (const char* key : {"data/1/erased", "data/1/erased", "data/12/kept"}) bucket->put(key, "bytes");
+    bucket->remove("data/1/erased");
+    bucket->remove("data/1/");
+    const std::string versions = server->ask("GET", "/plant?versions=").out;
+    EXPECT_THAT(versions, testing::AllOf(testing::HasSubstr("kept"), testing::Not(testing::HasSubstr("erased"))));
+}
+
 }  // namespace
 }  // namespace tandem::cli

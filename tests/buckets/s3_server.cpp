@@ -39,13 +39,15 @@ S3Server::S3Server() {
         words.push_back(fmt::format("-{}.port.grpc={}", part, port++));
     }
     weed_ = std::make_unique<Program>(words);
-    const auto makes_bucket = [&] {
-        Program curl({"curl", "--fail", "--max-time", "10", "--request", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3",
-                      "--user", "test-key:test/secret+", "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-                      url() + "/plant"});
-        return curl.finish().status == 0;
-    };
+    const auto makes_bucket = [&] { return ask("PUT", "/plant").status == 0; };
     if (!eventually(makes_bucket)) throw std::runtime_error("SeaweedFS has not started");
+}
+
+Outcome S3Server::ask(const std::string& method, const std::string& target, const std::string& body) const {
+    return Program({"curl", "--fail", "--max-time", "10", "--request", method, "--aws-sigv4", "aws:amz:us-east-1:s3",
+                    "--user", "test-key:test/secret+", "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--header",
+                    "Content-Type: application/xml", "--data-binary", body, url() + target})
+        .finish();
 }
 
 // It leaves these sockets behind, and has no option for their place.

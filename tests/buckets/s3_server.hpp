@@ -18,6 +18,8 @@ public:
     ~S3Server();
 
     [[nodiscard]] std::string url() const { return "http://127.0.0.1:" + std::to_string(ports_.first()); }
+    // With curl, as the bucket's owner.
+    [[nodiscard]] Outcome ask(const std::string& method, const std::string& target, const std::string& body = "") const;
     void signal(int number) const { weed_->signal(number); }
 
 private:

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <openssl/sha.h>
 
+#include <atomic>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/property_tree/xml_parser.hpp>
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
@@ -85,7 +87,6 @@ public:
 
     std::vector<Entry> list(const std::string& folder, std::string_view start) override {
         const std::string above = access_.prefix + folder;
-        const auto encoded = [](const std::string& text) { return encode(text, boost::urls::unreserved_chars); };
         std::vector<Entry> entries;
         for (std::string page;;) {
             // Before its version 8.3, libcurl signs a query as it is, so this one is in the order that S3 signs.
@@ -103,9 +104,41 @@ public:
     void remove(const std::string& key) override {
         if (const BucketAnswer answer = ask("DELETE", path_of(key)); !answer.lacks_the_key())
             require_ok(answer, "delete from");
+        if (!key.ends_with('/') || !keeps_versions_) return;
+        // An operator may withhold that right, or lock the objects, on purpose.
+        if (const BucketAnswer answer = remove_versions_in(key); answer.status != 403) {
+            require_ok(answer, "delete old versions from");
+        } else {
+            fmt::print(stderr,
+                       "Deleted cuts stay in {} as old versions under {}, with any process that was erased: {}\n",
+                       name(), key, answer.error("Message"));
+        }
     }
 
 private:
+    // Returns the first failure, if there is one. Each listing has only what is left, so it needs no marker.
+    BucketAnswer remove_versions_in(const std::string& folder) {
+        const std::string above = access_.prefix + folder;
+        for (std::string earlier;;) {
+            BucketAnswer listed = ask("GET", fmt::format("/?prefix={}&versions=", encoded(above)));
+            if (!listed.is_ok()) return listed;
+            const Xml listing = parse_xml(listed.body).get_child("ListVersionsResult", {});
+            if (listing.empty() || std::exchange(earlier, listed.body) == listed.body)
+                throw std::runtime_error(shown_url() + " does not list versions as a bucket does");
+            for (const auto& [tag, part] : listing) {
+                const std::string key = part.get("Key", "");
+                if (!key.starts_with(above)) continue;
+                BucketAnswer deleted =
+                    ask("DELETE", fmt::format("{}?versionId={}", path_of(key.substr(access_.prefix.size())),
+                                              encoded(part.get("VersionId", "null"))));
+                if (!deleted.is_ok() && deleted.status != 404) return deleted;
+            }
+            if (listing.get("IsTruncated", "") != "true") return listed;
+        }
+    }
+
+    static std::string encoded(const std::string& text) { return encode(text, boost::urls::unreserved_chars); }
+
     static std::string encode(const std::string& text, const auto& letters) {
         return boost::urls::encode(text, letters);
     }
@@ -124,6 +157,13 @@ private:
 
     static std::size_t take_body(char* bytes, std::size_t /*one*/, std::size_t count, void* body) {
         static_cast<std::string*>(body)->append(bytes, count);
+        return count;
+    }
+
+    static std::size_t take_header(char* bytes, std::size_t /*one*/, std::size_t count, void* bucket) {
+        const std::string_view line(bytes, count);
+        if (boost::istarts_with(line, "x-amz-version-id:") || boost::istarts_with(line, "x-amz-delete-marker: true"))
+            static_cast<Bucket*>(bucket)->keeps_versions_ = true;
         return count;
     }
 
@@ -178,6 +218,8 @@ private:
         set(CURLOPT_LOW_SPEED_TIME, 10L);
         set(CURLOPT_WRITEFUNCTION, &take_body);
         set(CURLOPT_WRITEDATA, &answer.body);
+        set(CURLOPT_HEADERFUNCTION, &take_header);
+        set(CURLOPT_HEADERDATA, this);
         if (!access_.ca_file.empty()) set(CURLOPT_CAINFO, access_.ca_file.c_str());
         if (body) {
             set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body->size()));
@@ -190,6 +232,7 @@ private:
 
     const BucketAccess access_;
     const Duration patience_;
+    std::atomic<bool> keeps_versions_ = false;  // Its answers tell, whereas asking would take another right.
     const gateway::CurlLibrary& curl_ = gateway::CurlLibrary::get();
     ConnectionPool<CURL> handles_{[this] { return std::shared_ptr<CURL>(curl_.easy_init(), curl_.easy_cleanup); }};
 };

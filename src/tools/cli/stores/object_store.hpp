@@ -32,7 +32,7 @@ public:
     // The objects and folders directly in `folder` whose names begin with `start`, in any order. `folder` is empty,
     // or ends with a slash.
     [[nodiscard]] virtual std::vector<Entry> list(const std::string& folder, std::string_view start) = 0;
-    // An object or an empty folder, if it is there.
+    // An object or an empty folder, if it is there. With a folder go the old versions that a bucket keeps in it.
     virtual void remove(const std::string& key) = 0;
 };
 
