@@ -260,7 +260,8 @@ TEST_F(Rights, ATokenThatNamesItsMessagesGoesOnFromTheSharedPositionWithItsOwn) 
     const Headers narrow = showing(tokens['m']);
     const auto send_at = [&](std::uint64_t at) {
         const std::string line = fmt::format(
-            R"({{"to":"tally/log","type":"Say","body":{{}},"producer":"victim","seq":{},"after":0,"position":{}}})", at + 1, at);
+            R"({{"to":"tally/log","type":"Say","body":{{}},"producer":"victim","seq":{},"after":0,"position":{}}})",
+            at + 1, at);
         return insist({"POST", "/v1/inputs", line, narrow}).body;
     };
     EXPECT_EQ(insist({"GET", position, "", narrow}).json().at("position"), 5);

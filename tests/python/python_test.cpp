@@ -67,7 +67,11 @@ TEST(Examples, BridgeLosesNothingThatItsBrokerLoses) {
 }
 
 TEST(Examples, BridgePassesNothingOnBeforeItHasSeenWhatMayBeEarlier) {
-    run_python("test_mqtt_unseen", DEVICES);
+    run_python("test_mqtt_unseen.Unseen", DEVICES);
+}
+
+TEST(KnownBugBridge, GivesACommandThatALoggerTookToADeviceThatNeverConfirms) {
+    run_python("test_mqtt_unseen.KnownBug", DEVICES);
 }
 
 TEST(Examples, HistorianWorksWithPoolersStandbysAndFewRights) {

@@ -84,3 +84,17 @@ class Unseen(BridgeTest):
         publish("b", readings(3, 1))
         self.has_readings("b", 3)
         self.assertIsNone(self.client.inspect("device/a"))
+
+
+class KnownBug(BridgeTest):
+    boxes = 3
+
+    def test_a_device_that_never_confirms_gets_the_command_that_a_logger_took(self) -> None:
+        self.enrol("+")
+        self.switch("a", True)
+        eventually(lambda: self.state("outbox/a").get("passed") == 1)
+        self.enrol("a")
+        self.switch("a", False)
+        device = self.listen("a")
+        device.wait_for("false")
+        self.assertEqual(commands_had_by(device), [True, False])

@@ -66,7 +66,13 @@ const numberTaken = "another input has one of this client's numbers";
 const outcomeLost = "the cluster no longer knows what became of it";
 
 /** Takes the number of an input that was given up. */
-const blank = { json: "", refusal: "", wantsReply: false, resolve: () => undefined, reject: () => undefined };
+const blank = {
+    json: "",
+    refusal: new TandemError("refused", ""),
+    wantsReply: false,
+    resolve: () => undefined,
+    reject: () => undefined,
+};
 
 export class Numbering {
     private queue: Numbered[] = [];
