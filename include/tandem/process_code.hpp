@@ -3,6 +3,7 @@
 
 #include <exception>
 #include <new>
+#include <stdexcept>
 
 #include "tandem/handlers.hpp"
 
@@ -40,10 +41,30 @@ abi::Status with_decoded(std::string_view bytes, Use&& use) {
     }
 }
 
+// The same for a hook, which must get all that the earlier module had saved. The node cannot see inside its struct.
+template <class Earlier, class Use>
+abi::Status with_earlier(std::string_view bytes, Use&& use) {
+    const auto earlier = std::make_unique<Earlier>();
+    Vetting vetting;
+    Input in(bytes, &vetting);
+    detail::get(in, *earlier);
+    if (vetting.was_changed) {
+        throw std::runtime_error(std::string(name_of<Earlier>) + "." + std::string(vetting.field) +
+                                 ": its SavedAs::load would change this value. Give that field the type that is saved");
+    }
+    if (!in.ok() || in.left() != 0) return abi::Status::malformed;
+    if (vetting.has_merged) {
+        throw std::runtime_error("a set or a map in " + std::string(name_of<Earlier>) +
+                                 " would lose entries, since their keys have become equal. Give it its earlier order");
+    }
+    use(*earlier);
+    return abi::Status::ok;
+}
+
 template <class Earlier, class Message>
 abi::Status upgrade_message(abi::Bytes body, abi::Output* later, abi::Output* error) noexcept {
     return guarded(error, [&] {
-        return with_decoded<Earlier>({body.data, body.size}, [&](Earlier& earlier) {
+        return with_earlier<Earlier>({body.data, body.size}, [&](Earlier& earlier) {
             const auto message = std::make_unique<Message>();
             message->upgrade(std::move(earlier));
             put_message(*later, *message);
@@ -101,7 +122,7 @@ struct ProcessCode {
     template <class Earlier>
     static abi::Status upgrade(void* process, abi::Bytes state, abi::Output* error) noexcept {
         return guarded(error, [&] {
-            return with_decoded<Earlier>({state.data, state.size}, [&](Earlier& earlier) {
+            return with_earlier<Earlier>({state.data, state.size}, [&](Earlier& earlier) {
                 static_cast<Process*>(process)->upgrade(std::move(earlier));
             });
         });

@@ -125,8 +125,8 @@ schema::Problem Module::check_loaded(const abi::ProcessType& code, const void* o
     return schema::check_entries_kept(schema_, type, loaded, saved.view(), rules);
 }
 
-schema::Problem Module::check_message(ByteView message, const std::optional<schema::Conversion>& rules) const {
-    const schema::TypeId type = schema_.find_message(schema::fingerprint_in(message))->type;
+schema::Problem Module::check_message(schema::TypeId type, ByteView message,
+                                      const std::optional<schema::Conversion>& rules) const {
     const ByteView body = message.substr(schema::fingerprint_size);
     const auto reload = reloads_.find(type);
     if (reload == reloads_.end()) return std::nullopt;

@@ -66,7 +66,8 @@ public:
     [[nodiscard]] schema::Problem upgrade_message(std::size_t hook, ByteView message, Buffer& out) const;
     // Whether one of this module's messages can be decoded, which a module from before 0.5.1 cannot tell. With `rules`,
     // it must also lose nothing that they do not allow.
-    [[nodiscard]] schema::Problem check_message(ByteView message, const std::optional<schema::Conversion>& rules) const;
+    [[nodiscard]] schema::Problem check_message(schema::TypeId type, ByteView message,
+                                                const std::optional<schema::Conversion>& rules) const;
     // Whether a message or table of this type can be decoded into less than its bytes say, or into another value.
     [[nodiscard]] bool may_arrive_changed(schema::TypeId type) const;
     // Whether a state or a table, which has just been `loaded`, holds all that it was given.

@@ -195,5 +195,50 @@ TEST_F(ChangedState, AStateThatChangesAfterTheCheckDoesNotPark) {
     EXPECT_FALSE(rig.summary(p).parked);
 }
 
+struct Listed {
+    std::vector<int> keys;
+    void upgrade(const Holder<TotalsBySize>& earlier) {
+        for (const auto& [key, total] : earlier.value) keys.push_back(key);
+    }
+    void on(Context& /*context*/, const Touch& /*touch*/) {}
+};
+TANDEM_FIELDS(Listed, keys)
+
+TEST_F(ChangedState, AHookIsNotGivenFewerEntriesThanWereSaved) {
+    deploy(version<plain<Holder<Totals>, Touch>>());
+    rig.input(p, Touch{});
+    EXPECT_THAT(check(version<hooked<Listed, Holder<TotalsBySize>, Touch>>()), HasSubstr("would lose entries"));
+}
+
+enum class Trip : std::uint8_t { overload = 1, fault };
+enum class TripOrNone : std::uint8_t { none, overload, fault };
+
+struct Set {
+    std::uint8_t number = 0;
+};
+TANDEM_FIELDS(Set, number)
+
+template <class Enum>
+struct Breaker {
+    Enum last{};
+    void on(Context& /*context*/, const Set& set) { last = static_cast<Enum>(set.number); }
+};
+TANDEM_FIELDS(Breaker<Trip>, last)
+TANDEM_FIELDS(Breaker<TripOrNone>, last)
+
+TEST_F(ChangedState, EveryStateIsTriedIfAnEnumInItHasChanged) {
+    deploy(version<plain<Breaker<Trip>, Set>>());
+    for (const int place : {0, 1, 2})
+        rig.input(name_on(0, place, "p"), Set{place == 1 ? std::uint8_t{0} : std::uint8_t{1}});
+    EXPECT_THAT(check(version<plain<Breaker<TripOrNone>, Set>>()), HasSubstr("it holds 0"));
+}
+
+TEST_F(ChangedState, AnEnumTakesNoUnnamedNumberAfterTheCheck) {
+    deploy(version<plain<Breaker<Trip>, Set>>());
+    rig.input(p, Set{1});
+    ASSERT_EQ(check(version<plain<Breaker<TripOrNone>, Set>>()), "");
+    EXPECT_TRUE(is<answer::Busy>(rig.input(p, Set{0})));
+}
+
 }  // namespace
 }  // namespace tandem::rig

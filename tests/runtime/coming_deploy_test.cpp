@@ -105,5 +105,83 @@ TEST_F(EventsBeforeASwitch, AMessageAndATimerThatWaitedRunOnceUnderTheNewModule)
     EXPECT_THAT(rig.records(q), ElementsAre(Report{1, ""}));
 }
 
+struct Ask {
+    std::string whom;
+};
+TANDEM_FIELDS(Ask, whom)
+
+struct Question {};
+TANDEM_FIELDS(Question)
+
+struct Total {};
+TANDEM_FIELDS(Total)
+
+struct Meter {
+    static void on(Context& context, const Question& /*question*/) { context.reply(Total{}); }
+};
+TANDEM_FIELDS(Meter)
+
+struct IdleDesk {
+    std::int64_t totals = 0;
+    void on(Context& /*context*/, const Ask& /*ask*/) {}
+};
+TANDEM_FIELDS(IdleDesk, totals)
+
+struct Desk {
+    std::int64_t totals = 0;
+    static void on(Context& context, const Ask& ask) { context.send(ask.whom, Question{}); }
+    void on(Context& /*context*/, const Total& /*total*/) { ++totals; }
+};
+TANDEM_FIELDS(Desk, totals)
+
+template <class Asker, class... Messages>
+void with_meters(Types& types) {
+    types.process<Asker, Messages...>("p");
+    types.process<Meter, Question>("meter");
+}
+
+struct RepliesAcrossASwitch : Versions {
+    const std::string meter = name_on(1, 0, "meter");
+    const ModuleHash asking = version<with_meters<Desk, Ask, Total>>();
+    const ModuleHash idle = version<with_meters<IdleDesk, Ask>>();
+};
+
+TEST_F(RepliesAcrossASwitch, OneThatItsAskerNoLongerTakesIsDiscarded) {
+    deploy(asking);
+    prepare(idle, {"Total"});
+    rig.ask(1, request::Switch{idle, deploys});
+    rig.input(p, Ask{meter});
+    EXPECT_FALSE(rig.summary(meter).parked);
+    EXPECT_EQ(rig.state<Desk>(p).totals, 0);
+}
+
+TEST_F(RepliesAcrossASwitch, OneToAnAskerThatHasSwitchedFirstArrives) {
+    deploy(idle);
+    prepare(asking);
+    rig.ask(0, request::Switch{asking, deploys});
+    rig.input(p, Ask{meter});
+    EXPECT_FALSE(rig.summary(meter).parked);
+    EXPECT_EQ(rig.state<Desk>(p).totals, 1);
+}
+
+template <class Cents>
+struct Prices {
+    Cents cents{};
+};
+TANDEM_FIELDS(Prices<int>, cents)
+TANDEM_FIELDS(Prices<std::string>, cents)
+
+template <class Cents>
+void with_prices(Types& types) {
+    types.table<Prices<Cents>>("prices");
+    types.process<IdleDesk, Ask>("p");
+}
+
+TEST_F(EventsBeforeASwitch, ATableThatTheDeployDropsIsNotSetMeanwhile) {
+    deploy(version<with_prices<int>>());
+    ASSERT_EQ(check(version<with_prices<std::string>>(), {"prices"}), "");
+    EXPECT_TRUE(is<answer::Busy>(rig.ask(0, request::SetTable{"prices", 1, encode_message(Prices<int>{1})})));
+}
+
 }  // namespace
 }  // namespace tandem::rig

@@ -10,6 +10,7 @@
 #include "module/numbered_enums.hpp"
 #include "module/schema/call_names.hpp"
 #include "module/schema/evolution.hpp"
+#include "module/schema/precautions.hpp"
 #include "module/stored_file.hpp"
 
 namespace tandem::gateway {
@@ -50,6 +51,18 @@ DeployResult check_enums(const StoredModule& running, const StoredModule& next, 
     return problem ? DeployResult{DeployResult::Kind::refused, *problem} : DeployResult{};
 }
 
+// Likewise, since it may read every description.
+DeployResult check_descriptions(const StoredModule& running, const StoredModule& next, schema::Drops drops,
+                                const std::vector<StoredModulePtr>& known, bool is_upgraded) {
+    std::vector<ByteView> ran;
+    for (const StoredModulePtr& module : known) {
+        if (module) ran.emplace_back(module->description);
+    }
+    const schema::Problem problem = schema::check_precautions(
+        {schema::Schema(running.description), schema::Schema(next.description), drops, ran, is_upgraded});
+    return problem ? DeployResult{DeployResult::Kind::refused, *problem} : check_enums(running, next, drops);
+}
+
 schema::Problem check_call_names(Services& services, const StoredModule& running, const StoredModule& next) {
     if (services.calls().speaks(protocol_of_0_6_1)) return std::nullopt;
     const schema::Schema to(next.description);
@@ -88,9 +101,14 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
         if (result.kind == DeployResult::Kind::done) return reply.json(json::serialize(success));
         reply.problem(status_of(result.kind), result.detail);
     };
-    services.offload([&services, order, running, next, answer, origin] {
-        const DeployResult result =
-            running && origin == ModuleOrigin::user ? check_enums(*running, *next, order.drops) : DeployResult{};
+    std::vector<StoredModulePtr> known;
+    known.reserve(modules.known.size());
+    for (const std::string& name : modules.known) known.push_back(services.control.module(name));
+    const bool is_upgraded = services.calls().speaks(protocol_of_0_6_1);
+    services.offload([&services, order, running, next, answer, origin, known, is_upgraded] {
+        const DeployResult result = running && origin == ModuleOrigin::user
+                                        ? check_descriptions(*running, *next, order.drops, known, is_upgraded)
+                                        : DeployResult{};
         services.post([&services, order, answer, result] {
             result.kind == DeployResult::Kind::done ? services.deployer.deploy(order, answer) : answer(result);
         });

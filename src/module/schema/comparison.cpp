@@ -10,6 +10,14 @@ namespace {
 
 using Effect = Difference::Effect;
 
+std::set<ByteView> choices_of(const Schema& schema, TypeId id) {
+    std::set<ByteView> choices;
+    for (const auto& [what, on, detail] : schema.remarks()) {
+        if (on == id && what == description::remark::choice) choices.insert(detail);
+    }
+    return choices;
+}
+
 // Each pair of types is visited once, since a type may hold itself.
 class Comparison {
 public:
@@ -38,11 +46,14 @@ public:
 
     // Each pair of integers that `differences` has found in one place.
     std::set<std::pair<TypeId, TypeId>> integers;
+    // What it has found for `unwritten_differences`.
+    std::vector<Difference> unwritten;
 
 private:
     struct Place {
         std::string path;
         std::string field;
+        ByteView initial;  // As in description::Part, if the value is itself a field.
     };
 
     [[nodiscard]] Problem retyping(TypeId from_id, TypeId to_id) const {
@@ -54,6 +65,32 @@ private:
         found_.push_back({effect, fmt::format("{} {}", place.path, what), place.field});
     }
 
+    void note_unwritten(Effect effect, const Place& place, std::string_view what) {
+        unwritten.push_back({effect, fmt::format("{} {}", place.path, what), place.field});
+    }
+
+    void compare_unnamed_numbers(TypeId from_id, TypeId to_id, const Place& place) {
+        const Enum* const from = from_.enum_of(from_id);
+        const Enum* const to = to_.enum_of(to_id);
+        if (!have_other_enumerators(from, to)) return;
+        Input in(place.initial);
+        const std::uint64_t initial = place.initial.empty() ? 0 : read_integer(in, from_.type(from_id), Width::compact);
+        if (find_number(*from, initial) != nullptr || renumber(*from, *to, initial))
+            return note_unwritten(Effect::doubt, place, "may hold a number that has no name");
+        note_unwritten(Effect::loss, place,
+                       fmt::format("holds {} by default, which had no name and would change its meaning",
+                                   spell_enumerator(*from, initial)));
+    }
+
+    void compare_choices(TypeId from_id, TypeId to_id, const Place& place) {
+        const std::set<ByteView> later = choices_of(to_, to_id);
+        if (later.empty()) return;
+        for (const ByteView choice : choices_of(from_, from_id)) {
+            if (!later.contains(choice))
+                note_unwritten(Effect::loss, {place.path}, "can no longer be " + in_quotes(choice));
+        }
+    }
+
     void compare(TypeId from_id, TypeId to_id, const Place& place) {
         const Type& from = from_.type(from_id);
         const Type& to = to_.type(to_id);
@@ -61,9 +98,12 @@ private:
         if (!converts(from, to)) return note(Effect::unreadable, place, explain_change(from, to));
         if (const Problem change = retyping(from_id, to_id)) return note(Effect::unreadable, place, *change);
         if (from.kind != to.kind || from.size != to.size) note(Effect::none, place, explain_change(from, to));
+        if (to.kind == Kind::text) compare_choices(from_id, to_id, place);
+        if (is_integer(to)) compare_unnamed_numbers(from_id, to_id, place);
         if (is_integer(to)) return compare_enums(from_.enum_of(from_id), to_.enum_of(to_id), place);
         if (to.kind == Kind::optional) {
-            return compare(from.kind == Kind::optional ? from.parts[0].type : from_id, to.parts[0].type, place);
+            if (from.kind != Kind::optional) return compare(from_id, to.parts[0].type, place);
+            return compare(from.parts[0].type, to.parts[0].type, {place.path, place.field});
         }
         if (!visited_.emplace(from_id, to_id).second) return;
         if (to.kind == Kind::structure) return compare_fields(from, to, place.path);
@@ -75,14 +115,17 @@ private:
 
     void compare_fields(const Type& from, const Type& to, const std::string& path) {
         const auto place_of = [&](const description::Part& field) {
-            return Place{path + "." + field.name, from.name + "." + field.name};
+            return Place{path + "." + field.name, from.name + "." + field.name, field.initial};
         };
         for (const auto& field : to.parts) {
             const auto* const earlier = find_field(from, field.name);
+            const bool is_kept = earlier != nullptr && !is_dropped(drops_, from, field.name);
+            if (!is_kept && !has_default(to_, field.type))
+                note_unwritten(Effect::loss, {place_of(field).path}, "has no default, since it is not optional");
             if (earlier == nullptr) {
                 note(Effect::none, place_of(field), "is added, with its default");
-            } else if (!is_dropped(drops_, from, field.name)) {
-                compare(earlier->type, field.type, place_of(field));
+            } else if (is_kept) {
+                compare(earlier->type, field.type, place_of(*earlier));
             }
         }
         for (const auto& field : from.parts) {
@@ -171,6 +214,34 @@ bool differ_in_enumerators_only(const Schema& from, TypeId from_id, const Schema
 std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops,
                                     Edition edition) {
     return Comparison(from, to, edition, drops).differences(from_id, to_id);
+}
+
+std::vector<Difference> unwritten_differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id,
+                                              Drops drops) {
+    Comparison comparison(from, to, Edition::current, drops);
+    comparison.differences(from_id, to_id);
+    return std::move(comparison.unwritten);
+}
+
+bool has_default(const Schema& schema, TypeId id) {
+    std::set<TypeId> seen{id};
+    for (std::vector<TypeId> waiting{id}; !waiting.empty();) {
+        const TypeId next = waiting.back();
+        waiting.pop_back();
+        const std::set<ByteView> choices = choices_of(schema, next);
+        const auto says_not = [&](const description::Part& remark) {
+            return remark.type == next && remark.name == description::remark::no_default;
+        };
+        if ((choices.size() > 1 && !choices.contains("")) || std::ranges::any_of(schema.remarks(), says_not))
+            return false;
+        const Type& type = schema.type(next);
+        if (type.kind != Kind::structure && type.kind != Kind::tuple && type.kind != Kind::variant) continue;
+        // A variant holds its first alternative.
+        for (const auto& part : std::span(type.parts).first(type.kind == Kind::variant ? 1 : type.parts.size())) {
+            if (seen.insert(part.type).second) waiting.push_back(part.type);
+        }
+    }
+    return true;
 }
 
 }  // namespace tandem::schema

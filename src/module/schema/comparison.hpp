@@ -19,6 +19,7 @@ const Enum* successor_of_enum(const Schema& from, TypeId root, TypeId id, const 
 struct Difference {
     enum class Effect : std::uint8_t {
         none,        // Every value is carried over.
+        doubt,       // Only a trial of each value can tell.
         loss,        // Some values would lose data.
         unreadable,  // The types do not convert.
     };
@@ -30,5 +31,12 @@ struct Difference {
 // What matching by name meets on the way from one type to the other. It passes over the fields in `drops`.
 std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops,
                                     Edition edition);
+// What that leaves out, since replays depend on it: values that the types allow without naming them. These are an
+// enum's other numbers, defaults, and a string's choices. `field` is empty if dropping the field would not help.
+std::vector<Difference> unwritten_differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id,
+                                              Drops drops);
+
+// False if what a field of this type holds when nothing has set it is none of its values, as with a union of strings.
+bool has_default(const Schema& schema, TypeId id);
 
 }  // namespace tandem::schema

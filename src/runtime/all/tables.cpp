@@ -129,7 +129,8 @@ schema::Problem check_value(const ShardState& shard, const request::SetTable& se
 bool would_escape_check(Turn& turn, const request::SetTable& set) {
     const ShardState& shard = turn.shard;
     const auto refuses = [&](const auto& deploy) {
-        if (schema::is_dropped(deploy.drops, set.name)) return false;
+        // A switch drops only the current value, and not one that is on its way.
+        if (shard.protocol < protocol_of_0_6_1 && schema::is_dropped(deploy.drops, set.name)) return false;
         const Program& next = turn.workspace.programs.get(deploy.module);
         if (convert(turn, {set.name, set.version, set.message}, next, {.drops = deploy.drops})) return true;
         return shard.protocol >= protocol_of_0_6 &&

@@ -109,7 +109,7 @@ private:
         constexpr std::size_t most_bytes = 64 * limits::kib;
         const ProcessType& type = process.instance.type();
         return turn_.shard.protocol >= protocol_of_0_6 && process.audited_size <= most_bytes &&
-               program_.reads_every_state_of(type) && !tried_types_.insert(&type).second;
+               program_.reads_every_state_of(type, turn_.shard.protocol) && !tried_types_.insert(&type).second;
     }
 
     std::string name_of(ByteView message) {

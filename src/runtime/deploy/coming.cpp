@@ -21,7 +21,8 @@ bool was_checked_by(const ComingDeploy& deploy, Subscriber client, ModuleHash mo
 
 bool may_not_fit(Turn& turn, const Process& process, const ComingDeploy& deploy) {
     if (turn.rerun != nullptr) return false;  // The event has had its effects, and cannot be put off any more.
-    return !turn.workspace.programs.get(deploy.module).reads_every_state_of(process.instance.type());
+    return !turn.workspace.programs.get(deploy.module)
+                .reads_every_state_of(process.instance.type(), turn.shard.protocol);
 }
 
 bool can_afford_trial(ComingDeploy& deploy, std::uint64_t state_bytes, WallTime now) {

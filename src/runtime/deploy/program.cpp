@@ -99,9 +99,12 @@ Program::Fit Program::fit_of(const ProcessType& earlier) const {
     if (!is_new) return known->second;
     if (const ProcessType* const later = type_of(earlier.name + '/');
         later != nullptr && always_converts(earlier, *later)) {
-        const bool is_same = schema::identical(earlier.program->schema(), earlier.description->state, schema(),
-                                               later->description->state, schema::Edition::current);
-        known->second = is_same ? Fit::same : Fit::converts;
+        const schema::Schema& from = earlier.program->schema();
+        const schema::TypeId state = earlier.description->state;
+        const schema::TypeId later_state = later->description->state;
+        const bool is_sure = schema::unwritten_differences(from, state, schema(), later_state, {}).empty();
+        known->second = is_sure ? Fit::converts : Fit::converts_named_values;
+        if (schema::identical(from, state, schema(), later_state, schema::Edition::current)) known->second = Fit::same;
     }
     return known->second;
 }

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/version.hpp"
 #include "module/module.hpp"
 #include "module/schema/utf8.hpp"
 #include "runtime/execute/chores.hpp"
@@ -100,12 +101,15 @@ public:
     [[nodiscard]] const ProcessType* table_of_type(std::uint32_t fingerprint) const;
 
     // Whether the types alone show that this module can take over any state of another module's type.
-    [[nodiscard]] bool reads_every_state_of(const ProcessType& earlier) const { return fit_of(earlier) != Fit::unsure; }
+    [[nodiscard]] bool reads_every_state_of(const ProcessType& earlier, Protocol protocol) const {
+        return fit_of(earlier) >= (protocol >= protocol_of_0_6_1 ? Fit::converts : Fit::converts_named_values);
+    }
     // Whether it can even load each as it is.
     [[nodiscard]] bool has_same_state_as(const ProcessType& earlier) const { return fit_of(earlier) == Fit::same; }
 
 private:
-    enum class Fit : std::uint8_t { unsure, converts, same };
+    // Protocol 9 takes the second for the third, though an enum may hold a number that has no name.
+    enum class Fit : std::uint8_t { unsure, converts_named_values, converts, same };
 
     // Remembered, since comparing two types takes longer than loading a small state.
     [[nodiscard]] Fit fit_of(const ProcessType& earlier) const;

@@ -86,12 +86,31 @@ bool may_lose_message(Turn& turn, ByteView message, const AllowedLoss& loss) {
                                                                                  schema::fingerprint_in(message)));
 }
 
+StrayReply judge_stray_reply(Turn& turn, ByteView asker, ByteView reply) {
+    const ShardState& shard = turn.shard;
+    const schema::Message* const sent = shard.program->schema().find_message(schema::fingerprint_in(reply));
+    if (shard.protocol < protocol_of_0_6_1 || sent == nullptr || !is_process_name(asker))
+        return StrayReply::is_a_mistake;
+    const auto is_accepted_in = [&](const Program& program) {
+        const ProcessType* const type = program.type_of(asker);
+        return type != nullptr && schema::find_accepted(*type->description, sent->name) != nullptr;
+    };
+    if (shard.prepared != nullptr && is_accepted_in(*shard.prepared) && turn.shard_of(asker) != shard.id)
+        return StrayReply::is_early;
+    const auto was_accepted_in = [&](ModuleHash hash) { return is_accepted_in(turn.workspace.programs.get(hash)); };
+    return std::ranges::any_of(shard.ran, was_accepted_in) ? StrayReply::is_late : StrayReply::is_a_mistake;
+}
+
 schema::Problem check_decodable(Turn& turn, const ProcessType& type, ByteView message,
                                 const std::optional<schema::Conversion>& rules) {
     const schema::Message& accepted = *schema::find_accepted(*type.description, schema::fingerprint_in(message));
     if (const event::Park* const park = turn.take_park()) return park->reason;
     const RunningStep step(turn, accepted.name, "being decoded");
-    return type.program->module().check_message(message, rules);
+    // A message of both languages has a type in each. Protocol 9 takes the one that the module lists, for any receiver.
+    const schema::Message& described = turn.shard.protocol >= protocol_of_0_6_1
+                                           ? accepted
+                                           : *type.program->schema().find_message(accepted.fingerprint);
+    return type.program->module().check_message(described.type, message, rules);
 }
 
 schema::Problem vet_delivery(Turn& turn, const ProcessType& type, ByteView sent, ByteView accepted) {

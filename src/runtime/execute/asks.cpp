@@ -1,4 +1,5 @@
 // The calls with which a handler asks, replies later, refuses, repeats and logs.
+#include "runtime/deploy/versions.hpp"
 #include "runtime/execute/call.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/outside/call_queues.hpp"
@@ -83,8 +84,19 @@ void Call::log(ByteView line) {
     perform<&Call::do_log>(line.substr(0, limits::log_line_bytes));
 }
 
-abi::Refusal Call::answer(ByteView to, std::uint64_t asked, ByteView message) {
-    if (const abi::Refusal refusal = admit_send(to, message)) return refusal;
+abi::Refusal Call::reply_to_process(ByteView to, std::uint64_t asked, ByteView message) {
+    const ProcessType* const asker = shard_.type_of(to);
+    const bool is_stray = asker == nullptr || asker->find_accepted(message) == nullptr;
+    const std::optional<StrayReply> stray =
+        is_stray ? std::optional(judge_stray_reply(turn_, to, message)) : std::nullopt;
+    if (stray == StrayReply::is_late) return nullptr;
+    const abi::Refusal refusal =
+        stray == StrayReply::is_early ? admit_accepted_send(to, message) : admit_send(to, message);
+    if (refusal != nullptr) return refusal;
+    if (asked == 0) {
+        perform<&Call::do_send>(to, message);
+        return nullptr;
+    }
     digest_number(asked);
     const Envelope envelope{Envelope::Kind::reply, message, asked, shard_.now.time_since_epoch()};
     perform<&Call::do_send>(to, ByteView(seal(envelope)));

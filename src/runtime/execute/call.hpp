@@ -241,15 +241,11 @@ private:
         return turn_.workspace.occasion == nullptr ? 0 : turn_.workspace.occasion->question;
     }
 
-    abi::Refusal reply_to_process(ByteView to, std::uint64_t asked, ByteView message) {
-        return asked == 0 ? send(to, message) : answer(to, asked, message);
-    }
-
     // These are in asks.cpp too.
     abi::Refusal call_service(ByteView to, ByteView message, Duration timeout, ByteView purpose, std::uint64_t& id);
     void do_call_service(TimerKey timer, ByteView to, ByteView message);
     [[nodiscard]] std::uint64_t ticket() const;
-    abi::Refusal answer(ByteView to, std::uint64_t asked, ByteView message);
+    abi::Refusal reply_to_process(ByteView to, std::uint64_t asked, ByteView message);
     void do_reply_later(Claim claim, ByteView message);
     void do_turn_down(ByteView why);
     void do_log(ByteView line);
@@ -320,6 +316,10 @@ private:
         const ProcessType* const type = shard_.type_of(to);
         if (type == nullptr || !type->has_sound_key(to)) return refuse_name("send to", to);
         if (type->find_accepted(message) == nullptr) return refuse_unaccepted("send to", to, *type, message);
+        return admit_accepted_send(to, message);
+    }
+
+    [[gnu::always_inline]] abi::Refusal admit_accepted_send(ByteView to, ByteView message) {
         if (cannot_omit_send(to)) [[unlikely]]
             return rerun_is_unsafe;
         if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;

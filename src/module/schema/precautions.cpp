@@ -1,0 +1,141 @@
+#include "module/schema/precautions.hpp"
+
+#include "module/schema/comparison.hpp"
+#include "module/schema/pairing.hpp"
+#include "module/schema/walk.hpp"
+
+namespace tandem::schema {
+namespace {
+
+constexpr auto edition = Edition::current;
+
+// A hook that the running module has too has had its turn. TypeScript describes each hook in two forms, of one name.
+bool is_new_hook(const DeployPlan& plan, const Process& earlier, const Process& process, TypeId hook) {
+    return std::ranges::none_of(process.upgrades_from, [&](TypeId form) {
+        return plan.next.type(form).name == plan.next.type(hook).name &&
+               find_upgrade_hook(plan.next, form, plan.running, earlier, edition);
+    });
+}
+
+void find_idle_state_hooks(const DeployPlan& plan, const Process& earlier, const Process& process, Lines& lines) {
+    if (find_upgrade_hook(plan.running, earlier.state, plan.next, process, edition)) return;
+    for (const TypeId hook : process.upgrades_from) {
+        const std::string& name = plan.next.type(hook).name;
+        if (is_dropped(plan.drops, name) || !is_new_hook(plan, earlier, process, hook)) continue;
+        add_once(lines, fmt::format("the hook would not run, because {0} differs from the running state of \"{1}\" "
+                                    "({2}). Copy the running struct exactly, with its types, enumerators and order, "
+                                    "or pass the hook by with --drop {0}",
+                                    name, process.name, names_in(plan.running.type(earlier.state).parts)));
+    }
+}
+
+bool is_new_hook(const DeployPlan& plan, const MessageHook& hook) {
+    return std::ranges::none_of(plan.running.message_hooks(), [&](const MessageHook& known) {
+        return known.later.name == hook.later.name &&
+               identical(plan.running, known.earlier, plan.next, hook.earlier, edition);
+    });
+}
+
+bool has_message_for_hook(const Schema& from, const Schema& next, std::size_t hook) {
+    bool has_one = false;
+    for_each_shared_type(from, next, [&](const Process& earlier, const Process& process) {
+        for (const Message& sent : earlier.accepts)
+            has_one |= find_message_hook(from, sent, next, process, edition) == hook;
+    });
+    return has_one;
+}
+
+// Timers and mail keep their version, so a hook may be for any module that has run.
+void find_idle_message_hooks(const DeployPlan& plan, Lines& lines) {
+    for (std::size_t place = 0; place < plan.next.message_hooks().size(); ++place) {
+        const MessageHook& hook = plan.next.message_hooks()[place];
+        const std::string& name = plan.next.type(hook.earlier).name;
+        const auto accepts_either = [&](const Process& process) {
+            return find_accepted(process, name) != nullptr || find_accepted(process, hook.later.name) != nullptr;
+        };
+        const auto is_for = [&](ByteView module) { return has_message_for_hook(Schema(module), plan.next, place); };
+        if (is_dropped(plan.drops, name) || !is_new_hook(plan, hook) ||
+            std::ranges::none_of(plan.running.processes(), accepts_either) ||
+            has_message_for_hook(plan.running, plan.next, place) || std::ranges::any_of(plan.ran, is_for))
+            continue;
+        const bool is_alike = identical(plan.next, hook.earlier, plan.next, hook.later.type, edition);
+        lines.push_back(fmt::format(
+            "the hook from {0} to {1} would not run, because {2}, or pass the hook by with --drop {0}", name,
+            hook.later.name,
+            is_alike ? "both are stored alike. Rename the field whose meaning changed"
+                     : "no module of this cluster has had such a message. Copy the running struct exactly"));
+    }
+}
+
+void check_unwritten_state(const DeployPlan& plan, const Process& earlier, const Process& process, Lines& lines) {
+    if (plan.shards_try_enums || plan.next.may_fail_to_load(process) ||
+        find_upgrade_hook(plan.running, earlier.state, plan.next, process, edition))
+        return;
+    for (const Difference& one :
+         unwritten_differences(plan.running, earlier.state, plan.next, process.state, plan.drops)) {
+        if (one.effect != Difference::Effect::loss || one.field.empty()) continue;
+        lines.push_back(
+            fmt::format("{}. Run `tandem upgrade` first, or allow the loss with --drop {}", one.text, one.field));
+    }
+}
+
+void check_unwritten_messages(const DeployPlan& plan, const Process& earlier, const Process& process, Lines& lines) {
+    const auto check = [&](const Message& sent, const Message* later) {
+        if (later == nullptr || !plan.running.may_send(sent)) return;
+        for (const Difference& one :
+             unwritten_differences(plan.running, sent.type, plan.next, later->type, plan.drops)) {
+            if (one.effect != Difference::Effect::loss) continue;
+            add_once(lines, fmt::format("{}, and the running module may still send {} or set it as a timer. Carry it "
+                                        "over with a hook, or allow the loss with --drop {}",
+                                        one.text, sent.name, one.field.empty() ? sent.name : one.field));
+        }
+    };
+    for_each_unhooked_message(plan.running, earlier, plan.next, process, plan.drops, edition, check);
+}
+
+// A table has its defaults until it is set, and cannot be set until it is deployed.
+void check_unset_tables(const DeployPlan& plan, Lines& lines) {
+    for (const Table& table : plan.next.tables()) {
+        const Table* const earlier = plan.running.find_table(table.name);
+        if (has_default(plan.next, table.value.type) || is_dropped(plan.drops, table.name) ||
+            (earlier != nullptr && !has_default(plan.running, earlier->value.type)))
+            continue;
+        lines.push_back(
+            fmt::format("the table {0} has a field with no default, so its readers would park until it is set. Make "
+                        "that field optional, or deploy with --drop {0} and set the table before anything reads it",
+                        table.name));
+    }
+}
+
+// A call stays open across deploys, and its answer is read as the module that then runs declares it.
+void check_open_calls(const DeployPlan& plan, const Process& earlier, Lines& lines) {
+    for (const auto& [name, request, reply] : plan.running.services()) {
+        const bool is_retired = std::ranges::count(plan.next.services(), name, &Service::name) == 0;
+        if (is_retired || find_accepted(earlier, reply.fingerprint) == nullptr ||
+            plan.next.find_service(name, request.name) != nullptr || is_dropped(plan.drops, request.name) ||
+            is_dropped(plan.drops, reply.name))
+            continue;
+        add_once(lines, fmt::format("the module does not declare {1} for the service {0}, and such a call may still be "
+                                    "open. Keep that declaration, or allow the loss of their answers with --drop {1}",
+                                    name, request.name));
+    }
+}
+
+}  // namespace
+
+Problem check_precautions(const DeployPlan& plan) {
+    Lines lines;
+    // The hooks of a module that has run before were written for that time.
+    const bool is_rollback = std::ranges::count(plan.ran, ByteView(plan.next.encoded())) != 0;
+    for_each_shared_type(plan.running, plan.next, [&](const Process& earlier, const Process& process) {
+        if (!is_rollback) find_idle_state_hooks(plan, earlier, process, lines);
+        check_unwritten_state(plan, earlier, process, lines);
+        check_unwritten_messages(plan, earlier, process, lines);
+        check_open_calls(plan, earlier, lines);
+    });
+    if (!is_rollback) find_idle_message_hooks(plan, lines);
+    check_unset_tables(plan, lines);
+    return problem_of(lines);
+}
+
+}  // namespace tandem::schema

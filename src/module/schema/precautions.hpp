@@ -1,0 +1,21 @@
+// What a gateway refuses before it asks any shard about a deploy: the harm that no trial of held values can show,
+// because the running module has yet to make the value, or because a conversion succeeds that its author did not mean.
+// No replay depends on these rules, so they hold under every protocol.
+#pragma once
+
+#include "module/schema/evolution.hpp"
+
+namespace tandem::schema {
+
+struct DeployPlan {
+    const Schema& running;
+    const Schema& next;
+    Drops drops;
+    std::span<const ByteView> ran;  // The description of every module that the cluster has run.
+    // From protocol 10 on, shards try each state whose enums have changed.
+    bool shards_try_enums = true;
+};
+
+[[nodiscard]] Problem check_precautions(const DeployPlan& plan);
+
+}  // namespace tandem::schema

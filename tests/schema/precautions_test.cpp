@@ -1,0 +1,197 @@
+// What a gateway refuses of a deploy from the two descriptions alone.
+#include "module/schema/precautions.hpp"
+
+#include <gmock/gmock.h>
+
+#include "schema/samples.hpp"
+
+namespace samples::precautions {
+namespace {
+
+using detail::Describer;
+using testing::HasSubstr;
+using Names = std::vector<std::string>;
+
+// The process "p", to which handlers may send each of its messages.
+template <class State, class... Messages>
+Schema module_of(const std::function<void(Describer&, Process&)>& adjust = [](auto&, auto&) {}) {
+    Describer describer;
+    Process process{.name = "p", .state = describer.type<State>(), .accepts = {describer.message<Messages>()...}};
+    describer.module().sendable = {fingerprint_of<Messages>...};
+    adjust(describer, process);
+    describer.module().processes.push_back(process);
+    describer.append_remarks();
+    return Schema(encode_value(describer.module()));
+}
+
+std::string refusal(const Schema& running, const Schema& next, const Names& drops = {},
+                    std::vector<ByteView> ran = {}) {
+    ran.emplace_back(running.encoded());
+    return check_precautions({running, next, drops, ran}).value_or("");
+}
+
+struct Counts {
+    int days = 0;
+    int fills = 0;
+};
+TANDEM_FIELDS(Counts, days, fills)
+
+struct Swapped {
+    int fills = 0;
+    int days = 0;
+};
+TANDEM_FIELDS(Swapped, fills, days)
+
+struct Totals {
+    int days = 0;
+    int fills = 0;
+    int total = 0;
+};
+TANDEM_FIELDS(Totals, days, fills, total)
+
+template <class Earlier>
+void hook_from(Describer& describer, Process& process) {
+    process.upgrades_from = {describer.type<Earlier>()};
+}
+
+TEST(Precautions, ANewHookForAStateMustRun) {
+    const Schema running = module_of<Counts>();
+    const Schema miscopied = module_of<Totals>(hook_from<Swapped>);
+    EXPECT_EQ(refusal(running, module_of<Totals>(hook_from<Counts>)), "");
+    EXPECT_THAT(refusal(running, miscopied), HasSubstr("the hook would not run"));
+    EXPECT_EQ(refusal(running, miscopied, {"Swapped"}), "");
+}
+
+TEST(Precautions, AHookThatHasHadItsTurnStopsNeitherADeployNorARollback) {
+    const Schema hooked = module_of<Totals>(hook_from<Counts>);
+    EXPECT_EQ(refusal(hooked, module_of<Totals, Counts>(hook_from<Counts>)), "");
+    EXPECT_EQ(refusal(module_of<Totals>(), hooked, {}, {hooked.encoded()}), "");
+}
+
+namespace old {
+struct Alarm {
+    int degrees = 0;
+};
+TANDEM_FIELDS(Alarm, degrees)
+}  // namespace old
+
+struct Alarm {
+    int level = 0;
+};
+TANDEM_FIELDS(Alarm, level)
+
+struct Warning {
+    int level = 0;
+};
+TANDEM_FIELDS(Warning, level)
+
+template <class Earlier>
+void alarm_from(Describer& describer, Process& /*process*/) {
+    const description::MessageHook hook{describer.type<Earlier>(), describer.message<Alarm>()};
+    describer.module().message_hooks.push_back(hook);
+}
+
+TEST(Precautions, ANewHookForAMessageMustHaveOneToRunOn) {
+    const Schema running = module_of<Counts, Alarm>();
+    const Schema alike = module_of<Counts, Alarm>(alarm_from<Warning>);
+    const Schema for_old = module_of<Counts, Alarm>(alarm_from<old::Alarm>);
+    EXPECT_THAT(refusal(running, alike), HasSubstr("both are stored alike"));
+    EXPECT_EQ(refusal(module_of<Counts, Warning>(), alike), "");
+    EXPECT_EQ(refusal(alike, module_of<Totals, Alarm>(alarm_from<Warning>)), "");
+    EXPECT_THAT(refusal(running, for_old), HasSubstr("has had such a message"));
+    EXPECT_EQ(refusal(running, for_old, {}, {module_of<Counts, old::Alarm>().encoded()}), "");
+}
+
+enum class Trip : std::uint8_t { overload = 1, fault };
+enum class TripOrNone : std::uint8_t { none, overload, fault };
+
+namespace before {
+struct Tripped {
+    Trip cause{};
+};
+TANDEM_FIELDS(Tripped, cause)
+
+struct Usage {
+    int watts = 0;
+};
+TANDEM_FIELDS(Usage, watts)
+}  // namespace before
+
+namespace named {
+struct Tripped {
+    Trip cause = Trip::fault;
+};
+TANDEM_FIELDS(Tripped, cause)
+}  // namespace named
+
+struct Tripped {
+    TripOrNone cause{};
+};
+TANDEM_FIELDS(Tripped, cause)
+
+TEST(Precautions, TheDefaultOfAnEnumCountsAsAValueThatMayBeSent) {
+    const Schema next = module_of<Counts, Tripped>();
+    EXPECT_THAT(refusal(module_of<Counts, before::Tripped>(), next), HasSubstr("--drop Tripped.cause"));
+    EXPECT_EQ(refusal(module_of<Counts, before::Tripped>(), next, {"Tripped.cause"}), "");
+    EXPECT_EQ(refusal(module_of<Counts, named::Tripped>(), next), "");
+}
+
+TEST(Precautions, SuchADefaultInAStateWaitsForTheUpgrade) {
+    const Schema running = module_of<before::Tripped>();
+    const Schema next = module_of<Tripped>([](Describer& describer, Process& process) {
+        describer.remark(description::remark::always_loads, process.state);
+    });
+    EXPECT_EQ(refusal(running, next), "");
+    EXPECT_THAT(check_precautions({running, next, {}, {}, false}).value_or(""), HasSubstr("tandem upgrade"));
+}
+
+struct Usage {
+    int watts = 0;
+    std::string band;
+};
+TANDEM_FIELDS(Usage, watts, band)
+
+// As TypeScript describes a union.
+auto with_bands(const Names& bands, bool as_table = false) {
+    return [=](Describer& describer, Process& /*process*/) {
+        for (const std::string& band : bands)
+            describer.remark(description::remark::choice, describer.type<std::string>(), band);
+        if (as_table) describer.module().tables.push_back({"tariff", describer.message<Usage>()});
+    };
+}
+
+TEST(Precautions, AMessageThatMayBeSentNeitherGainsAUnionNorLosesAChoice) {
+    const Schema two = module_of<Counts, Usage>(with_bands({"day", "night"}));
+    const Schema three = module_of<Counts, Usage>(with_bands({"day", "night", "peak"}));
+    EXPECT_THAT(refusal(module_of<Counts, before::Usage>(), two), HasSubstr("Usage.band has no default"));
+    EXPECT_EQ(refusal(module_of<Counts, before::Usage>(), module_of<Counts, Usage>()), "");
+    EXPECT_EQ(refusal(two, three), "");
+    EXPECT_THAT(refusal(three, two), HasSubstr("can no longer be \"peak\""));
+    EXPECT_EQ(refusal(three, two, {"Usage"}), "");
+}
+
+TEST(Precautions, ANewTableMustBeReadableBeforeItIsSet) {
+    const Schema next = module_of<Counts>(with_bands({"day", "night"}, true));
+    EXPECT_THAT(refusal(module_of<Counts>(), next), HasSubstr("--drop tariff"));
+    EXPECT_EQ(refusal(module_of<Counts>(), module_of<Counts>(with_bands({}, true))), "");
+    EXPECT_EQ(refusal(module_of<Totals>(with_bands({"day", "peak"}, true)), next), "");
+}
+
+template <class... Requests>
+void market_takes(Describer& describer, Process& /*process*/) {
+    for (const TypeId request : {describer.message<Requests>().type...}) {
+        describer.remark(description::remark::service_request, request, "market");
+        describer.remark(description::remark::service_reply, describer.message<Alarm>().type, "market");
+    }
+}
+
+TEST(Precautions, ARequestStaysDeclaredWhileACallMayBeOpen) {
+    const Schema running = module_of<Counts, Alarm>(market_takes<Usage>);
+    const Schema renamed = module_of<Counts, Alarm>(market_takes<Warning>);
+    EXPECT_THAT(refusal(running, renamed), HasSubstr("--drop Usage"));
+    EXPECT_EQ(refusal(running, renamed, {"Usage"}), "");
+    EXPECT_EQ(refusal(running, module_of<Counts, Alarm>(market_takes<Usage, Warning>)), "");
+}
+
+}  // namespace
+}  // namespace samples::precautions
