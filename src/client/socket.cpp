@@ -138,9 +138,8 @@ void Socket::encrypt() {
     if (waiting != 0 && BIO_read_ex(encrypted, wire_.reserve(waiting), waiting, &count) == 1) wire_.grow(count);
 }
 
-bool Socket::receive(Buffer& into) {
+bool Socket::receive(Buffer& into, std::size_t most) {
     constexpr std::size_t room = std::size_t{64} << 10U;
-    constexpr std::size_t most = std::size_t{4} << 20U;
     std::size_t total = 0;
     while (failure_.empty() && total < most) {
         const std::size_t count = tls_ ? read_tls(into.reserve(room), room) : read_plain(into.reserve(room), room);

@@ -53,8 +53,8 @@ public:
     // Append here, then call `send`.
     Buffer& outgoing() { return tls_ ? plain_ : wire_; }
     void send();
-    // Appends what has arrived, up to a few megabytes. Returns whether anything had.
-    bool receive(Buffer& into);
+    // Appends what has arrived, up to about `most` bytes. Returns whether anything had.
+    bool receive(Buffer& into, std::size_t most = std::size_t{4} << 20U);
     // Grows with each packet that brings new bytes, even if they cannot be read yet.
     [[nodiscard]] std::uint64_t arrivals() const;
     // Zero until the kernel has measured one.

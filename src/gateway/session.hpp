@@ -20,6 +20,8 @@ public:
     // What is appended goes out in one write, at the end of the turn.
     virtual Buffer& output() = 0;
     [[nodiscard]] virtual std::size_t unsent_bytes() const = 0;
+    // About how much the client's machine has acknowledged. It changes for as long as the client reads.
+    [[nodiscard]] virtual std::uint64_t bytes_taken() = 0;
     // It was accepted only to be told that the gateway has too many.
     [[nodiscard]] virtual bool is_over_limit() const = 0;
     // Replaces the earlier alarm. It may ring a few milliseconds early, together with other connections'.

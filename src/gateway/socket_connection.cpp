@@ -119,7 +119,10 @@ void SocketConnection::flush() {
     renew_spent_key();
     const auto bytes = asio::buffer(sending_.view());
     // Asio would otherwise write 64 KiB at a time.
-    const auto all = [](error_code error, std::size_t /*sent*/) { return error ? 0 : kept_buffer_bytes; };
+    const auto all = [this](error_code error, std::size_t sent) {
+        written_of_sending_ = sent;
+        return error ? 0 : kept_buffer_bytes;
+    };
     if (tls_) return asio::async_write(*tls_, bytes, all, then(&SocketConnection::on_written));
     asio::async_write(socket_, bytes, all, then(&SocketConnection::on_written));
 }
@@ -135,13 +138,17 @@ void SocketConnection::renew_spent_key() {
 bool SocketConnection::write_at_once() {
     if (tls_ || !input_.empty() || output_.size() > small_write_bytes) return false;
     const ssize_t sent = ::send(socket_.native_handle(), output_.data(), output_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-    output_.consume(static_cast<std::size_t>(std::max<ssize_t>(sent, 0)));
+    const auto count = static_cast<std::size_t>(std::max<ssize_t>(sent, 0));
+    bytes_written_ += count;
+    output_.consume(count);
     return output_.empty();
 }
 
 void SocketConnection::on_written(error_code error, std::size_t count) {
     if (error) return close();
     sending_.clear();
+    bytes_written_ += count;
+    written_of_sending_ = 0;
     if (count > kept_buffer_bytes) sending_ = Buffer();
     if (!output_.empty() || stage_ == Stage::finishing) output();
     if (stage_ != Stage::open) return;
@@ -166,6 +173,7 @@ void SocketConnection::on_timer(error_code error) {
     if (error) return;
     timer_running_ = false;
     if (port_.services().now() < alarm_) return wait_for_alarm();
+    if (stage_ == Stage::finishing && bytes_taken() != taken_at_alarm_) return await_last_bytes();
     if (stage_ != Stage::open || !session_) return close();
     session_->on_alarm();
 }
@@ -185,6 +193,12 @@ bool SocketConnection::is_all_acknowledged() {
     return unsent_bytes() == 0 && ::ioctl(socket_.native_handle(), SIOCOUTQ, &in_flight) == 0 && in_flight == 0;
 }
 
+std::uint64_t SocketConnection::bytes_taken() {
+    int in_flight = 0;
+    ::ioctl(socket_.native_handle(), SIOCOUTQ, &in_flight);
+    return bytes_written_ + written_of_sending_ - static_cast<std::uint64_t>(in_flight);
+}
+
 void SocketConnection::call_after(Duration pause, std::function<void()> function) {
     const auto timer = std::make_shared<asio::steady_timer>(socket_.get_executor(), pause);
     timer->async_wait([timer, &services = port_.services(), function = std::move(function)](error_code /*none*/) {
@@ -202,8 +216,13 @@ void SocketConnection::finish() {
     if (stage_ != Stage::open) return;
     stage_ = Stage::finishing;
     abandon_commands();
-    set_alarm(port_.services().now() + limits::transfer_time);
+    await_last_bytes();
     output();
+}
+
+void SocketConnection::await_last_bytes() {
+    taken_at_alarm_ = bytes_taken();
+    set_alarm(port_.services().now() + limits::transfer_time);
 }
 
 // Without TLS's own goodbye, a client cannot tell the end of an answer from a cut, and OpenSSL 3 reports an error.

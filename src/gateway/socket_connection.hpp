@@ -25,6 +25,7 @@ public:
 
     Buffer& output() override;
     [[nodiscard]] std::size_t unsent_bytes() const override { return output_.size() + sending_.size(); }
+    [[nodiscard]] std::uint64_t bytes_taken() override;
     [[nodiscard]] bool is_over_limit() const override { return over_limit_; }
     void set_alarm(Instant at) override;
     IsWanted while_client_waits() override;
@@ -53,6 +54,7 @@ private:
     void on_written(boost::system::error_code error, std::size_t count);
     void wait_for_alarm();
     void on_timer(boost::system::error_code error);
+    void await_last_bytes();
     void linger();
     void on_last_word(boost::system::error_code error);
     void end_session();
@@ -70,6 +72,9 @@ private:
     Buffer output_;
     Buffer sending_;
     std::uint64_t bytes_with_key_ = 0;  // In both directions.
+    std::uint64_t bytes_written_ = 0;   // Before those of `sending_`.
+    std::size_t written_of_sending_ = 0;
+    std::uint64_t taken_at_alarm_ = 0;  // When a finishing connection last set one.
     Stage stage_ = Stage::open;
     bool over_limit_;
     bool reading_ = false;

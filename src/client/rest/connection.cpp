@@ -94,8 +94,10 @@ private:
         }
     }
 
+    // In small helpings, since a box cannot tell a client that works through a large one from one that has stopped.
     void receive_some(Instant deadline) {
-        for (socket_->send(); !socket_->receive(unread_) && socket_->failure().empty(); socket_->send()) {
+        constexpr std::size_t helping = std::size_t{64} << 10U;
+        for (socket_->send(); !socket_->receive(unread_, helping) && socket_->failure().empty(); socket_->send()) {
             await(socket_->is_blocked() ? POLLIN | POLLOUT : POLLIN, deadline);
         }
     }

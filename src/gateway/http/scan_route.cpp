@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::size_t shards_at_once = 16;
 constexpr std::uint32_t page_bytes = 512U << 10U;
+constexpr Duration look_gap = std::chrono::seconds(1);  // Between looks at whether the client reads.
 
 class Scan final : public Session, public Caller, public std::enable_shared_from_this<Scan> {
 public:
@@ -65,7 +66,13 @@ public:
     }
 
     void on_input(Buffer& input) override { input.clear(); }
-    void on_alarm() override { break_off("the client has stopped reading"); }
+    // A slow client may need minutes for the pages that it has been given, and the cut must outlast that.
+    void on_alarm() override {
+        const std::uint64_t taken = connection().bytes_taken();
+        if (std::exchange(bytes_taken_, taken) != taken) return note_progress();
+        if (services_.now() + look_gap / 2 >= give_up_at_) return break_off("the client has stopped reading");
+        connection().set_alarm(services_.now() + look_gap);
+    }
     void on_all_sent() override { read_on(); }
     void on_cluster_change() override {
         if (services_.access.is_revoked(token_)) break_off("the token has been revoked");
@@ -132,7 +139,8 @@ private:
     }
 
     void note_progress() {
-        connection().set_alarm(services_.now() + cut_lease * 3 / 4);
+        give_up_at_ = services_.now() + cut_lease * 3 / 4;
+        connection().set_alarm(services_.now() + look_gap);
         if (services_.now() < keep_at_) return;
         keep_at_ = services_.now() + cut_lease / 6;
         if (is_taken_) tell_every_shard(services_.calls(), cut_, CutStep::keep);
@@ -176,6 +184,8 @@ private:
     bool is_taken_ = false;
     bool has_ended_ = false;
     Instant keep_at_;
+    Instant give_up_at_;
+    std::uint64_t bytes_taken_ = 0;  // At the last alarm.
     ShardId next_shard_ = 0;
     std::map<ShardId, Reading> readings_;
     std::uint64_t states_ = 0;
