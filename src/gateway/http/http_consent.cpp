@@ -24,6 +24,17 @@ bool names_a_version(std::string_view if_match) {
     return !if_match.empty() && if_match != "*";
 }
 
+bool came_through_proxy(const boost::beast::http::fields& headers, const std::vector<std::string>& names_of_balancers) {
+    for (const char* const name :
+         {"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP"}) {
+        if (headers.count(name) > 0) return true;
+    }
+    std::string_view host = headers[boost::beast::http::field::host];
+    host = host.starts_with('[') ? host.substr(1, host.find(']') - 1) : host.substr(0, host.find(':'));
+    return std::ranges::any_of(names_of_balancers,
+                               [&](const std::string& name) { return boost::beast::iequals(host, name); });
+}
+
 HttpConsent::HttpConsent(Connection& connection, std::string_view if_match)
     : connection_(connection), client_waits_(connection.while_client_waits()), if_match_(if_match) {}
 

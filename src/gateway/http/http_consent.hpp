@@ -5,8 +5,10 @@
 // machine acknowledges them only if the client still has the connection open.
 #pragma once
 
+#include <boost/beast/http/fields.hpp>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "gateway/session.hpp"
 
@@ -16,6 +18,8 @@ namespace tandem::gateway {
 std::string etag_header(CommandVersion version);
 // False for an If-Match that is empty, or that any version would match.
 bool names_a_version(std::string_view if_match);
+// A proxy for HTTP says so in a header. One for TCP shows only in the name that the client has dialled.
+bool came_through_proxy(const boost::beast::http::fields& headers, const std::vector<std::string>& names_of_balancers);
 
 class HttpConsent : public std::enable_shared_from_this<HttpConsent> {
 public:

@@ -168,6 +168,7 @@ private:
         if (route_ == nullptr || route_->role) token_ = authenticate();
         if (route_ == nullptr) return refuse_unrouted();
         if (route_->role) authorize();
+        if (route_->can_undo_another) require_version_behind_proxy();
         if (connection().is_over_limit()) throw Refusal("too many connections", Status::service_unavailable);
         const bool announces_body = !parser_->is_done() && !is_http_1_0() &&
                                     boost::beast::iequals(request[http::field::expect], "100-continue");
@@ -221,6 +222,17 @@ private:
         require_access(token_, need_of(*route_, target_));
         if (!target_.text(session_parameter)) return target_.allow_only(route_->parameters);
         target_.allow_only(fmt::format("{} {}", route_->parameters, session_parameter));
+    }
+
+    // A proxy acknowledges the first bytes of an answer even if its client has left, so that proves no consent.
+    void require_version_behind_proxy() const {
+        const auto& request = parser_->get();
+        if (names_a_version(request[http::field::if_match]) || target_.flag("check").value_or(false)) return;
+        if (!came_through_proxy(request, services_.config.names)) return;
+        throw Refusal(
+            "this request did nothing. It came through a proxy or a balancer, which could deliver it late, so it must "
+            "name a version. Send it with If-Match: \"unknown\", and then with the ETag that you get",
+            Status::precondition_required);
     }
 
     void handle() {

@@ -181,7 +181,7 @@ void add_cluster_figures(Exposition& out, const json::value& status) {
     out.begin("takeovers_total", "Times that a backup has taken over from a primary that it could not hear.");
     if (status.at("map_version") != 0) out.add(status.at("takeovers").to_number<double>());
     out.begin("shards", "Shards, by how they are doing.");
-    for (const std::string_view state : {"safe", "degraded", "stopped", "lost"}) {
+    for (const std::string_view state : {"safe", "degraded", "stopped", "lost", "unknown"}) {
         out.add(status.at("shards").at(state).to_number<double>(), label("state", state));
     }
     for (const Metric& metric : consumer_metrics) {

@@ -27,6 +27,12 @@ constexpr Route of_the_map(Route route) {
     return route;
 }
 
+// A late copy of such a command could undo one that came after it, unless it names a version.
+constexpr Route versioned(Route route) {
+    route.can_undo_another = true;
+    return route;
+}
+
 constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/processes/*/*/inputs/*", post_input, send, producers, "", limits::message_bytes},
     {verb::post, "/v1/inputs", post_inputs, send, producers, "", limits::batch_bytes},
@@ -37,8 +43,8 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/outputs", get_outputs, read, processes, "prefix types keepalive"},
     {verb::get, "/v1/consumers", list_consumers, read, processes},
     {verb::get, "/v1/consumers/*", get_consumer, read, consumer},
-    {verb::put, "/v1/consumers/*", create_consumer, send, consumer},
-    {verb::delete_, "/v1/consumers/*", remove_consumer, admin, consumer},
+    versioned({verb::put, "/v1/consumers/*", create_consumer, send, consumer}),
+    versioned({verb::delete_, "/v1/consumers/*", remove_consumer, admin, consumer}),
     even_out_of_touch(
         {verb::get, "/v1/consumers/*/output", get_consumer_output, read, consumer, "after keepalive part"}),
     {verb::post, "/v1/consumers/*/ack", post_acknowledgement, send, consumer, "part"},
@@ -62,26 +68,26 @@ constexpr auto routes = std::to_array<Route>({
     of_the_map({verb::get, "/v1/map", get_map, read, cluster}),
     of_the_map({verb::get, "/v1/shards", get_shards, read, cluster}),
 
-    {verb::delete_, "/v1/processes/*/*", kill_process, admin, processes},
-    {verb::post, "/v1/processes/*/*/erase", erase_process, admin, cluster},
-    {verb::post, "/v1/processes/*/*/resume", resume_process, admin, processes},
-    {verb::post, "/v1/resume", resume_all, admin, processes, "prefix"},
-    {verb::delete_, "/v1/producers/*", forget_producer, admin, cluster},
-    {verb::post, "/v1/deploy", post_deploy, admin, cluster, "check drop", limits::module_bytes},
-    {verb::post, "/v1/rollback", post_rollback, admin, cluster, "check drop to"},
-    {verb::put, "/v1/tables/*", put_table, admin, cluster, "", limits::table_json_bytes},
-    of_the_map({verb::put, "/v1/services/*", set_service, admin, cluster, "", limits::service_bytes}),
-    of_the_map({verb::delete_, "/v1/services/*", remove_service, admin, cluster}),
-    of_the_map({verb::post, "/v1/boxes", add_box, admin, cluster}),
-    of_the_map({verb::post, "/v1/boxes/*/drain", drain_box, admin, cluster}),
+    versioned({verb::delete_, "/v1/processes/*/*", kill_process, admin, processes}),
+    versioned({verb::post, "/v1/processes/*/*/erase", erase_process, admin, cluster}),
+    versioned({verb::post, "/v1/processes/*/*/resume", resume_process, admin, processes}),
+    versioned({verb::post, "/v1/resume", resume_all, admin, processes, "prefix"}),
+    versioned({verb::delete_, "/v1/producers/*", forget_producer, admin, cluster}),
+    versioned({verb::post, "/v1/deploy", post_deploy, admin, cluster, "check drop", limits::module_bytes}),
+    versioned({verb::post, "/v1/rollback", post_rollback, admin, cluster, "check drop to"}),
+    versioned({verb::put, "/v1/tables/*", put_table, admin, cluster, "", limits::table_json_bytes}),
+    of_the_map(versioned({verb::put, "/v1/services/*", set_service, admin, cluster, "", limits::service_bytes})),
+    of_the_map(versioned({verb::delete_, "/v1/services/*", remove_service, admin, cluster})),
+    of_the_map(versioned({verb::post, "/v1/boxes", add_box, admin, cluster})),
+    of_the_map(versioned({verb::post, "/v1/boxes/*/drain", drain_box, admin, cluster})),
     {verb::post, "/v1/split", post_split, admin, cluster},
-    of_the_map({verb::put, "/v1/spares", put_spares, admin, cluster}),
+    of_the_map(versioned({verb::put, "/v1/spares", put_spares, admin, cluster})),
     {verb::post, "/v1/upgrade", post_upgrade, admin, cluster},
-    of_the_map({verb::delete_, "/v1/boxes/*", remove_box, admin, cluster}),
-    even_in_an_outage({verb::post, "/v1/recover", post_recover, admin, cluster}),
-    of_the_map({verb::post, "/v1/tokens", add_token, admin, cluster}),
+    of_the_map(versioned({verb::delete_, "/v1/boxes/*", remove_box, admin, cluster})),
+    even_in_an_outage(versioned({verb::post, "/v1/recover", post_recover, admin, cluster})),
+    of_the_map(versioned({verb::post, "/v1/tokens", add_token, admin, cluster})),
     of_the_map({verb::get, "/v1/tokens", list_tokens, admin, cluster}),
-    of_the_map({verb::delete_, "/v1/tokens/*", revoke_token, admin, cluster}),
+    of_the_map(versioned({verb::delete_, "/v1/tokens/*", revoke_token, admin, cluster})),
 
     {verb::post, "/v1/cuts", post_cut, admin, cluster, "follows owner"},
     {verb::post, "/v1/cuts/*/stored", note_stored_cut, admin, cluster, "taken_ms every_ms"},

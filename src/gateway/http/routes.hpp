@@ -19,6 +19,7 @@ struct Route {
     bool works_out_of_touch = false;
     Judging judging = Judging::by_current_map;
     bool concerns_only_the_map = false;
+    bool can_undo_another = false;
 };
 
 // Null if there is none.
