@@ -7,6 +7,7 @@
 
 #include "base/box_ids.hpp"
 #include "cluster/health.hpp"
+#include "cluster/lost_shard_alert.hpp"
 #include "control/backlog_json.hpp"
 #include "control/history/milestone_json.hpp"
 #include "control/shard_loads.hpp"
@@ -130,8 +131,10 @@ public:
         }
         for (const auto& [box, of_box] : figures) add_box(box, of_box);
         if (!view.in_touch) longest_wait_ = std::max(longest_wait_, figures.at(view.self).refusing_for);
-        Map heard = map_as_heard();
+        find_shards_without_room();
+        Map heard = map_without(doubted_);
         health_ = health_of(heard);
+        set_unknown_shards_apart();
         if (!full_.empty()) count_full_disks_as_lost(std::move(heard));
     }
 
@@ -179,23 +182,52 @@ private:
         for (const LaneFigures& lane : figures.lanes) {
             longest_wait_ = std::max(longest_wait_, lane.longest_commit);
             if (lane.has_full_disk() && box < map_.boxes.size() && map_.boxes[box].serves()) full_.insert(box);
-            for (const std::string& alert : lane.alerts) alerts_.push_back({{"box", name(box)}, {"text", alert}});
+            for (const std::string& alert : lane.alerts) {
+                if (map_.lost.empty() && alert.ends_with(lost_shard_alert)) continue;
+                alerts_.push_back({{"box", name(box)}, {"text", alert}});
+            }
         }
     }
 
     // The map changes only while most boxes run, so it is at its most wrong when the cluster is at its worst.
-    [[nodiscard]] Map map_as_heard() const {
+    [[nodiscard]] Map map_without(const std::vector<BoxId>& missing) const {
         Map heard = map_;
-        for (const BoxId box : doubted_) heard.boxes[box].state = BoxState::down;
+        for (const BoxId box : missing) heard.boxes[box].state = BoxState::down;
         for (ShardId shard = 0; shard < heard.shards.size(); ++shard) {
             // A shard that the map has stopped keeps its plan, which names the boxes that it waits for.
             if (std::ranges::binary_search(mapped_.halted, shard)) continue;
-            if (!view_.in_touch || unanswered_.contains(shard)) heard.shards[shard] = ShardPlan();
+            if (!view_.in_touch || unanswered_.contains(shard) || without_room_.contains(shard))
+                heard.shards[shard] = ShardPlan();
         }
         return heard;
     }
 
+    // A box that is out of touch knows nothing of the shards, and one that is only late with its figures may serve.
+    void set_unknown_shards_apart() {
+        std::vector<BoxId> missing = doubted_;
+        std::erase_if(missing, [&](BoxId box) { return is_heard(box) && !figures_.contains(box); });
+        if (view_.in_touch && missing == doubted_) return;
+        if (!view_.founded && !view_.has_run_before) return;
+        std::vector<ShardId> halted = view_.in_touch ? health_of(map_without(missing)).halted : health_.halted;
+        if (!view_.in_touch)
+            std::erase_if(halted, [&](ShardId shard) { return !std::ranges::binary_search(map_.lost, shard); });
+        unknown_ = static_cast<std::uint32_t>(health_.halted.size() - halted.size());
+        health_.stopped -= unknown_;
+        health_.halted = std::move(halted);
+    }
+
     // A shard takes inputs only while three of its members have room.
+    void find_shards_without_room() {
+        const auto is_full = [&](const Member& member) { return full_.contains(member.box); };
+        const auto has_room = [&](const Member& member) { return !is_full(member) && map_.boxes[member.box].serves(); };
+        for (ShardId shard = 0; !full_.empty() && shard < map_.shard_count(); ++shard) {
+            const Members& members = map_.shards[shard].members();
+            if (std::ranges::any_of(members, is_full) &&
+                std::cmp_less(std::ranges::count_if(members, has_room), copies_per_shard))
+                without_room_.insert(shard);
+        }
+    }
+
     void count_full_disks_as_lost(Map heard) {
         for (const BoxId box : full_) heard.boxes[box].state = BoxState::down;
         const Health with_room = health_of(heard);
@@ -305,6 +337,11 @@ private:
 
     [[nodiscard]] std::vector<std::string> advice() const {
         std::vector<std::string> lines;
+        if (view_.self < map_.boxes.size() && map_.boxes[view_.self].state == BoxState::removed) {
+            lines = site_advice(view_, figures_);
+            lines.insert(lines.begin(), "This box has been removed from the cluster. Stop it, and ask another.");
+            return lines;
+        }
         if (!view_.in_touch && view_.founded) {
             lines.emplace_back("This box is out of touch with most boxes, so its view may be old. Ask another too.");
         }
@@ -328,6 +365,11 @@ private:
                 fmt::format("{} shards have left requests unanswered for up to {} s. If no box is missing, read the "
                             "logs of the boxes that hold them, and look for a slow or failing handler.",
                             unanswered_.size(), longest_wait_ / std::chrono::seconds(1)));
+        }
+        if (!without_room_.empty()) {
+            lines.push_back(
+                fmt::format("{} shards take no inputs, because their disks are nearly full. Make room on {}.",
+                            without_room_.size(), fmt::join(names({full_.begin(), full_.end()}), ", ")));
         }
         if (view_.founded) lines.insert(lines.end(), mapped_.advice.begin(), mapped_.advice.end());
         for (const BoxId box : box_ids(map_.boxes.size())) {
@@ -370,6 +412,7 @@ private:
                 {"degraded", health_.degraded},
                 {"stopped", health_.stopped},
                 {"lost", health_.lost},
+                {"unknown", unknown_},
                 {"unanswered", unanswered_.size()},
                 {"overloaded", loads_.overloaded().size()},
                 {"busiest", loads_.busiest(most_listed_shards)},
@@ -455,6 +498,8 @@ private:
     Health mapped_;  // By the map alone.
     Health health_;  // By what is heard.
     std::set<ShardId> unanswered_;
+    std::set<ShardId> without_room_;
+    std::uint32_t unknown_ = 0;
     std::set<BoxId> full_;  // They serve, and their disks are in their reserves.
     Duration longest_wait_{};
     std::int64_t replay_since_ms_ = 0;

@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 
+#include "cluster/lost_shard_alert.hpp"
 #include "control/timeline.hpp"
 
 namespace tandem {
@@ -51,10 +52,52 @@ TEST_F(StatusTest, AWholeClusterIsHealthyAndCanLoseTwoBoxes) {
 
 TEST_F(StatusTest, ABoxWhoseDiskIsInItsReserveCountsAsLost) {
     for (BoxId box = 0; box < 5; ++box) map->boxes[box].zone = "z" + std::to_string(box);
+    for (const BoxId box : {3, 4}) map->shards[0].line_ups[0].members.push_back({box, true, true});
     ASSERT_EQ(status().at("can_lose_zone"), true);
     figures[1].lanes.push_back({.alerts = {std::string(LaneFigures::full_disk_alert)}});
     EXPECT_EQ(status().at("can_lose"), 1);
     EXPECT_EQ(status().at("can_lose_zone"), false);
+}
+
+TEST_F(StatusTest, AShardWithoutRoomForInputsHasStopped) {
+    figures[4].lanes.push_back({.alerts = {std::string(LaneFigures::full_disk_alert)}});
+    EXPECT_EQ(status().at("healthy"), true);
+    figures[1].lanes = figures[4].lanes;
+    EXPECT_EQ(status().at("healthy"), false);
+    EXPECT_EQ(status().at("shards").at("stopped"), 1);
+    EXPECT_THAT(serialize(status().at("advice")), HasSubstr("Make room on b1, b4"));
+}
+
+TEST_F(StatusTest, ABoxThatIsOutOfTouchCallsNoShardStopped) {
+    view.in_touch = false;
+    EXPECT_EQ(status().at("healthy"), false);
+    EXPECT_EQ(status().at("shards").at("stopped"), 0);
+    EXPECT_EQ(status().at("shards").at("unknown"), 1);
+    EXPECT_EQ(serialize(status().at("shards").at("stopped_ids")), "[]");
+}
+
+TEST_F(StatusTest, BoxesThatAreOnlyLateWithTheirFiguresStopNoShard) {
+    for (const BoxId box : {1, 2}) figures.erase(box);
+    EXPECT_EQ(status().at("healthy"), false);
+    EXPECT_EQ(status().at("shards").at("stopped"), 0);
+    EXPECT_EQ(status().at("shards").at("unknown"), 1);
+}
+
+TEST_F(StatusTest, ARemovedBoxSaysSoAndAdvisesNoRecovery) {
+    map->boxes[0].state = BoxState::removed;
+    view.in_touch = view.quorum = false;
+    view.heard.assign(5, false);
+    figures.erase(figures.find(1), figures.end());
+    EXPECT_THAT(serialize(status().at("advice")),
+                testing::AllOf(HasSubstr("has been removed"), testing::Not(HasSubstr("recover"))));
+}
+
+TEST_F(StatusTest, TheAlertOfALostShardEndsWithTheRecovery) {
+    figures[1].lanes.push_back({.alerts = {"shard 0 " + std::string(lost_shard_alert)}});
+    map->lost = {0};
+    EXPECT_EQ(status().at("alerts").as_array().size(), 1);
+    map->lost.clear();
+    EXPECT_EQ(status().at("alerts"), boost::json::array());
 }
 
 TEST_F(StatusTest, APerfectMapProvesNothingOnceABoxHasRestarted) {

@@ -53,7 +53,7 @@ TEST_F(Figures, ShowAStopAndAClimbingWaitWithThreeOfFiveBoxesFrozenAndNoCounterF
     ASSERT_TRUE(eventually([&] { return status().at("in_touch") == false; }));
     EXPECT_EQ(metric(inputs), 100);
     EXPECT_EQ(status().at("shards").at("safe"), 0);
-    EXPECT_EQ(metric(R"(shards{state="stopped"})"), status().at("shards").at("total").to_number<double>());
+    EXPECT_EQ(metric(R"(shards{state="unknown"})"), status().at("shards").at("total").to_number<double>());
     ASSERT_TRUE(eventually([&] { return metric("longest_wait_seconds") > 3; }));
     EXPECT_THAT(cluster.tandem({"status"}).out, HasSubstr("it has stopped"));
 

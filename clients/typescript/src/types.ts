@@ -189,6 +189,8 @@ export interface ShardsStatus {
     degraded: number;
     stopped: number;
     lost: number;
+    /** The answering box cannot tell how these are. A box of 0.6.0 counts them as stopped. */
+    unknown?: number;
     unanswered: number;
     overloaded: number;
     moving: number;

@@ -6,6 +6,7 @@
 
 #include "base/planted.hpp"
 #include "base/rare.hpp"
+#include "cluster/lost_shard_alert.hpp"
 
 namespace tandem {
 
@@ -124,7 +125,7 @@ void Claim::splice_from_disks() {
         state_ = State::lost_entries;
         recovery_.reset();
         lane_.new_petition = true;
-        lane_.alert(fmt::format("shard {} is stopped: the disks that held it lack part of its log", replica_.shard()));
+        lane_.alert(fmt::format("shard {} {}", replica_.shard(), lost_shard_alert));
     }
 }
 

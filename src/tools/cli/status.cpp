@@ -29,7 +29,7 @@ bool misses_a_drained_box(const json::value& status) {
 std::string shards_in_words(const json::value& shards) {
     std::string words = fmt::format("{} of {} have three complete copies", grouped(count_at(shards, "safe")),
                                     grouped(count_at(shards, "total")));
-    for (const char* state : {"degraded", "stopped", "lost", "overloaded", "moving"}) {
+    for (const char* state : {"degraded", "stopped", "lost", "unknown", "overloaded", "moving"}) {
         if (count_at(shards, state) > 0) words += fmt::format(", {} {}", grouped(count_at(shards, state)), state);
     }
     if (const std::uint64_t count = count_at(shards, "without_spare"); count > 0)
@@ -146,6 +146,10 @@ std::string verdict_of(const json::value& status) {
     }
     if (stopped > 0)
         return fmt::format("The cluster is NOT healthy: {} stopped.", count_of(stopped, "shard has", "shards have"));
+    if (const std::uint64_t unknown = count_at(shards, "unknown"); unknown > 0) {
+        return fmt::format("The cluster is NOT healthy: too few boxes answered {} to judge {}.",
+                           text_at(status, "answered_by"), count_of(unknown, "shard", "shards"));
+    }
     return "The cluster is NOT healthy. " + margin;
 }
 
