@@ -65,6 +65,11 @@ void ChangeDesk::begin_recovery(const change::Recover& recover, Done done, Insta
     }
     search_.begin(gone);
     recovery_ = {.change = recover, .gone = std::move(gone), .done = std::move(done), .terms = terms, .began = now};
+    if (!is_a_majority(known, recovery_->gone)) return;
+    store_.seek_majority([this, now] {
+        // Later on, the write may be this recovery's own.
+        if (recovery_ && recovery_->began == now && !recovery_->founding) recovery_->majority_lives = true;
+    });
 }
 
 bool ChangeDesk::advance(Recovery& recovery, Instant now) {
@@ -80,6 +85,10 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
     } else if (const auto sign = sign_of_life(recovery.gone, now)) {
         if (recovery.founding) seats_.name_gone({}, now);
         recovery.done(recovery.founding ? unknown(*sign) : refused(*sign + ". Reconnect it to the others, or stop it"));
+    } else if (recovery.majority_lives) {
+        recovery.done(
+            refused("a majority of the boxes has just written to the etcd under [etcd], so they are not all gone. "
+                    "Reconnect them to the others, or stop them"));
     } else if (!recovery.founding && !recovery.terms.is_wanted()) {
         recovery.done({.kind = ChangeResult::Kind::unknown, .detail = no_longer_wanted});
     } else if (!recovery.founding && seats_.site_etcd_is_away(now)) {

@@ -8,7 +8,7 @@
 #include "cluster/agent.hpp"
 #include "control/box_search.hpp"
 #include "control/control.hpp"
-#include "io/etcd/seats.hpp"
+#include "io/etcd/map_store.hpp"
 
 namespace tandem {
 
@@ -16,8 +16,8 @@ class ChangeDesk {
 public:
     using Done = std::function<void(ChangeResult)>;
 
-    ChangeDesk(BoxId self, Agent& agent, etcd::Seats& seats, BoxSearch& search)
-        : self_(self), agent_(agent), seats_(seats), search_(search) {}
+    ChangeDesk(BoxId self, Agent& agent, etcd::MapStore& store, BoxSearch& search)
+        : self_(self), agent_(agent), store_(store), seats_(store.seats()), search_(search) {}
 
     void submit(const change::Any& change, Done done, Instant now, const ChangeTerms& terms = {});
     void on_change_done(std::uint64_t id, const std::optional<std::string>& refusal);
@@ -31,6 +31,7 @@ private:
         ChangeTerms terms;
         Instant began;
         bool founding = false;                 // The search is over, and the founder has the names.
+        bool majority_lives = false;           // It has answered through an operator's etcd.
         std::optional<std::uint64_t> made_in;  // The first version that was seen to be without those boxes.
     };
 
@@ -43,6 +44,7 @@ private:
 
     BoxId self_;
     Agent& agent_;
+    etcd::MapStore& store_;
     etcd::Seats& seats_;
     BoxSearch& search_;
     std::map<std::uint64_t, Done> requested_;

@@ -94,7 +94,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
                   },
               .post = [this](std::function<void()> work) { post(std::move(work)); }}),
       search_(config.self, [this](BoxId to, const control_frame::Search& search) { links_.send(to, search); }),
-      desk_(config_.self, agent_, store_.seats(), search_),
+      desk_(config_.self, agent_, store_, search_),
       departure_(config.self),
       errands_(config, data, incarnation_, listener, modules_,
                {.clock = [this] { return now(); },
@@ -430,7 +430,8 @@ ClusterView Control::Plane::view() {
                      .founded = agent_.newest() != nullptr,
                      .has_run_before = store_.seats().has_run_before(moment),
                      .mark = found_mark_,
-                     .in_touch = agent_.in_touch(moment) && !began_again_ && !is_out_for_its_links,
+                     .in_touch = agent_.in_touch(moment) && !began_again_ && !is_out_for_its_links &&
+                                 !(map && is_removed(*map, config_.self)),
                      .coordinator = agent_.coordinator(),
                      .roster = store_.seats().roster(),
                      .quorum = store_.seats().has_quorum(moment),

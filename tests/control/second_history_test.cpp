@@ -289,6 +289,11 @@ TEST(NamedAsGone, AMajorityThatRanOnKeepsItsClusterAndTheRestAreANewOneThatIsHel
     EXPECT_TRUE(eventually([&] { return read_having_seen(cluster, 0, of_majority).status == 200; }));
     EXPECT_EQ(read_having_seen(cluster, 0, history).status, 503);
 
+    const ClusterFolder former(cluster.folder().path(), ClusterFolder::former_ending);
+    EXPECT_THAT(run_tandem({"box", "add", "b7=127.0.0.1:9", "--cluster", former.cluster_file()}), prints());
+    EXPECT_EQ(former.load_configs().size(), 5);
+    EXPECT_EQ(cluster.folder().load_configs().size(), 3);
+
     std::vector<std::string> command{"inputs", "--since", cut_off_at};
     for (BoxId box = 0; box < 4; ++box) command.insert(command.end(), {"--data", cluster.data(box)});
     const boost::json::value lost = run_tandem(command).json();  // One line, though four boxes have it.

@@ -8,6 +8,7 @@
 #include "cluster/map/map_codec.hpp"
 #include "cluster/tuning.hpp"
 #include "io/etcd/site_etcd.hpp"
+#include "support/eventually_answered.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -154,6 +155,28 @@ TEST_F(OperatorsEtcd, ServesForARecoveryWithoutAMajority) {
     ASSERT_THAT(run_tandem({"recover", "b0", "b1", "b2", "--yes", "--cluster", cluster->folder().cluster_file()}),
                 prints());
     EXPECT_TRUE(eventually([&] { return status().at("boxes").at(0).at("state") == "removed"; }));
+}
+
+TEST_F(OperatorsEtcd, ShowsARecoveryThatTheMajorityLives) {
+    for (const BoxId box : {3, 4}) {
+        cluster->kill(box);
+        expect_service();
+    }
+    // Keys of another authority cut these two off from the others, but not from etcd.
+    const Authority other = make_authority();
+    for (const BoxId box : {3, 4}) {
+        BoxConfig config = cluster->config(box);
+        config.keys = issue_keys(other, config.boxes[box], box);
+        cluster->folder().save_config(config);
+        cluster->start(box);
+    }
+    rest::Client of_the_rest({.endpoints = {cluster->endpoint(3)}, .token = cluster->cluster_file().token}, patience);
+    ASSERT_TRUE(eventually_answered([&] { return of_the_rest.get("/v1/status").at("map_version") != 0; }));
+    const rest::Request recovery{"POST", "/v1/recover", R"({"gone":["b0","b1","b2"]})"};
+    EXPECT_THAT(of_the_rest.call(recovery, patience).body, HasSubstr("has just written to the etcd"));
+    add_one();
+    for (const BoxId box : {0, 1, 2}) cluster->kill(box);
+    EXPECT_TRUE(eventually([&] { return of_the_rest.call(recovery, patience).ok(); }));
 }
 
 TEST_F(OperatorsEtcd, HoldsBothMapsWhenAMajorityIsNamedAsGoneAndRunsOn) {

@@ -77,11 +77,6 @@ Refusal make(Map& map, const change::RemoveBox& remove) {
     return std::nullopt;
 }
 
-bool is_a_majority(const Map& map, const std::vector<BoxId>& boxes) {
-    return 2 * std::ranges::count_if(boxes, [&](BoxId box) { return map.boxes[box].counts(); }) >
-           std::ranges::count_if(map.boxes, &Box::counts);
-}
-
 void part_from(Map& map, const std::vector<BoxId>& gone) {
     Parting& parting = map.later.since_9.parting;
     // Every attempt gets an origin of its own, since that names the new cluster's keys in an operator's etcd.
@@ -393,6 +388,11 @@ std::optional<std::string> apply_change(Map& map, const change::Any& change) {
         versions[*slot] = map.version;
     }
     return refusal;
+}
+
+bool is_a_majority(const Map& map, const std::vector<BoxId>& boxes) {
+    return 2 * std::ranges::count_if(boxes, [&](BoxId box) { return map.boxes[box].counts(); }) >
+           std::ranges::count_if(map.boxes, &Box::counts);
 }
 
 bool concerns_access(const change::Any& change) {

@@ -200,6 +200,7 @@ CommandVersion version_for(const Map& map, const change::Any& change);
 
 // Among the boxes that have not been removed.
 std::optional<BoxId> find_box(const Map& map, std::string_view name);
+[[nodiscard]] bool is_a_majority(const Map& map, const std::vector<BoxId>& boxes);
 
 // What a new cluster's map store starts with: every box down, and no shard placed yet.
 Map first_map(std::vector<Box> founders, std::uint32_t shards, LaneId lanes, const std::string& module);

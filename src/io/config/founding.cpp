@@ -45,8 +45,8 @@ BoxConfig shared_settings(const ClusterSpec& spec) {
 }
 
 // The folder may be a project's, with other tools' files. Either heading will do, so that a damaged file is reported.
-bool is_box_config(const std::filesystem::path& file) {
-    if (file.extension() != ".toml") return false;
+bool is_box_config(const std::filesystem::path& file, const std::string& ending) {
+    if (!file.string().ends_with(".toml" + ending)) return false;
     const std::string text = os::read_file(file);
     return text.find("[cluster]") != std::string::npos || text.find("[secrets]") != std::string::npos;
 }
@@ -55,7 +55,8 @@ bool holds_keys(const ClusterFolder& folder) {
     namespace fs = std::filesystem;
     return fs::exists(folder.authority_key()) ||
            (fs::is_directory(folder.path()) &&
-            std::any_of(fs::directory_iterator(folder.path()), fs::directory_iterator(), is_box_config));
+            std::any_of(fs::directory_iterator(folder.path()), fs::directory_iterator(),
+                        [](const fs::path& file) { return is_box_config(file, ""); }));
 }
 
 }  // namespace
@@ -127,7 +128,7 @@ void ClusterFolder::init(ClusterSpec spec) const {
 std::vector<BoxConfig> ClusterFolder::load_configs() const {
     std::vector<BoxConfig> configs;
     for (const auto& entry : std::filesystem::directory_iterator(path_)) {
-        if (is_box_config(entry.path())) configs.push_back(load_box_config(entry.path()));
+        if (is_box_config(entry.path(), ending_)) configs.push_back(load_box_config(entry.path()));
     }
     if (configs.empty()) throw std::runtime_error(fmt::format("{} holds no box's configuration", path_.string()));
     std::ranges::sort(configs, {}, &BoxConfig::self);

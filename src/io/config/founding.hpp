@@ -41,13 +41,19 @@ NewCluster found_cluster(const ClusterSpec& spec);
 // The folder that `tandem init` writes. No file in it names the folder, so it can be moved or copied.
 class ClusterFolder {
 public:
-    explicit ClusterFolder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {}
+    // After a recovery has parted from a majority, the files of that cluster lie beside the new one's with this ending.
+    static constexpr const char* former_ending = ".former";
+
+    explicit ClusterFolder(const std::filesystem::path& path, std::string ending = {})
+        : path_(std::filesystem::absolute(path)), ending_(std::move(ending)) {}
 
     [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-    [[nodiscard]] std::filesystem::path cluster_file() const { return path_ / "cluster.json"; }
+    [[nodiscard]] std::filesystem::path cluster_file() const { return path_ / ("cluster.json" + ending_); }
     // Only `tandem box add` needs this key. No box holds it.
     [[nodiscard]] std::filesystem::path authority_key() const { return path_ / "authority.key"; }
-    [[nodiscard]] std::filesystem::path config(const std::string& box) const { return path_ / (box + ".toml"); }
+    [[nodiscard]] std::filesystem::path config(const std::string& box) const {
+        return path_ / (box + ".toml" + ending_);
+    }
 
     [[nodiscard]] bool holds_cluster() const { return std::filesystem::exists(cluster_file()); }
 
@@ -61,6 +67,7 @@ public:
 
 private:
     std::filesystem::path path_;
+    std::string ending_;
 };
 
 }  // namespace tandem

@@ -67,6 +67,13 @@ json::object put(std::string_view key, ByteView value) {
     return {{"request_put", json::object{{"key", to_base64(key)}, {"value", to_base64(value)}}}};
 }
 
+Request touch_request(const std::string& key) {
+    const json::object exists{
+        {"key", to_base64(key)}, {"target", "CREATE"}, {"result", "GREATER"}, {"create_revision", "0"}};
+    const json::object touch{{"request_put", json::object{{"key", to_base64(key)}, {"ignore_value", true}}}};
+    return request("/v3/kv/txn", {{"compare", json::array(1, exists)}, {"success", json::array(1, touch)}});
+}
+
 }  // namespace
 
 std::string read_refusal(const json::value& parsed, std::string_view body) {
@@ -152,6 +159,22 @@ Request map_request(std::string_view key_prefix) {
 
 std::string read_map(const json::value& reply) {
     return from_base64(text_at(reply, "/kvs/0/value"));
+}
+
+Request knock_request(std::string_view key_prefix) {
+    return touch_request(version_key(key_prefix));
+}
+
+Request answer_request(std::string_view key_prefix) {
+    return touch_request(map_key(key_prefix));
+}
+
+Request last_answer_request(std::string_view key_prefix) {
+    return request("/v3/kv/range", {{"key", to_base64(map_key(key_prefix))}, {"keys_only", true}});
+}
+
+std::uint64_t read_revision(const json::value& reply) {
+    return number_at(reply, "/kvs/0/mod_revision");
 }
 
 Request compaction_request(std::uint64_t revision) {

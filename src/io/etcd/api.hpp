@@ -50,6 +50,15 @@ std::optional<std::uint64_t> read_version(const boost::json::value& reply);
 Request map_request(std::string_view key_prefix);
 std::string read_map(const boost::json::value& reply);
 
+// The two below each give one key a new revision and leave its value, so a box needs no right that a swap does not.
+// A knock asks whether a majority still keeps this map, and that majority's coordinator answers.
+Request knock_request(std::string_view key_prefix);
+Request answer_request(std::string_view key_prefix);
+// For `read_revision`, of the latest answer or swap.
+Request last_answer_request(std::string_view key_prefix);
+// That of the last write to the key which was read, or zero. After a `version_request` it is a knock's or a swap's.
+std::uint64_t read_revision(const boost::json::value& reply);
+
 Request compaction_request(std::uint64_t revision);
 
 Request step_request(const Step& step);

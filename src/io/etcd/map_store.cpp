@@ -34,11 +34,16 @@ void MapStore::try_swap(std::uint64_t expected, std::uint64_t version, Blob map)
     swapper_.try_swap(expected, version, std::move(map));
 }
 
+void MapStore::seek_majority(std::function<void()> on_found) {
+    if (site_etcd_) site_etcd_->knock([this, on_found = std::move(on_found)] { wiring_.post(on_found); });
+}
+
 Instant MapStore::tick(Instant now) {
     if (site_etcd_) {
         if (followed_ != seats_.newest()) site_etcd_->follow(followed_ = seats_.newest());
         // The coordinator writes there, and so may a box that is out of touch, if it is told to recover.
         const bool may_write = agent_.coordinator() == self_ || !agent_.in_touch(now);
+        site_etcd_->answer_knocks(agent_.coordinator() == self_ && agent_.in_touch(now));
         site_etcd_->share_trials_among(may_write ? 1 : seats_.boxes().size());
     }
     return seats_.tick(now);

@@ -27,6 +27,8 @@ public:
     void stop();
 
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
+    // An operator's etcd may reach boxes that this one cannot. `on_found` is called if a majority answers there.
+    void seek_majority(std::function<void()> on_found);
     Instant tick(Instant now);
     Seats& seats() { return seats_; }
     // Why this box cannot run its seat, or use the operator's etcd. Empty if it can.

@@ -19,6 +19,8 @@ constexpr Duration trial_gap_for_each_box = 800ms;
 constexpr Duration gap_after_failure = 50ms;
 constexpr Duration longest_gap_after_refusals = 2s;
 constexpr Duration login_limit = 5s;  // etcd hashes the password slowly, on purpose.
+constexpr Duration knock_patience = 3s;
+constexpr Duration gap_awaiting_answer = 100ms;
 constexpr Duration refused_map_is_wanted_for = 15s;
 
 asio::ssl::context tls_for(const SiteEtcdConfig& etcd) try {
@@ -84,6 +86,21 @@ void SiteEtcd::found(Blob map) {
             if (reply && read_swap(*reply).won) callbacks_.on_stored(map);
             callbacks_.on_founding_ended();
         });
+    });
+}
+
+void SiteEtcd::knock(std::function<void()> on_answer) {
+    loop_.post([this, on_answer = std::move(on_answer)] { await_answer(0, steady_now() + knock_patience, on_answer); });
+}
+
+// `knock` is the knock's revision, or zero while it has yet to be written.
+void SiteEtcd::await_answer(std::uint64_t knock, Instant until, const std::function<void()>& on_answer) {
+    const std::string prefix = key_prefix_of(own_);
+    call(knock == 0 ? knock_request(prefix) : last_answer_request(prefix), [=, this](const Client::Outcome& outcome) {
+        if (outcome.reply && knock != 0 && read_revision(*outcome.reply) > knock) return on_answer();
+        const std::uint64_t written = outcome.reply && knock == 0 ? read_swap(*outcome.reply).revision : knock;
+        if (steady_now() < until)
+            run_after(answer_timer_, gap_awaiting_answer, [=, this] { await_answer(written, until, on_answer); });
     });
 }
 
@@ -189,6 +206,9 @@ void SiteEtcd::take_reading() {
             // A later map of this cluster comes from the other boxes within moments.
             if (own != 0 && stored > own && stored == before && stored != checked_version_)
                 check_origin(prefix, stored);
+            const std::uint64_t revision = read_revision(*outcome.reply);
+            if (std::exchange(revision_read_, revision) != revision && stored == before && answers_knocks_)
+                call(answer_request(prefix), [](const Client::Outcome& /*outcome*/) {});
             note_success();
             const bool is_foreign = is_foreign_ && stored > own && stored == checked_version_;
             callbacks_.on_reading({.own = own, .stored = is_foreign ? 0 : stored});

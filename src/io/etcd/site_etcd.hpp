@@ -41,6 +41,10 @@ public:
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
     // Stores the map in place of whatever was last read from its keys.
     void found(Blob map);
+    // Asks through etcd whether a majority keeps this map. `on_answer` is called on this thread, and only if one does.
+    void knock(std::function<void()> on_answer);
+    // True while this box is the coordinator of a majority.
+    void answer_knocks(bool answers) { answers_knocks_ = answers; }
 
 private:
     // etcd logs and syncs a write before it refuses it, so one that keeps refusing is asked ever less often.
@@ -63,6 +67,7 @@ private:
     void note_success();
     void try_writing();
     void take_reading();
+    void await_answer(std::uint64_t knock, Instant until, const std::function<void()>& on_answer);
     void check_origin(const std::string& prefix, std::uint64_t stored);
 
     Loop loop_{"etcd-site", Loop::Priority::urgent};
@@ -76,6 +81,7 @@ private:
     net::AddressBook addresses_{loop_.context(), std::nullopt};
     Client client_;
     boost::asio::steady_timer timer_{loop_.context()};
+    boost::asio::steady_timer answer_timer_{loop_.context()};
     BoxId current_ = 0;
     std::optional<Instant> trial_passed_at_;
     std::atomic<std::size_t> sharing_trials_ = 1;
@@ -89,6 +95,8 @@ private:
     std::map<std::string, std::optional<std::uint64_t>> last_read_;  // By key prefix.
     std::uint64_t checked_version_ = 0;  // The latest whose map was fetched, to see whose it is.
     bool is_foreign_ = false;
+    std::atomic<bool> answers_knocks_ = false;
+    std::uint64_t revision_read_ = 0;  // Of the version's key.
 };
 
 }  // namespace tandem::etcd

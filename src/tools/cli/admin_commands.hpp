@@ -32,7 +32,7 @@ void set_spares(Session& session, unsigned spares, std::optional<unsigned> backu
 void remove_box(Session& session, const std::string& name);
 
 // Asks at the terminal unless `confirmed`.
-void recover(Session& session, const std::vector<std::string>& gone, bool confirmed);
+void recover(Session& session, const std::vector<std::string>& named, bool confirmed);
 
 // One of three steps that replace every key. Needs the folder that `tandem init` wrote around the cluster file.
 void rotate(Session& session);

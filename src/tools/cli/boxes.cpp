@@ -43,7 +43,9 @@ std::vector<BoxAddress> members_of(const json::value& status) {
 }
 
 ClusterFolder folder_around(const Session& session) {
-    return ClusterFolder(std::filesystem::absolute(session.cluster_file()).parent_path());
+    const std::filesystem::path file = std::filesystem::absolute(session.cluster_file());
+    const bool is_former = file.extension() == ClusterFolder::former_ending;
+    return ClusterFolder(file.parent_path(), is_former ? ClusterFolder::former_ending : "");
 }
 
 void edit_endpoints(const Session& session, const std::function<void(std::vector<std::string>&)>& edit) {

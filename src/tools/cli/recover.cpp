@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "base/os/file.hpp"
 #include "base/version.hpp"
 #include "tools/cli/admin_commands.hpp"
 #include "tools/cli/boxes.hpp"
@@ -23,6 +24,14 @@ void require_silence(const ClusterFile& cluster, const std::vector<BoxAddress>& 
         throw std::runtime_error(
             fmt::format("{} is running, so it is not gone. Reconnect it to the others, or stop it", boxes[place].name));
     }
+}
+
+// Lost shards are found a few at a time, so the same command may have to be given again.
+std::vector<std::string> not_yet_removed(const json::value& status, std::vector<std::string> names) {
+    for (const json::value& box : list_at(status, "boxes")) {
+        if (const std::string name = text_at(box, "name"); !find_box(status, name)) std::erase(names, name);
+    }
+    return names;
 }
 
 // A minority that is cut off stops by itself. A majority cannot tell this from the death of the others.
@@ -48,11 +57,16 @@ bool warn_if_majority(const json::value& status, const std::vector<std::string>&
     return makes_new_cluster;
 }
 
-// The majority may live on, so the way to reach it is kept. Returns what the operator is to do next.
-std::string keep_former_cluster_file(const Session& session, std::size_t boxes_left) {
+// The majority may live on, so the files that reach it and add to it are kept. Returns what the operator is to do next.
+std::string keep_former_files(const Session& session, const std::vector<BoxAddress>& named, std::size_t boxes_left) {
     const std::filesystem::path& file = session.cluster_file();
-    const std::string former = file.string() + ".former";
+    const std::string former = file.string() + ClusterFolder::former_ending;
     save_cluster_file(load_cluster_file(file), former);
+    for (const BoxAddress& box : named) {
+        const std::string config = folder_around(session).config(box.name);
+        if (std::filesystem::exists(config))
+            os::replace_file(config + ClusterFolder::former_ending, os::read_file(config));
+    }
     return fmt::format(
         "This is now a new cluster. Start its clients again with {}; {} is for the former one. "
         "Once you are sure that the named boxes are off, {}.",
@@ -76,9 +90,11 @@ void confirm_recovery(const std::vector<std::string>& gone, bool confirmed) {
 
 }  // namespace
 
-void recover(Session& session, const std::vector<std::string>& gone, bool confirmed) {
+void recover(Session& session, const std::vector<std::string>& named, bool confirmed) {
     const json::value status = session.status();
+    const std::vector<std::string> gone = not_yet_removed(status, named);
     if (gone.empty() && count_at(field(status, "shards"), "lost") == 0) {
+        if (!named.empty()) throw std::runtime_error("those boxes are removed already, and no shard is lost");
         throw std::runtime_error(
             "name the boxes whose disks will never return. `tandem status` says which are awaited");
     }
@@ -91,7 +107,7 @@ void recover(Session& session, const std::vector<std::string>& gone, bool confir
     const rest::Response response =
         session.change({"POST", "/v1/recover", json::serialize(json::object{{"gone", json::value_from(gone)}})});
     std::string outcome = "Recovering. `tandem status --wait` returns when the cluster is healthy.";
-    if (makes_new_cluster) outcome += " " + keep_former_cluster_file(session, members_of(status).size() - boxes.size());
+    if (makes_new_cluster) outcome += " " + keep_former_files(session, boxes, members_of(status).size() - boxes.size());
     for (const BoxAddress& box : boxes) forget_box(session, box);
     session.report(response, outcome);
 }
