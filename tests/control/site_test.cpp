@@ -190,6 +190,27 @@ TEST_F(Site, ABoxWhoseEtcdIsTooOldIsNamedInTheStatus) {
     }));
 }
 
+TEST_F(Site, ASeatThatFindsNoOtherIsNotBlamedOnItsBox) {
+    ASSERT_THAT(init({}, "127.0.0.1", 4), prints());
+    std::filesystem::create_directory(folder / "lonely");
+    os::replace_file(folder / "lonely/etcd",
+                     "#!/bin/sh\n[ $1 = --version ] && exit\necho >>$0.starts\n"
+                     "echo 'cannot fetch cluster info from peer urls'\nexit 1\n",
+                     0700);
+    os::replace_file(folder / "lonely/etcd.starts", "");
+    LocalCluster::Options with_lonely_etcd = options();
+    with_lonely_etcd.prefix = [&](BoxId box) {
+        return box == 3 ? std::vector<std::string>{"env", "PATH=" + (folder / "lonely").string()}
+                        : std::vector<std::string>{};
+    };
+    LocalCluster cluster(with_lonely_etcd);
+    cluster.start_all();
+    ASSERT_TRUE(eventually([&] { return std::filesystem::file_size(folder / "lonely/etcd.starts") >= 2; }));
+    rest::Connection own(cluster.cluster_file(), cluster.endpoint(3), patience);
+    EXPECT_THAT(own.call({.target = "/v1/status"}, patience).body,
+                testing::Not(testing::HasSubstr("b3 cannot run etcd")));
+}
+
 TEST_F(Site, FoundersStartNoClusterWhileOneCannotRecordThatItHasRun) {
     ASSERT_THAT(init({}), prints());
     LocalCluster cluster(options());

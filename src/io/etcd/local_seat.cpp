@@ -37,6 +37,12 @@ std::string last_line_of(const std::filesystem::path& log) {
     return last;
 }
 
+// A new seat ends with such words if no other seat answers it in time, or if the members have changed meanwhile.
+bool blames_other_seats(std::string_view last_line) {
+    return last_line.find("cannot fetch cluster info from peer urls") != std::string_view::npos ||
+           last_line.find("error validating peerURLs") != std::string_view::npos;
+}
+
 }  // namespace
 
 LocalSeat::LocalSeat(const BoxConfig& config, const std::filesystem::path& data, SeatSockets& sockets, Tunnel& tunnel,
@@ -155,8 +161,9 @@ void LocalSeat::give_up(const std::string& why) {
     spdlog::warn("this box has lost its seat: {}", why);
     end();
     if (status_.state != SeatState::starting) return publish({});
-    if (++failed_starts_ < failed_starts_until_rest) return publish({.trouble = why});
-    publish({.state = SeatState::hung, .trouble = why});
+    const std::string own_trouble = blames_other_seats(why) ? "" : why;
+    if (++failed_starts_ < failed_starts_until_rest) return publish({.trouble = own_trouble});
+    publish({.state = SeatState::hung, .trouble = own_trouble});
     run_after(timer_, rest_after_failure, [this] { publish({}); });
 }
 
@@ -183,7 +190,8 @@ void LocalSeat::on_watched(const Reply& reply) {
         publish(read_status(*reply));
     } else if (status_.state == SeatState::starting ? steady_now() > launched_ + starting_limit
                                                     : ++misses_ >= misses_until_hung) {
-        const bool never_served = status_.state == SeatState::starting;
+        // One that joins others is waiting for them, so only a founder's is to blame.
+        const bool never_served = status_.state == SeatState::starting && first_map_;
         publish({.state = SeatState::hung,
                  .trouble = never_served ? fmt::format("etcd does not start; see {}", log_.string()) : ""});
     }
