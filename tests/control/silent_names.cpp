@@ -1,5 +1,5 @@
 // Preloaded into a box, this makes each look-up of "localhost" wait while the folder NAME_SERVER has a file "silent".
-// It leaves the file "asked" there.
+// With a file "away" it fails. It leaves the file "asked" there.
 #include <dlfcn.h>
 #include <netdb.h>
 
@@ -13,6 +13,7 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
         const std::filesystem::path folder = std::getenv("NAME_SERVER");
         const std::ofstream asked(folder / "asked");
         while (exists(folder / "silent")) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+        if (exists(folder / "away")) return EAI_AGAIN;
         name = "127.0.0.1";
     }
     return reinterpret_cast<decltype(&getaddrinfo)>(::dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints, found);

@@ -145,6 +145,43 @@ TEST(HostNames, BoxesFailOverAndAreRepairedWhileTheNameServerIsSilent) {
     }
 }
 
+class NameServerAway : public testing::Test {
+protected:
+    NameServerAway() {
+        cluster.start_all();
+        cluster.wait_healthy();
+        os::replace_file(name_server / "away", "");
+    }
+    LocalCluster::Options options() {
+        ClusterSpec spec{.boxes = loopback_boxes(3, ground.ports.first()), .nodes = 1, .shards = 3, .lanes = 1};
+        for (BoxAddress& box : spec.boxes) box.address = "localhost";
+        std::vector<std::string> prefix = preloading(SILENT_NAMES);
+        prefix.push_back("NAME_SERVER=" + name_server.path().string());
+        return {ground.scratch.path(), spec, tandem_program(), [prefix](BoxId /*box*/) { return prefix; }};
+    }
+    Outcome await_health(Duration limit) {
+        return run_tandem({"status", "--wait", "--timeout", std::to_string(limit / std::chrono::seconds(1)),
+                           "--cluster", cluster.folder().cluster_file()});
+    }
+
+    const ClusterGround ground{3};
+    const TempFolder name_server;
+    LocalCluster cluster{options()};
+};
+
+TEST_F(NameServerAway, ABoxRestarts) {
+    cluster.restart(1);
+    EXPECT_THAT(await_health(patience), prints("is healthy"));
+}
+
+using KnownBugHostNames = NameServerAway;
+
+TEST_F(KnownBugHostNames, AllBoxesRestart) {
+    cluster.stop_all();
+    cluster.start_all();
+    EXPECT_THAT(await_health(std::chrono::seconds(5)), prints("is healthy"));
+}
+
 class EightBoxes : public testing::Test {
 protected:
     void SetUp() override { cluster.send("tally/a", "Add", R"({"amount":7})"); }

@@ -1,5 +1,6 @@
 // The options of the commands that run a cluster or a box.
 #include "host/host.hpp"
+#include "io/config/own_address.hpp"
 #include "io/config/text_file.hpp"
 #include "io/storage/file_system.hpp"
 #include "tools/cli/local_commands.hpp"
@@ -113,6 +114,7 @@ void add_local_commands(CommandLine& line) {
             config.folder = std::filesystem::absolute(given.path).parent_path();
             if (!given.cpus.empty()) config.cpus = given.cpus;
             storage::require_fit_file_system(given.data, given.allow_volatile_data);
+            keep_or_recall_own_address(config, std::filesystem::absolute(given.data));
             return run_host(config, std::filesystem::absolute(given.data));
         });
     host.add_option("--config", given.path, "The box's .toml file")->required()->type_name("FILE");

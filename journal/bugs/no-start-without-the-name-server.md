@@ -1,0 +1,9 @@
+# A box with a host name did not start while the name server was away
+
+- **Found by** a model that checked the limits which the manual admits.
+- **How it showed.** The host ended with "cannot listen for other boxes".
+- **Cause.** It looks up its own name to know where to listen.
+- **Fix.** It keeps that address in the file `address` of its data folder, and uses it if the look-up fails. It already learnt the other boxes' addresses from their calls.
+- **Rejected.** Listening on every address would open the ports on networks that the operator has not chosen.
+- **Still so.** After a blackout no box knows another's address until the name server answers.
+- **Test.** `NameServerAway.ABoxRestarts`.
