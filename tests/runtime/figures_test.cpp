@@ -22,6 +22,14 @@ TEST_F(ProcessFigures, AStateThatOneEventMadeLargeIsListedFirstAndAtItsSize) {
     EXPECT_EQ(largest.memory_bytes / 1000, 8000);
 }
 
+TEST_F(ProcessFigures, AStateTooLargeForAListingsBudgetIsStillWeighedAgain) {
+    for (int count = 0; count < 4; ++count) rig.run(a, {{add, 1}});
+    rig.run(a, {{grow, 17'000'000}});
+    ASSERT_EQ(first_by(ProcessOrder::most_memory).memory_bytes / 1'000'000, 17);
+    rig.run(a, {{grow, 18'000'000}});
+    EXPECT_GE(first_by(ProcessOrder::most_memory).memory_bytes / 1'000'000, 18);
+}
+
 TEST_F(ProcessFigures, AListingInAnotherOrderShowsTheSizeToo) {
     for (int count = 0; count < 2; ++count) rig.run(a, {{add, 1}});
     rig.run(a, {{grow, 8'000'000}});

@@ -33,6 +33,21 @@ test("a wrong token is turned down with the reason, and a right one shows the cl
     assert.equal(await page.count(".box.good .node"), 10);
 });
 
+test("a tab that the page opens does not sign it out", async () => {
+    await page.call("Runtime.evaluate", {
+        expression: "void (window.second = open(location.href))",
+        userGesture: true,
+    });
+    await eventually(async () => {
+        assert.equal(await page.evaluate("second.document.activeElement.id"), "token");
+    });
+    await sleep(1000);
+    await page.evaluate("second.close()");
+    await page.call("Page.bringToFront");
+    await page.evaluate("document.querySelector('#boxes').replaceChildren()");
+    await page.sees("#boxes", "10 nodes answer");
+});
+
 test("a process shows every digit of its state, and its output and the charts move", async () => {
     await page.click("#listing a");
     await page.sees("#state", '"total": 4611686018427387905');
@@ -121,6 +136,13 @@ test("a process that is held still is read when that is asked for, and goes when
     await client.send("tally/held", "Note", { text: "second secret" });
     await page.click("#read-now");
     await page.sees("#state", "second secret");
+    await client.send("tally/held", "Note", { text: "third secret" });
+    await client.send("tally/bystander", "Note", { text: "erased" });
+    await eventually(async () => {
+        await administer("POST", "/v1/processes/tally/bystander/erase");
+    });
+    await page.sees("#state", "third secret");
+    await page.sees("#output", /third secret.*first secret/s);
     await eventually(async () => {
         await administer("POST", "/v1/processes/tally/held/erase");
     });
@@ -139,6 +161,7 @@ test("an empty search opens nothing, and a reload keeps the period and the searc
     await eventually(async () => {
         assert.deepEqual(await page.evaluate("[span.value, prefix.value]"), ["300000", "tally/wat"]);
     });
+    await page.sees("#listing th[aria-sort=descending]", /Memory/i);
     await page.evaluate(`span.value = "3600000", span.dispatchEvent(new Event("change"))`);
 });
 

@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { BoxStatus, Status } from "tandem-client";
 import { abridge } from "../../src/gateway/dashboard/abridge.js";
-import { switchingOff } from "../../src/gateway/dashboard/boxes.js";
+import { downSince, switchingOff } from "../../src/gateway/dashboard/boxes.js";
+import { withWaitOf } from "../../src/gateway/dashboard/charts.js";
 import { Fallbacks } from "../../src/gateway/dashboard/fallbacks.js";
 import { Rates } from "../../src/gateway/dashboard/rates.js";
 import { verdictOf } from "../../src/gateway/dashboard/verdict.js";
@@ -31,6 +32,24 @@ test("a box may be switched off only once nothing needs it", () => {
         switchingOff(box(0, { state }), status({ healthy })) === "May be switched off";
     assert.deepEqual([may("drained", true), may("down", true)], [true, true]);
     assert.deepEqual([may("up", true), may("draining", true), may("down", false)], [false, false, false]);
+});
+
+test("a box that never started is down since no time", () => {
+    assert.equal(downSince(box(0, { state: "down" })), "never started");
+});
+
+test("a wait that goes on climbs in the chart", () => {
+    const samples = [0, 1000, 2000, 3000].map((at_ms) => ({ at_ms, events_per_second: 0, longest_wait_ms: 5 }));
+    const history = { now_ms: 4000, step_ms: 1000, samples, incidents: [], actions: [], timeline: [] };
+    const waits = withWaitOf(2500, history).samples.map((sample) => sample.longest_wait_ms);
+    assert.deepEqual(waits, [5, 500, 1500, 2500]);
+});
+
+test("a box that cannot judge the cluster does not call it stopped", () => {
+    const shards = { ...status({}).shards, safe: 0, unknown: 4000 };
+    assert.equal(verdictOf(status({ healthy: false, shards })).title, "Unknown");
+    const boxes = [box(0, { state: "removed" }), box(1)];
+    assert.equal(verdictOf(status({ healthy: false, in_touch: false, shards, boxes })).title, "Removed");
 });
 
 test("only a healthy cluster is called safe", () => {

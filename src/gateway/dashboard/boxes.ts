@@ -54,6 +54,10 @@ function machineUse(figures: BoxFigures, loadPercent: number | undefined): Eleme
     );
 }
 
+export function downSince({ since_ms }: BoxStatus): string {
+    return since_ms === 0 ? "never started" : `since ${clock(since_ms)}`;
+}
+
 function card(
     box: BoxStatus,
     { label, tone }: Condition,
@@ -65,7 +69,7 @@ function card(
     const note = [box.zone, ...(box.state === "up" ? roles : [])].filter(Boolean).join(" · ");
     const load =
         box.state === "down"
-            ? `since ${clock(box.since_ms)}`
+            ? downSince(box)
             : `${countOf(box.primaries, "shard", "shards")}${rate === undefined ? "" : ` · ${compact(Math.round(rate))}/s`}`;
     const title = [
         `${box.name} at ${box.address}:${box.port} is ${label}`,

@@ -9,6 +9,7 @@ const shortestSpanMs = 60_000;
 export interface Headlines {
     throughput: string;
     wait: string;
+    waitMs?: number;
 }
 
 interface Series {
@@ -73,7 +74,17 @@ function chart(series: Series, history: ClusterHistory, headline: string): Eleme
     ];
 }
 
+/** The history learns of an outage's wait only once that is over, so one that goes on is drawn from its length. */
+export function withWaitOf(waitMs: number, history: ClusterHistory): ClusterHistory {
+    const { now_ms, step_ms } = history;
+    const samples = history.samples.map((sample) => {
+        const waitedThen = waitMs - Math.max(0, now_ms - sample.at_ms - step_ms);
+        return { ...sample, longest_wait_ms: Math.max(sample.longest_wait_ms, waitedThen) };
+    });
+    return { ...history, samples };
+}
+
 export function showCharts(history: ClusterHistory, headlines: Headlines): void {
     show("#throughput", ...chart(throughput, history, headlines.throughput));
-    show("#wait", ...chart(wait, history, headlines.wait));
+    show("#wait", ...chart(wait, withWaitOf(headlines.waitMs ?? 0, history), headlines.wait));
 }

@@ -4,12 +4,14 @@ import { find, html, muted, show } from "./dom.js";
 import { bytes, grouped, messageOf } from "./format.js";
 import { linkTo } from "./process.js";
 import { repeat } from "./repeat.js";
+import { keepSetting } from "./settings.js";
 
 const usualRows = 12;
 // Each parked process needs an operator, so they are listed in full up to a size that a page can bear.
 const parkedRows = 1000;
 // A listing asks every shard, so it is the dearest thing that the page does.
 const pauseMs = 5000;
+const editionPauseMs = 250;
 
 type Sort = NonNullable<ListOptions["sort"]>;
 
@@ -20,7 +22,8 @@ const figures: { title: string; sort: Sort; textOf: (process: ProcessSummary) =>
     { title: "Events/s", sort: "busy", textOf: (process) => grouped(process.events_per_second) },
     { title: "Events", sort: "events", textOf: (process) => grouped(process.events) },
 ];
-let order: Sort = "cpu";
+const sorts: Sort[] = ["name", ...figures.map(({ sort }) => sort)];
+let order = sorts.find((sort) => sort === new URLSearchParams(location.search).get("sort")) ?? "cpu";
 
 function row(process: ProcessSummary): Element {
     const { name, box, parked, pressed } = process;
@@ -57,6 +60,7 @@ export function offerSorting(relist: () => void): void {
     find("#listing", HTMLElement).onclick = ({ target }) => {
         if (!(target instanceof HTMLButtonElement)) return;
         order = target.value as Sort;
+        keepSetting("sort", order === "cpu" ? "" : order);
         relist();
     };
 }
@@ -72,8 +76,9 @@ export function watchListing(client: Client, edition: () => string, signal: Abor
     };
     let shownEdition: string | undefined;
     const isHeld = (): boolean => shownEdition === edition() && find("#hold-listing", HTMLInputElement).checked;
-    void repeat(pauseMs, signal, async () => {
-        if (document.hidden || isHeld()) return;
+    let dueAt = 0;
+    void repeat(editionPauseMs, signal, async () => {
+        if (document.hidden || isHeld() || (shownEdition === edition() && performance.now() < dueAt)) return;
         const askedEdition = edition();
         const content = await client.list(options).then(
             (listing) => table(listing, parked),
@@ -82,5 +87,6 @@ export function watchListing(client: Client, edition: () => string, signal: Abor
         if (signal.aborted || isHeld()) return;
         show("#listing", ...content);
         shownEdition = askedEdition;
+        dueAt = performance.now() + pauseMs;
     });
 }

@@ -56,8 +56,8 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
         // One try at a silent box can outlast the client's patience.
         const overdue = setInterval(() => showSilence("No box has answered yet."), patienceMs);
         const late = setTimeout(() => {
-            if (!last?.healthy || signal.aborted || performance.now() - answeredAt >= patienceMs) return;
-            showLateAnswer(last, fallbacks);
+            if (!last || signal.aborted || performance.now() - answeredAt >= patienceMs) return;
+            if (last.healthy) showLateAnswer(last, fallbacks);
             showBoxesAsUnknown(last);
         }, lateAfterMs);
         try {
@@ -70,7 +70,7 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
             rates.add(last);
             erasedThrough = Math.max(erasedThrough, ...last.boxes.map((box) => box.figures?.erased_through ?? 0));
             void history.refresh(client, last.now_ms, signal);
-            void parked.refresh(client, last.parked, signal);
+            void parked.refresh(client, last.parked, erasedThrough, signal);
             void fallbacks.check(last);
             showCluster(last, rates, history, fallbacks);
         } catch (error) {
@@ -100,6 +100,7 @@ function showCluster(status: Status, rates: Rates, history: HistoryView, fallbac
     history.drawCharts({
         throughput: rates.total === undefined ? "measuring…" : `${grouped(rates.total)} events/s`,
         wait: duration(status.longest_wait_ms),
+        waitMs: status.longest_wait_ms,
     });
     const { tone, detail } = verdictOf(status);
     history.noteTrouble(tone === "bad" ? detail : undefined, status.now_ms - status.longest_wait_ms);

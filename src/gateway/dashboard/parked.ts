@@ -26,12 +26,16 @@ function group([reason, names]: [string, string[]]): Element {
 
 export class ParkedView {
     private readAt = -Infinity;
+    private erasedThrough = 0;
 
-    /** `count` is the status's. */
-    async refresh(client: Client, count: number, signal: AbortSignal): Promise<void> {
+    /** Both numbers are the status's. A reason may quote what has since been erased. */
+    async refresh(client: Client, count: number, erasedThrough: number, signal: AbortSignal): Promise<void> {
         const panel = find("#parked-reasons", HTMLElement);
         if (count === 0) panel.hidden = true;
-        if (count === 0 || performance.now() < this.readAt + pauseMs) return;
+        const isOutdated = erasedThrough !== this.erasedThrough;
+        if (isOutdated) show("#parked-reasons");
+        if (count === 0 || performance.now() < this.readAt + (isOutdated ? 0 : pauseMs)) return;
+        this.erasedThrough = erasedThrough;
         this.readAt = Infinity;
         const listing = await client.list({ parked: true, limit: mostRead }).catch(() => undefined);
         this.readAt = performance.now();

@@ -39,6 +39,9 @@ class ProcessView {
     private changed = true;
     /** "Hold still" keeps out what changes by itself, but not a reading that was asked for, nor an erasure. */
     private isAskedFor = false;
+    /** Records come after the reading that they belong to. Those up to this number pass a hold with it. */
+    private askedForRecords = 0;
+    private hasAskedForChange = false;
 
     constructor(
         private readonly client: Client,
@@ -48,6 +51,7 @@ class ProcessView {
         this.output = new RecentRecords(client, name, (error) => {
             if (error !== undefined) this.trouble = messageOf(error);
             this.changed = true;
+            this.hasAskedForChange ||= (this.output.records.at(-1)?.number ?? Infinity) <= this.askedForRecords;
         });
         signal.addEventListener("abort", () => this.output.forget());
     }
@@ -79,6 +83,7 @@ class ProcessView {
             const rarely =
                 pauseMs > 2 * statePauseMs ? `. It is large, so it is read every ${Math.round(pauseMs / 1000)} s` : "";
             this.stateTitle = `State at ${clock(Date.now())}${rarely}`;
+            if (isAskedFor) this.askedForRecords = this.process?.records ?? 0;
             if (!this.signal.aborted) void this.output.follow(this.process?.records ?? 0);
         } catch (error) {
             this.trouble = messageOf(error);
@@ -88,12 +93,12 @@ class ProcessView {
     }
 
     drawChanges(): void {
-        if (this.changed && !find("#hold-process", HTMLInputElement).checked) this.draw();
+        if (this.hasAskedForChange || (this.changed && !find("#hold-process", HTMLInputElement).checked)) this.draw();
     }
 
     private draw(): void {
         if (this.signal.aborted) return;
-        this.changed = false;
+        this.changed = this.hasAskedForChange = false;
         const { process } = this;
         const summary =
             process &&

@@ -1,7 +1,7 @@
-// The period and the search are kept in the address's query, so that a reload or a link shows the same.
+// The period, the search and its order are kept in the address's query, so that a reload or a link shows the same.
 import { find } from "./dom.js";
 
-function keep(name: string, value: string): void {
+export function keepSetting(name: string, value: string): void {
     const address = new URL(location.href);
     if (value === "") address.searchParams.delete(name);
     else address.searchParams.set(name, value);
@@ -16,7 +16,7 @@ export function rememberSettings(): void {
     for (const option of span.options) if (option.value === kept.get("span")) option.selected = true;
     prefix.value = kept.get("prefix") ?? "";
     parked.checked = kept.has("parked");
-    span.addEventListener("change", () => keep("span", span.value));
-    prefix.addEventListener("input", () => keep("prefix", prefix.value));
-    parked.addEventListener("change", () => keep("parked", parked.checked ? "true" : ""));
+    span.addEventListener("change", () => keepSetting("span", span.value));
+    prefix.addEventListener("input", () => keepSetting("prefix", prefix.value));
+    parked.addEventListener("change", () => keepSetting("parked", parked.checked ? "true" : ""));
 }

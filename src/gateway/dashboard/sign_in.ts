@@ -52,8 +52,8 @@ function leave(why: string): void {
     find("#token", HTMLInputElement).focus();
 }
 
-function kept(): Credentials | null {
-    return JSON.parse(sessionStorage.getItem(storageKey) ?? "null") as Credentials | null;
+function kept(storage = sessionStorage): Credentials | null {
+    return JSON.parse(storage.getItem(storageKey) ?? "null") as Credentials | null;
 }
 
 function request(method: string, url: string, token: string): Promise<Response> {
@@ -94,6 +94,16 @@ function wasReloaded(): boolean {
     return navigation instanceof PerformanceNavigationTiming && navigation.type === "reload";
 }
 
+/** A tab that another has opened starts with a copy of its storage, and must not end that one's session. */
+function belongsToOpener({ token }: Credentials): boolean {
+    try {
+        const opener = window.opener as Window | null;
+        return opener !== null && kept(opener.sessionStorage)?.token === token;
+    } catch {
+        return false; // It is of another origin.
+    }
+}
+
 export function offerSignIn(watch: Watch): void {
     const restart = (): AbortSignal => {
         session?.abort();
@@ -126,6 +136,9 @@ export function offerSignIn(watch: Watch): void {
     window.onpagehide = (event) => (event.persisted ? signOut() : leave(""));
 
     const credentials = kept();
-    if (credentials && wasReloaded()) watch(credentials, restart());
+    if (credentials && belongsToOpener(credentials)) {
+        sessionStorage.removeItem(storageKey);
+        leave("");
+    } else if (credentials && wasReloaded()) watch(credentials, restart());
     else signOut();
 }

@@ -18,6 +18,10 @@ function zoneMargin({ boxes, can_lose_zone }: Status): string {
 
 export function verdictOf(status: Status): Verdict {
     const { healthy, in_touch, can_lose, shards, parked, restore, answered_by } = status;
+    if (status.boxes.filter((box) => box.name === answered_by).at(-1)?.state === "removed") {
+        const detail = `${answered_by} has been removed, and knows nothing of the cluster. Open another box's page.`;
+        return { tone: "warn", title: "Removed", detail };
+    }
     if (!in_touch) {
         const detail = `${answered_by} cannot hear most boxes, and serves nothing.`;
         return { tone: "bad", title: "Stopped, or cut off", detail };
@@ -31,6 +35,10 @@ export function verdictOf(status: Status): Verdict {
     if (halted > 0) {
         const detail = `${grouped(halted)} of ${grouped(shards.total)} shards do not answer.`;
         return { tone: "bad", title: halted === shards.total ? "Stopped" : "Partly stopped", detail };
+    }
+    if (shards.unknown) {
+        const detail = `Too few boxes answered to judge ${grouped(shards.unknown)} of ${grouped(shards.total)} shards.`;
+        return { tone: "warn", title: "Unknown", detail };
     }
     const margin =
         (can_lose === 0

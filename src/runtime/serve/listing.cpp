@@ -41,11 +41,16 @@ class StateScale {
 public:
     explicit StateScale(std::size_t bytes) : bytes_left_(bytes) {}
 
+    static bool is_outdated(const Process& process) {
+        const Instance& instance = process.instance;
+        return instance.has_run_since_saved() &&
+               !instance.type().chores->distrusts(instance.type().saving(process.name));
+    }
+
     void weigh(const Process& process) {
         constexpr std::size_t cost_of_a_call = 128;
         const Instance& instance = process.instance;
-        if (!instance.has_run_since_saved() || instance.last_saved_size() >= bytes_left_) return;
-        if (instance.type().chores->distrusts(instance.type().saving(process.name))) return;
+        if (!is_outdated(process) || instance.last_saved_size() >= bytes_left_) return;
         state_.clear();
         process.save_state(state_);
         bytes_left_ -= std::min(bytes_left_, state_.size() + cost_of_a_call);
@@ -63,11 +68,17 @@ constexpr std::size_t bytes_weighed_to_sort = 16 * limits::mib;
 void weigh_changed_states(const ShardState& shard, std::string_view prefix) {
     StateScale scale(bytes_weighed_to_sort);
     const std::size_t count = shard.processes.size();
-    const std::size_t start = hash64({}, static_cast<std::uint64_t>(shard.position.index)) % (count + 1);
+    const std::uint64_t draw = hash64({}, static_cast<std::uint64_t>(shard.position.index));
+    const std::size_t start = draw % (count + 1);
+    std::vector<const Process*> too_large;
     for (std::size_t step = 0; step < count; ++step) {
         const Process* const process = shard.processes.awake_at((start + step) % count);
-        if (process != nullptr && process->name.starts_with(prefix)) scale.weigh(*process);
+        if (process == nullptr || !process->name.starts_with(prefix) || !StateScale::is_outdated(*process)) continue;
+        if (process->instance.last_saved_size() >= bytes_weighed_to_sort) too_large.push_back(process);
+        scale.weigh(*process);
     }
+    // No listing has room for these, so each takes one of them besides.
+    if (!too_large.empty()) StateScale(SIZE_MAX).weigh(*too_large[draw % too_large.size()]);
 }
 
 // All that a listing can be sorted by.
