@@ -65,5 +65,14 @@ TEST(RecoveryChanges, ErasuresAreRememberedWhileABoxIsAwayUpToALimit) {
     EXPECT_EQ(map.later.since_9.erased.size(), 256);
 }
 
+TEST(KnownBugSpares, AnUpgradedClusterHasASpareForEachOfTwoDeaths) {
+    Map map = map_of_serving_boxes(5);
+    map.protocol = protocol_of_0_6;
+    map.spares = 1;
+    for (Box& box : map.boxes) box.equipment.protocol = newest_protocol;
+    ASSERT_EQ(apply_change(map, change::Upgrade{}), std::nullopt);
+    EXPECT_EQ(map.spares, 2);
+}
+
 }  // namespace
 }  // namespace tandem

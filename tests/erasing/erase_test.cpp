@@ -83,5 +83,24 @@ TEST_F(Erase, ReachesOneThatHasExitedInShardsThatHaveSplitSinceAndInTheNextBacku
     EXPECT_THAT(cluster.tandem({"erase", "no-slash"}), fails_with(""));
 }
 
+using KnownBugEarlierBackup = Erase;
+
+TEST_F(KnownBugEarlierBackup, BringsNoErasedProcessBack) {
+    ASSERT_TRUE(send_with_key().ok());
+    const TempFolder backup;
+    ASSERT_THAT(cluster.tandem({"backup", "--to", backup.path()}), prints());
+    ASSERT_THAT(cluster.tandem({"erase", "customer/17"}), prints());
+    const TestCluster restored({.module = CUSTOMERS, .boxes = 3});
+    ASSERT_THAT(restored.tandem({"restore", "--from", backup.path()}), prints());
+    EXPECT_THAT(restored.tandem({"inspect", "customer/17"}), fails_with("not running"));
+}
+
+TEST_F(KnownBugEarlierBackup, CannotBeReadWithoutAKey) {
+    ASSERT_TRUE(send_with_key().ok());
+    const TempFolder backup;
+    ASSERT_THAT(cluster.tandem({"backup", "--to", backup.path()}), prints());
+    EXPECT_THAT(files_that_hold(backup.path(), secret), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tandem::support

@@ -145,6 +145,21 @@ TEST(Erasures, ReachAProcessThatASplitIsMoving) {
     }
 }
 
+TEST(KnownBugErasures, EndOnABoxThatIsDownButRuns) {
+    Options options = with_spares(2, with_boxes(5));
+    options.shards = 1;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    ASSERT_NO_FATAL_FAILURE(start_with_customers(story));
+    Operator eraser(cluster);
+    for (int stall = 0; stall < 40 && !eraser.is_done(); ++stall) {
+        if (stall == 20) eraser.act();
+        cluster.pause(4, 500ms);
+        cluster.run_for(900ms);
+    }
+    EXPECT_TRUE(eraser.is_done());
+}
+
 TEST(Erasures, ReachACopyThatCameAndWentWhileAnotherErasureWasUnderWay) {
     Options options = with_spares(0, with_boxes(7));
     options.lanes = 1;
