@@ -51,6 +51,7 @@ protected:
         };
         return writer.add({.origin = origin,
                            .taken = store.now - clock_error,
+                           .by_machines = clock_error < 0s ? std::optional(store.now) : std::nullopt,
                            .modules = {module_hash("code")},
                            .ranges = std::vector<Range>(state.size()),
                            .read_shard = read_shard,
@@ -359,6 +360,16 @@ TEST_F(SeriesOfCuts, KeepsTheTimeOfACutThatIsStoredAfterALaterOne) {
         EXPECT_EQ(find(WallTime::max()).value().taken, latest);
         EXPECT_TRUE(restored() == then);
     }
+}
+
+TEST_F(SeriesOfCuts, IsFoundByHowLongAgoItWasThoughTheClustersClockIsAhead) {
+    SeriesWriter writer(store, following);
+    clock_error = -1min;
+    add(writer);
+    const WallTime wanted = add(writer).taken;
+    const WallTime then = store.now + 1s;
+    add(writer);
+    EXPECT_EQ(find(cluster_time_at(store, list_series(store), then)).value().taken, wanted);
 }
 
 TEST_F(SeriesOfCuts, OfASingleBackupReplacesOnlyThoseFromBeforeItsCut) {

@@ -62,6 +62,23 @@ TEST(Restore, GivesTheProcessesAndKeysOfTheCutWhateverCameAndWentBeforeItWasRead
     EXPECT_EQ(old.divergences.size() + fresh.divergences.size(), 0);
 }
 
+// The gateway dates a cut by the times of its entries.
+TEST(KnownBugRestoredClock, IsNotAheadOfTheTimeOfACut) {
+    Rig fast;
+    fast.jump(1min);
+    take_cut(fast);
+    Rig restored;
+    restore_cut(fast, restored);
+    release(restored);
+    take_cut(restored);
+    ByteView items = std::get<answer::CutPage>(restored.ask(shard, request::ReadCut{cut, {}, 1'000'000})).bytes;
+    WallTime of_processes = WallTime::max();
+    while (const std::optional<item::Any> next = decode_item(take_item(items))) {
+        if (const auto* clock = std::get_if<item::Clock>(&*next)) of_processes = clock->now;
+    }
+    EXPECT_LE((of_processes - restored.now) / 1s, 0);
+}
+
 TEST(Restore, PlainIdsRiseThroughEachWhateverTheClock) {
     const std::string name = name_on(shard);
     const auto id_of = [&](Rig& rig, RecordNumber number) {

@@ -83,6 +83,10 @@ void begin_with_fixed_ranges(Services& services, const Reply& reply, wire::Fixed
     });
 }
 
+std::int64_t rounded_up_ms(WallTime time) {
+    return std::chrono::ceil<std::chrono::milliseconds>(time).time_since_epoch().count();
+}
+
 }  // namespace
 
 CutId new_cut_id() {
@@ -102,14 +106,14 @@ void post_cut(Exchange& exchange) {
                  }
                  json::array modules;
                  for (const ModuleHash module : cut.modules) modules.emplace_back(name_of_module(module));
-                 reply.json(json::serialize(json::object{
-                     {"cut", static_cast<std::uint64_t>(cut.id)},
-                     {"splits", rest::splits_json(cut.layout)},
-                     {"origin", origin},
-                     {"taken_ms", std::chrono::ceil<std::chrono::milliseconds>(cut.time).time_since_epoch().count()},
-                     {"erasures", json::value_from(erasures)},
-                     {"units", json::value_from(cut.units)},
-                     {"modules", std::move(modules)}}));
+                 reply.json(json::serialize(json::object{{"cut", static_cast<std::uint64_t>(cut.id)},
+                                                         {"splits", rest::splits_json(cut.layout)},
+                                                         {"origin", origin},
+                                                         {"taken_ms", rounded_up_ms(cut.time)},
+                                                         {"box_clock_ms", rounded_up_ms(services.control.now())},
+                                                         {"erasures", json::value_from(erasures)},
+                                                         {"units", json::value_from(cut.units)},
+                                                         {"modules", std::move(modules)}}));
              });
 }
 

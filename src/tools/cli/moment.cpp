@@ -7,14 +7,18 @@
 
 namespace tandem::cli {
 
+bool says_how_long_ago(const std::string& text) {
+    static const std::regex ago(R"(\d{1,6}[smhd])");
+    return std::regex_match(text, ago);
+}
+
 WallTime parse_moment(const std::string& text, WallTime now) {
     using namespace std::chrono;
     std::smatch parts;
     const auto number = [&](std::size_t part) { return parts[part].length() == 0 ? 0 : std::stoi(parts[part]); };
-    static const std::regex ago(R"((\d{1,6})([smhd]))");
-    if (std::regex_match(text, parts, ago)) {
+    if (says_how_long_ago(text)) {
         const std::array<Duration, 4> units{1s, 1min, 1h, 24h};
-        return now - number(1) * units.at(std::string_view("smhd").find(parts.str(2)));
+        return now - std::stoi(text) * units.at(std::string_view("smhd").find(text.back()));
     }
     static const std::regex full(
         R"((\d{4})-(\d\d)-(\d\d)[T ]([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d)(?:[.,](\d{1,9}))?)?)"

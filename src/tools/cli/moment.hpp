@@ -10,6 +10,7 @@ namespace tandem::cli {
 // "2027-01-15T08:00:00Z", with or without a fraction and with any offset; or how long ago, as in "90s", "10m" or "2h".
 // Throws std::runtime_error otherwise.
 WallTime parse_moment(const std::string& text, WallTime now);
+bool says_how_long_ago(const std::string& text);
 
 std::string moment_text(std::uint64_t milliseconds);
 // To the millisecond.

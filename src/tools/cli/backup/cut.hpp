@@ -16,11 +16,12 @@ namespace tandem::cli {
 struct Cut {
     using UseItem = std::function<void(ByteView item)>;
 
-    std::uint64_t id = 0;              // Two cuts with the same one have the same items.
-    std::uint64_t origin = 0;          // The cluster's.
-    WallTime taken;                    // Nothing that happened later is in it.
-    std::vector<std::string> modules;  // The last was running.
-    std::vector<Range> ranges;         // Of each shard.
+    std::uint64_t id = 0;                 // Two cuts with the same one have the same items.
+    std::uint64_t origin = 0;             // The cluster's.
+    WallTime taken;                       // Nothing that happened later is in it.
+    std::optional<WallTime> by_machines;  // That time by their clocks, if the cluster's was well ahead of them.
+    std::vector<std::string> modules;     // The last was running.
+    std::vector<Range> ranges;            // Of each shard.
     // Several threads may each read a shard.
     std::function<void(ShardId, const UseItem&)> read_shard;
     std::function<std::string(const std::string& name)> read_module;

@@ -51,6 +51,10 @@ LiveCut::LiveCut(Session& session, ConnectionPool<rest::Client>& clients, Follow
             .read_module = [&session](const std::string& name) {
                 return session.change({.target = "/v1/modules/" + name}).body;
             }};
+    // The later of two clocks, so that one which is slow makes no cut look older than it is.
+    const WallTime by_machines = std::max(moment_at(count_at(taken_, "box_clock_ms")), local_now());
+    if (taken_.as_object().contains("box_clock_ms") && cut_.taken > by_machines + std::chrono::seconds(1))
+        cut_.by_machines = by_machines;
     const Layout layout = rest::layout_from(units_.size(), taken_.at("splits"));
     for (ShardId shard = 0; shard < layout.size(); ++shard) cut_.ranges.push_back(layout.range_of(shard));
     if (every_ == Duration{}) progress_.emplace("Backing up", std::reduce(units_.begin(), units_.end()));

@@ -132,12 +132,14 @@ std::optional<Manifest> rival_in(const Archive& archive, const std::optional<Cut
 }  // namespace
 
 void restore(Session& session, const BackupOptions& options) {
-    const WallTime at = options.at ? parse_moment(*options.at, local_now()) : WallTime::max();
+    WallTime at = options.at ? parse_moment(*options.at, local_now()) : WallTime::max();
     const std::unique_ptr<ObjectStore> store = open_place(options.place, options.endpoint, session.timeout());
     const Archive archive(options.place);
     std::optional<os::File> lock;
     if (!names_a_bucket(options.place)) lock = archive.open_for_reading();
-    const std::optional<CutInSeries> found = find_cut(*store, list_series(*store), at);
+    const std::vector<Series> all = list_series(*store);
+    if (options.at && says_how_long_ago(*options.at)) at = cluster_time_at(*store, all, at);
+    const std::optional<CutInSeries> found = find_cut(*store, all, at);
     const std::optional<Manifest> single = lock ? rival_in(archive, found, at) : std::nullopt;
 
     if (single && single->taken <= at && (!found || found->taken < single->taken)) {

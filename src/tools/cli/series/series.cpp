@@ -64,6 +64,10 @@ std::string Series::cut_key(WallTime taken) const {
     return fmt::format("{}cut-{}", data_folder_of(name()), milliseconds_of(taken));
 }
 
+std::string Series::ahead_key(WallTime taken, WallTime by_machines) const {
+    return fmt::format("{}ahead-{}-{}", data_folder_of(name()), milliseconds_of(taken), milliseconds_of(by_machines));
+}
+
 std::string Series::pack_key(WallTime taken, std::uint64_t number) const {
     return fmt::format("{}pack-{}-{}", data_folder_of(name()), milliseconds_of(taken), number);
 }
@@ -112,6 +116,21 @@ std::optional<std::chrono::seconds> stored_keep(ObjectStore& store, const Series
         if (series.keep_key(keep) == folder + entry.name) return keep;
     }
     return std::nullopt;
+}
+
+WallTime cluster_time_at(ObjectStore& store, const std::vector<Series>& all, WallTime by_machines) {
+    constexpr std::string_view start = "ahead-";
+    WallTime reached = by_machines;
+    for (const Series& series : all) {
+        for (const ObjectStore::Entry& entry : store.list(data_folder_of(series.name()), start)) {
+            std::string_view rest = std::string_view(entry.name).substr(start.size());
+            const WallTime taken = moment_at(take_number(rest, 10));
+            const WallTime then = moment_at(take_number(rest, 10));
+            if (then <= by_machines && series.ahead_key(taken, then).ends_with(entry.name))
+                reached = std::max(reached, taken);
+        }
+    }
+    return reached;
 }
 
 // The series of two writers can overlap, so the one that began last may not have the last cut.

@@ -41,6 +41,7 @@ struct Series {
     [[nodiscard]] std::string deletion_key() const { return "deleted/" + name(); }
     [[nodiscard]] std::string keep_key(std::chrono::seconds keep) const;
     [[nodiscard]] std::string cut_key(WallTime taken) const;
+    [[nodiscard]] std::string ahead_key(WallTime taken, WallTime by_machines) const;
     [[nodiscard]] std::string pack_key(WallTime taken, std::uint64_t number) const;
     [[nodiscard]] std::string module_key(const std::string& module) const;
 };
@@ -73,6 +74,8 @@ std::vector<WallTime> list_cuts(ObjectStore& store, const Series& series);
 std::optional<std::chrono::seconds> stored_keep(ObjectStore& store, const Series& series);
 // The last that was taken at or before that time.
 std::optional<CutInSeries> find_cut(ObjectStore& store, const std::vector<Series>& all, WallTime at);
+// What the cluster's clock is known to have reached by then. It stays ahead of machines whose clocks have stepped back.
+WallTime cluster_time_at(ObjectStore& store, const std::vector<Series>& all, WallTime by_machines);
 
 // An object in `data` is compressed, and has a checksum that covers its key too. Returns the bytes that were stored.
 std::uint64_t put_sealed(ObjectStore& store, const std::string& key, ByteView content);

@@ -141,6 +141,7 @@ AddedCut SeriesWriter::add_to_series(const Cut& cut) {
             std::tie(stored.shards[shard], chunks[shard]) = differ.finish();
         });
         packs.finish(stored);
+        if (cut.by_machines) store_.put(open.series.ahead_key(taken_, *cut.by_machines), "");
         for (const std::string& name : cut.modules) {
             if (open.modules.contains(name)) continue;
             const std::string file = cut.read_module(name);
