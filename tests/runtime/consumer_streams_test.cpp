@@ -22,6 +22,13 @@ protected:
         return std::get<answer::Backlogs>(rig.ask(0, request::ListConsumers{})).backlogs.at(0).records;
     }
 
+    void fill() {
+        rig.ask(0, request::PutConsumer{{.name = "c", .quota_bytes = 400}});
+        while (is<answer::Saved>(rig.run(a, {{emit, 1}}))) numbers(1);
+    }
+    void resume_after(StreamPosition stored) { rig.ask(0, request::FollowBacklog{{"c", "", stored}, 1}); }
+    bool may_emit(std::string_view process) { return is<answer::Saved>(rig.run(process, {{emit, 1}})); }
+
     StreamPosition last;
 };
 
@@ -46,6 +53,41 @@ TEST_F(ConsumerStreams, OneThatLagsFillsNoQuotaAndLearnsWhatItLost) {
     rig.ask(0, request::Acknowledge{"c", "", last});
     EXPECT_EQ(follow(2).from, last);
     EXPECT_TRUE(is<answer::Saved>(rig.run(a, {})));
+}
+
+TEST_F(ConsumerStreams, OneThatOpensPastAFullBacklogGetsARecordToAcknowledge) {
+    fill();
+    resume_after({last.stamp - 1});
+    EXPECT_FALSE(may_emit(a));
+    EXPECT_FALSE(may_emit(beside_a));
+    resume_after(last);
+    restart_from_snapshots();
+    EXPECT_TRUE(may_emit(beside_a));
+    EXPECT_FALSE(may_emit(name_on(0, 2)));
+    EXPECT_TRUE(may_emit(a));
+    EXPECT_FALSE(may_emit(a));
+}
+
+TEST_F(ConsumerStreams, OneOfAPartGetsThatRecordFromItsOwnProcesses) {
+    fill();
+    const Point other = point_of(beside_a);
+    rig.ask(0, request::FollowPart{{"c", "", last}, {other, other + 1ULL}});
+    EXPECT_FALSE(may_emit(a));
+    EXPECT_FALSE(may_emit(name_on(0, 2)));
+    rig.ask(0, request::FollowPart{{"c", "", last}, {last.point, last.point + 1ULL}});
+    EXPECT_TRUE(may_emit(a));
+    EXPECT_TRUE(may_emit(beside_a));
+}
+
+TEST_F(ConsumerStreams, OneThatKeepsResumingAndNeverAcknowledgesDoesNotUndoTheQuota) {
+    fill();
+    const std::uint64_t at_quota = backlog();
+    for (int count = 1; count <= 20; ++count) {
+        resume_after(last);
+        may_emit(name_on(0, count));
+        numbers(1);
+    }
+    EXPECT_EQ(backlog(), at_quota + 8);
 }
 
 TEST_F(ConsumerStreams, OneWhoseLeaseRanOutLearnsWhatAPartHasAcknowledged) {

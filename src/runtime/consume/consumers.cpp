@@ -6,6 +6,7 @@
 
 #include "base/rare.hpp"
 #include "runtime/consume/parts.hpp"
+#include "runtime/consume/prompts.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/limits.hpp"
 
@@ -128,7 +129,31 @@ std::string hold_of(const Consumer& consumer) {
 
 void let_go_if_there_is_room(Turn& turn, Consumer& consumer) {
     turn.killed = true;  // The census has changed.
-    if (!consumer.held.empty() && fullness(turn, consumer) == 0) let_go(turn, consumer);
+    if (fullness(turn, consumer) != 0) return;
+    forget_prompts(turn.shard, consumer);
+    if (!consumer.held.empty()) let_go(turn, consumer);
+}
+
+void let_go_of_part(Turn& turn, Consumer& consumer, Range part) {
+    const std::string hold = hold_of(consumer);
+    for (const std::string& name : std::exchange(consumer.held, {})) {
+        if (!part.contains(point_of(name))) {
+            consumer.held.insert(name);
+        } else if (turn.shard_of(name) == turn.shard.id) {
+            on_pressure(turn, {name, hold, Signal{}});
+        }
+    }
+}
+
+// A stream says that it has delivered nothing until it is open.
+void prompt_if_stuck(Turn& turn, Consumer& consumer, Range part, const request::ReadBacklog& read) {
+    if (turn.shard.protocol < protocol_of_0_6_1 || read.delivered != StreamPosition{} ||
+        fullness(turn, consumer) == 0 || !part.overlaps(turn.layout().range_of(turn.shard.id)))
+        return;
+    const AcknowledgedParts* const parts = find_parts(turn.shard, consumer);
+    if (read.after <= consumer.life.acknowledged || (parts != nullptr && read.after <= acknowledged_in(*parts, part)))
+        return;
+    if (prompt_if_past_backlog(turn.shard, consumer, part, read.after)) let_go_of_part(turn, consumer, part);
 }
 
 void drop_consumers_if(ShardState& shard, const auto& is_dropped) {
@@ -157,10 +182,7 @@ std::uint64_t share_of(const ConsumerSpec& spec, const Layout& layout, ShardId s
 }
 
 void let_go(Turn& turn, Consumer& consumer) {
-    const std::string hold = hold_of(consumer);
-    for (const std::string& name : std::exchange(consumer.held, {})) {
-        if (turn.shard_of(name) == turn.shard.id) on_pressure(turn, {name, hold, Signal{}});
-    }
+    let_go_of_part(turn, consumer, all_points);
 }
 
 void hold_for_room(Consumer& consumer, Process& process, std::uint64_t quotas) {
@@ -196,6 +218,7 @@ bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteV
         consumer.latest = std::max(consumer.latest + 1, stamp_at(consumer, shard.now));
         consumer.backlog.append(block_site(turn),
                                 {wire::Fixed64{consumer.latest}, process.name, number, message, shard.id_offset()});
+        note_record_for_prompts(shard, consumer, process.name);
         has_laggard |= lags(consumer);
         if (!consumer.life.streams.empty() && fullness(turn, consumer) != 0) drop_acknowledged(turn, consumer);
         if (const std::uint64_t quotas = fullness(turn, consumer); quotas != 0) {
@@ -210,7 +233,8 @@ bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteV
 
 bool has_full_backlog_for(const Turn& turn, std::string_view process) {
     return std::ranges::any_of(turn.shard.consumers->by_name, [&](const auto& named) {
-        return process.starts_with(named.second.spec.prefix) && fullness(turn, named.second) != 0;
+        return process.starts_with(named.second.spec.prefix) && fullness(turn, named.second) != 0 &&
+               !is_record_awaited(turn.shard, named.second, process);
     });
 }
 
@@ -296,6 +320,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::FollowBacklog&
     if (!follow.stream) return turn.answer(client, followed);
     followed.from = note_stream(turn, *consumer, {client.gateway, *follow.stream}, read.delivered);
     drop_acknowledged(turn, *consumer);
+    prompt_if_stuck(turn, *consumer, all_points, read);
     if (turn.outputs == nullptr) return;
     if (turn.outputs->size() > limits::answer_bytes) return turn.answer(client, answer::Busy{});
     Buffer page;
@@ -344,6 +369,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::FollowPart& fo
     Consumer* const consumer = find_reached(turn, client, follow.read);
     if (consumer == nullptr) return;
     note_read(turn, *consumer, follow.read);
+    prompt_if_stuck(turn, *consumer, follow.part, follow.read);
     if (turn.outputs == nullptr) return;
     if (turn.outputs->size() > limits::answer_bytes) return turn.answer(client, answer::Busy{});
     answer::Followed followed{.page = {.latest = consumer->latest, .restored_from = consumer->restored_from},

@@ -1,0 +1,64 @@
+#include "runtime/consume/prompts.hpp"
+
+#include "runtime/limits.hpp"
+#include "runtime/state/shard_state.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+// Otherwise a reader that keeps resuming and never acknowledges would undo the quota.
+constexpr std::uint32_t most_prompts_given = 8;
+constexpr std::size_t most_parts_prompted = 2048;
+
+bool has_record_after(const Backlog& backlog, Range part, StreamPosition after) {
+    bool is_found = false;
+    for (std::optional<StreamPosition> from = after; from && !is_found;) {
+        Buffer page;
+        from = backlog.read(*from, 64 * limits::kib, page);
+        for_each_kept(page.view(), [&](const KeptRecord& record, ByteView /*bytes*/) {
+            is_found |= part.contains(point_of(record.process));
+        });
+    }
+    return is_found;
+}
+
+bool awaits_record_of(const Prompt& prompt, const Consumer& consumer, std::string_view process) {
+    return prompt.awaits_record && prompt.consumer == consumer.spec.name &&
+           Range{prompt.from, prompt.to}.contains(point_of(process));
+}
+
+}  // namespace
+
+bool prompt_if_past_backlog(ShardState& shard, const Consumer& consumer, Range part, StreamPosition after) {
+    if (has_record_after(consumer.backlog, part, after)) return false;
+    std::vector<Prompt>& prompts = shard.later.since_9.since_10.prompts;
+    auto prompt = std::ranges::find_if(prompts, [&](const Prompt& each) {
+        return each.consumer == consumer.spec.name && each.from == part.from && each.to == part.to;
+    });
+    if (prompt == prompts.end()) {
+        if (prompts.size() >= most_parts_prompted) return false;
+        prompt = prompts.insert(prompt, {consumer.spec.name, part.from, part.to});
+    }
+    if (prompt->awaits_record || prompt->given >= most_prompts_given) return false;
+    ++prompt->given;
+    prompt->awaits_record = true;
+    return true;
+}
+
+bool is_record_awaited(const ShardState& shard, const Consumer& consumer, std::string_view process) {
+    return std::ranges::any_of(shard.later.since_9.since_10.prompts,
+                               [&](const Prompt& prompt) { return awaits_record_of(prompt, consumer, process); });
+}
+
+void note_record_for_prompts(ShardState& shard, const Consumer& consumer, std::string_view process) {
+    for (Prompt& prompt : shard.later.since_9.since_10.prompts) {
+        if (awaits_record_of(prompt, consumer, process)) prompt.awaits_record = false;
+    }
+}
+
+void forget_prompts(ShardState& shard, const Consumer& consumer) {
+    std::erase_if(shard.later.since_9.since_10.prompts,
+                  [&](const Prompt& prompt) { return prompt.consumer == consumer.spec.name; });
+}
+
+}  // namespace tandem::runtime
