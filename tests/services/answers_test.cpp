@@ -87,6 +87,17 @@ TEST_F(ServiceAnswers, ThatAreWholeAndEmptyCountAtOnce) {
         EXPECT_EQ(attempt("key", "HTTP/1.1 " + end).status / 100, 2) << end;
 }
 
+TEST_F(ServiceAnswers, ThatAreCompressedAreDecodedThoughAnEarlierOneCouldNotBe) {
+    const std::string gzip = "Content-Encoding: gzip\r\n";
+    const std::string sound = forms_of(gzip, encodings().at(gzip)).front();
+    for (const int status : {503, 200}) {
+        attempt("key", fmt::format("HTTP/1.1 {} X\r\n{}Content-Length: 9\r\n\r\ntry again", status, gzip));
+        gateway::PostResult result = attempt("key", sound);
+        if (result.status == 0) result = attempt("key", sound);
+        EXPECT_EQ(result.text, receipt) << status;
+    }
+}
+
 TEST_F(ServiceAnswers, ThatOnlySeemDamagedCountWhenTheServiceRepeatsThem) {
     for (const auto& [header, body] : {std::pair("Content-Type: application/json", ""),
                                        {"Content-Type: application/json", "{"},

@@ -39,8 +39,7 @@ CallOutcome outcome_of(PostResult result) {
     const long status = result.status;
     if (status == 0) return {failed, std::move(result.text)};
     // The body is left out, since every reader of the list sees this, and a service may quote a header.
-    if (status == 408 || status == 429 || status >= 500)
-        return {failed, fmt::format("the service answered {}", status), result.retry_after};
+    if (asks_for_repeat(status)) return {failed, fmt::format("the service answered {}", status), result.retry_after};
     if (status / 100 != 2) {
         const std::string quoted = schema::with_stray_bytes_escaped(result.text.substr(0, quoted_answer_bytes));
         return {refused, fmt::format("the service answered {}: {}", status, quoted)};

@@ -64,13 +64,17 @@ std::size_t take_header(char* bytes, std::size_t /*one*/, std::size_t count, voi
     return count;
 }
 
+boost::json::error_code json_error_in(const std::string& body) {
+    boost::json::error_code error;
+    std::ignore = boost::json::parse(body, error, {}, {.max_depth = 256});
+    return error;
+}
+
 bool may_be_cut_short(const Transfer& transfer, long status) {
     const std::string& body = transfer.result.text;
     if (transfer.head.frames_body || status / 100 != 2 || status == 204 || status == 205) return false;
     if (body.empty()) return transfer.head.announces_json;
-    boost::json::error_code error;
-    std::ignore = boost::json::parse(body, error, {}, {.max_depth = 256});
-    return error == boost::json::error::incomplete;
+    return json_error_in(body) == boost::json::error::incomplete;
 }
 
 // A node that the host starts must not inherit it.
@@ -142,6 +146,7 @@ private:
     struct Doubt {
         std::optional<std::uint64_t> body;  // A hash of one that may have been cut short.
         bool is_undecodable = false;        // The next is taken as it comes, since its header may be a mistake.
+        bool was_decoded_again = false;
     };
 
     static int on_socket(CURL* /*handle*/, curl_socket_t socket, int what, void* loop, void* /*unused*/) {
@@ -235,9 +240,19 @@ private:
     std::string why_no_answer(const Transfer& transfer, CURLcode code, long status) {
         const std::string& key = transfer.post.key_header;
         if (doubts_.size() > most_doubts) doubts_.clear();  // Calls that end unanswered leave theirs behind.
-        if (code == CURLE_BAD_CONTENT_ENCODING) doubts_[key] = {.is_undecodable = true};
+        if (code == CURLE_BAD_CONTENT_ENCODING && !asks_for_repeat(status)) {
+            Doubt& doubt = doubts_[key];
+            doubt = {.is_undecodable = true, .was_decoded_again = doubt.was_decoded_again};
+        }
         if (code != CURLE_OK && !transfer.result.is_too_large) return curl_.easy_strerror(code);
         if (!transfer.head.is_whole || status < 200) return "the answer ended within its headers";
+        // The last answer may have been damaged, and this one sound.
+        if (const auto doubt = doubts_.find(key); doubt != doubts_.end() && doubt->second.is_undecodable &&
+                                                  json_error_in(transfer.result.text) &&
+                                                  !std::exchange(doubt->second.was_decoded_again, true)) {
+            doubt->second.is_undecodable = false;
+            return "the answer is not JSON as it comes";
+        }
         if (!transfer.result.is_too_large && may_be_cut_short(transfer, status)) {
             const std::uint64_t body = hash64(transfer.result.text);
             if (std::exchange(doubts_[key].body, body) != body) return "the answer seems to have ended within its body";

@@ -32,6 +32,10 @@ struct PostResult {
     Duration retry_after{};
 };
 
+inline bool asks_for_repeat(long status) {
+    return status == 408 || status == 429 || status >= 500;
+}
+
 class Poster {
 public:
     using OnResults = std::function<void(std::vector<PostResult>)>;
