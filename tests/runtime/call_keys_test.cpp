@@ -45,9 +45,12 @@ TANDEM_FIELDS(Invoice, year, copy)
 REQUEST(by_text, Payment, std::string)
 REQUEST(by_optional, Payment, std::optional<std::string>)
 REQUEST(by_optional, Charge, std::optional<std::string>)
+REQUEST(by_optional, Refund, std::optional<std::string>)
 REQUEST(by_unsigned, Payment, std::uint32_t)
 REQUEST(by_signed, Payment, std::int64_t)
 REQUEST(by_optional_number, Payment, std::optional<std::int64_t>)
+REQUEST(by_floating, Payment, double)
+REQUEST(by_either, Payment, std::variant<std::int64_t, std::string>)
 REQUEST(by_enum, Payment, Month)
 REQUEST(by_longer_enum, Payment, Month)
 REQUEST(by_struct, Payment, Invoice)
@@ -75,6 +78,7 @@ template <class Request>
 void paying_by(Types& types) {
     types.process<Payer, Request, Receipt, ForBill>("p");
     types.service<Request, Receipt>("market");
+    if constexpr (std::same_as<Request, by_optional::Refund>) types.service<by_text::Payment, Receipt>("market");
 }
 
 constexpr ShardId home = 0;
@@ -186,6 +190,11 @@ TEST_F(CallKeys, ANameKeepsItsKeyWhenADeployChangesItsType) {
     expect_one_key(by_optional::Payment{"A7"}, by_text::Payment{"A7"});
     expect_one_key(by_text::Payment{"A7"}, by_optional::Charge{"A7"});
     expect_one_key(by_unsigned::Payment{7}, by_signed::Payment{7}, by_optional_number::Payment{7});
+    expect_one_key(by_signed::Payment{-7}, by_floating::Payment{-7}, by_either::Payment{-7});
+    expect_one_key(by_floating::Payment{7}, by_optional_number::Payment{7});
+    expect_one_key(by_text::Payment{"A7"}, by_either::Payment{"A7"});
+    expect_one_key(by_either::Payment{"A7"}, by_optional::Payment{"A7"});
+    expect_one_key(by_text::Payment{"A7"}, by_optional::Refund{"A7"});
     expect_one_key(by_enum::Payment{by_enum::Month::may}, by_longer_enum::Payment{by_longer_enum::Month::may});
     expect_one_key(by_struct::Payment{{2027}}, by_wider_struct::Payment{{2027, 0}});
 }
@@ -198,6 +207,7 @@ TEST_F(CallKeys, ANameThatOnlyTheNewTypeHoldsHasAKeyOfItsOwnAndKeepsIt) {
     const std::string negative = key_of(by_signed::Payment{-1});  // It has the bytes of the first.
     EXPECT_NE(negative, one);
     EXPECT_EQ(key_of(by_optional_number::Payment{-1}), negative);
+    EXPECT_NE(key_of(by_floating::Payment{1.5}), one);
 }
 
 TEST_F(CallKeys, TheTypeThatANameHadAtTheUpgradeCounts) {

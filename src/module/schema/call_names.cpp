@@ -1,6 +1,9 @@
 #include "module/schema/call_names.hpp"
 
+#include <cmath>
+
 #include "module/schema/comparison.hpp"
+#include "module/schema/evolution.hpp"
 #include "module/schema/walk.hpp"
 
 namespace tandem::schema {
@@ -16,7 +19,71 @@ const Service* only_request_not_in(const Schema& other, const Schema& schema, st
     return found;
 }
 
+// Between an integer and a floating number. A long double holds each of either.
+std::optional<std::string> number_as(const Type& to, const Type& from, ByteView bytes) {
+    Input in(bytes);
+    long double number = 0;
+    if (is_integer(from)) {
+        const std::uint64_t bits = read_integer(in, from, Width::compact);
+        number = from.kind == Kind::signed_integer ? static_cast<long double>(static_cast<std::int64_t>(bits)) : bits;
+    } else {
+        number = read_floating(in, from);
+    }
+    require_finished(in);
+    Buffer out;
+    if (is_integer(to)) {
+        if (number != std::floor(number) || number < lowest(to) || number > highest(to)) return std::nullopt;
+        write_integer(out, to, Width::compact,
+                      number < 0 ? static_cast<std::uint64_t>(static_cast<std::int64_t>(number))
+                                 : static_cast<std::uint64_t>(number));
+    } else {
+        const double rounded = to.size == sizeof(float) ? static_cast<float>(number) : static_cast<double>(number);
+        if (rounded != number) return std::nullopt;
+        write_floating(out, to, rounded);
+    }
+    return std::string(out.view());
+}
+
+// Which struct a variant holds is part of the name.
+bool is_mere_wrapping(const Schema& schema, const description::Part& alternative) {
+    return schema.type(alternative.type).kind != Kind::structure;
+}
+
 }  // namespace
+
+std::optional<std::string> name_as(NameType to, NameType from, ByteView name) try {
+    const Conversion exactly{.removed = Conversion::Removed::refused_unless_default, .narrows = true};
+    Buffer out;
+    if (!transcode(*from.schema, from.id, name, *to.schema, to.id, out, exactly)) return std::string(out.view());
+    out.clear();
+    const Type& source = from.schema->type(from.id);
+    const Type& target = to.schema->type(to.id);
+    Input in(name);
+    if (source.kind == Kind::optional)
+        return in.flag() ? name_as(to, {from.schema, source.parts[0].type}, name.substr(1)) : std::nullopt;
+    if (target.kind == Kind::optional) {
+        const std::optional<std::string> held = name_as({to.schema, target.parts[0].type}, from, name);
+        return held ? '\1' + *held : held;
+    }
+    if (source.kind == Kind::variant) {
+        const description::Part& held = read_alternative(in, source);
+        if (!is_mere_wrapping(*from.schema, held)) return std::nullopt;
+        write_alternative(out, source, held);
+        return name_as(to, {from.schema, held.type}, name.substr(out.size()));
+    }
+    if (target.kind == Kind::variant) {
+        for (const description::Part& alternative : target.parts) {
+            const std::optional<std::string> held = name_as({to.schema, alternative.type}, from, name);
+            if (!held || !is_mere_wrapping(*to.schema, alternative)) continue;
+            write_alternative(out, target, alternative);
+            return std::string(out.view()) + *held;
+        }
+    }
+    const bool changes_kind = is_number(source) && is_number(target) && is_integer(source) != is_integer(target);
+    return changes_kind && source.name == target.name ? number_as(target, source, name) : std::nullopt;
+} catch (const BadValue&) {
+    return std::nullopt;
+}
 
 std::optional<TypeId> type_of_call_name(const Schema& schema, const Message& request) {
     for (const std::string_view name : fields_that_name_calls) {

@@ -13,6 +13,14 @@ inline constexpr std::array<std::string_view, 2> fields_that_name_calls{"idempot
 // Empty if the request has no such field.
 std::optional<TypeId> type_of_call_name(const Schema& schema, const Message& request);
 
+struct NameType {
+    const Schema* schema = nullptr;
+    TypeId id = 0;
+};
+
+// The name in another type. Empty unless that can hold the very value, in or out of optionals and variants.
+std::optional<std::string> name_as(NameType to, NameType from, ByteView name);
+
 // The request of `from` that `to` has as `later`: that of the same name, or else the service's only one that `to` has
 // lost, if `later` is its only new one. Null if there is none.
 const Service* earlier_request(const Schema& from, const Schema& to, const Service& later);

@@ -10,6 +10,7 @@ namespace tandem::runtime {
 namespace {
 
 using NameForm = CallKeyBasis::NameForm;
+using schema::NameType;
 
 // Each has a count of its own. 0.6.0 took an optional that holds an empty string for a name, and did not count such a
 // call. To count it with the others would shift their keys in a restore of a backup from before the upgrade.
@@ -26,24 +27,11 @@ CallKey key_from(const auto&... parts) {
     return {wire::Fixed64{hash.high64}, wire::Fixed64{hash.low64}};
 }
 
-struct NameType {
-    const schema::Schema* schema = nullptr;
-    schema::TypeId id = 0;
-};
-
 std::optional<NameType> name_type_in(Programs& programs, const NameForm& form) {
     const schema::Schema& schema = programs.get(form.module).schema();
     const schema::Message* const request = schema.find_message(form.fingerprint);
     const std::optional<schema::TypeId> id = request == nullptr ? std::nullopt : type_of_call_name(schema, *request);
     return id ? std::optional(NameType{&schema, *id}) : std::nullopt;
-}
-
-// Empty unless `to` can hold that very value.
-std::optional<std::string> name_as(NameType to, NameType from, ByteView name) {
-    const schema::Conversion exactly{.removed = schema::Conversion::Removed::refused_unless_default, .narrows = true};
-    Buffer out;
-    if (transcode(*from.schema, from.id, name, *to.schema, to.id, out, exactly)) return std::nullopt;
-    return std::string(out.view());
 }
 
 // A name is hashed in the oldest type that can hold it, which is the one in which it could first have been given.
@@ -69,6 +57,22 @@ CallKey key_of_name(Turn& turn, const Process& asker, ByteView to, ByteView requ
     const auto lookalikes = static_cast<std::uint64_t>(
         std::ranges::count_if(too_narrow, [&](NameType earlier) { return name_as(type, earlier, bytes).has_value(); }));
     return lookalikes == 0 ? key_from(asker.name, to, bytes) : key_from(asker.name, to, bytes, lookalikes);
+}
+
+// The requests whose names a new one may give again. It may take over from any that stays beside it. If some have its
+// very type of name, it must hash as they do.
+std::vector<const schema::Service*> forerunners_of(const schema::Service& later, const schema::Schema& running,
+                                                   const schema::Schema& next) {
+    if (const schema::Service* const earlier = earlier_request(running, next, later)) return {earlier};
+    const std::optional<schema::TypeId> type = type_of_call_name(next, later.request);
+    std::vector<const schema::Service*> all;
+    for (const schema::Service& each : running.services()) {
+        const std::optional<schema::TypeId> its = type_of_call_name(running, each.request);
+        if (each.name != later.name || !type || !its) continue;
+        if (identical(running, *its, next, *type, schema::Edition::current)) return {&each};
+        all.push_back(&each);
+    }
+    return all;
 }
 
 }  // namespace
@@ -127,11 +131,12 @@ void keep_forms_of_names(Turn& turn, const Program& next) {
             forms.push_back({service.name, service.request.name, shard.program->hash(), service.request.fingerprint});
     }
     for (const schema::Service& later : next.schema().services()) {
-        const schema::Service* const earlier = earlier_request(running, next.schema(), later);
-        if (earlier == nullptr || !forms_of(later).empty()) continue;
-        for (NameForm& form : forms_of(*earlier)) {
-            form.request = later.request.name;
-            forms.push_back(std::move(form));
+        if (!forms_of(later).empty()) continue;
+        for (const schema::Service* const earlier : forerunners_of(later, running, next.schema())) {
+            for (NameForm& form : forms_of(*earlier)) {
+                form.request = later.request.name;
+                forms.push_back(std::move(form));
+            }
         }
     }
 }
