@@ -7,4 +7,6 @@
   So a bridge that ran with such a token before the upgrade goes on where it was, and does not start from 0.
 - **Rejected.** An owner beside the position would let the narrow token raise it first. The true producer could then neither trust it nor ignore it.
 - **Cost.** Such a token's requests for a position ask every shard twice. A bridge that moves to a token with other messages, or with none named, goes back to the prefix's position, and its repeats are dropped.
-- **Test.** `Rights.ATokenThatNamesItsMessagesGoesOnFromTheSharedPositionWithItsOwn`.
+- **Wrong at first.** A model testing Kafka gave a bridge a wider token. The prefix's position was 0, so the bridge took its name for new, and skipped deleted records untold.
+  A first raise now leaves a mark, which counts towards the 10,000 positions. A token with no position gets 409 where it finds one. It does not inherit the other's, which may be a lie.
+- **Tests.** `Rights.ATokenThatNamesItsMessagesGoesOnFromTheSharedPositionWithItsOwn` and `ATokenWithOtherMessagesDoesNotTakeAPositionsProducerForNew`.

@@ -273,6 +273,17 @@ TEST_F(Rights, ATokenThatNamesItsMessagesGoesOnFromTheSharedPositionWithItsOwn) 
     EXPECT_EQ(insist({"GET", position, "", showing(issue("anew", kinds.at('m')))}).json().at("position"), 900);
 }
 
+TEST_F(Rights, ATokenWithOtherMessagesDoesNotTakeAPositionsProducerForNew) {
+    const std::string target = "/v1/producers/bridge/position";
+    const Headers wider = showing(issue("wider", R"("role":"send","messages":["Say","Add"])"));
+    EXPECT_EQ(insist({"GET", target, "", wider}).json().at("position"), 0);
+    ASSERT_TRUE(insist({"PUT", target, R"({"from":0,"to":7})", showing(tokens['m'])}).ok());
+    EXPECT_THAT(insist({"GET", target, "", wider}), IsProblem(409, "other messages"));
+    EXPECT_THAT(as_victim("GET", target), IsProblem(409, "other messages"));
+    ASSERT_TRUE(insist({"PUT", target, R"({"from":0,"to":7})", wider}).ok());
+    EXPECT_EQ(insist({"GET", target, "", wider}).json().at("position"), 7);
+}
+
 TEST_F(Rights, ATokenThatMayNotReadTheStatusRaisesNoAlert) {
     constexpr unsigned time_shift = 21;
     const std::uint64_t mark = std::stoull(as_victim("GET", "/v1/processes/tally/victim").headers.at("tandem-history"));

@@ -66,13 +66,32 @@ OnPosition reporting(const Reply& reply, std::uint64_t shared, std::uint64_t wan
     };
 }
 
+// The position under this reach is 1 once some token that names its messages has one of its own.
+std::uint64_t reach_of_claims(const Grant& token) {
+    return hash64("claimed", reach_of(token));
+}
+
+// Zero would make a reader whose token has been changed take its name for new. Another token's position may be a lie.
+void report_zero_unless_claimed(Calls& calls, const Reply& reply, const request::ReadPosition& claim) {
+    ask_for_position(calls, reply, claim, [reply](std::uint64_t claimed) {
+        if (claimed == 0) return reporting(reply, 0, 0)(0);
+        reply.problem(Status::conflict,
+                      "this producer's position belongs to a token that names other messages. Use a token with the "
+                      "same messages as that one, or raise this token's position to where that one is");
+    });
+}
+
 }  // namespace
 
 void get_position(Exchange& exchange) {
     const ProducerId producer = producer_id(exchange.target.segments().at(2));
-    const auto read = [&calls = exchange.services.calls(), reply = exchange.reply, producer](std::uint64_t reach,
-                                                                                             std::uint64_t shared) {
-        ask_for_position(calls, reply, request::ReadPosition{producer, reach}, reporting(reply, shared, 0));
+    const request::ReadPosition claim{producer, reach_of_claims(exchange.token)};
+    const auto read = [&calls = exchange.services.calls(), reply = exchange.reply, producer, claim](
+                          std::uint64_t reach, std::uint64_t shared) {
+        ask_for_position(calls, reply, request::ReadPosition{producer, reach}, [=, &calls](std::uint64_t own) {
+            if (own != 0 || shared != 0) return reporting(reply, shared, 0)(own);
+            report_zero_unless_claimed(calls, reply, claim);
+        });
     };
     with_shared_position(exchange, producer, read);
 }
@@ -88,9 +107,15 @@ void raise_position(Exchange& exchange) {
     read_json_fields(exchange.body, {{"from", &from}, {"to", &to}});
     if (to < from) throw Refusal("to: a position only rises");
     const auto raise = [&calls = exchange.services.calls(), reply = exchange.reply, consent = exchange.reply.consent(),
-                        name, from, to](std::uint64_t reach, std::uint64_t shared) {
+                        name, from, to, token = exchange.token](std::uint64_t reach, std::uint64_t shared) {
         const request::RaisePosition request{{producer_id(name), reach, to}, from <= shared ? 0 : from, name};
-        ask_for_position(calls, reply, request, reporting(reply, shared, to), consent);
+        const OnPosition report = reporting(reply, shared, to);
+        const auto claim_and_report = [=, &calls](std::uint64_t own) {
+            if (reach == reach_of(token) || from != 0 || own == 0) return report(own);
+            const request::RaisePosition claim{{producer_id(name), reach_of_claims(token), 1}, 0, name};
+            ask_for_position(calls, reply, claim, [=](std::uint64_t /*one*/) { report(own); });
+        };
+        ask_for_position(calls, reply, request, claim_and_report, consent);
     };
     with_shared_position(exchange, producer_id(name), raise);
 }
