@@ -72,6 +72,10 @@ public:
     [[nodiscard]] virtual bool is_full() const { return false; }
     // The shard's log is committed and synced up to there. From protocol 9 on the disk remembers that, a little later.
     virtual void note_committed(ShardId /*shard*/, Position /*position*/) {}
+    // The same, but only for the tools that read a disk, which must know the very end. No host loads by it.
+    virtual void mark_for_replays(ShardId /*shard*/, Position /*committed*/) {}
+    // The log goes on from elsewhere, if at all. Nothing beyond its last mark was committed before that time.
+    virtual void end_for_replays(ShardId /*shard*/, WallTime /*complete_until*/) {}
     // Finds a snapshot and at least every entry after it that was synced before this call.
     virtual void read(ShardId shard, std::uint64_t ticket) = 0;
     // The furthest position that earlier runs left of the shard, which is known long before a slow disk has been read.

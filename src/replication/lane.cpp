@@ -68,6 +68,7 @@ void Lane::sweep() {
                          lane_.now);
     for (Membership* membership : memberships_) {
         membership->sweep();
+        membership->replica.mark_for_replays();
         if (membership->primary) touch(membership->replica.shard());
     }
     if (beat_ == Duration{}) ship_batches();
@@ -261,6 +262,7 @@ void Lane::place_shards(const Map* before) {
         if (membership->plan().names(self)) return false;
         const ShardId shard = membership->replica.shard();
         lane_.order(membership->replica.node(), to_node::Drop{shard});
+        membership->replica.end_for_replays();
         by_shard_[shard].reset();
         return true;
     });

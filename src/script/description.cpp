@@ -3,6 +3,7 @@
 #include <set>
 
 #include "module/schema/numbered_members.hpp"
+#include "module/schema/skip_remark.hpp"
 #include "module/slow_vetting.hpp"
 
 namespace tandem::script {
@@ -201,6 +202,7 @@ private:
         if (program_.has_flows(its_class.initial)) {
             rules.purposes.push_back(message(plan_.own.awaited).fingerprint);
             note(remark::refusal_ends_ask, plan_.own.awaited, plan.name);
+            note(schema::hears_of_skips_remark, plan_.own.awaited, plan.name);
         }
         for (const TypeId type : plan.internal) rules.internal.push_back(message(type).fingerprint);
         for (const TypeId type : plan.starts_on) rules.starts_on.push_back(message(type).fingerprint);

@@ -173,7 +173,10 @@ abi::Status Event::handle(const Class& its_class, State& state, std::string_view
     const TypeId type = handler != plan.handlers.end() ? handler->takes : *part;
 
     const abi::Ending* const ending = node_->ending;
-    if (ending != nullptr && ending->kind == Ending::late) return abi::Status::ok;
+    if (ending != nullptr && ending->kind == Ending::late) {
+        if (type == program_.plan.own.awaited) abandon_flow(body);
+        return abi::Status::ok;
+    }
     const bool is_reply = ending != nullptr && ending->kind == Ending::reply;
     const Opened purpose = is_reply ? open_message({ending->purpose.data, ending->purpose.size}) : Opened();
     if (is_reply && purpose.fingerprint == program_.fingerprints[program_.plan.own.awaited]) {
@@ -222,6 +225,12 @@ void Event::resume_flow(std::string_view awaited, std::optional<TypeId> reply, s
         }
         const Value process = tagged(engine_tag_int, class_ - program_.classes.data());
         engine_.call(program_.resume_flow, undefined, process, read(program_.plan.own.awaited, awaited), result);
+    });
+}
+
+void Event::abandon_flow(std::string_view awaited) {
+    run("an async handler", [&] {
+        engine_.call(engine_.get(program_.runtime, "abandonFlow"), undefined, read(program_.plan.own.awaited, awaited));
     });
 }
 

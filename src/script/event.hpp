@@ -64,6 +64,7 @@ private:
     Value read(TypeId type, std::string_view bytes) const;
     void write_message(TypeId type, Value value, abi::Output& out) const;
     void run_handler(std::size_t place, std::string_view body);
+    void abandon_flow(std::string_view awaited);  // An operator has skipped what it waited for.
     void resume_flow(std::string_view awaited, std::optional<TypeId> reply, std::string_view body);
 
     const Program& program_;

@@ -56,6 +56,56 @@ TEST_F(ReplayAt, ReachesBackPastOtherProcessesInputsAKillAndSplits) {
     }
 }
 
+TEST_F(ReplayAt, ADrainedBoxSaysWhereItsLogEnds) {
+    const std::string name = "customer/1";
+    const std::string since = moment();
+    tell(name, "first");
+    const std::string after_first = moment();
+    const BoxId box = cluster.boxes_of(name).front();
+    const auto replay = [&](const std::string& flag, const std::string& time) {
+        return run_tandem({"replay", name, "--data", cluster.data(box), flag, time});
+    };
+    ASSERT_THAT(cluster.tandem({"box", "drain", cluster.name(box)}), prints());
+    EXPECT_TRUE(eventually([&] { return testing::Value(replay("--at", "0s"), fails_with("its shard has moved")); }));
+    tell(name, "second");
+    EXPECT_THAT(replay("--since", since), prints("where this log ends"));
+
+    EXPECT_THAT(replay("--at", after_first), prints(R"(is {"text":"first","told":1})"));
+}
+
+TEST_F(ReplayAt, ABoxKeepsItsPastThoughItReturnsByASnapshot) {
+    const std::string since = moment();
+    tell("customer/1", "first");
+    const std::string after_first = moment();
+    tell("customer/1", "second");
+    const BoxId box = cluster.boxes_of("customer/1").front();
+    const auto replay = [&](const std::string& flag, const std::string& time) {
+        return run_tandem({"replay", "customer/1", "--data", cluster.data(box), flag, time});
+    };
+    const auto is_sure = AllOf(prints("second"), Not(prints("UNCERTAIN")));
+    ASSERT_TRUE(eventually([&] { return testing::Value(replay("--since", since), is_sure); }));
+    cluster.kill_silently(box);
+    tell("customer/1", "third");
+    flood(10);
+    cluster.start(box);
+    const auto tells_both_sides_of_the_hole = AllOf(prints(R"(-> "first")"), prints(R"("told":3)"));
+    EXPECT_TRUE(eventually([&] { return testing::Value(replay("--since", since), tells_both_sides_of_the_hole); }));
+    EXPECT_THAT(replay("--at", after_first), prints(R"(is {"text":"first","told":1})"));
+}
+
+TEST(Journals, LabelAnInputThatIsNotKnownToBeCommitted) {
+    TestCluster cluster({.module = CUSTOMERS, .boxes = 3, .shards = 1});
+    cluster.send("customer/1", "Remember", Customers::body_with("saved"));
+    const std::vector<std::string> inputs{"inputs", "--since", "1h", "--data", cluster.data(0)};
+    EXPECT_TRUE(eventually(
+        [&] { return testing::Value(run_tandem(inputs), AllOf(prints("saved"), Not(prints("uncertain")))); }));
+    cluster.stop_all();
+    for (const auto& lane : std::filesystem::directory_iterator(cluster.data(0))) {
+        if (lane.is_directory()) std::filesystem::remove(lane.path() / "commit-marks");
+    }
+    EXPECT_THAT(run_tandem(inputs), prints(R"("uncertain":true)"));
+}
+
 // Each of three boxes has every log from its beginning.
 TEST(Journals, GiveEveryEventThroughASplitAndEveryInputThatANumberWasTriedOn) {
     TestCluster cluster({.module = CUSTOMERS, .boxes = 3, .shards = 2});

@@ -208,6 +208,8 @@ TEST_F(PlantCluster, NamesEnumeratorsCallersAndDeploysAndCatchesMistypedNames) {
     EXPECT_THAT(story,
                 testing::ContainsRegex(R"(input by admin.*"idle" -> "discharge".*a deploy switches to the module )" +
                                        std::string(schema.at("module").as_string()) + ".*#2"));
+    const std::string data = cluster.data(cluster.boxes_of("home/a").front());
+    EXPECT_THAT(run_tandem({"inputs", "--since", "1h", "--data", data}).out, HasSubstr(R"("mode":"discharge")"));
 
     EXPECT_THAT(cluster.client().call(input("Readng")).problem(),
                 AllOf(HasSubstr("Dispatch"), Not(HasSubstr("Receipt"))));

@@ -80,6 +80,7 @@ bool perform(Worker& worker, Context& context, const Action& action, const Scrip
             worker.ballast.append(static_cast<std::size_t>(action.number), 'x');
             break;
         case Verb::follow_whim:
+            if (whim() == INT32_MIN) __builtin_trap();
             if (whim() < 0) throw std::runtime_error("on a whim");
             for (std::int64_t i = 0; i < whim(); ++i) context.send(action.text, Report{draw(context), ""});
             break;

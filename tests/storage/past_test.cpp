@@ -92,6 +92,32 @@ TEST_F(PastAndPurge, TheOldestFilesGoAtEitherBoundAndTheStoreSaysSo) {
     run_until([&] { return past_bytes() < 1 << 20; });
 }
 
+TEST_F(PastAndPurge, APurgeMovesTheTimeThatReplaysReachBackTo) {
+    open_with({24h, 64 << 20});
+    const std::uint64_t through = write_what_is_erased();
+    save(erased, through, "clean");
+    const auto before = std::chrono::system_clock::now();
+    purge(through, 1);
+    reopen();
+    EXPECT_GT(store->counters().replay_since, before);
+}
+
+TEST_F(PastAndPurge, AShardThatIsDroppedBeforeEachRestartKeepsEachSnapshotAndEachMark) {
+    for (const std::uint64_t index : {10U, 20U, 30U}) {
+        open_with({24h, 64 << 20});
+        save(1, index, "state");
+        store->mark_for_replays(1, at(index + 1));
+        store->mark_for_replays(1, at(index + 2));
+        run_until([&] { return saves_pending == 0; });
+        store->drop(1);
+        read(1);  // It waits for the drop.
+    }
+    store.reset();
+    const Past past = read_past(data.path(), 1);
+    EXPECT_EQ(past.snapshots.size(), 3);
+    EXPECT_EQ(past.committed, (std::map<Position, WallTime>{{at(12), {}}, {at(22), {}}, {at(32), {}}}));
+}
+
 TEST_F(PastAndPurge, ASecondPurgeWritesOnlyTheFilesThatMayHoldItsShard) {
     open_with({24h, 64 << 20});
     const auto erase = [&](ShardId shard, ErasureNumber number) {

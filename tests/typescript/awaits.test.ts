@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { buildEdited, buildFile, killPrimaryOf, TestCluster, type Cluster, type Edit } from "./support.js";
+import { buildEdited, buildFile, buildText, killPrimaryOf, TestCluster, type Cluster, type Edit } from "./support.js";
 
 interface Price {
     number: number;
@@ -75,6 +75,36 @@ test("a handler awaits a service, which may fail at first, refuse or stay silent
     assert.deepEqual(keys, [keys[0], keys[0]]);
     assert.match(await pay(0), /^refused true ask bank\/pay Payment for Receipt: .*nothing to pay/);
     assert.match(await pay(1), /^timeout true/);
+    await cluster.close();
+});
+
+test("a handler ends once an operator has skipped what it waited for, and the others go on", async () => {
+    const cluster = await TestCluster.start(
+        await buildText(`import type { Context, Flow } from "tandem";
+            interface Nap { ms: number; asks: boolean; throws: boolean }
+            interface Ping {}
+            export class Echo {
+                onPing(_: Context, ping: Ping): Ping { return ping; }
+            }
+            export class Sleeper {
+                woken = 0;
+                static async onNap(ctx: Flow<Sleeper>, nap: Nap): Promise<void> {
+                    await (nap.asks ? ctx.ask<Ping, Ping>("echo/1", {}, nap.ms) : ctx.sleep(nap.ms));
+                    if (nap.throws) throw new Error("a bad dream");
+                    ctx.state((sleeper) => void sleeper.woken++);
+                }
+            }`),
+    );
+    await cluster.submit("sleeper/1", "Nap", { ms: hour });
+    await cluster.submit("sleeper/1", "Nap", { ms: 100, throws: true });
+    await cluster.submit("sleeper/1", "Nap", { ms: 100, throws: true, asks: true });
+    // The reply, the end of the sleep, and the ask's timeout.
+    for (let skips = 0; skips < 3; skips++) {
+        await cluster.runFor(10_000);
+        await cluster.resume("sleeper/1", { skip: true });
+    }
+    await cluster.skip(hour);
+    assert.deepEqual(await cluster.state("sleeper/1"), { woken: 1, flows: {} });
     await cluster.close();
 });
 

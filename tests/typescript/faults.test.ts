@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { buildFile, placeOf, TestCluster, write } from "./support.js";
+import { buildFile, buildText, placeOf, TestCluster, write } from "./support.js";
 
 // A package in CommonJS, which keeps a cache of its own.
 write("node_modules/shouting/index.d.ts", "export function shout(text: string): string;");
@@ -122,4 +122,24 @@ test("the translated engine computes as Node does", async () => {
     assert.equal(await attempt("math"), numbers.join());
     assert.equal(await attempt("text"), "İSS,1,ab,1,2,3");
     assert.equal(await attempt("date"), "0 2027-01-01T00:00:00.000Z");
+});
+
+test("a locale that the build cannot see is an error when it is given", async () => {
+    const cluster = await TestCluster.start(
+        await buildText(`import type { Context } from "tandem";
+            interface Show { locale?: string }
+            interface Shown { texts: string[] }
+            export class Clerk {
+                onShow(_: Context, { locale }: Show): Shown {
+                    const values: any[] = [1.5, 2n, [3], new Uint8Array(1)];
+                    const shows = values.map((value) => () => value.toLocaleString(locale));
+                    shows.push(() => ("b" as any).localeCompare("a", locale));
+                    shows.push(() => (new Date(0) as any).toLocaleDateString(undefined, locale && { timeZone: "CET" }));
+                    return { texts: shows.map((show) => { try { return String(show()); } catch { return "refused"; } }) };
+                }
+            }`),
+    );
+    assert.deepEqual(await cluster.call("clerk/1", "Show"), { texts: ["1.5", "2", "3", "0", "1", "01/01/1970"] });
+    assert.deepEqual(await cluster.call("clerk/1", "Show", { locale: "de" }), { texts: Array(6).fill("refused") });
+    await cluster.close();
 });

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "io/storage/commit_marks.hpp"
 #include "io/storage/due_snapshots.hpp"
 #include "io/storage/entry_finder.hpp"
 #include "io/storage/journal.hpp"
@@ -99,11 +100,13 @@ public:
         retention_.drop(shard);
         tips_.drop(shard);
         high_water_.drop(shard);
+        marker_.end(shard, {});
         purge_.save_stored_shards();
         keeper_.post([this, shard] { snapshots_.drop(shard); });
     }
 
     HighWater& high_water() { return high_water_; }
+    CommitMarker& marker() { return marker_; }
     Purge& purge() { return purge_; }
     SpaceWatch& space() { return space_; }
     PacedSaves& saves() { return saves_; }
@@ -337,6 +340,7 @@ private:
     ScrubRounds scrub_rounds_{{folder_, segments_, retention_, tips_, [this](Serial serial) { note_damage(serial); },
                                completions_, scrubber_, keeper_, snapshots_, past_}};
     Purge purge_{{folder_, journal_, completions_, keeper_, segment_files_, snapshots_, past_}};
+    CommitMarker marker_{folder_, past_, keeper_};
     SpaceWatch space_;
     StoreCounters counters_;
     std::exception_ptr failure_;
@@ -395,6 +399,14 @@ bool DiskStore::is_full() const {
 
 void DiskStore::note_committed(ShardId shard, Position position) {
     parts_->high_water().note_committed(shard, position);
+}
+
+void DiskStore::mark_for_replays(ShardId shard, Position committed) {
+    parts_->marker().advance(shard, committed);
+}
+
+void DiskStore::end_for_replays(ShardId shard, WallTime complete_until) {
+    parts_->marker().end(shard, complete_until);
 }
 
 void DiskStore::read_at_leisure(bool at_leisure) {

@@ -59,6 +59,8 @@ public:
     [[nodiscard]] std::uint64_t unsaved_snapshot_bytes() const override;
     [[nodiscard]] bool is_full() const override;
     void note_committed(ShardId shard, Position position) override;
+    void mark_for_replays(ShardId shard, Position committed) override;
+    void end_for_replays(ShardId shard, WallTime complete_until) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     [[nodiscard]] std::optional<Position> inherited_reach(ShardId shard) const override;
     void read_at_leisure(bool at_leisure) override;

@@ -29,6 +29,7 @@ struct Folder {
     [[nodiscard]] Folder past() const { return {path, cluster, "past-"}; }
     [[nodiscard]] std::filesystem::path past_horizon() const { return path / "past-horizon"; }
     [[nodiscard]] std::filesystem::path purge_note() const { return path / "purged"; }
+    [[nodiscard]] std::filesystem::path commit_marks() const { return path / "commit-marks"; }
     // A file that is being written, and is never read under that name.
     [[nodiscard]] std::filesystem::path draft(std::size_t number) const;
 

@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "io/storage/commit_marks.hpp"
 #include "io/storage/disk_store.hpp"
 #include "io/storage/scan.hpp"
 #include "io/storage/snapshot_files.hpp"
@@ -13,18 +14,6 @@ namespace tandem::storage {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::vector<Folder> lanes_of(const fs::path& data) {
-    std::vector<Folder> lanes;
-    for (LaneId lane = 0; fs::is_directory(lane_folder(data, lane)); ++lane) {
-        const fs::path path = lane_folder(data, lane);
-        const auto cluster = cluster_of(path);
-        if (!cluster) throw std::runtime_error(fmt::format("{}/identity is missing or damaged", path.native()));
-        lanes.push_back({path, *cluster});
-    }
-    if (lanes.empty()) throw std::runtime_error(fmt::format("{} is not the data folder of a box", data.native()));
-    return lanes;
-}
 
 // Looks for newer segments at the end, because what a vanished one held may have been copied forward into them.
 template <class Handler>
@@ -69,6 +58,18 @@ Holdings read_lane(const Folder& folder, ShardId shard) {
 
 }  // namespace
 
+std::vector<Folder> lanes_of(const fs::path& data) {
+    std::vector<Folder> lanes;
+    for (LaneId lane = 0; fs::is_directory(lane_folder(data, lane)); ++lane) {
+        const fs::path path = lane_folder(data, lane);
+        const auto cluster = cluster_of(path);
+        if (!cluster) throw std::runtime_error(fmt::format("{}/identity is missing or damaged", path.native()));
+        lanes.push_back({path, *cluster});
+    }
+    if (lanes.empty()) throw std::runtime_error(fmt::format("{} is not the data folder of a box", data.native()));
+    return lanes;
+}
+
 Holdings read_holdings(const fs::path& data, ShardId shard) {
     for (const Folder& lane : lanes_of(data)) {
         Holdings holdings = read_lane(lane, shard);
@@ -98,6 +99,8 @@ Past read_past(const fs::path& data, ShardId shard, LaneId lane) {
             for (const Position position : list_positions(folder, shard, serial)) past.snapshots[position] = serial;
         }
     }
+    for (CommitMarks marks = read_commit_marks(past.lane); const CommitMark& mark : marks[shard])
+        past.committed[mark.position] = std::max(past.committed[mark.position], mark.complete_until);
     return past;
 }
 

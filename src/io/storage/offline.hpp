@@ -10,8 +10,11 @@
 
 namespace tandem::storage {
 
+// Each of these throws if `data` is not a box's data folder.
+std::vector<Folder> lanes_of(const std::filesystem::path& data);
+
 // The shard's snapshot and the entries after it, perhaps with repeats. Both are empty if the box has nothing of the
-// shard. Throws if `data` is not a box's data folder.
+// shard.
 Holdings read_holdings(const std::filesystem::path& data, ShardId shard);
 
 // All that the journals hold, also before the snapshots. They come in any order, perhaps with repeats.
@@ -21,8 +24,9 @@ void for_each_logged_entry(const std::filesystem::path& data, const std::functio
 struct Past {
     Folder lane;
     ShardId shard = 0;
-    std::string entries;                   // As in Holdings.
-    std::map<Position, Serial> snapshots;  // Each base and each increment, and the file that has it.
+    std::string entries;                     // As in Holdings.
+    std::map<Position, Serial> snapshots;    // Each base and each increment, and the file that has it.
+    std::map<Position, WallTime> committed;  // Each CommitMark, with its `complete_until`.
 
     // Empty for the shard's beginning. Throws if the file is damaged, or has gone meanwhile.
     [[nodiscard]] Holdings read_snapshot(Position position) const;

@@ -73,6 +73,7 @@ void PastFiles::keep(File file) {
     std::erase_if(spares_, is_namesake);
     if (const auto replaced = std::ranges::find_if(kept_, is_namesake); replaced != kept_.end()) {
         bytes_ -= replaced->bytes;
+        move_horizon(replaced->retired);
         kept_.erase(replaced);
     }
     bytes_ += file.bytes = size_if_any(path_of(file));
@@ -97,10 +98,18 @@ void PastFiles::trim() {
     for (; !kept_.empty() && (bytes_ > most_bytes || now - kept_.front().retired >= bounds_.age); kept_.pop_front()) {
         const File& oldest = kept_.front();
         bytes_ -= oldest.bytes;
-        set_time_of(folder_.past_horizon(), since_ = std::max(since(), oldest.retired));
+        move_horizon(oldest.retired);
         add_spare(oldest);
     }
     grown_to_ = std::min(grown_to_, bytes_ + burst_bytes);
+}
+
+void PastFiles::note_loss() {
+    move_horizon(wall_now());
+}
+
+void PastFiles::move_horizon(WallTime to) {
+    set_time_of(folder_.past_horizon(), since_ = std::max(since(), to));
 }
 
 void PastFiles::add_spare(const File& file) {

@@ -35,6 +35,8 @@ public:
     void keep_snapshot(ShardId shard, Serial serial) { keep({Kind::snapshot, serial, shard}); }
     // Gives up what is beyond the bounds.
     void trim();
+    // Something that the disk has held until now is about to go.
+    void note_loss();
     // The largest that would not waste much, if there is one. The caller renames it.
     std::optional<std::filesystem::path> take_spare(Kind kind, std::uint64_t bytes);
     // A spare still holds its old bytes, so a purge must do without.
@@ -53,6 +55,7 @@ public:
 private:
     static std::filesystem::path path_in(const Folder& folder, const File& file);
     void keep(File file);
+    void move_horizon(WallTime to);
     std::uint64_t room(WallTime now);
     void add_spare(const File& file);
 

@@ -142,6 +142,7 @@ void Purge::begin() {
 void Purge::cleanse() {
     phase_ = Phase::cleansing;
     parts_.keeper.post([this] {
+        parts_.past.note_loss();
         parts_.snapshots.cut_off_all();
         // An erasure that is repeated because it took long must not take as long again.
         std::deque<PastFiles::File> files = parts_.past.files();

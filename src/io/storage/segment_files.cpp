@@ -40,6 +40,7 @@ void SegmentFiles::retire(Serial serial, bool is_damaged) {
     if (!is_damaged) {
         past_.keep_segment(serial);
     } else {
+        past_.note_loss();
         fs::remove(folder_.segment(serial));
     }
 }

@@ -120,6 +120,10 @@ bool is_intact(const Folder& folder, const SnapshotFile& file, const std::functi
 
 SnapshotFiles::SnapshotFiles(Folder folder, const Listing& listing, PastFiles& past)
     : folder_(std::move(folder)), past_(past) {
+    // A box that was drained has no others, and a serial that came again would replace a part of the past.
+    for (const PastFiles::File& file : past_.files()) {
+        if (file.kind == PastFiles::Kind::snapshot) highest_ = std::max(highest_, file.serial);
+    }
     for (const auto& [shard, serials] : listing.snapshots) {
         const Serial newest = *serials.rbegin();
         current_[shard] = {shard, newest};

@@ -64,6 +64,7 @@ void Backup::learn(LogIndex committed, std::uint64_t kept, std::uint64_t held_ba
     replica_.allow_replay_through(committed - std::min(held_back, committed - LogIndex{}));
     const LogIndex known = std::min(committed, *matched_);
     if (known > replica_.log().committed()) replica_.commit_through(known);
+    if (known == committed) replica_.note_current();
 }
 
 void Backup::on(const peer::Probe& probe) {

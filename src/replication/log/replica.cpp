@@ -88,8 +88,19 @@ void Replica::remember(const Entry& entry, ByteView bytes, WriteNumber write) {
     lineage_.read(entry);
 }
 
+void Replica::mark_for_replays() const {
+    lane_.store.mark_for_replays(shard_, log_.position_at(std::min(log_.committed(), log_.durable())));
+}
+
+void Replica::end_for_replays() {
+    mark_for_replays();
+    const WallTime current_at = std::exchange(current_at_, {});
+    lane_.store.end_for_replays(shard_, log_.durable() >= log_.committed() ? current_at : WallTime{});
+}
+
 void Replica::skip_to(Position base) {
     TANDEM_RARE("log skips a gap");
+    end_for_replays();
     reach_on_disk_ = std::max(reach_on_disk_, log_.last_position());
     log_.start_after(base);
     parks_.forget_log();

@@ -90,6 +90,9 @@ public:
     void adopt_without_lost_half(const Chain& chain);
     void append(const Entry& entry, ByteView bytes);
     void cut_after(LogIndex index);
+    void note_current() { current_at_ = time(); }  // It has all that its primary has committed.
+    void mark_for_replays() const;                 // These two are as in Store.
+    void end_for_replays();
     void note_synced(WriteNumber through) { log_.note_synced(through); }
     void commit_through(LogIndex index);
     void allow_replay_through(LogIndex index) { replayable_ = std::max(replayable_, index); }
@@ -241,6 +244,7 @@ private:
 
     // The log and the disk.
     Log log_;
+    WallTime current_at_;
     Transcripts transcripts_;
     Parks parks_;
     Lineage lineage_;

@@ -125,6 +125,7 @@ public:
         }
         Process& process = shard_.processes.at(place);
         settle_in(process);
+        tell_fate(turn_.workspace.observer, process, Observer::Fate::restored);
         shard_.processes.tidy(process);
         shard_.residency.rest_if_idle(place, turn_.workspace.records);
         return true;

@@ -39,6 +39,7 @@ void undo_event(Workspace& workspace, Process& process, bool crashed) {
     crashed ? process.instance.abandon() : process.instance.reset();
     process.instance.keep({&type, workspace.state.view()});
     workspace.reply.clear();
+    tell_fate(workspace.observer, process, Observer::Fate::undone);
 }
 
 std::string take_what_was_thrown(Workspace& workspace) {

@@ -87,6 +87,7 @@ std::optional<WallTime> lately_erased_at(const ShardState& shard, std::string_vi
 void kill_process(Turn& turn, Process& process) {
     apply_all_notes(turn, process);
     end_process(turn, process);
+    tell_fate(turn.workspace.observer, process, Observer::Fate::killed);
     if (!process.ties) return;
     if (process.ties->inputs_in_mail != 0) {
         process.ties->mail.for_each([&](const Event& mail) { note_dropped(turn, process, mail); });

@@ -21,6 +21,7 @@
 #include "runtime/serve/listing.hpp"
 #include "runtime/serve/producer_listing.hpp"
 #include "runtime/serve/resume_tallies.hpp"
+#include "runtime/serve/skipping.hpp"
 #include "runtime/snapshot/loadability.hpp"
 
 namespace tandem::runtime {
@@ -242,7 +243,8 @@ private:
         }
         const bool has_failed_event = parked->why == Parked::Why::event || earlier != nullptr;
         if (failed != FailedEvent::run_once) forget_earlier_run(shard_, process.name);
-        if (failed == FailedEvent::skip && has_failed_event) skip_first_mail(turn_, process);
+        tell_fate(turn_.workspace.observer, process, Observer::Fate::resumed);
+        if (failed == FailedEvent::skip && has_failed_event) skip_failed_event(turn_, process);
         unpark(turn_, process);
         return std::nullopt;
     }

@@ -61,6 +61,10 @@ public:
     // Compares with a logged note, as far as this copy remembers the events, and then forgets them.
     std::optional<Finding> check(ByteView note);
 
+    // How many events there have been, and how many of them await no note any more.
+    [[nodiscard]] std::uint64_t count() const { return count_; }
+    [[nodiscard]] std::uint64_t forgotten() const { return count_ - trail_.size() / sizeof(Event); }
+
     // Where the next event will be recorded, for prefetching.
     [[nodiscard]] const void* end() const { return trail_.view().end(); }
 
@@ -85,7 +89,6 @@ private:
     // Bounds the trail when the host drops notes. The total still covers what is forgotten.
     static constexpr std::size_t longest_trail = std::size_t{1} << 20U;
 
-    [[nodiscard]] std::uint64_t forgotten() const { return count_ - trail_.size() / sizeof(Event); }
     [[nodiscard]] Event event_at(std::uint64_t event) const;
     [[nodiscard]] wire::Fixed64 total_of(std::uint64_t events) const;
     [[nodiscard]] static std::uint64_t digest_between(wire::Fixed64 total_before, wire::Fixed64 total);

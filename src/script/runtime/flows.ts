@@ -59,6 +59,15 @@ export class Flows {
         this.#advance(replay);
     };
 
+    /** Rejecting the await in place of this would park the process again, unless the handler caught that. */
+    abandon = ({ flow }: { flow: number }): void => {
+        const waiting = host.storeGet(host.flowsStore(), flow) as WaitingHandler | undefined;
+        if (!waiting) return;
+        host.storeDelete(host.flowsStore(), flow);
+        if (waiting.asker && !(JSON.parse(waiting.journal) as Journal).hasReturned) host.endDeferral(waiting.asker);
+        host.log(`${waiting.handler} has ended, since an operator skipped what it waited for`);
+    };
+
     /** `hook` is the one that has just made the state. */
     rehearse = (process: number, id: number, hook?: string): void => {
         const rewrittenFields = hook === undefined ? hook : this.outline.processes[process]?.rewrittenFields[hook];

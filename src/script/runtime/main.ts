@@ -3,6 +3,7 @@ import { context, type TableHandle } from "./context.js";
 import { flow, isInFlow } from "./flow.js";
 import { Flows } from "./flows.js";
 import { host, type Outline, type TypeMark } from "./host.js";
+import { refuseLocales } from "./locales.js";
 import { Store } from "./store.js";
 import { freezeVariables, keepVariables } from "./variables.js";
 
@@ -33,6 +34,7 @@ export function upgradeMessage(place: number, hook: unknown): void {
 const log = (...parts: unknown[]): void => (isInFlow ? flow : context).log(...parts);
 // The engine's own generator would begin again in every event.
 Math.random = (): number => (isInFlow ? flow : context).random();
+refuseLocales();
 Object.assign(globalThis, {
     console: { log, info: log, warn: log, error: log, debug: log },
     __tandemKeep: keepVariables,
@@ -47,6 +49,7 @@ export function start(exported: Record<string, unknown>, outline: Outline): obje
     return {
         ...{ classes, context, messageHooks, openStore: Store.open.bind(Store), closeStore: Store.close.bind(Store) },
         ...{ startFlow: flows.start, resumeFlow: flows.resume, rehearseFlow: flows.rehearse },
+        abandonFlow: flows.abandon,
         create: (Class: new () => object): object => new Class(),
     };
 }

@@ -172,8 +172,11 @@ int replay(const ReplayArguments& arguments, const std::filesystem::path& cluste
             "replay reads a box's disk. Run it with --data PATH on a box that `tandem inspect` lists");
     }
     forget_environment();  // As a node does.
-    ReplayOptions options{
-        .process = arguments.process, .json = json, .run_faults = arguments.run_faults, .say = say_line};
+    ReplayOptions options{.process = arguments.process,
+                          .json = json,
+                          .run_faults = arguments.run_faults,
+                          .say = say_line,
+                          .warn = [](std::string_view doubt) { complain(doubt); }};
     const WallTime now = local_now();
     if (arguments.at) options.at = parse_moment(*arguments.at, now);
     if (arguments.since) options.since = parse_moment(*arguments.since, now);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <map>
-#include <set>
 
 #include "base/hash.hpp"
 #include "cluster/map/map_codec.hpp"
@@ -14,6 +13,7 @@
 #include "module/stored_file.hpp"
 #include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
+#include "tools/replay/commits.hpp"
 #include "tools/replay/narrator.hpp"
 
 namespace tandem {
@@ -29,6 +29,9 @@ public:
         storage::for_each_logged_entry(data, [&](const Entry& entry) {
             Start& start = starts_[entry.shard];
             start = std::min(start, {entry.position.index, entry.time});
+            ends_[entry.shard] = std::max(ends_[entry.shard], entry.position);
+            if (entry.previous_term != entry.position.term)
+                term_bases_[{entry.shard, entry.position}] = {entry.previous_term, entry.position.index - 1};
             if (entry.time >= since_) events_.try_emplace({entry.time, entry.shard, entry.position}, entry.events);
         });
         const MapPtr map = decode_map(read_journaled_map(data));
@@ -47,9 +50,41 @@ public:
         return from;
     }
 
-    void list(const std::function<void(std::string_view)>& say) {
+    void list(Commits commits, const std::function<void(std::string_view)>& say) {
+        for (const auto& [shard, end] : ends_) commits.await(shard, end);
+        for (const auto& [first, base] : term_bases_) {
+            if (commits.covers(first.first, first.second)) commits.add(first.first, base);
+        }
+        // An input that one primary could not commit may have been sent again to the next, and is listed as of then.
+        std::map<Identity, bool> is_committed;
+        for_each_input(commits, [&](const Logged& logged) { is_committed[logged.identity()] |= logged.is_committed; });
+        for_each_input(commits, [&](const Logged& logged) {
+            const auto unlisted = is_committed.find(logged.identity());
+            if (unlisted == is_committed.end() || unlisted->second != logged.is_committed) return;
+            is_committed.erase(unlisted);
+            say(line_of(logged));
+        });
+    }
+
+private:
+    // A refused input leaves its number or key free for another, so the message counts too.
+    using Identity = std::tuple<std::string, ProducerId, std::uint64_t, std::uint64_t>;
+
+    struct Logged {
+        request::Input input;
+        ByteView caller;
+        WallTime time;
+        bool is_committed = false;
+
+        [[nodiscard]] Identity identity() const {
+            return {std::string(input.process), input.producer, input.seq, hash64(input.message)};
+        }
+    };
+
+    void for_each_input(const Commits& commits, const std::function<void(const Logged&)>& visit) {
         Buffer scratch;
         for (const auto& [place, packed] : events_) {
+            const bool is_committed = commits.covers(std::get<ShardId>(place), std::get<Position>(place));
             const auto on_request = [&, time = std::get<WallTime>(place)](const event::Request& request) {
                 wire::Reader payload(request.payload);
                 if (payload.varint() != wire::tag_of<request::Any, request::Input>) return;
@@ -57,16 +92,13 @@ public:
                 InputNotes notes;
                 if (!payload.ok() || !notes.read(payload.rest()) || input.message.empty()) return;
                 if (!notes.producer.empty()) producers_.try_emplace(input.producer, notes.producer);
-                // A refused input leaves its number or key free for another.
-                if (listed_.emplace(input.process, input.producer, input.seq, hash64(input.message)).second)
-                    say(line_of(input, notes.caller, time));
+                visit({input, notes.caller, time, is_committed});
             };
             wire::for_each_frame<event::Any>(unpack_events(packed, scratch).value_or(""),
                                              wire::Overloaded{on_request, [](const auto& /*other*/) {}});
         }
     }
 
-private:
     struct Start {
         LogIndex index{~std::uint64_t{0}};
         WallTime time;
@@ -74,33 +106,38 @@ private:
     };
 
     // A producer's name is logged only with its first input to a process.
-    [[nodiscard]] std::string line_of(const request::Input& input, ByteView caller, WallTime time) const {
+    [[nodiscard]] std::string line_of(const Logged& logged) const {
+        const auto& [input, caller, time, is_committed] = logged;
         std::string line = fmt::format(R"({{"time":"{}","to":{},"message":{})", time_text(time),
                                        json_string(input.process), message_json(input.message));
         const auto reads_caller = [](const auto& named) { return named.second->schema().reads_caller(); };
         if (is_worth_showing(caller, std::ranges::any_of(modules_, reads_caller)))
             line += R"(,"caller":)" + json_string(caller);
+        if (!is_committed) line += R"(,"uncertain":true)";
         if (input.seq == 0) return line + "}";
         const auto name = producers_.find(input.producer);
         return fmt::format(R"({},"producer":{},"seq":{}}})", line,
                            name == producers_.end() ? "null" : json_string(name->second), input.seq);
     }
 
+    // A deploy may give an enumerator another number before the input is sent again.
     [[nodiscard]] std::string message_json(ByteView message) const {
         for (const auto& [name, module] : modules_) {
             Buffer json;
-            if (!schema::message_to_json(module->schema(), message, json)) return std::string(json.view());
+            if (!schema::message_with_names(module->schema(), message, json)) return std::string(json.view());
         }
         return "null";
     }
 
     WallTime since_;
     std::map<ShardId, Start> starts_;  // Each shard's earliest entry.
+    std::map<ShardId, Position> ends_;
+    // What the first entry of each term follows, the latest term first.
+    std::map<std::pair<ShardId, Position>, Position, std::greater<>> term_bases_;
     // By time first, so that a process's inputs stay in order where its shard has split.
     std::map<std::tuple<WallTime, ShardId, Position>, std::string> events_;
     std::map<std::string, std::shared_ptr<const Module>> modules_;
     std::map<ProducerId, std::string> producers_;
-    std::set<std::tuple<std::string, ProducerId, std::uint64_t, std::uint64_t>> listed_;
 };
 
 }  // namespace
@@ -109,7 +146,7 @@ WallTime list_logged_inputs(const std::vector<fs::path>& data_folders, WallTime 
                             const std::function<void(std::string_view)>& say) {
     Journals journals(since);
     for (const fs::path& data : data_folders) journals.read(data);
-    journals.list(say);
+    journals.list(Commits(data_folders), say);
     return journals.complete_from();
 }
 

@@ -11,8 +11,8 @@
 namespace tandem {
 
 // Gives `say` a JSON object for each input that was logged from `since` on, in order for each process. It leaves out
-// repeats, but cannot tell which inputs were refused. Returns the time from which the list is sure to be complete,
-// which is later than `since` if a journal has been trimmed.
+// repeats, and marks those that may never have been committed, but cannot tell which inputs were refused. Returns the
+// time from which the list is sure to be complete, which is later than `since` if a journal has been trimmed.
 WallTime list_logged_inputs(const std::vector<std::filesystem::path>& data_folders, WallTime since,
                             const std::function<void(std::string_view line)>& say);
 

@@ -2,6 +2,8 @@
 // last ones before a crash name the event.
 #pragma once
 
+#include <deque>
+
 #include "runtime/execute/turn.hpp"
 #include "tools/replay/replay.hpp"
 
@@ -17,34 +19,66 @@ std::string time_text(WallTime time);
 
 class Narrator final : public runtime::Observer {
 public:
-    Narrator(const ReplayOptions& options, runtime::ShardState& shard, runtime::Programs& programs,
-             std::uint64_t earlier_events)
-        : options_(options), shard_(shard), programs_(programs), events_(earlier_events) {}
+    // It is silent until `begin` or `go_on`.
+    Narrator(const ReplayOptions& options, runtime::ShardState& shard, runtime::Workspace& workspace,
+             std::uint64_t earlier_events);
 
     [[nodiscard]] std::uint64_t events() const { return events_; }
+    [[nodiscard]] std::uint64_t runs() const { return runs_; }  // Of the process's handlers, also in silence.
+    [[nodiscard]] bool is_telling() const { return is_telling_; }
+    [[nodiscard]] bool is_certain() const { return is_certain_; }
 
     void begin();
+    void go_on() { is_telling_ = true; }
+    // Whatever the process does from here on may never have happened.
+    void doubt_the_rest() { is_in_doubt_ = true; }
     // Tells of a switch to another module since the last call.
     void notice_deploy();
-    // Unless the log goes on, nothing shows that the disk has all that happened until the time asked for.
-    void end(bool log_goes_on);
+    // The last line. If the log ends here, nothing shows that the disk has all that happened until the time asked for.
+    [[nodiscard]] std::string ending(bool log_ends) const;
 
     void before_event(const runtime::Process& process, const runtime::Event& event) override;
     void on_effect(const runtime::Process& process, Effect effect, std::string_view detail, ByteView message) override;
     void after_event(const runtime::Process& process, bool exits) override;
     void on_parked(const runtime::Process& process) override;
+    void on_fate(const runtime::Process& process, Fate fate, ByteView message) override;
 
 private:
+    // What clients were told of the present event, by its transcript.
+    struct Told {
+        Effect effect{};
+        ByteView content;  // A message, or the text of a refusal.
+        friend bool operator==(const Told&, const Told&) = default;
+    };
+
+    // Whether to tell of what now happens to that process.
+    bool attends_to(const runtime::Process& process);
+    void read_transcript();
+    void say_effect(Effect effect, std::string_view detail, ByteView message) const;
+    void say_what_only_the_log_has(const runtime::Process& process);
     void say(std::string_view text, std::string_view kind, std::string_view json_members) const;
-    void say_state(std::string_view kind, std::string_view lead_in) const;
+    [[nodiscard]] std::string line(std::string_view text, std::string_view kind, std::string_view json_members) const;
+    [[nodiscard]] std::string state_line(std::string_view kind, std::string_view lead_in, WallTime time,
+                                         std::string_view json_members = "") const;
+    [[nodiscard]] std::string state_json(const runtime::Process* process) const;
     [[nodiscard]] std::string message_json(ByteView message) const;
 
     const ReplayOptions& options_;
     runtime::ShardState& shard_;
-    runtime::Programs& programs_;
+    runtime::Workspace& workspace_;
+    const schema::Schema* numbering_ = nullptr;
+    bool names_enumerators_;
     std::uint64_t events_;
+    std::uint64_t runs_ = 0;
+    bool is_telling_ = false;
+    bool is_in_doubt_ = false;
+    bool is_certain_ = true;
     const runtime::Program* program_ = nullptr;
-    std::string state_before_;  // As JSON.
+
+    // Of the present event.
+    runtime::Cause cause_{};
+    std::string state_before_;                // As JSON.
+    std::optional<std::deque<Told>> unsaid_;  // Empty if it has no transcript.
 };
 
 }  // namespace tandem

@@ -14,6 +14,22 @@ struct Link {
 };
 using Links = std::map<Position, Link>;
 
+Links links_in(const storage::Past& past) {
+    Links links;
+    for_each_entry(past.entries, [&](const Entry& entry, ByteView bytes) {
+        links[entry.position] = {{entry.previous_term, entry.position.index - 1}, entry.time, bytes};
+    });
+    return links;
+}
+
+// The last position before a hole that is known to be committed, as every snapshot's is.
+Position committed_before(Position hole, const storage::Past& past) {
+    const auto snapshot = past.snapshots.lower_bound(hole);
+    const auto mark = past.committed.lower_bound(hole);
+    return std::max(snapshot == past.snapshots.begin() ? Position{} : std::prev(snapshot)->first,
+                    mark == past.committed.begin() ? Position{} : std::prev(mark)->first);
+}
+
 // Only an entry's predecessors are sure to be of the log that it is of, since the disk also has abandoned branches.
 // Returns the positions from `end` back to the first whose own entry is missing.
 std::vector<Position> walk_back(const Links& links, Position end) {
@@ -48,10 +64,7 @@ bool Stretch::is_better_than(const Stretch& other) const {
 
 std::optional<Stretch> find_stretch(const storage::Past& past, WallTime since, WallTime until,
                                     const SnapshotTime& time_of) {
-    Links links;
-    for_each_entry(past.entries, [&](const Entry& entry, ByteView bytes) {
-        links[entry.position] = {{entry.previous_term, entry.position.index - 1}, entry.time, bytes};
-    });
+    const Links links = links_in(past);
     Position end = links.empty() ? Position{} : links.rbegin()->first;
     if (!past.snapshots.empty()) end = std::max(end, past.snapshots.rbegin()->first);
     const Position furthest = end;
@@ -61,17 +74,33 @@ std::optional<Stretch> find_stretch(const storage::Past& past, WallTime since, W
         const std::vector<Position> way = walk_back(links, end);
         if (std::optional<Stretch> stretch = stretch_along(way, links, past, since, time_of)) {
             const bool ends_before = !links.contains(end) || links.at(end).time <= until;
-            if (later && ends_before) break;  // The time lies in a hole.
-            stretch->reaches_target = !ends_before && stretch->begins <= until;
+            const bool was_quiet = past.committed.contains(end) && until <= past.committed.at(end);
+            const bool reaches_target = !ends_before || was_quiet;
+            if (later && !reaches_target) break;  // The time lies in a hole.
+            stretch->reaches_target = reaches_target && stretch->begins <= until;
             if (stretch->begins <= until) return stretch;
             later = std::move(stretch);
         }
-        // Snapshots are of committed state, so the way goes on from the last one before the hole.
-        const auto beyond = past.snapshots.lower_bound(way.back());
-        end = beyond == past.snapshots.begin() ? Position{} : std::prev(beyond)->first;
+        end = committed_before(way.back(), past);
     }
     if (later) later->chain.end = furthest;  // So that a box whose log ends too early does not seem better.
     return later;
+}
+
+std::vector<Stretch> stretches_before(const Stretch& later, const storage::Past& past, WallTime since,
+                                      const SnapshotTime& time_of) {
+    std::vector<Stretch> stretches;
+    if (later.begins < since) return stretches;
+    const Links links = links_in(past);
+    std::vector<Position> way = walk_back(links, later.chain.start);
+    while (stretches.empty() || stretches.back().begins >= since) {
+        const Position end = committed_before(way.back(), past);
+        if (end == Position{} || (links.contains(end) && links.at(end).time < since)) break;
+        way = walk_back(links, end);
+        std::optional<Stretch> stretch = stretch_along(way, links, past, since, time_of);
+        if (stretch && !stretch->chain.entries.empty()) stretches.push_back(std::move(*stretch));
+    }
+    return stretches;
 }
 
 }  // namespace tandem

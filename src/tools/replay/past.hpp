@@ -22,4 +22,8 @@ using SnapshotTime = std::function<WallTime(Position snapshot)>;
 std::optional<Stretch> find_stretch(const storage::Past& past, WallTime since, WallTime until,
                                     const SnapshotTime& time_of);
 
+// Those that holes part from `later`, as far back as `since`. The latest comes first.
+std::vector<Stretch> stretches_before(const Stretch& later, const storage::Past& past, WallTime since,
+                                      const SnapshotTime& time_of);
+
 }  // namespace tandem

@@ -16,17 +16,20 @@ namespace tandem {
 struct ReplayOptions {
     std::string process;
     bool json = false;        // An object on each line, in place of text for people.
-    bool run_faults = false;  // Run an event that parked its process, so that a debugger catches the crash.
-    std::function<void(std::string_view line)> say;  // Lines hold users' text as it is.
+    bool run_faults = false;  // Run the last event that parked the process, so that a debugger catches the crash.
+    std::function<void(std::string_view line)> say;    // Lines hold users' text as it is.
+    std::function<void(std::string_view doubt)> warn;  // Where the story may not be the whole truth.
     // With neither of these it starts at the latest snapshot. Otherwise at `since`, or as early as it can.
     std::optional<WallTime> since;
     std::optional<WallTime> at;
+    ModuleHash numbering{};  // JSON gives enumerators the numbers that they have in this module, if one is given.
 };
 
 // From whichever of these boxes' data folders has the shard furthest. Throws std::runtime_error, saying why, if none
 // has it or if the replay cannot reach the end of the log.
-void replay_from_disk(const std::vector<std::filesystem::path>& data_folders, const ReplayOptions& options);
+void replay_from_disk(const std::vector<std::filesystem::path>& data_folders, ReplayOptions options);
 
-void replay_chain(ShardId id, const Chain& chain, const NodeOptions& node, const ReplayOptions& options);
+void replay_chain(ShardId id, const Chain& chain, Position committed, const NodeOptions& node,
+                  const ReplayOptions& options);
 
 }  // namespace tandem
