@@ -1,7 +1,7 @@
 // A waiting handler keeps its past: a deploy that would change what it has done, or read, is refused.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { buildEdited, buildFile, TestCluster, type Cluster, type Edit } from "./support.js";
+import { buildEdited, buildFile, buildText, TestCluster, type Cluster, type Edit } from "./support.js";
 
 const module = await buildFile("pasts.ts");
 const notes = ["7", "2031-04-0017, second reminder", "a".repeat(300)];
@@ -122,6 +122,63 @@ await describe("a deploy", { concurrency: 4 }, () => {
             await expectInvoices(cluster, 203);
         });
     }
+});
+
+test("a deploy is refused if it changes how a constant that was used is computed", async () => {
+    const program = (terms: string, fee = 1): Promise<string> =>
+        buildText(`import type { Flow } from "tandem";
+            interface Hold {}
+            const termsOf = (euros: number) => ({ deposit: euros * 100 });
+            const terms = ${terms};
+            const plans = [{ fee: ${fee} }];
+            export class Account {
+                balance = 1000;
+                static async onHold(ctx: Flow<Account>, _: Hold): Promise<void> {
+                    const plan = plans[0];
+                    ctx.state((account) => { account.balance -= terms.deposit + plan!.fee; });
+                    await ctx.sleep(3_600_000);
+                }
+            }`);
+    const cluster = await TestCluster.start(await program("termsOf(1)"));
+    await cluster.submit("account/1", "Hold");
+    await cluster.runUntilSaved();
+    await assert.rejects(cluster.deploy(await program("termsOf(9)")), otherCode);
+    await assert.rejects(cluster.deploy(await program("termsOf(1)", 2)), otherCode);
+    await cluster.close();
+});
+
+test("a handler may store one list after each step, and leave a later order in its place", async () => {
+    const cluster = await TestCluster.start(
+        await buildText(`import type { Flow } from "tandem";
+            interface Buy { id: number }
+            interface Collect {}
+            interface Order { id: number; isPaid: boolean }
+            export class Shop {
+                latest?: Order;
+                all: Order[] = [];
+                static async onBuy(ctx: Flow<Shop>, { id }: Buy): Promise<void> {
+                    const order: Order = { id, isPaid: false };
+                    ctx.state((shop) => { shop.latest = order; });
+                    await ctx.sleep(1000 * id);
+                    order.isPaid = true;
+                    ctx.state((shop) => { if (shop.latest?.id === id) shop.latest = order; });
+                }
+                static async onCollect(ctx: Flow<Shop>, _: Collect): Promise<void> {
+                    const all: Order[] = [];
+                    for (let id = 0; id < 100; id++) {
+                        for (let count = 0; count < 30; count++) all.push({ id, isPaid: true });
+                        ctx.state((shop) => { shop.all = all; });
+                        await ctx.sleep(1);
+                    }
+                }
+            }`),
+    );
+    for (const id of [1, 2]) await cluster.submit("shop/1", "Buy", { id });
+    await cluster.submit("shop/2", "Collect");
+    await cluster.runFor(10_000);
+    assert.deepEqual(await cluster.state("shop/1"), { latest: { id: 2, isPaid: true }, all: [], flows: {} });
+    assert.equal((await cluster.state<{ all: unknown[] }>("shop/2")).all.length, 3000);
+    await cluster.close();
 });
 
 test("a journal has the hashes that earlier releases gave it, or no rebuild could be deployed over them", async () => {

@@ -30,6 +30,13 @@ function isFunction(node: TS.Node | undefined): boolean {
     return node !== undefined && ts.isFunctionLike(withoutWrappers(node));
 }
 
+/** As `b` is in `const a = { b: 1 }`. A property that comes from a call or a condition depends on more than its own text. */
+function isPartOfPlainLiteral(property: TS.Node): boolean {
+    if (!ts.isPropertyAssignment(property) || isInFunction(property)) return false;
+    const holder = ts.findAncestor(property.parent.parent, (node) => withoutWrappers(node) === node);
+    return holder !== undefined && (ts.isVariableDeclaration(holder) || isPartOfPlainLiteral(holder));
+}
+
 /**
  * The function's syntax, and that of the program's own functions, methods and constants that it leads to. Layout,
  * comments, types and the names of variables do not count. A journal keeps its hash, so this text may never change.
@@ -113,7 +120,7 @@ export class Use {
         this.spellProperty(access.name.text + (access.questionDotToken ? "?" : ""));
         this.properties.add(access.name.text);
         // Of a module's constant, only the part that is used counts.
-        const isOfConstant = declaration && ts.isPropertyAssignment(declaration) && this.isConstant(access.expression);
+        const isOfConstant = declaration && isPartOfPlainLiteral(declaration) && this.isConstant(access.expression);
         if (isOfConstant) {
             this.follow(declaration);
             return;
@@ -169,9 +176,27 @@ export class Use {
         if (ts.isFunctionDeclaration(variable)) this.follow(variable);
         if (ts.isVariableDeclaration(variable) && (!isInFunction(variable) || isFunction(variable.initializer)))
             this.follow(variable);
+        else if (ts.isVariableDeclaration(variable) && this.isObject(name)) this.followObjectsOfModule(variable);
         if (!ts.isClassDeclaration(declaration) || !ts.isNewExpression(name.parent)) return;
         for (const member of declaration.members)
             if (ts.isConstructorDeclaration(member) || ts.isPropertyDeclaration(member)) this.follow(member);
+    }
+
+    private isObject(node: TS.Node): boolean {
+        const type = this.source.checker.getTypeAtLocation(node);
+        return (type.isUnion() ? type.types : [type]).some((each) => each.flags & ts.TypeFlags.Object);
+    }
+
+    /** As for `const terms = plans[name]`. The comparison of values stops at an object that the module has made. */
+    private followObjectsOfModule({ initializer }: TS.VariableDeclaration): void {
+        const visit = (wrapped: TS.Node): void => {
+            const node = withoutWrappers(wrapped);
+            const isAccess = ts.isPropertyAccessExpression(node) || ts.isElementAccessExpression(node);
+            if (ts.isFunctionLike(node) || (isAccess && !this.isObject(node))) return;
+            if (!ts.isIdentifier(node)) ts.forEachChild(node, visit);
+            else if (this.isConstant(node) && this.isObject(node)) this.spell(node);
+        };
+        if (initializer) visit(initializer);
     }
 
     private numberOf(declaration: TS.Node): string {

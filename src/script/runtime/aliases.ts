@@ -64,22 +64,53 @@ function hasMissedChange(copy: unknown, before: unknown, now: unknown): boolean 
 /** Each costs every later event of its handler some work, and one that stores a large batch must still get through. */
 const mostAliases = 2000;
 
+/** Whether the copy differs even in what the handler has not changed. */
+function isAnother(copy: unknown, before: unknown, now: unknown): boolean {
+    if (!isStruct(copy) || !isStruct(before) || !isStruct(now)) return false;
+    return Object.keys(now).some(
+        (field) => host.areAlike(before[field], now[field]) && !host.areAlike(copy[field], now[field]),
+    );
+}
+
+interface Watched {
+    object: unknown;
+    to: Packed[];
+    before?: unknown;
+}
+
 export class Aliases {
-    #all: { object: unknown; to: Packed[]; before?: unknown }[] = [];
-    #watched = 0;
+    #all: Watched[] = [];
+    #latest = new Map<unknown, Watched>();
+    #unwatched = new Set<Watched>();
+    /** Each of those objects that a function of `ctx.state` has had in this event, as it was then. */
+    #offered = new Map<unknown, unknown>();
 
     get room(): number {
         return mostAliases - this.#all.length;
     }
 
+    /** An object that is stored in one place again and again counts once. */
     add(use: object, aliases: Alias[]): void {
-        for (const { from, to } of aliases) this.#all.push({ object: from.reduce<unknown>(partOf, use), to });
+        for (const { from, to } of aliases) {
+            const object = from.reduce<unknown>(partOf, use);
+            let alias = this.#latest.get(object);
+            if (!alias || !host.areAlike(alias.to, to)) {
+                this.#all.push((alias = { object, to }));
+                this.#latest.set(object, alias);
+            }
+            this.#unwatched.add(alias);
+        }
+    }
+
+    noteOffered(use: object): void {
+        if (this.#all.length === 0) return;
+        for (const part of host.partsOf(use)) if (this.#latest.has(part)) this.#offered.set(part, host.snapshot(part));
     }
 
     /** Changes count from now on. Earlier events have judged those before. */
     watch(): void {
-        for (const alias of this.#all.slice(this.#watched)) alias.before = host.snapshot(alias.object);
-        this.#watched = this.#all.length;
+        for (const alias of this.#unwatched) alias.before = host.snapshot(alias.object);
+        this.#unwatched.clear();
     }
 
     requireNoChangeLost(): void {
@@ -91,6 +122,9 @@ export class Aliases {
             const isStale = (copy: unknown): boolean =>
                 to.includes(null) ? host.areAlike(copy, before) : hasMissedChange(copy, before, now);
             if (copies.some((copy) => host.areAlike(copy, now)) || !copies.some(isStale)) continue;
+            // The handler has seen that another object has taken the place, and has left that there.
+            const wasOffered = !to.includes(null) && host.areAlike(this.#offered.get(object), now);
+            if (wasOffered && copies.every((copy) => isAnother(copy, before, now))) continue;
             host.fail(
                 `an object was changed after ctx.state had put it into the field ${to[0] as string}, which has only ` +
                     "a copy. Put it there again before the next await, or change the process inside ctx.state",

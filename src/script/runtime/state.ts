@@ -19,6 +19,7 @@ function run(replay: Replay, use: UseFunction, context: object, call: Call): Out
             return { error };
         }
     });
+    replay.aliases.noteOffered(use);
     try {
         const taken = host.saveState(process, replay.aliases.room);
         if (taken.length > 0) call.aliases = describeAliases(use, taken);

@@ -40,6 +40,48 @@ TEST(KnownBugWaitingHandlers, OfOneProcessAreRehearsedInSlices) {
     EXPECT_THAT(cluster.tandem({"deploy", build_planner(folder, "second"), "--timeout", "20"}), prints());
 }
 
+// The hash of a function that is passed to a wrapper covers its code, but not the constants that it reads.
+TEST(KnownBugWaitingHandlers, KeepAConstantThatAWrappedFunctionHasUsed) {
+    const TempFolder folder;
+    const auto build_with = [&](const std::string& deposit) {
+        return build(folder, deposit, "const deposit = " + deposit + R"(;
+            import type { Flow } from "tandem";
+            interface Hold {}
+            function update(ctx: Flow<Account>, change: (it: Account) => void) { ctx.state((it) => change(it)); }
+            export class Account {
+                balance = 1000;
+                static async onHold(ctx: Flow<Account>, _: Hold): Promise<void> {
+                    update(ctx, (account) => { account.balance -= deposit; });
+                    await ctx.sleep(86_400_000);
+                    update(ctx, (account) => { account.balance += deposit; });
+                }
+            })");
+    };
+    TestCluster cluster({.module = build_with("100"), .boxes = 3});
+    cluster.send("account/1", "Hold", "{}");
+    EXPECT_THAT(cluster.tandem({"deploy", build_with("900")}), fails_with("stranded"));
+}
+
+// A result keeps the fields that its type lacks, so that writing it back loses none.
+TEST(KnownBugNarrowedResult, CanBeStoredAsItsType) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Flow } from "tandem";
+        interface Copy {}
+        interface Head { id: string }
+        export class Shop {
+            order = { id: "a", status: "new" };
+            head: Head = { id: "" };
+            static async onCopy(ctx: Flow<Shop>, _: Copy): Promise<void> {
+                const head = ctx.state((shop): Head => shop.order);
+                ctx.state((shop) => { shop.head = head; });
+            }
+        })";
+    TestCluster cluster({.module = build(folder, "shop", source), .boxes = 3});
+    cluster.send("shop/1", "Copy", "{}");
+    EXPECT_EQ(cluster.state("shop/1").at_pointer("/head/id"), "a");
+}
+
 // TypeScript has nothing like tandem::Late.
 TEST(KnownBugLateReply, ReachesAProcessInTypeScript) {
     const TempFolder folder;
