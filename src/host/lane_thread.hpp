@@ -71,6 +71,7 @@ private:
         return (traffic == Traffic::log ? log_links_ : bulk_links_).outbox(peer);
     }
     bool is_congested(Endpoint peer) override { return log_links_.is_congested(peer); }
+    std::size_t undelivered_bytes(Endpoint peer) override { return log_links_.undelivered_bytes(peer); }
     bool is_losing_packets(Endpoint peer) override { return log_links_.is_losing_packets(peer); }
     void ping(BoxId box, Instant stamp) override { control_.ping(box, stamp); }
     Instant answered_ping(BoxId box) override { return control_.answered_ping(box); }

@@ -19,6 +19,7 @@
 #include "replication/committed_time.hpp"
 #include "replication/frames.hpp"
 #include "replication/headroom.hpp"
+#include "replication/link_pace.hpp"
 #include "replication/log/snapshot_line.hpp"
 #include "replication/own_links.hpp"
 #include "replication/peer_watch.hpp"
@@ -108,6 +109,8 @@ struct LaneContext {
         wire::put_frame<to_node::Any>(ports.node_outbox(node), frame);
     }
 
+    // Whether the log link to that box may be given more of a burst now.
+    [[nodiscard]] bool has_room_on_link_to(BoxId box);
     // Whether full disks leave the shard with too few members that have room. Any others it can do without, so it goes
     // on until their hosts stop.
     [[nodiscard]] bool lacks_disk_room_for(ShardId shard) const;
@@ -148,6 +151,7 @@ struct LaneContext {
     OwnLinks own_links{*this};
     CommittedTime committed_time;
     Headroom headroom;
+    std::vector<LinkPace> link_paces;  // By box.
     std::vector<Instant> node_heard_at;
     std::map<BinNumber, LentBin> lent_bins;
     HeldSnapshots held_snapshots;

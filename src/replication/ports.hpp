@@ -22,6 +22,8 @@ public:
     virtual Buffer& peer_outbox(Endpoint peer, Traffic traffic) = 0;
     // So much waits for that peer's log link that more might be lost.
     virtual bool is_congested(Endpoint peer) = 0;
+    // What that peer's log link was given, and has yet to deliver. It costs a system call.
+    virtual std::size_t undelivered_bytes(Endpoint peer) = 0;
     // The kernel has timed out on that peer's log link, and is sending again. It costs a system call.
     virtual bool is_losing_packets(Endpoint peer) = 0;
     // Asks that box's control thread for a sign of life, over a link of its own. It answers however busy its lanes are.

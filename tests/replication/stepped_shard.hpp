@@ -30,6 +30,7 @@ public:
 
     Buffer& peer_outbox(Endpoint peer, Traffic /*traffic*/) override { return outboxes[peer.box]; }
     bool is_congested(Endpoint /*peer*/) override { return congested; }
+    std::size_t undelivered_bytes(Endpoint /*peer*/) override { return 0; }
     bool is_losing_packets(Endpoint /*peer*/) override { return false; }
     void ping(BoxId box, Instant stamp) override { pings[box] = stamp; }
     Instant answered_ping(BoxId box) override { return pongs[box]; }

@@ -118,6 +118,25 @@ TEST(LoggedTranscripts, APrimaryThatLeadsAgainLogsAnUnfinishedOneFromItsStart) {
     EXPECT_EQ(first.own.unlogged_bytes(), 0);
 }
 
+TEST(LoggedTranscripts, ASuccessorGoesOnFromPiecesOnlyIfAllAreTheStartOfItsOwn) {
+    const std::string lines(50, 'o');
+    for (const auto& [own, entries] : {std::pair(lines, 2U), {'n' + lines.substr(1), 5U}, {lines.substr(20), 1U}}) {
+        Transcribing first;
+        first.run(1, lines);
+        first.log(10, 3);
+        Transcribing second;
+        for (const Entry& entry : first.entries) second.own.read(entry);
+        second.last = first.last;
+        second.own.begin_logging();
+        second.run(1, own);
+        second.log(10);
+
+        Buffer scratch;
+        EXPECT_EQ(second.entries.size(), entries);
+        EXPECT_EQ(second.own.logged(LogIndex{1}, scratch), own);
+    }
+}
+
 TEST(LoggedTranscripts, ThoseOfEntriesThatWereCutAreNeverLogged) {
     Transcribing former_primary;
     former_primary.run(5, "of an abandoned branch");

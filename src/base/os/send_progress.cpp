@@ -3,6 +3,7 @@
 // The C library's tcp_info lacks the later fields, and clashes with the kernel's, so this file includes little else.
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace tandem::os {
@@ -14,6 +15,12 @@ SendProgress send_progress(int socket) {
     return {.acknowledged = info.tcpi_bytes_acked,
             .outstanding = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
             .timed_out = info.tcpi_retransmits > 0};
+}
+
+std::uint64_t unacknowledged_bytes(int socket) {
+    int bytes = 0;
+    ::ioctl(socket, TIOCOUTQ, &bytes);
+    return static_cast<std::uint64_t>(bytes);
 }
 
 }  // namespace tandem::os

@@ -13,5 +13,7 @@ struct SendProgress {
 };
 
 SendProgress send_progress(int socket);
+// Whether they were sent or not.
+std::uint64_t unacknowledged_bytes(int socket);
 
 }  // namespace tandem::os

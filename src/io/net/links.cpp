@@ -301,6 +301,13 @@ std::size_t Links::backlog(Endpoint to) const {
     return peer != nullptr ? backlog_of(*peer) : 0;
 }
 
+std::size_t Links::undelivered_bytes(Endpoint to) const {
+    const Peer* peer = peers_->find(to);
+    if (peer == nullptr) return 0;
+    const std::size_t in_kernel = peer->connection ? os::unacknowledged_bytes(peer->connection->fd()) : 0;
+    return peer->outbox.size() + backlog_of(*peer) + in_kernel;
+}
+
 bool Links::is_losing_packets(Endpoint to) const {
     const Peer* peer = peers_->find(to);
     return peer != nullptr && peer->connection && os::send_progress(peer->connection->fd()).timed_out;

@@ -69,6 +69,8 @@ public:
     // Bytes that were flushed but that the kernel has not taken yet.
     [[nodiscard]] std::size_t backlog(Endpoint to) const;
     [[nodiscard]] bool is_congested(Endpoint to) const { return backlog(to) > max_packet_bytes / 4; }
+    // With those that are not flushed, and those that the peer's kernel has not acknowledged.
+    [[nodiscard]] std::size_t undelivered_bytes(Endpoint to) const;
     // The kernel has timed out on what it last sent to that peer.
     [[nodiscard]] bool is_losing_packets(Endpoint to) const;
 

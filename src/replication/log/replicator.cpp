@@ -117,13 +117,17 @@ void Replicator::ship_through(Follower& follower, LogIndex last) {
     const Log& log = replica_.log();
     if (follower.window_start < log.base().index) return;  // It must first say where it stands.
     LogIndex through = follower.sent;
-    while (through < last && log.between(follower.window_start, through).size() < lane_.tuning.window_bytes) {
-        through = through + 1;
-    }
+    const auto has_room = [&] {
+        const std::size_t unanswered = log.between(follower.window_start, through).size();
+        return unanswered < lane_.tuning.window_bytes &&
+               (unanswered < LinkPace::unpaced_bytes || lane_.has_room_on_link_to(follower.box));
+    };
+    if (through >= last || !has_room()) return;
     // After a blackout every shard has a full window to send. What waits now goes with the next sweep.
-    if (through == follower.sent) return;
     if (lane_.ports.is_congested({follower.box, lane_.self.lane}))
         return TANDEM_RARE("entries wait for a congested link");
+    for (; through < last && has_room(); through = through + 1)
+        lane_.link_paces[follower.box].on_given(log.between(through, through + 1).size());
     if (follower.window_start == follower.sent) follower.waiting_since = lane_.now;
     lane_.send(follower.box, peer::Append{replica_.shard(), term_, log.committed(), kept(), hold_back(follower),
                                           log.between(follower.sent, through)});

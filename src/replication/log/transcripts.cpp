@@ -48,7 +48,7 @@ void Transcripts::commit_through(LogIndex index) {
         committed_through_ = uncommitted_.front().through;
 }
 
-// A term can end amid a transcript's pieces. The next primary then logs its own from the start, or none if it is empty.
+// A term can end amid a transcript's pieces. A next primary whose own differs logs that afresh, or none if it is empty.
 Transcripts::Pieces Transcripts::pieces_of(LogIndex of) const {
     const auto begin = std::ranges::lower_bound(pieces_, of, {}, &Piece::of);
     const auto end = std::ranges::upper_bound(pieces_, of, {}, &Piece::of);
@@ -74,6 +74,17 @@ bool Transcripts::is_logged_as(LogIndex of, ByteView lines) const {
         lines.remove_prefix(piece.lines.size());
     }
     return lines.empty();
+}
+
+// Two copies may overrun at different events, and a spliced transcript would be one that no copy has made.
+std::size_t Transcripts::logged_start_of(const Made& made) const {
+    std::optional<std::size_t> matched;
+    for (const Piece& piece : std::ranges::equal_range(pieces_, made.of, {}, &Piece::of)) {
+        if (is_first(piece.part)) matched = 0;
+        const bool fits = matched && ByteView(made.lines).substr(*matched).starts_with(piece.lines);
+        matched = fits ? std::optional(*matched + piece.lines.size()) : std::nullopt;
+    }
+    return matched.value_or(0);
 }
 
 void Transcripts::on_executed(LogIndex index, ByteView made) {
@@ -112,6 +123,7 @@ void Transcripts::put_preface(LogIndex entry, std::size_t most_bytes, Buffer& ou
     Buffer pieces;
     auto made = std::ranges::upper_bound(made_, logged_through(), {}, &Made::of);
     while (made != made_.end() && pieces.size() < most_bytes) {
+        if (made->logged_bytes == 0) made->logged_bytes = logged_start_of(*made);
         const std::size_t sent = made->logged_bytes;
         const ByteView lines = ByteView(made->lines).substr(sent, most_bytes);
         const bool ends = sent + lines.size() == made->lines.size();

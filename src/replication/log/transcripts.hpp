@@ -82,6 +82,8 @@ private:
     [[nodiscard]] LogIndex compared_through() const { return unsettled_.empty() ? all : unsettled_.front() - 1; }
     [[nodiscard]] Pieces pieces_of(LogIndex of) const;
     [[nodiscard]] bool is_logged_as(LogIndex of, ByteView lines) const;
+    // How many of its bytes an earlier term has logged.
+    [[nodiscard]] std::size_t logged_start_of(const Made& made) const;
 
     std::deque<Piece> pieces_;  // In the order of the log, in which `of` never falls.
     Fifo<Reach> uncommitted_;

@@ -117,6 +117,7 @@ private:
 
     Buffer& peer_outbox(Endpoint peer, Traffic traffic) override;
     bool is_congested(Endpoint peer) override { return site_.network.is_congested(self_, peer); }
+    std::size_t undelivered_bytes(Endpoint peer) override { return site_.network.undelivered_bytes(self_, peer); }
     bool is_losing_packets(Endpoint peer) override { return site_.network.is_losing_packets(self_, peer); }
     void ping(BoxId box, Instant stamp) override {
         control_.post_soon([this, box, stamp] { agent_.ping(box, stamp); });

@@ -98,11 +98,19 @@ void Network::carry(Packet packet) {
     receiver_.deliver(std::move(packet), last);
 }
 
-bool Network::is_congested(Endpoint from, Endpoint to) const {
+Duration Network::backlog(Endpoint from, Endpoint to) const {
     const auto last = last_arrival_.find(link_of({from, to, Service::log}));
-    if (last == last_arrival_.end()) return false;
+    if (last == last_arrival_.end()) return {};
     // What is merely on its way over a long link is no backlog.
-    return last->second - world_.now() - weather_between(from.box, to.box).delay > options_.congested_beyond;
+    return std::max(Duration{}, last->second - world_.now() - weather_between(from.box, to.box).delay);
+}
+
+bool Network::is_congested(Endpoint from, Endpoint to) const {
+    return backlog(from, to) > options_.congested_beyond;
+}
+
+std::size_t Network::undelivered_bytes(Endpoint from, Endpoint to) const {
+    return backlog(from, to) * link_bytes_per_second_ / Duration(1s);
 }
 
 bool Network::is_losing_packets(Endpoint from, Endpoint to) const {

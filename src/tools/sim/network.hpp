@@ -61,6 +61,7 @@ public:
     [[nodiscard]] bool passes(BoxId from, BoxId to) const { return !cuts_.contains({from, to}); }
     // Whether more waits on that link than it should be given.
     [[nodiscard]] bool is_congested(Endpoint from, Endpoint to) const;
+    [[nodiscard]] std::size_t undelivered_bytes(Endpoint from, Endpoint to) const;
     // Whether the sender's kernel would be sending again on that link.
     [[nodiscard]] bool is_losing_packets(Endpoint from, Endpoint to) const;
 
@@ -77,6 +78,7 @@ public:
 
 private:
     [[nodiscard]] Weather weather_between(BoxId one, BoxId other) const;
+    [[nodiscard]] Duration backlog(Endpoint from, Endpoint to) const;
     void carry(Packet packet);
     bool is_jammed(const Packet& packet);
     void clear_jams();

@@ -1,0 +1,79 @@
+// Links that are sound, but too narrow for what they are given at once.
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+Options one_shard_on_narrow_links(int spares) {
+    Options options = with_spares(spares, with_boxes(5));
+    options.shards = 1;
+    options.link_bytes_per_second = 2'000'000;
+    return options;
+}
+
+// The client is at the primary's box, so only the log crosses the links.
+void log_a_burst(Story& story, std::size_t megabytes) {
+    Client& client = story.client_at(story.member(0));
+    Start start{.ballast = std::string(50'000, ' ')};
+    for (std::size_t input = 0; input < 20 * megabytes; ++input) {
+        for (char& letter : start.ballast) letter = static_cast<char>(story.cluster.world().random().below(128));
+        client.send("cell/large", encode_message(start));
+    }
+    EXPECT_TRUE(story.cluster.run_until([&] { return client.unanswered() == 0; }));
+}
+
+TEST(NarrowLinks, CarryABurstInTheLogWithNoTakeOver) {
+    Options options = one_shard_on_narrow_links(2);
+    options.lane_tuning.entry_bytes = 1;
+    Story story(options);
+    const Term led = story.cluster.plan_of(story.cell).led;
+    log_a_burst(story, 4);
+    EXPECT_EQ(story.cluster.plan_of(story.cell).led, led);
+    EXPECT_THAT(story.boxes_ever_down(), testing::IsEmpty());
+}
+
+TEST(KnownBugNarrowLinks, ABurstInTheLogHoldsUpNoOtherProcessForFiveSeconds) {
+    Options options = one_shard_on_narrow_links(2);
+    options.link_bytes_per_second /= 4;
+    options.lane_tuning.entry_bytes = 1;
+    Story story(options);
+    story.workload.start();
+    log_a_burst(story, 4);
+    EXPECT_LT(story.finish(), 5s);
+}
+
+constexpr Load twenty_megabytes{.cells = 100, .ballast = 200'000};
+
+void fill_slowly(Story& story) {
+    for (std::size_t cell = 0; cell < story.workload.load().cells; ++cell) {
+        story.workload.send(story.workload.client(0), cell_name(cell));
+        story.cluster.run_for(200ms);
+    }
+}
+
+bool acknowledges_in_time(Story& story, Client& client) {
+    const std::size_t before = story.workload.acknowledged(client);
+    story.workload.send(client, story.cell);
+    const bool is_in_time = story.cluster.run_until([&] { return story.workload.acknowledged(client) > before; }, 5s);
+    story.cluster.network().set_link_speed(Options{}.link_bytes_per_second);  // For the story's last check.
+    return is_in_time;
+}
+
+TEST(KnownBugNarrowLinks, LargeReadsHoldUpNoInputForFiveSeconds) {
+    Story story(one_shard_on_narrow_links(2), twenty_megabytes);
+    fill_slowly(story);
+    Client& reader = story.client_at(story.member(1));
+    for (std::size_t cell = 0; cell < twenty_megabytes.cells; ++cell) story.workload.read(reader, cell_name(cell));
+    story.cluster.run_for(50ms);
+    EXPECT_TRUE(acknowledges_in_time(story, story.client_at(story.member(1))));
+}
+
+TEST(KnownBugNarrowLinks, TwoDeathsWithOneSpareHoldUpNoInputForFiveSeconds) {
+    Story story(one_shard_on_narrow_links(1), twenty_megabytes);
+    fill_slowly(story);
+    for (const BoxId box : {story.member(0), story.member(1)}) story.cluster.power_off(box);
+    EXPECT_TRUE(acknowledges_in_time(story, story.workload.client(0)));
+}
+
+}  // namespace
+}  // namespace tandem::sim
