@@ -109,6 +109,7 @@ TEST_P(EitherWay, AHoleAmongEntriesThatOnlyTwoDisksHadStopsNothing) {
     }
     black_out(cluster, put_back);
     story.settle();
+    EXPECT_THAT(cluster.alerts(), testing::Contains(testing::HasSubstr("beyond a damaged part")));
 }
 
 // The hole is among committed entries, though only one disk reaches beyond it.
@@ -139,6 +140,23 @@ TEST(OldDisks, TwoBesideADamagedOneStopTheShard) {
         EXPECT_EQ(cluster.plan_of(story.cell).led, led);
         EXPECT_THAT(cluster.map().lost, testing::Contains(shard)) << is_blackout;
     }
+}
+
+// No other box has yet been told that these disks have grown older.
+TEST(KnownBugOldDisks, ThreeFromTheLastMomentBeforeABlackoutStopTheShard) {
+    Story story(with_spares(0, with_boxes(5)));
+    Cluster& cluster = story.cluster;
+    story.expect_loss();
+    save_one_input(story);
+    std::map<BoxId, Disk> put_back;
+    for (const Member& member : cluster.plan_of(story.cell).members())
+        put_back[member.box] = cluster.machine(member.box).disk;
+    cluster.partition({story.member(0), story.member(1), story.member(2)});
+    Client& client = story.client_at(story.member(0));
+    story.workload.send(client, story.cell);
+    ASSERT_TRUE(cluster.run_until([&] { return story.workload.acknowledged(client) == 1; }));
+    black_out(cluster, put_back);
+    EXPECT_THAT(cluster.map().lost, testing::Contains(cluster.shard_of(story.cell)));
 }
 
 TEST(OldDisks, CopiesOfEveryDiskFromDifferentMomentsStopTheShards) {

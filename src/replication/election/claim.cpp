@@ -118,6 +118,12 @@ void Claim::splice_from_disks() {
     const bool may_fork = is_all && epoch_of(std::max(result->furthest.term, plan.led)) < plan.forked;
     if (may_fork || has_every_commit(*result, from)) {
         TANDEM_RARE("shard recovered from disks");
+        if (!may_fork && result->chain.end < result->furthest) {
+            lane_.alert(
+                fmt::format("shard {} has gone on without the entries beyond a damaged part of its log. None of them "
+                            "was acknowledged, unless two more of its disks were put back from copies",
+                            replica_.shard()));
+        }
         is_all ? replica_.adopt_without_lost_half(result->chain) : replica_.adopt(result->chain);
         state_ = State::won;
     } else if (is_all) {
