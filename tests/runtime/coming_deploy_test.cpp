@@ -183,5 +183,20 @@ TEST_F(EventsBeforeASwitch, ATableThatTheDeployDropsIsNotSetMeanwhile) {
     EXPECT_TRUE(is<answer::Busy>(rig.ask(0, request::SetTable{"prices", 1, encode_message(Prices<int>{1})})));
 }
 
+using KnownBugDroppedTable = Versions;
+
+TEST_F(KnownBugDroppedTable, NeverHasOneVersionForTwoValues) {
+    const auto set_prices = [&](const auto& prices) {
+        const std::uint64_t next = std::get<answer::Table>(rig.ask(0, request::ReadTable{"prices"})).version + 1;
+        EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::SetTable{"prices", next, encode_message(prices)})));
+        rig.pass(1s);
+        return next;
+    };
+    deploy(version<with_prices<int>>());
+    const std::uint64_t before = set_prices(Prices<int>{1});
+    ASSERT_EQ(deploy(version<with_prices<std::string>>(), {"prices"}), "");
+    EXPECT_GT(set_prices(Prices<std::string>{"2"}), before);
+}
+
 }  // namespace
 }  // namespace tandem::rig

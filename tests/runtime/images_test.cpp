@@ -107,6 +107,18 @@ TEST_F(Images, ThatOneFollowerKeepsAbandoningLeaveRoomForOthersAndEndNoneOfTheir
         EXPECT_EQ(read(with_owner(CutId{restart}, 7)).has_value(), restart != 28);
 }
 
+using KnownBugImages = Images;
+
+// A follower is known by its host's name, which a container gets anew at each start.
+TEST_F(KnownBugImages, ThatAFollowerKeepsAbandoningUnderNewNamesLeaveRoomForOthers) {
+    fill();
+    for (CutOwner restart = 1; restart <= 30; ++restart) {
+        copy->now += 1s;
+        take(with_owner(CutId{restart}, restart));
+    }
+    EXPECT_TRUE(take(late));
+}
+
 class ImagesOfEachKind : public Images, public testing::WithParamInterface<CutContents::Kind> {};
 
 TEST_P(ImagesOfEachKind, HoldThroughChangesSnapshotsAndAnotherCut) {

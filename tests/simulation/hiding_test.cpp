@@ -108,6 +108,20 @@ std::uint64_t load_with_large_cells(Story& story) {
     return state;
 }
 
+TEST(KnownBugSpares, ABoxThatRestartsIsSentUnderATenthOfItsStateWithItsCheckpoints) {
+    Options options = with_spares(2, with_boxes(5));
+    options.entries_per_snapshot = 200;
+    Story story(options, {.cells = 40, .gap = 10ms, .ballast = 100'000});
+    Network& network = story.cluster.network();
+    const std::uint64_t state = load_with_large_cells(story);
+    story.cluster.crash(4);
+    story.cluster.run_for(2s);
+    const std::uint64_t before = network.log_bytes_to(4) + network.bulk_bytes_to(4);
+    story.cluster.start(4);
+    story.cluster.run_for(3s);
+    EXPECT_LT(network.log_bytes_to(4) + network.bulk_bytes_to(4) - before, state / 10);
+}
+
 // A spare is sent checkpoints in any case, so those are held against the same story without the restart.
 TEST(Hiding, ABoxThatRestartsWithItsDiskIsSentUnderATenthOfItsState) {
     Options options = with_boxes(5);

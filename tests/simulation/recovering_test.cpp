@@ -224,6 +224,31 @@ TEST(Recovering, ATableThatADeployDroppedStaysDropped) {
     EXPECT_EQ(disaster.version_of_prices(1), 0);
 }
 
+struct StartCounter {
+    std::int64_t starts = 0;
+    void on(Context& /*ctx*/, const Start& /*start*/) { ++starts; }
+};
+TANDEM_FIELDS(StartCounter, starts)
+
+void define_start_counter(Types& types) {
+    types.process<StartCounter, Start>("cell");
+}
+
+// The map forgets what a deploy may drop once that has ended.
+TEST(KnownBugRecovering, AShardThatIsSetBackPastADroppedFieldParksNothing) {
+    Disaster disaster(5);
+    disaster.deploy(disaster.cluster.add_module(Module::linked(&module_entry<&define_start_counter>)), 1);
+    ASSERT_TRUE(disaster.starts("cell/a"));
+    const std::vector<Disk> earlier = disaster.copy_disks();
+    disaster.deploy(second_idler, 1, {"StartCounter.starts"});
+    disaster.lose(0, earlier);
+    disaster.recover();
+    disaster.client.call(0, request::Read{"cell/a"}, [](const answer::Any& answer) {
+        EXPECT_FALSE(std::get<answer::State>(answer).process.parked);
+    });
+    EXPECT_TRUE(disaster.cluster.run_until([&] { return disaster.client.unanswered() == 0; }));
+}
+
 TEST(Recovering, AShardThatIsEmptiedDuringADeploySkipsNoModule) {
     for (const ShardId switched : {0, 1}) {
         Disaster disaster(5, 3);
