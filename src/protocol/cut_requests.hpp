@@ -27,7 +27,9 @@ struct CutContents {
     [[nodiscard]] bool has_letters() const { return kind != Kind::states; }
 };
 
-enum class CutStep : std::uint8_t { take, seal, keep, drop };
+// The last two are for the primary's lane, from `protocol_of_0_6_1` on, and no log has them. For `place` it logs a
+// `take`, and answers once that is committed. `placed` says that every shard has answered so.
+enum class CutStep : std::uint8_t { take, seal, keep, drop, place, placed };
 
 // A place in one shard's stream of items (cut_items.hpp). Reading begins at {0, 0}.
 struct CutCursor {

@@ -72,8 +72,13 @@ struct Bank {
             EXPECT_TRUE(is_answered<answer::Done>(shard, request::OpenCut{next, {Kind::states_and_mail}}));
         }
         EXPECT_TRUE(is_answered<answer::Cut>(early, request::AdvanceCut{next, CutStep::take}));
+        // Otherwise the primaries would drop the cut, and a fresh one would be read in its place.
+        for (ShardId shard = 0; shard < cluster.options().shards; ++shard)
+            EXPECT_TRUE(is_answered<answer::Done>(shard, request::AdvanceCut{next, CutStep::placed}));
         cluster.run_for(1s);
-        return scan();
+        const std::optional<gateway::TakenCut> cut = take(Kind::states_and_mail);
+        EXPECT_EQ(cut.value_or(gateway::TakenCut{}).id, next) << "it was taken again";
+        return books_in(read(cut).value_or(Streams()));
     }
 
     // In pages of one unit, so that it takes long. Empty if the cut is lost.

@@ -37,6 +37,27 @@ TEST(LateCut, HasTheMailThatItsReceiverTookAndConfirmedAfterItsOwnCut) {
     EXPECT_GT(books.mail.size(), 10 * accounts);
 }
 
+TEST(LateCut, OfAShardWhoseNodeLagsHoldsUpNoOther) {
+    Bank bank(bank_options(5, 2, 1));
+    Cluster& cluster = bank.cluster;
+    const std::string bystander = bank::account_name(0);
+    const BoxId slow = cluster.map().shards[1 - cluster.shard_of(bystander)].primary().value_or(0);
+    ASSERT_NE(cluster.primary_of(bystander), slow);
+    cluster.host(slow)->slow_nodes_down(200ms);
+    Duration longest{};
+    for (Duration delay{}; delay < 2s; delay += 10ms) {
+        cluster.world().after(delay, [&] {
+            bank.client.send(bystander, encode_message(bank::Deposit{1}),
+                             [&, sent = cluster.world().now()](const answer::Any& /*saved*/) {
+                                 longest = std::max(longest, cluster.world().now() - sent);
+                             });
+        });
+    }
+    for (int cut = 0; cut < 3; ++cut) EXPECT_TRUE(bank.take(Kind::backup));
+    cluster.run_for(3s);
+    EXPECT_LT(longest, 80ms);
+}
+
 TEST_P(Cuts, UnderAnyFaultsOneAddsUpOrIsReportedLost) {
     Cluster& cluster = bank.cluster;
     const std::vector<std::function<void(BoxId)>> faults{

@@ -72,7 +72,21 @@ private:
         std::make_shared<CutTaker>(dispatcher_, next, contents_, done_, tries_left_ - 1)->open();
     }
 
+    // Shards hold their answers until all have cut. One whose node lags has as good as cut once it has committed.
+    void place() {
+        const auto placed = std::make_shared<std::size_t>();
+        ask_shards(
+            calls_, every_shard(calls_), request::AdvanceCut{cut_.id, CutStep::place},
+            [placed](ShardId /*shard*/, const answer::Any& answer) {
+                *placed += std::holds_alternative<answer::Done>(answer) ? 1 : 0;
+            },
+            [&calls = calls_, id = cut_.id, shards = calls_.shard_count(), placed](const auto& silent) {
+                if (silent.empty() && *placed == shards) tell_every_shard(calls, id, CutStep::placed);
+            });
+    }
+
     void take() {
+        if (calls_.speaks(protocol_of_0_6_1)) place();
         ask_each([&](ShardId /*shard*/) { return request::AdvanceCut{cut_.id, CutStep::take}; }, &CutTaker::seal);
     }
 

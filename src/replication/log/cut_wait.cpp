@@ -30,6 +30,10 @@ void CutWait::on_logged(LogIndex entry, Endpoint from, std::uint64_t id, ByteVie
     steps_.push_back({entry, from, id, advance.cut, advance.step});
 }
 
+void CutWait::let_go(std::span<const CutId> placed) {
+    std::erase_if(cuts_, [&](const Cut& cut) { return std::ranges::count(placed, cut.id) != 0; });
+}
+
 LogIndex CutWait::answerable_through(LogIndex committed) const {
     const auto oldest =
         std::ranges::find_if(cuts_, [&](const Cut& cut) { return !cut.over_at || *cut.over_at > committed; });

@@ -290,6 +290,7 @@ void Primary::on(Endpoint /*from*/, const peer::Resend& resend) {
 }
 
 void Primary::on(Endpoint from, const peer::Request& request) {
+    if (!request.is_input() && places_cut(from, request)) return;
     Service* serving = service();
     if (serving == nullptr) return defer(from, request);
     // Readers and operators are few. Held up with the inputs, they would never get through a flood of those.
@@ -389,14 +390,11 @@ void Primary::on(const from_node::UnsealedCuts& unsealed) {
         serving->cut_wait.follow(unsealed.index, unsealed.cuts, lane_.now);
 }
 
-// The seal then finds no cut, and the gateway tries again.
-void Primary::drop_overdue_cuts(Service& service) {
+void Primary::log_cut_step(CutId cut, CutStep step) {
     constexpr Endpoint nobody{std::numeric_limits<BoxId>::max()};
-    for (const CutId cut : service.cut_wait.take_overdue(lane_.now)) {
-        Buffer payload;
-        wire::put_frame<request::Any>(payload, request::AdvanceCut{cut, CutStep::drop});
-        log(event::Request{nobody, 0, payload.view()});
-    }
+    Buffer payload;
+    wire::put_frame<request::Any>(payload, request::AdvanceCut{cut, step});
+    log(event::Request{nobody, 0, payload.view()});
 }
 
 void Primary::on(const from_node::Wake& wake) {
@@ -422,8 +420,10 @@ void Primary::release() {
         lane_.committed_time.advance_to(uncommitted_requests_.front().second);
         uncommitted_requests_.pop_front();
     }
+    answer_placings();
     Service* serving = service();
     if (serving == nullptr) return;
+    serving->cut_wait.let_go(placed_cuts_);
     // Confirming only what has also run is how a slow receiver comes to slow its senders.
     const LogIndex committed = replica_.log().committed() + (TANDEM_PLANTED("output-one-entry-early") ? 1 : 0);
     const LogIndex run = std::min(committed, replica_.executed());

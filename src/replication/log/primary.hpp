@@ -89,6 +89,11 @@ public:
     }
 
 private:
+    struct Placing {
+        LogIndex entry{};
+        Endpoint from;
+        std::uint64_t id = 0;
+    };
     // What is known only once the node has run the whole log, and is lost when the node is loaded again.
     struct Service {
         Channels channels;
@@ -132,6 +137,10 @@ private:
     void follow_protocol();
     void log_outages();
     void log_held_notes(Service& service);
+    void log_cut_step(CutId cut, CutStep step);
+    // False unless the request is one of a cut's two steps that no node sees.
+    bool places_cut(Endpoint from, const peer::Request& request);
+    void answer_placings();
     void drop_overdue_cuts(Service& service);
     void reseed_child();
     void follow_splits();
@@ -184,6 +193,8 @@ private:
     std::pair<ShardId, Epoch> reseeded_{};
     std::optional<Step> park_logged_;
     LogIndex divergence_logged_at_{};
+    Fifo<Placing> placings_;
+    std::vector<CutId> placed_cuts_;  // The latest. The node may have yet to reach them.
 };
 
 }  // namespace tandem
