@@ -17,7 +17,7 @@ A new primary goes on from the logged pieces if they are the start of its own tr
 
 **Cost.** One system call for a link every 2 ms, only during a burst. A burst on a fast link takes some turns to reach the full window.
 
-**What is left.** Four copies of 50 MB need 5.3 s on that link, and the shard's other processes wait behind them. They waited 6.3 and 7.0 s on a crowded machine, with 6 and 8 take-overs, and no box was taken down.
-Large answers and messages are not paced.
+**What is left.** Four copies of 50 MB need 5.3 s on that link, and the shard's other processes wait behind them. In three runs on a crowded machine they waited 6.3 to 7.8 s, with 2 to 8 take-overs.
+Large answers and messages are not paced. In the simulator, 4 MB of inputs on links of 4 Mbit/s had not all been answered after a minute, which was not traced.
 
 **Test.** `NarrowLinks.CarryABurstInTheLogWithNoTakeOver` and `LoggedTranscripts.ASuccessorGoesOnFromPiecesOnlyIfAllAreTheStartOfItsOwn`. `KnownBugNarrowLinks.*` shows what is left.
