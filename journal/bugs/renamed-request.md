@@ -7,6 +7,7 @@
 **Cause.** An answer is read as the running module declares it for that request, and the deploy's check passed over open calls.
 
 **Fix.** The gateway refuses a module that no longer declares a request, unless `--drop` names it or its reply. Trying only the open calls would be too little, since the running module goes on calling until the switch.
+The first version also refused to drop a service that the operator had removed, whose calls are no longer made.
 
 **Cost.** Such a rename needs `--drop`, or both declarations, even when no call is open.
 

@@ -193,5 +193,13 @@ TEST(Precautions, ARequestStaysDeclaredWhileACallMayBeOpen) {
     EXPECT_EQ(refusal(running, module_of<Counts, Alarm>(market_takes<Usage, Warning>)), "");
 }
 
+TEST(Precautions, AServiceStaysDeclaredUntilItHasNoAddress) {
+    const Schema running = module_of<Counts, Alarm>(market_takes<Usage>);
+    const Schema next = module_of<Counts, Alarm>();
+    const Names served{"market"};
+    EXPECT_EQ(refusal(running, next), "");
+    EXPECT_THAT(check_precautions({running, next, {}, {}, true, served}).value_or(""), HasSubstr("--drop Usage"));
+}
+
 }  // namespace
 }  // namespace samples::precautions

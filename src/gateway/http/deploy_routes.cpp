@@ -53,13 +53,14 @@ DeployResult check_enums(const StoredModule& running, const StoredModule& next, 
 
 // Likewise, since it may read every description.
 DeployResult check_descriptions(const StoredModule& running, const StoredModule& next, schema::Drops drops,
-                                const std::vector<StoredModulePtr>& known, bool is_upgraded) {
+                                const std::vector<StoredModulePtr>& known, bool is_upgraded,
+                                const std::vector<std::string>& served) {
     std::vector<ByteView> ran;
     for (const StoredModulePtr& module : known) {
         if (module) ran.emplace_back(module->description);
     }
     const schema::Problem problem = schema::check_precautions(
-        {schema::Schema(running.description), schema::Schema(next.description), drops, ran, is_upgraded});
+        {schema::Schema(running.description), schema::Schema(next.description), drops, ran, is_upgraded, served});
     return problem ? DeployResult{DeployResult::Kind::refused, *problem} : check_enums(running, next, drops);
 }
 
@@ -104,10 +105,12 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
     std::vector<StoredModulePtr> known;
     known.reserve(modules.known.size());
     for (const std::string& name : modules.known) known.push_back(services.control.module(name));
+    std::vector<std::string> served;
+    std::ranges::transform(services.map().later.since_9.services, std::back_inserter(served), &ServicePlace::name);
     const bool is_upgraded = services.calls().speaks(protocol_of_0_6_1);
-    services.offload([&services, order, running, next, answer, origin, known, is_upgraded] {
+    services.offload([&services, order, running, next, answer, origin, known, is_upgraded, served] {
         const DeployResult result = running && origin == ModuleOrigin::user
-                                        ? check_descriptions(*running, *next, order.drops, known, is_upgraded)
+                                        ? check_descriptions(*running, *next, order.drops, known, is_upgraded, served)
                                         : DeployResult{};
         services.post([&services, order, answer, result] {
             result.kind == DeployResult::Kind::done ? services.deployer.deploy(order, answer) : answer(result);

@@ -110,7 +110,8 @@ void check_unset_tables(const DeployPlan& plan, Lines& lines) {
 // A call stays open across deploys, and its answer is read as the module that then runs declares it.
 void check_open_calls(const DeployPlan& plan, const Process& earlier, Lines& lines) {
     for (const auto& [name, request, reply] : plan.running.services()) {
-        const bool is_retired = std::ranges::count(plan.next.services(), name, &Service::name) == 0;
+        const bool is_retired = std::ranges::count(plan.next.services(), name, &Service::name) == 0 &&
+                                std::ranges::count(plan.served, name) == 0;
         if (is_retired || find_accepted(earlier, reply.fingerprint) == nullptr ||
             plan.next.find_service(name, request.name) != nullptr || is_dropped(plan.drops, request.name) ||
             is_dropped(plan.drops, reply.name))

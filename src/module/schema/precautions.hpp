@@ -14,6 +14,7 @@ struct DeployPlan {
     std::span<const ByteView> ran;  // The description of every module that the cluster has run.
     // From protocol 10 on, shards try each state whose enums have changed.
     bool shards_try_enums = true;
+    std::span<const std::string> served;  // The services that have an address.
 };
 
 [[nodiscard]] Problem check_precautions(const DeployPlan& plan);
