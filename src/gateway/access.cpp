@@ -35,9 +35,7 @@ std::string in_hex(const Digest& digest) {
 }
 
 std::string signature(std::string_view key, std::string_view text) {
-    Digest digest{};
-    HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), bytes_of(text), text.size(), digest.data(), nullptr);
-    return in_hex(digest);
+    return boost::algorithm::hex_lower(raw_signature(key, text));
 }
 
 // Starts a session's key, so that checking a pass need not sign every token.
@@ -86,6 +84,12 @@ std::string hash_of_token(std::string_view secret) {
     Digest digest{};
     SHA256(bytes_of(secret), secret.size(), digest.data());
     return in_hex(digest);
+}
+
+std::string raw_signature(std::string_view key, std::string_view text) {
+    Digest digest{};
+    HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), bytes_of(text), text.size(), digest.data(), nullptr);
+    return {digest.begin(), digest.end()};
 }
 
 std::string issued_secret(std::string_view secret, std::uint64_t map_version) {

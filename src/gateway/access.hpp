@@ -11,6 +11,8 @@
 namespace tandem::gateway {
 
 std::string hash_of_token(std::string_view secret);
+// The 32 bytes of HMAC-SHA256.
+std::string raw_signature(std::string_view key, std::string_view text);
 // What a token's holder is given. It names a map that lists the token, so a box can tell that its own is too old.
 std::string issued_secret(std::string_view secret, std::uint64_t map_version);
 std::string_view word_for(TokenRole role);

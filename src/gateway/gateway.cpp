@@ -174,7 +174,9 @@ private:
         }
         services_.catalog.set_map_version(map->version);
         services_.dispatcher.set_map(std::move(map));
-        if (tends_deploys_) services_.deployer.tend(services_.config.self);
+        if (!tends_deploys_) return;
+        services_.deployer.tend(services_.config.self);
+        services_.seal_earlier_headers();
     }
 
     void pass_on_requests() {

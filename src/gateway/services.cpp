@@ -1,5 +1,7 @@
 #include "gateway/services.hpp"
 
+#include "gateway/service_secrets.hpp"
+
 namespace tandem::gateway {
 
 CommandVersion Services::version_for(const change::Any& change) const {
@@ -19,6 +21,19 @@ void Services::change_with_consent(const change::Any& change, const std::functio
         if (!is_given) return on_result({ChangeResult::Kind::unknown, no_longer_wanted});
         control.change(change, back_here<ChangeResult>(on_result), terms);
     });
+}
+
+// Each request is good only for the version that was read, so it cannot undo an operator's. The next map brings
+// another.
+void Services::seal_earlier_headers() {
+    const auto first = std::ranges::find_if(map().boxes, &Box::serves);
+    if (map().protocol < protocol_of_0_6_1 || first - map().boxes.begin() != config.self) return;
+    for (const ServicePlace& place : map().later.since_9.services) {
+        if (std::ranges::all_of(place.headers, ServicePlace::is_sealed)) continue;
+        const change::SetService sealing{with_sealed_headers(place, config)};
+        control.change(sealing, [](const ChangeResult& /*result*/) {},
+                       {.version = tandem::version_for(map(), sealing)});
+    }
 }
 
 }  // namespace tandem::gateway

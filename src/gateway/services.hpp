@@ -69,6 +69,9 @@ struct Services {
     void change_with_consent(const change::Any& change, const std::function<void(const ChangeResult&)>& done,
                              const Consent& consent, bool needs_majority = false);
 
+    // Seals the headers of services that were set before the upgrade. The first serving box does it.
+    void seal_earlier_headers();
+
     // Turns a continuation into a callback for Control, which calls back on a thread of its own.
     template <class Result, class Continuation>
     std::function<void(Result)> back_here(Continuation continuation) {

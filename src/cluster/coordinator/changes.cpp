@@ -402,7 +402,9 @@ bool concerns_access(const change::Any& change) {
 std::optional<std::string> check_limits(const ServicePlace& place) {
     constexpr std::size_t most_bytes = 16384;
     constexpr std::uint64_t most_at_once = 4096;
-    if (wire::encode(place).size() > most_bytes)
+    // A seal may also make its line's length take another byte.
+    const auto seals = static_cast<std::size_t>(std::ranges::count_if(place.headers, ServicePlace::is_sealed));
+    if (wire::encode(place).size() > most_bytes + seals * (ServicePlace::bytes_of_seal + 1))
         return fmt::format("a service's URL, headers and authorities may have {} bytes together", most_bytes);
     if (place.at_once == 0 || place.at_once > most_at_once)
         return fmt::format("at_once: expected a number from 1 to {}", most_at_once);

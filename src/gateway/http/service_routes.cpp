@@ -10,6 +10,7 @@
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/map_changes.hpp"
 #include "gateway/http/routes.hpp"
+#include "gateway/service_secrets.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -88,6 +89,8 @@ void set_service(Exchange& exchange) {
         throw Refusal("services can be used only after `tandem upgrade`", Status::conflict);
     const schema::Schema* const schema = exchange.services.catalog.current();
     const bool is_declared = schema != nullptr && schema->has_service(place.name);
+    if (exchange.services.control.last_known_map()->protocol >= protocol_of_0_6_1)
+        place = with_sealed_headers(std::move(place), exchange.services.config);
     make_change(exchange, change::SetService{place}, [is_declared](const Map& /*map*/) {
         return boost::json::object{{"status", "set"}, {"declared", is_declared}};
     });

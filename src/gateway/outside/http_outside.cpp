@@ -6,6 +6,7 @@
 #include <boost/url/rfc/pchars.hpp>
 
 #include "gateway/dispatch/deployer.hpp"
+#include "gateway/service_secrets.hpp"
 #include "module/schema/json.hpp"
 #include "module/schema/utf8.hpp"
 
@@ -71,9 +72,11 @@ void HttpOutside::attempt(const std::shared_ptr<const ServicePlace>& place, cons
         schema == nullptr ? "this box does not have the request's module yet"
                           : value_to_json(*schema, schema->find_message(schema::fingerprint_in(call.request))->type,
                                           call.request.substr(schema::fingerprint_size), body);
-    if (problem) return services_.post([this, id, why = *problem] { on_result({id, 0, why}); });
-    poster_for(*place).post({id, place, url_of(*place, call.to), key_header(call.key), std::string(body.view()),
-                             start_by, patience_for(call)});
+    std::optional<ServicePlace> opened = with_open_headers(*place, services_.config);
+    if (problem || !opened)
+        return services_.post([this, id, why = problem.value_or(headers_have_other_key)] { on_result({id, 0, why}); });
+    poster_for(*place).post({id, std::make_shared<const ServicePlace>(std::move(*opened)), url_of(*place, call.to),
+                             key_header(call.key), std::string(body.view()), start_by, patience_for(call)});
 }
 
 Poster& HttpOutside::poster_for(const ServicePlace& place) {

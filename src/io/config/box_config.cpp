@@ -115,6 +115,7 @@ void read_secrets(const Section& secrets, BoxConfig& config) {
         refuse(secrets.at("admin_token").source(),
                fmt::format("'admin_token' must have at least {} characters", shortest_token));
     }
+    if (secrets.has("sealing_key")) config.sealing_key = secrets.text("sealing_key");
     config.keys = {secrets.text("ca"), secrets.text("certificate"), secrets.text("private_key")};
     secrets.check("certificate", [&] { check_keys(config.keys, config.boxes[config.self]); });
 }
@@ -238,7 +239,7 @@ boxes = [
 
 [secrets]
 admin_token = {token}
-ca = """
+{sealing_key}ca = """
 {ca}"""
 certificate = """
 {certificate}"""
@@ -266,7 +267,8 @@ BoxConfig load_box_config(const std::filesystem::path& file) {
     if (top.has("etcd"))
         config.etcd =
             read_etcd(Section(top.at("etcd"), {"urls", "ca", "certificate", "private_key", "user", "password"}));
-    read_secrets(Section(top.at("secrets"), {"admin_token", "ca", "certificate", "private_key"}), config);
+    read_secrets(Section(top.at("secrets"), {"admin_token", "sealing_key", "ca", "certificate", "private_key"}),
+                 config);
     return config;
 }
 
@@ -280,13 +282,16 @@ void save_box_config(const BoxConfig& config, const std::filesystem::path& file)
     using fmt::arg;
     os::replace_file(
         file,
-        fmt::format(layout, arg("format", config_format), arg("name", in_quotes(config.boxes.at(config.self).name)),
-                    arg("nodes", config.nodes), arg("optional", optional_settings(config, folder_of(file))),
-                    arg("id", config.cluster_id), arg("shards", config.shards), arg("lanes", config.lanes),
-                    arg("spares", config.spares), arg("founders", config.founders), arg("boxes", boxes),
-                    arg("token", in_quotes(config.admin_token)), arg("ca", config.keys.ca),
-                    arg("certificate", config.keys.certificate), arg("key", config.keys.private_key),
-                    arg("etcd", etcd_section(config.etcd))));
+        fmt::format(
+            layout, arg("format", config_format), arg("name", in_quotes(config.boxes.at(config.self).name)),
+            arg("nodes", config.nodes), arg("optional", optional_settings(config, folder_of(file))),
+            arg("id", config.cluster_id), arg("shards", config.shards), arg("lanes", config.lanes),
+            arg("spares", config.spares), arg("founders", config.founders), arg("boxes", boxes),
+            arg("token", in_quotes(config.admin_token)),
+            arg("sealing_key",
+                config.sealing_key.empty() ? "" : fmt::format("sealing_key = {}\n", in_quotes(config.sealing_key))),
+            arg("ca", config.keys.ca), arg("certificate", config.keys.certificate), arg("key", config.keys.private_key),
+            arg("etcd", etcd_section(config.etcd))));
 }
 
 }  // namespace tandem

@@ -60,6 +60,7 @@ struct BoxConfig {
     std::uint16_t nodes = 0;        // At least one for each lane.
     std::filesystem::path module;   // The code that a new cluster starts with. Absolute once loaded; may be empty.
     std::string admin_token;
+    std::string sealing_key;  // For services' headers. Empty in a cluster from before 0.6.1, which uses `admin_token`.
     Keys keys;
     // The journal of each lane is trimmed once it is larger than this and larger than that lane's snapshots.
     std::uint64_t journal_bytes = std::uint64_t{128} << 20U;

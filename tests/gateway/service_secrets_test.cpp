@@ -1,0 +1,63 @@
+#include "gateway/service_secrets.hpp"
+
+#include "cluster/map/map_codec.hpp"
+#include "control/map_journal.hpp"
+#include "fixture.hpp"
+
+namespace tandem::gateway {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+const ServicePlace market{"market", "https://market.example", {"Authorization: Bearer hush-hush", "Tenant: 7"}};
+
+TEST(SealedHeaders, OpenOnlyWithTheirKeyAndForTheirUrl) {
+    BoxConfig config{.admin_token = "the first", .sealing_key = "the key"};
+    ServicePlace sealed = with_sealed_headers(market, config);
+    EXPECT_THAT(wire::encode(sealed), Not(HasSubstr("hush")));
+    EXPECT_EQ(with_sealed_headers(sealed, config), sealed);
+    config.admin_token = "a new one";
+    EXPECT_EQ(with_open_headers(sealed, config), market);
+    EXPECT_EQ(with_open_headers(sealed, {.sealing_key = "another"}), std::nullopt);
+    sealed.url = "https://elsewhere.example";
+    EXPECT_EQ(with_open_headers(sealed, config), std::nullopt);
+}
+
+TEST(SealedHeaders, OfAnEarlierClusterUseItsAdminTokenWhichCanBecomeTheKey) {
+    const ServicePlace sealed = with_sealed_headers(market, {.admin_token = "the first"});
+    EXPECT_EQ(with_open_headers(sealed, {.admin_token = "a new one"}), std::nullopt);
+    EXPECT_EQ(with_open_headers(sealed, {.admin_token = "a new one", .sealing_key = "the first"}), market);
+    EXPECT_EQ(with_open_headers(market, {}), market);
+}
+
+struct ServiceSecrets : GatewayTest {
+    [[nodiscard]] Map map_on_disk(BoxId box) const {
+        return *decode_map(MapJournal(cluster.data(box), cluster.config(box)).found());
+    }
+};
+
+TEST_F(ServiceSecrets, AreOnNoDiskInTheClear) {
+    ASSERT_EQ(insist({"PUT", "/v1/services/market", R"({"url":"http://127.0.0.1:9","headers":["A: hush"]})"}).status,
+              200);
+    cluster.stop_all();
+    const Map map = map_on_disk(1);
+    ASSERT_EQ(map.later.since_9.services.size(), 1);
+    EXPECT_THAT(wire::encode(map), Not(HasSubstr("hush")));
+}
+
+TEST_F(ServiceSecrets, ThatWereSetBeforeTheUpgradeAreSealed) {
+    cluster.stop_all();
+    Map earlier = map_on_disk(0);
+    earlier.version += 100;
+    earlier.later.since_9.services.push_back(market);
+    for (const BoxId box : cluster.boxes())
+        MapJournal(cluster.data(box), cluster.config(box)).write(encode_map(earlier));
+    cluster.start_all();
+    cluster.wait_healthy();
+    EXPECT_TRUE(support::eventually([&] { return wire::encode(map_on_disk(1)).find("hush") == std::string::npos; }));
+    EXPECT_EQ(with_open_headers(map_on_disk(1).later.since_9.services.at(0), cluster.config(1)), market);
+}
+
+}  // namespace
+}  // namespace tandem::gateway
