@@ -196,6 +196,18 @@ TEST_F(RestorableEtcd, IsFoundedAfterABlackoutThoughOneBoxCannotReachIt) {
     EXPECT_EQ(stored->founding, 2);
 }
 
+using KnownBugOperatorsEtcd = RestorableEtcd;
+
+TEST_F(KnownBugOperatorsEtcd, TwoRestartsInItsOutageNeedNoDeadBox) {
+    kill({4});
+    without_etcd = {0, 1, 2, 3};
+    kill({2, 3});
+    start({2, 3});
+    without_etcd = {};
+    run_for(20s);
+    EXPECT_TRUE(records_all());
+}
+
 TEST(MapOfAnotherOrigin, IsForeignWhateverItsVersion) {
     const Map own{.version = 5, .origin = 1};
     EXPECT_TRUE((Map{.version = 9, .origin = 2}.is_foreign_to(0, &own)));
