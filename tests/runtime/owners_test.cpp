@@ -65,9 +65,26 @@ TEST_F(Owners, ATokenThatCameFirstMakesNoInputPassForARepeat) {
     EXPECT_TRUE(is<answer::Reused>(submit(plain, 7, {{add, 1}}, /*skips=*/true)));
 }
 
-TEST_F(Owners, ALogsReaderWithMoreRightsMayRepeatWhatItsFormerTokenSent) {
+TEST_F(Owners, ATokenForTheSameMessageThatCameFirstMakesNoneOfThemPassForARepeat) {
+    ASSERT_TRUE(is<answer::Saved>(skip_far(boss)));
+    EXPECT_TRUE(is<answer::Reused>(submit(plain, 1)));
+    EXPECT_TRUE(is<answer::Reused>(submit(plain, 7, {{add, 1}}, /*skips=*/true)));
+}
+
+// After the skip nothing is known of number 7, as if its digest had long been dropped.
+TEST_F(Owners, ATokenWithMoreRightsMayRepeatWhatCanNoLongerBeCompared) {
+    submit(boss, 1);
     submit(boss, 100, {{add, 1}}, /*skips=*/true);
-    EXPECT_TRUE(is<answer::Uncompared>(submit(plain, 7, {{add, 1}}, /*skips=*/true)));
+    EXPECT_TRUE(is<answer::Duplicate>(submit(plain, 1)));
+    EXPECT_TRUE(is<answer::Uncompared>(submit(plain, 7)));
+}
+
+using KnownBugOwners = Owners;
+
+TEST_F(KnownBugOwners, ATokenWithTheSameLimitsUsesUpNoNumbers) {
+    submit(boss, 1);
+    skip_far({"twin", boss.limits});
+    EXPECT_FALSE(is<answer::Uncompared>(submit(boss, 2)));
 }
 
 TEST_F(Owners, AReplyGoesOnlyToItsCaller) {

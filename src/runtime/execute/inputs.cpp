@@ -252,13 +252,15 @@ private:
     }
 
     // A token with fewer rights may have used the producer's name first, so that this input would pass for a repeat.
-    // Only a log's reader repeats what nothing can vouch for, and so it may go on where such a token left off.
+    // It may be one only if that token could have sent it. A sender that counts from 1 has had its first input
+    // compared, unless that number was skipped. Nothing vouches for a sender that skips numbers itself.
     [[nodiscard]] bool follows_lesser_token() const {
         const ByteView owner = process_->producers.owner(input_.producer).value_or(ByteView());
         if (owner.empty() || owner == notes_.limits.value_or(owner)) return false;
         const ProcessType* const type = shard_.type_of(input_.process);
         const ProcessType::Accepted* const accepted = type == nullptr ? nullptr : type->find_accepted(input_.message);
-        return !notes_.skips || (accepted != nullptr && !SenderLimits(owner).allows(accepted->name));
+        return notes_.skips || process_->producers.digest_of(input_.producer, 1) == 0 ||
+               (accepted != nullptr && !SenderLimits(owner).allows(accepted->name));
     }
 
     [[nodiscard]] std::uint64_t position_reached(const input_note::Skips& skips) const {
