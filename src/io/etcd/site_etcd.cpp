@@ -68,9 +68,13 @@ std::string SiteEtcd::key_prefix_of(const MapPtr& map) const {
 void SiteEtcd::try_swap(std::uint64_t expected, std::uint64_t version, Blob map) {
     loop_.post([this, expected, version, map = std::move(map)] {
         if (swap_backoff_.time_left() > Duration()) return;  // The agent tries again by itself.
+        // Swaps overlap, so one that is slow to refuse would get many before the pause began.
+        if (swaps_under_way_ != 0 && (swap_backoff_.was_refused() || reading_backoff_.was_refused())) return;
+        ++swaps_under_way_;
         // By the map that is offered, so that one which parts from a majority can never reach that majority's keys.
         const Request request = swap_request(expected, version, *map, key_prefix_of(decode_map(*map)));
         call_to_store(request, map->size(), [this, map](const Reply& reply) {
+            --swaps_under_way_;
             if (const Blob stored = reply ? map_after(read_swap(*reply), map) : nullptr) callbacks_.on_stored(stored);
         });
     });

@@ -51,6 +51,7 @@ private:
     class Backoff {
     public:
         void note(const Client::Outcome& outcome);
+        [[nodiscard]] bool was_refused() const { return gap_ != Duration(); }
         [[nodiscard]] Duration time_left() const { return std::max(until_ - steady_now(), Duration()); }
 
     private:
@@ -90,6 +91,7 @@ private:
     Instant map_refused_at_;
     Backoff reading_backoff_;
     Backoff swap_backoff_;
+    std::size_t swaps_under_way_ = 0;
     std::map<BoxId, std::string> failures_;                          // By endpoint, since the last reading.
     MapPtr own_;                                                     // Null while this box has no map.
     std::map<std::string, std::optional<std::uint64_t>> last_read_;  // By key prefix.
