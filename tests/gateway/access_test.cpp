@@ -193,7 +193,7 @@ TEST_F(Access, ABoxThatIsCutOffShowsOnlyItsStatusAndOnlyToTokensThatItKnows) {
 }
 
 TEST(Tokens, OneThatIsNewerThanTheMapIsNotCalledUnknownBeforeTheUpgrade) {
-    const auto map = std::make_shared<Map>(Map{.protocol = protocol_of_0_6});
+    auto map = std::make_shared<Map>(Map{.protocol = protocol_of_0_6});
     const gateway::Access access = access_by([&] { return map; });
     const auto status_of = [&](const std::string& secret) {
         try {
