@@ -11,5 +11,6 @@ wider results was no cure, since it would park code that works. What is no data,
 
 **Test.** `tests/typescript/exact.test.ts`, "a result keeps the fields that its type lacks".
 
-**Open, and caused by this fix.** A model testing it found two handlers that ran in 0.6.0 and now park. One stores such a result in a field of the narrow type, where its other fields are refused. The other reads a narrow view of 20,000 items, and uses up its work.
-Dropping the fields wherever the type is written out would cure both, but bring back the silent loss there. `KnownBugNarrowedResult.CanBeStoredAsItsType` shows the first.
+**What that broke.** A model testing the fix found two handlers that ran in 0.6.0 and now parked. One stored such a result in a field of the narrow type, where its other fields were refused. Those very fields are now left out there.
+The other read a narrow view of 20,000 items, and used up its work. The rest is no longer recorded if the handler only reads plain values out of the result, and a deploy that would then pass it on is refused.
+Dropping the fields wherever the type is written out would have cured both, but brought back the silent loss there. A very large result that is passed on still costs its whole size. `tests/typescript/pasts.test.ts` has both handlers.

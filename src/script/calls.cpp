@@ -330,7 +330,8 @@ private:
         StoreKey key = key_from(store, given_key);
         detail::Scratch out;
         TakenObjects* const taken = event_.taken_;
-        ValueWriter writer(shapes(), out, engine_, ValueWriter::Undeclared::refused, taken);
+        ValueWriter writer(shapes(), out, engine_, ValueWriter::Undeclared::refused, taken,
+                           event_.program_.is_unseen_field);
         const auto write = [&] {
             Misfit::within([] { return "a Store's value"; }, [&] { writer.write(part_of(store, 1), value); });
         };

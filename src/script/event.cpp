@@ -135,7 +135,8 @@ void Event::take_state(State& state, Value object) {
     detail::Scratch out;
     Misfit::within([&] { return type.name; },
                    [&] {
-                       ValueWriter(shapes, out, engine_, ValueWriter::Undeclared::refused, taken_)
+                       ValueWriter(shapes, out, engine_, ValueWriter::Undeclared::refused, taken_,
+                                   program_.is_unseen_field)
                            .write_fields(state.type, fields, object);
                    });
     state.fields = out.view();

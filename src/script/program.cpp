@@ -45,6 +45,7 @@ void load(Program& program, Machine& machine) {
         program.context = engine.get(program.runtime, "context");
         program.open_store = engine.get(program.runtime, "openStore");
         program.close_store = engine.get(program.runtime, "closeStore");
+        program.is_unseen_field = engine.get(program.runtime, "isUnseenField");
         program.start_flow = engine.get(program.runtime, "startFlow");
         program.resume_flow = engine.get(program.runtime, "resumeFlow");
         loading.settle_promises();

@@ -42,6 +42,7 @@ struct Program {
     Value context = undefined;
     Value open_store = undefined;
     Value close_store = undefined;
+    Value is_unseen_field = undefined;
     Value start_flow = undefined;
     Value resume_flow = undefined;
 };

@@ -164,8 +164,10 @@ void ValueWriter::require_declared(const Shape& shape, Value object) const {
     const Value entries = Engine::checked(engine_(tandem_engine_flatten, object));
     for (std::size_t place = 0; place < engine_(tandem_engine_length_of, entries); place += 2) {
         const std::string name = engine_.text_of(engine_.item(entries, place));
-        if (engine_.item(entries, place + 1) != undefined &&
-            std::ranges::count(shape.type.parts, name, &description::Part::name) == 0)
+        const Value value = engine_.item(entries, place + 1);
+        if (value == undefined || std::ranges::count(shape.type.parts, name, &description::Part::name) != 0) continue;
+        if (may_leave_out_ == undefined ||
+            engine_.call(may_leave_out_, undefined, engine_.item(entries, place), value) != tagged(engine_tag_bool, 1))
             throw Misfit("an object with only its declared fields",
                          "one with the field " + name + ", which would be forgotten");
     }

@@ -120,8 +120,14 @@ public:
     enum class Undeclared : bool { left_out, refused };
 
     ValueWriter(const Shapes& shapes, abi::Output& out, const Engine& engine,
-                Undeclared undeclared = Undeclared::left_out, TakenObjects* taken = nullptr)
-        : shapes_(shapes), out_(out), engine_(engine), undeclared_(undeclared), taken_(taken) {}
+                Undeclared undeclared = Undeclared::left_out, TakenObjects* taken = nullptr,
+                Value may_leave_out = undefined)
+        : shapes_(shapes),
+          out_(out),
+          engine_(engine),
+          undeclared_(undeclared),
+          taken_(taken),
+          may_leave_out_(may_leave_out) {}
 
     void write(TypeId type, Value value, Width width = Width::compact);
     // A misfit's path begins with the type's name.
@@ -145,6 +151,7 @@ private:
     const Engine& engine_;
     Undeclared undeclared_;
     TakenObjects* taken_;
+    Value may_leave_out_;  // A function of the name and the value of a field that would be refused.
     std::size_t depth_ = 0;
 };
 

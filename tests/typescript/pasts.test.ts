@@ -181,6 +181,39 @@ test("a handler may store one list after each step, and leave a later order in i
     await cluster.close();
 });
 
+test("a narrowed result can be stored as its type, and costs no more than what is read of it", async () => {
+    const program = (ending: string): Promise<string> =>
+        buildText(`import type { Context, Flow } from "tandem";
+            interface Copy {}
+            interface Fill {}
+            interface Peek {}
+            interface Head { id: string }
+            export class Shop {
+                order = { id: "a", lines: [] as Head[] };
+                heads: Head[] = [];
+                onFill(ctx: Context, _: Fill) { for (let n = 0; n < 20_000; n++) this.order.lines.push({ id: "" }); }
+                static async onCopy(ctx: Flow<Shop>, _: Copy): Promise<void> {
+                    const head = ctx.state((shop): Head => shop.order);
+                    await ctx.sleep(1);
+                    ctx.state((shop) => { shop.heads = [head, { ...head, id: "b" }]; });
+                }
+                static async onPeek(ctx: Flow<Shop>, _: Peek): Promise<void> {
+                    const head = ctx.state((shop): Head => shop.order);
+                    await ctx.sleep(3_600_000);
+                    ${ending};
+                }
+            }`);
+    const cluster = await TestCluster.start(await program("ctx.log(head.id)"));
+    await cluster.submit("shop/1", "Copy");
+    for (const message of ["Fill", "Peek"]) await cluster.submit("shop/2", message);
+    await cluster.runFor(5000);
+    assert.deepEqual((await cluster.state<{ heads: unknown }>("shop/1")).heads, [{ id: "a" }, { id: "b" }]);
+    await assert.rejects(cluster.deploy(await program("ctx.log({ ...head })")), /only a part was recorded/);
+    await cluster.skip(3_600_000);
+    assert.deepEqual(await cluster.logs("shop/2"), ["a"]);
+    await cluster.close();
+});
+
 test("a journal has the hashes that earlier releases gave it, or no rebuild could be deployed over them", async () => {
     const cluster = await startWaiting();
     const { flows } = await cluster.state<{ flows: Record<string, { journal: string }> }>("account/1");

@@ -100,7 +100,31 @@ export class Calls {
 
     private addStateUse(call: TS.CallExpression, result: TS.Type): number {
         const { code, reads } = new Use(this.source, requireNothingLeavesState(this.source, call));
-        return this.stateUses.push({ result: this.resultOfState(call, result), code, reads }) - 1;
+        return (
+            this.stateUses.push({
+                result: this.resultOfState(call, result),
+                isOnlyRead: this.isOnlyRead(call),
+                code,
+                reads,
+            }) - 1
+        );
+    }
+
+    private isOnlyRead(value: TS.Node): boolean {
+        const { checker } = this.source;
+        const { StringLike, NumberLike, BigIntLike, BooleanLike, Undefined, Null } = ts.TypeFlags;
+        const type = checker.getTypeAtLocation(value);
+        const plain = StringLike | NumberLike | BigIntLike | BooleanLike | Undefined | Null;
+        if ((type.isUnion() ? type.types : [type]).every((each) => each.flags & plain)) return true;
+        const { parent } = value;
+        if (ts.isPropertyAccessExpression(parent)) return parent.name === value || this.isOnlyRead(parent);
+        if (!ts.isCallExpression(value) || !ts.isVariableDeclaration(parent) || !ts.isIdentifier(parent.name))
+            return false;
+        const [name, uses] = [parent.name, [] as TS.Node[]];
+        forEachNode(ts.findAncestor(parent, ts.isFunctionLike) ?? parent.getSourceFile(), (node) => {
+            if (ts.isIdentifier(node) && node.text === name.text && node !== name) uses.push(node);
+        });
+        return uses.every((use) => this.isOnlyRead(use));
     }
 
     private resultOfState(call: TS.CallExpression, result: TS.Type): number | undefined {

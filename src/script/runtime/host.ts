@@ -94,6 +94,8 @@ export const host: Host = __tandemHost;
 export interface StateUse {
     /** Undefined if nothing uses the result. */
     result?: TypeMark;
+    /** The handler only reads plain values out of the result. */
+    isOnlyRead: boolean;
     /** A hash of its function, and of all that this calls. It is as long as those of a digest. */
     code: string;
     /** The properties that it names. Undefined if it may read any field of the process. */

@@ -24,6 +24,8 @@ export interface Call {
     given?: [layout: number, hashes: string];
     /** The result of `ctx.state` as it was, if it had fields that its type lacks. `value` is without those. */
     whole?: Packed;
+    /** It had such fields, but the handler could do nothing with them. */
+    isNarrowed?: true;
     thrown?: Thrown;
     aliases?: Alias[];
 }

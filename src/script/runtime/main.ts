@@ -1,6 +1,6 @@
 // What a program gets when it imports "tandem". This runs in the engine, before the program's own files.
 import { context, type TableHandle } from "./context.js";
-import { flow, isInFlow } from "./flow.js";
+import { flow, isInFlow, isUnseenField } from "./flow.js";
 import { Flows } from "./flows.js";
 import { host, type Outline, type TypeMark } from "./host.js";
 import { refuseLocales } from "./locales.js";
@@ -49,6 +49,7 @@ export function start(exported: Record<string, unknown>, outline: Outline): obje
     return {
         ...{ classes, context, messageHooks, openStore: Store.open.bind(Store), closeStore: Store.close.bind(Store) },
         ...{ startFlow: flows.start, resumeFlow: flows.resume, rehearseFlow: flows.rehearse },
+        isUnseenField,
         abandonFlow: flows.abandon,
         create: (Class: new () => object): object => new Class(),
     };

@@ -80,20 +80,26 @@ export function isData(value: unknown, holders: unknown[] = []): boolean {
     return (isPlain ? Object.values(value) : [...(value as Iterable<unknown>)]).every((part) => isData(part, within));
 }
 
-/** Gives the host's copy of a value all the data that its type left out. Returns whether there was any. */
-export function addUndeclared(copy: unknown, original: unknown): boolean {
+/** Gives the host's copy of a value each field that its type left out and that is wanted. Returns whether there was any. */
+export function addUndeclared(
+    copy: unknown,
+    original: unknown,
+    isWanted: (value: unknown, field: string) => boolean,
+): boolean {
     if (typeof copy !== "object" || copy === null || ArrayBuffer.isView(copy) || copy instanceof Set) return false;
     let hasAdded = false;
     if (copy instanceof Map) {
         for (const [key, value] of copy)
-            hasAdded = addUndeclared(value, (original as Map<unknown, unknown>).get(key)) || hasAdded;
+            hasAdded = addUndeclared(value, (original as Map<unknown, unknown>).get(key), isWanted) || hasAdded;
     } else if (Array.isArray(copy)) {
-        copy.forEach((item, place) => (hasAdded = addUndeclared(item, (original as unknown[])[place]) || hasAdded));
+        copy.forEach(
+            (item, place) => (hasAdded = addUndeclared(item, (original as unknown[])[place], isWanted) || hasAdded),
+        );
     } else {
         for (const [field, value] of Object.entries(original as Record<string, unknown>)) {
             if (Object.hasOwn(copy, field)) {
-                hasAdded = addUndeclared((copy as Record<string, unknown>)[field], value) || hasAdded;
-            } else if (value !== undefined && isData(value)) {
+                hasAdded = addUndeclared((copy as Record<string, unknown>)[field], value, isWanted) || hasAdded;
+            } else if (value !== undefined && isWanted(value, field)) {
                 Object.defineProperty(copy, field, { value, enumerable: true });
                 hasAdded = true;
             }

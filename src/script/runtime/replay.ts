@@ -15,6 +15,7 @@ import {
     type Result,
 } from "./journal.js";
 import { findLostField, pack, unpack, type Packed } from "./packed.js";
+import { UnseenFields } from "./unseen.js";
 
 export class AskError extends Error {
     override name = "AskError";
@@ -49,6 +50,7 @@ export class Replay {
     isInState = false;
     hasExited = false;
     readonly aliases = new Aliases();
+    readonly unseenFields = new UnseenFields();
     #hasAnswered = false;
     #made = 0;
     #given = 0;

@@ -2,7 +2,7 @@
 import { describeAliases } from "./aliases.js";
 import { host, type Digest, type StateUse } from "./host.js";
 import { addOnce, needsLaterModule, type Call } from "./journal.js";
-import { addUndeclared, pack, unpack } from "./packed.js";
+import { addUndeclared, isData, pack, unpack } from "./packed.js";
 import type { Replay } from "./replay.js";
 import { packThrown, unpackThrown } from "./thrown.js";
 
@@ -29,7 +29,7 @@ function run(replay: Replay, use: UseFunction, context: object, call: Call): Out
     return outcome;
 }
 
-function keepOutcome(replay: Replay, { result: type }: StateUse, call: Call, outcome: Outcome): void {
+function keepOutcome(replay: Replay, { result: type, isOnlyRead }: StateUse, call: Call, outcome: Outcome): void {
     if ("error" in outcome) {
         call.thrown = packThrown(outcome.error);
         if (!call.thrown) throw outcome.error;
@@ -37,7 +37,11 @@ function keepOutcome(replay: Replay, { result: type }: StateUse, call: Call, out
     } else if (type !== undefined) {
         const copy = host.copy(type, outcome.result);
         call.value = replay.record(type, copy);
-        if (!addUndeclared(copy, outcome.result)) return;
+        const isWanted = (value: unknown): boolean => {
+            if (isOnlyRead) call.isNarrowed = true;
+            return !isOnlyRead && isData(value);
+        };
+        if (!addUndeclared(copy, outcome.result, isWanted)) return;
         call.whole = pack(copy);
         replay.noteType(replay.handler.state);
     }
@@ -49,6 +53,8 @@ function digestOf({ code }: StateUse, use: UseFunction): Digest {
 }
 
 function requireSameMeaning(replay: Replay, use: StateUse, call: Call): void {
+    if (call.isNarrowed && use.result !== undefined && !use.isOnlyRead)
+        replay.stray("it now passes on a result of ctx.state of which only a part was recorded");
     const rewritten = replay.rehearsal?.rewrittenFields;
     if (!rewritten || use.result === undefined) return;
     // Without the hash of the function that was run, nothing tells which fields its result came from.
@@ -82,6 +88,7 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
     if (use.result === undefined) return undefined;
     const declared = replay.recall(use.result, call.value);
     const copy = call.whole === undefined ? declared : unpack(call.whole);
+    if (call.whole !== undefined) replay.unseenFields.add(declared, copy);
     if (typeof copy === "object") host.watchResult(copy);
     return copy;
 }
