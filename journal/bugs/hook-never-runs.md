@@ -7,6 +7,7 @@
 **Cause.** A hook is chosen by an exact match, and matching by name took over in silence when there was none. The first hook's fields were in another order. The second's two types had one fingerprint, so nothing was converted.
 
 **Fix.** The gateway refuses a deploy that brings a new hook which would not run (`module/schema/precautions.cpp`). `--drop` with the name of the hook's struct passes it by. No replay depends on this, so it holds before the upgrade too.
+The test kit has no gateway, and at first still passed such deploys. It now applies the same rules.
 
 | Option | Verdict |
 |---|---|

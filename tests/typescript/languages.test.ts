@@ -2,6 +2,15 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { buildText, read, TestCluster } from "./support.js";
 
+test("the test cluster refuses what a gateway would, such as a new union in a timer", async () => {
+    const source = read("mixed.ts").replace(/class Desk.*class Meter/s, "class Meter");
+    const graded = source.replace("Silence {}", 'Silence { grade: "a" | "b" }').replace("0, {}", '0, { grade: "a" }');
+    const [before, after] = await Promise.all([buildText(source), buildText(graded)]);
+    const cluster = await TestCluster.start(before);
+    await assert.rejects(cluster.deploy(after), /Silence.grade has no default/);
+    await cluster.close();
+});
+
 test("a message that both languages take is vetted by its receiver's type", async () => {
     const source = read("mixed.ts")
         .replace("meter: string", 'meter: "east" | "west"')

@@ -2,6 +2,7 @@
 #include <tandem/test_kit.hpp>
 
 #include "module/module.hpp"
+#include "module/schema/precautions.hpp"
 #include "protocol/notice.hpp"
 #include "tools/sim/cluster.hpp"
 
@@ -92,11 +93,14 @@ public:
     // The steps of a gateway's Deployer. The map takes no part, since no other deploy can race this one.
     void deploy(const std::shared_ptr<const Module>& module, const std::vector<std::string>& drops) {
         wait("inputs to be saved", [&] { return client.unanswered() == 0; });
+        if (const schema::Problem problem = schema::check_precautions({schema(), module->schema(), drops, ran_}))
+            fail("the deploy was refused: " + *problem);
         const ModuleHash hash = cluster.add_module(module);
         ask_every_shard(request::Check{hash, drops});
         ask_every_shard(request::Prepare{hash, ++commands, drops});
         ask_every_shard(request::Switch{hash, commands});
         running_ = module;
+        ran_.emplace_back(schema().encoded());
     }
 
     // Waits for the answer, and passes it to `use` if it is an Answer.
@@ -145,6 +149,7 @@ private:
     }
 
     std::shared_ptr<const Module> running_;
+    std::vector<ByteView> ran_{schema().encoded()};  // The cluster keeps their modules.
 };
 
 TestCluster::TestCluster(abi::Entry module, TestOptions options)
