@@ -91,10 +91,11 @@ TEST_F(OperatorsEtcd, ServesForDeathsAndABlackoutWithNoSeatOnAnyBox) {
     cluster->kill(0);
     cluster->wipe(1);
     expect_service();
+    EXPECT_EQ(status().at("etcd").at("founding"), 1);
     cluster->stop_all();
     cluster->start_all();
     expect_service();
-    EXPECT_GT(status().at("etcd").at("founding").as_int64(), 1);
+    EXPECT_EQ(status().at("etcd").at("founding"), 2);
 
     cluster->kill(4);
     BoxConfig config = cluster->config(4);
