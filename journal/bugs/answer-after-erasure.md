@@ -6,7 +6,7 @@
 
 **Fix.** From protocol 10 on, a shard keeps the time of each erasure with the name's keys. It drops an answer whose call was handed out before then. The answer is in the log by that time,
 so the shard tells the gateway where, and the gateway has every box purge its files again. It does not erase again, which would kill the new life.
-Only the calls that were under way at an erasure can cause such a purge, so it needs no pacing.
+Such purges are [paced](late-repeat-after-erasure.md).
 
 **What is left.** The answer is in the journals until that purge has run. If the calling box dies between the answer and its request for the purge, it stays until the journal is trimmed.
 

@@ -226,13 +226,14 @@ struct TryLoading {
     LogIndex since{};  // It does nothing if the states have been tried after this entry.
 };
 
-using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
-                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
-                         OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
-                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
-                         NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures,
-                         ListPauses, Guarded, RunAgain, DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall,
-                         ListCalls, RaisePosition, ReadPosition, FollowPart, AcknowledgePart, KeyResumeAll>;
+using Any =
+    std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2, Switch,
+                 WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
+                 AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
+                 ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
+                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded, RunAgain, DryCheck,
+                 KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition, FollowPart,
+                 AcknowledgePart, KeyResumeAll, SetTableOnce>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {
@@ -245,8 +246,8 @@ inline bool awaits_release(ByteView request) {
     wire::Reader reader(request);
     if (reader.varint() == wire::tag_of<Any, Fenced>)
         return is_any_of<Guarded, RaisePosition>(reader.get<Fenced>().command);
-    return is_any_of<Input, Erase, Kill, Resume, RunAgain, SetTable, Guarded, TakeCalls, AnswerCall, RaisePosition>(
-        request);
+    return is_any_of<Input, Erase, Kill, Resume, RunAgain, SetTable, SetTableOnce, Guarded, TakeCalls, AnswerCall,
+                     RaisePosition>(request);
 }
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
@@ -434,6 +435,13 @@ struct Switched {
     std::uint64_t version = 0;  // As in request::Prepare.
 };
 
+// From protocol 10 on, it comes first in the payload if the request has put something of an erased process back into
+// that shard's log.
+struct NeedsPurge {
+    ShardId shard = 0;
+    Position through;
+};
+
 // From protocol 9 on. The shard has done a part of a long job, and does the next part when it gets the request again.
 struct Unfinished {};
 
@@ -441,7 +449,7 @@ using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, S
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
                          CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
                          TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken,
-                         CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedBehindPart, AskerIsErased>;
+                         CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedBehindPart, NeedsPurge>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -58,7 +58,6 @@ struct TakeCalls {
 };
 
 // Only the first answer to a call counts. Answered by Done, or by Modules if the shard runs another module.
-// From protocol 10 on it is answered by AskerIsErased if that is so.
 struct AnswerCall {
     ByteView process;
     std::uint64_t ask = 0;
@@ -76,12 +75,6 @@ struct ListCalls {};
 }  // namespace request
 
 namespace answer {
-
-// The service's answer was dropped. That shard's log has it at that position, and so must be purged again.
-struct AskerIsErased {
-    ShardId shard = 0;
-    Position through;
-};
 
 struct CallsTaken {
     ByteView calls;           // KeptRecords.

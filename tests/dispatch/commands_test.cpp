@@ -82,7 +82,7 @@ TEST_F(Commands, ThatAreOvertakenGiveWayAndThenAskConsentOnlyToAFreshVersion) {
     ASSERT_THAT(sent(), IsEmpty());
     try_again();
     answer(sent().at(0).id, answer::Table{20});
-    EXPECT_EQ(sent().at(0).as<request::SetTable>().version, 21);
+    EXPECT_EQ(sent().at(0).as<request::SetTableOnce>().set.version, 21);
 }
 
 TEST_F(Commands, AKillUsesNoNewFrameBeforeTheUpgrade) {

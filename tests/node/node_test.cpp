@@ -60,6 +60,13 @@ public:
     }
     bool has_faulted() { return listen(), fault_.has_value(); }
     os::Child& child() { return child_.value(); }
+    // Other work on the machine does not add to it.
+    std::chrono::nanoseconds processor_time() {
+        clockid_t clock{};
+        timespec time{};
+        EXPECT_TRUE(::clock_getcpuclockid(child().pid(), &clock) == 0 && ::clock_gettime(clock, &time) == 0);
+        return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+    }
     std::int64_t resident_mib() {
         std::int64_t pages = 0;
         std::ifstream("/proc/" + std::to_string(child().pid()) + "/statm") >> pages >> pages;
@@ -195,7 +202,7 @@ TEST(Node, ReportsAnEndlessLoop) {
 
 #ifndef __SANITIZE_ADDRESS__  // It would time the sanitizer's start in each of seven nodes.
 TEST(Node, SixEndlessLoopsHoldUpANeighbourForUnderFiveSeconds) {
-    const auto began = std::chrono::steady_clock::now();
+    std::chrono::nanoseconds taken{};
     const auto feed = [](RealNode& node) {
         node.log(event::UseProtocol{newest_protocol});
         for (int looper = 0; looper < 6; ++looper) node.input("wrecker/" + std::to_string(looper), Way::loops);
@@ -206,13 +213,16 @@ TEST(Node, SixEndlessLoopsHoldUpANeighbourForUnderFiveSeconds) {
         RealNode node(parks);
         feed(node);
         parks.push_back(node.await_fault());
+        taken += node.processor_time();
     }
     EXPECT_THAT(parks[1].reason, HasSubstr("over 1 s of CPU time"));
     EXPECT_THAT(parks[2].reason, HasSubstr("over 0.5 s of CPU time, and this handler has lately looped"));
     RealNode node(parks);
     feed(node);
     EXPECT_TRUE(node.has_executed_all());
-    EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(5));
+    taken += node.processor_time();
+    EXPECT_GT(taken, std::chrono::seconds(2));
+    EXPECT_LT(taken, std::chrono::seconds(4));  // The rest of the five is for starting the nodes.
 }
 #endif
 

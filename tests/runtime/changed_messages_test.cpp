@@ -140,6 +140,21 @@ TEST_F(ChangedMessage, ATableThatCannotBeLoadedIsNeitherCarriedOverNorSet) {
     EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::SetTable{"t", 1, encode_message(priced::Shed{1, {"3"}})})));
 }
 
+TEST_F(ChangedMessage, OfTwoThatSetATableToTheSameValueOnOneVersionOnlyOneSucceeds) {
+    deploy(version<has_table<second::Shed>>());
+    const std::string value = encode_message(second::Shed{});
+    const request::SetTableOnce one{{"t", 1, value}, 1};
+    const request::SetTableOnce other{one.set, 2};
+    for (int round = 0; round < 2; ++round) {
+        EXPECT_TRUE(is<answer::Done>(rig.ask(0, one)));
+        EXPECT_TRUE(is<answer::NotFound>(rig.ask(0, other)));
+        rig.pass(1s);
+    }
+    EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::SetTableOnce{{"t", 2, value}, 3})));
+    rig.pass(1s);
+    EXPECT_TRUE(is<answer::Done>(rig.ask(0, one)));
+}
+
 TEST_F(ChangedMessage, ATableThatWouldEscapeACheckWaitsForTheDeploy) {
     deploy(version<has_table<second::Shed>>());
     ASSERT_EQ(check(version<has_table<priced::Shed>>()), "");

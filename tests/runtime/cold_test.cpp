@@ -150,6 +150,15 @@ TEST_F(KnownBugColdShard, ForgetsAProducerWithoutReadingAllItsProcessesInOneEntr
     EXPECT_LT(file->reads, count / 4);
 }
 
+TEST_F(KnownBugColdShard, LetsParkedProcessesRest) {
+    for (const std::string& name : names) {
+        run(name, {{grow, ballast}});
+        log(event::Divergence{name, "it parks"});
+    }
+    pass(40s, 200ms);
+    EXPECT_LT(memory().resident(), 2 * budget);
+}
+
 TEST_F(ColdShard, IsCheckedForADeployWithoutMuchOfItBeingReadInOneEntry) {
     for (const std::string& name : names) run(name, {{grow, 2 * ballast}});
     pass(3s, 1s);

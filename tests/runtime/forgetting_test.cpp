@@ -75,6 +75,14 @@ TEST_F(Forgetting, ADifferentInputUnderAnOldNumberIsRefusedIfItsProducerSaysWhat
     EXPECT_TRUE(is<answer::Duplicate>(blank(6, {.digest = 7})));
 }
 
+using KnownBugOldNumbers = Forgetting;
+
+TEST_F(KnownBugOldNumbers, ANewInputUnderOneIsRefused) {
+    for (const std::uint64_t seq : {1, 2, 3}) submit(seq, {{add, 1}});
+    push_out_recent_inputs();
+    EXPECT_TRUE(is<answer::Reused>(submit(2, {{add, 100}})));
+}
+
 TEST_F(Forgetting, EachOpenInputIsComparedWithItsOwnDigest) {
     for (const std::int64_t seq : {1, 2, 3, 4, 5}) submit(seq, {{add, seq}}, {.acknowledged = seq / 3});
     push_out_recent_inputs();

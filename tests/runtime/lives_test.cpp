@@ -16,6 +16,12 @@ protected:
         restart_from_snapshots();
         rig.ask(request::Resume{process, true, rig.fresh_key()});
     }
+    void begin_trial_by_broadcast(Rig& in) const {
+        in.run(c, {{send_each, runtime::limits::surge_events, job}});
+        in.run(c, {{broadcast, 0, "job/"}, {emit, 1}});
+        in.tick(0);
+        ASSERT_EQ(in.summary(job).mail, 1);
+    }
     bool runs(std::string_view process) { return !is<answer::NotFound>(rig.ask(request::Read{process})); }
 
     const std::string job = name_on(0, 0, "job");
@@ -53,15 +59,23 @@ TEST_F(Lives, AnExitedThatWaitsBehindAnExitNeitherStartsNorReachesTheNextLife) {
     EXPECT_THAT(rig.records(beside_a), IsEmpty());
 }
 
-TEST_F(Lives, ABroadcastThatBeginsATrialStartsNothingAfterAnExit) {
-    rig.run(c, {{send_each, runtime::limits::surge_events, job}});
-    rig.run(c, {{broadcast, 0, "job/"}, {emit, 1}});
-    rig.tick(0);
-    ASSERT_EQ(rig.summary(job).mail, 1);
+TEST_F(Lives, ABroadcastThatBeginsATrialComesBeforeAnExit) {
+    begin_trial_by_broadcast(rig);
+    EXPECT_TRUE(is<answer::Busy>(rig.run(job, {{exit}})));
+    rig.work_off();
     rig.run(job, {{exit}});
     rig.work_off();
     EXPECT_FALSE(runs(job));
-    EXPECT_THAT(rig.records(job), IsEmpty());
+    EXPECT_THAT(rig.records(job), SizeIs(1));
+}
+
+TEST_F(Lives, BeforeTheUpgradeThatExitOvertakesItAndItStartsNothing) {
+    Rig old(first_version, false, protocol_of_0_6);
+    begin_trial_by_broadcast(old);
+    old.run(job, {{exit}});
+    old.work_off();
+    EXPECT_TRUE(is<answer::NotFound>(old.ask(request::Read{job})));
+    EXPECT_THAT(old.records(job), IsEmpty());
 }
 
 TEST_F(Lives, AnExitedThatBeginsATrialDoesNotReachTheNextLife) {
@@ -125,6 +139,36 @@ TEST_F(Lives, ASkipOfTheFirstEventUndoesTheStart) {
     EXPECT_FALSE(runs(job));
     EXPECT_THAT(rig.records(job), IsEmpty());
     EXPECT_TRUE(is<answer::NotFound>(rig.input(job, Report{})));
+}
+
+TEST_F(Lives, ASkipOfTheFirstEventTellsItsWatchers) {
+    rig.run(job, {{fail}});
+    rig.run(b, {{watch, 0, job}});
+    resume(job);
+    rig.work_off();
+    EXPECT_THAT(rig.records(b), ElementsAre(Report{0, job}));
+}
+
+TEST_F(Lives, AnInputThatOvertakesAWatchAndEndsTheProcessTellsTheWatcherOnce) {
+    rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
+    rig.run(b, {{watch, 0, a}});
+    ASSERT_GT(rig.summary(a).mail, 1000);
+    for (int life = 0; life < 2; ++life) {
+        ASSERT_TRUE(is<answer::Saved>(rig.run(a, {{exit}})));
+        rig.pass(10s, 15ms);
+        EXPECT_THAT(rig.records(b), ElementsAre(Report{0, a}));
+    }
+}
+
+using KnownBugLives = Lives;
+
+// An input overtakes the mail of a busy process, and the broadcast waits in that.
+TEST_F(KnownBugLives, ABusyProcessGetsABroadcastBeforeALaterInput) {
+    rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
+    rig.run(b, {{broadcast, 0, a}, {add, 1}});
+    rig.pass(100ms);
+    while (is<answer::Busy>(rig.run(a, {{emit, 1}}))) rig.pass(1s, 15ms);
+    EXPECT_THAT(rig.records(a), ElementsAre(Report{1, ""}));
 }
 
 TEST_F(Lives, AnInputThatTheModuleCannotDecodeStartsNone) {

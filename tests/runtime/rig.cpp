@@ -345,6 +345,7 @@ std::vector<answer::Any> Rig::answers_to(std::uint64_t id) const {
         wire::for_each_frame<answer::Any>(answer.payload, [&](const auto& frame) { answers.emplace_back(frame); });
     }
     std::erase_if(answers, is<answer::Switched>);
+    std::erase_if(answers, is<answer::NeedsPurge>);
     return answers;
 }
 

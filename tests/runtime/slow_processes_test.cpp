@@ -1,6 +1,7 @@
 // However work reaches a slow process, no entry takes long, and all of the work gets done.
 #include "runtime/fixture.hpp"
 #include "runtime/flow/loops.hpp"
+#include "runtime/limits.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -124,18 +125,37 @@ TEST_F(SlowProcesses, InputsThatTrickleInAreNeverTurnedAway) {
     }
 }
 
-using KnownBugSlowInputs = SlowProcesses;
-
-// Inputs cannot wait as mail, so only their number bounds an entry (journal/slow-handlers.md).
-TEST_F(KnownBugSlowInputs, ThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds) {
-    const std::string message = encode_message(Script{{{toil, 50'000}}});
+TEST_F(SlowProcesses, InputsThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds) {
+    const std::string message = encode_message(Script{{{toil, 50'000}, {add, 1}}});
     Buffer events;
     for (std::uint64_t seq = 1; seq <= 300; ++seq) {
         Buffer input;
         wire::put_frame<request::Any>(input, request::Input{a, producer_id("p"), seq, message});
-        wire::put_frame<event::Any>(events, event::Request{{}, seq, input.view()});
+        wire::put_frame<event::Any>(events, event::Request{{}, 1'000'000 + seq, input.view()});
     }
     EXPECT_LT(time_of([&] { rig.append(0, events.view()); }) / 1ms, 5000);
+    EXPECT_TRUE(is<answer::Saved>(rig.run(beside_a, {})));
+    const std::int64_t taken = rig.state(a).total;
+    rig.restart(0);
+    EXPECT_EQ(rig.state(a).total, taken);
+    for (int round = 0; round < 12; ++round) {
+        rig.pass(2s);
+        rig.append(0, events.view());
+    }
+    EXPECT_EQ(rig.state(a).total, 300);
+}
+
+using KnownBugLongTranscript = Story;
+
+// Only inputs are turned away once a transcript is long, and the shard's answers wait until all of it is saved.
+TEST_F(KnownBugLongTranscript, MessagesThatEmitMuchAreSpreadOverEntries) {
+    rig.run(b, {{send_each, 10, a}, {emit, 40, std::string(100'000, 'x')}, {add, 1}});
+    std::size_t longest = 0;
+    for (const auto& [index, transcript] : rig.shards[0].transcripts) {
+        Buffer plain;
+        longest = std::max(longest, unpack_events(transcript, plain).value().size());
+    }
+    EXPECT_LT(longest, runtime::limits::transcript_bytes + 4 * runtime::limits::mib);
 }
 
 // Each loop runs until its limit, and the shard's other processes wait for all of them.

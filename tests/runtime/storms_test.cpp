@@ -1,5 +1,6 @@
 // A storm of timers or a broadcast takes only the time that its node has to spare.
 #include "runtime/fixture.hpp"
+#include "runtime/state/letters.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -142,7 +143,39 @@ TEST_F(SlowStorms, OfABroadcastLeaveRoomForInputs) {
     expect_short_ticks();
 }
 
+TEST_F(Storms, AFloodOfLettersDoesNotHandOutAWholeBroadcastInOneEntry) {
+    give_each({});
+    rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}, {add, 1}});
+    Buffer letters;
+    for (const std::string& member : members)
+        wire::put_frame<runtime::letter::Any>(letters,
+                                              runtime::letter::Message{member, b, encode_message(Script{{{emit, 1}}})});
+    Buffer events;
+    wire::put_frame<event::Any>(events, event::Message{3, 1, letters.view()});
+    const Instant before = handler_clock();
+    rig.append(0, events.view());
+    EXPECT_LT((handler_clock() - before) / 2 / 1ms, 500);  // Both copies move the clock.
+    EXPECT_TRUE(is<answer::Busy>(rig.run(members.back(), {})));
+    rig.work_off();
+    EXPECT_THAT(rig.records(members.back()), ElementsAre(Report{1, ""}));
+}
+
 using KnownBugBroadcasts = Storms;
+
+// Each input brings the broadcast's turn forward, and cannot wait as mail.
+TEST_F(KnownBugBroadcasts, AFloodOfInputsDuringOneHoldsUpItsShardForUnderFiveSeconds) {
+    give_each({});
+    rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}});
+    Buffer events;
+    for (const std::string& member : members) {
+        Buffer input;
+        wire::put_frame<request::Any>(input, request::Input{member, producer_id("p"), 1, encode_message(Script{})});
+        wire::put_frame<event::Any>(events, event::Request{{}, 0, input.view()});
+    }
+    const Instant before = handler_clock();
+    rig.append(0, events.view());
+    EXPECT_LT((handler_clock() - before) / 2 / 1ms, 5000);
+}
 
 // The oldest is then handed out in one entry.
 TEST_F(KnownBugBroadcasts, ASeventeenthHoldsUpItsShardForUnderFiveSeconds) {

@@ -212,6 +212,19 @@ TEST_F(Transcripts, AnInputThatWasTurnedAwayIsNotTakenOnAReplayThatHasRoom) {
     EXPECT_EQ(rig.summary(parked).mail, 1);
 }
 
+TEST_F(Reruns, ALoggedSkipDropsTheEventThatItHadDroppedAndNoOther) {
+    rig.run(a, {{follow_whim, 0, b}, {add, 1}});
+    rig.run(a, {{add, 10}});
+    rig.run(a, {{fail}});
+    rig.ask(request::Resume{a, true, rig.fresh_key()});
+    rig.ask(request::Resume{a, true, rig.fresh_key()});  // This one is refused.
+    rig.run(a, {{add, 100}});
+    park_on_replay();
+    rig.ask(request::RunAgain{a, rig.fresh_key()});
+    rig.work_off();
+    EXPECT_EQ(rig.state(a).total, 111);
+}
+
 TEST_F(Reruns, TheOperatorChoosesIfTheEventsTimerHadFired) {
     rig.run(a, {{follow_whim, 0, b}, {after, 10}, {send, 0, c}, {add, 1}});
     rig.pass(200ms);

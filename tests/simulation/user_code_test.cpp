@@ -214,6 +214,16 @@ TEST_F(OneProcess, OneThatIsNotDeterministicParksAndEveryCopyGetsThePrimarysStat
     EXPECT_EQ(cluster.divergences(), 2);
 }
 
+TEST_F(OneProcess, OneThatIsNotDeterministicParksThoughItsPrimaryDiesBeforeTheVerdict) {
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    const BoxId primary = cluster.primary_of(name).value();
+    client.send(name, encode_message(Do{Deed::differ_always}));
+    for (int step = 0; step < 100'000 && cluster.divergences() == 0; ++step) cluster.run_for(10us);
+    cluster.power_off(primary);
+    cluster.run_for(5s);
+    EXPECT_THAT(why_parked(), HasSubstr("not deterministic"));
+}
+
 TEST_F(OneProcess, APrimaryThatAllTheBackupsContradictTakesTheirStateAndTheProcessParks) {
     const ExpectRarePath rare_path("a primary is outvoted");
     ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
@@ -355,6 +365,39 @@ TEST_F(OneProcess, ATimerRunsOnWhenEveryBoxRestartsWithItsClockBehind) {
     step_clocks(-1h);
     for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.start(box);
     expect_timer(set_at, 3s);  // Nothing tells of the time between the last entry and the recovery.
+}
+
+using KnownBugOneProcess = OneProcess;
+
+// A timer is kept as a time of the cluster's clock, which follows most boxes' clocks.
+TEST_F(KnownBugOneProcess, ATimerIsNotEarlyWhenEveryClockStepsForward) {
+    const Instant set_at = cluster.world().now();
+    order(Deed::set_timer);
+    step_clocks(1h);
+    expect_timer(set_at, {});
+}
+
+// Only inputs are held back, so timers go on filling the disks until the hosts stop.
+TEST_F(KnownBugOneProcess, TimersWaitWhileEveryDiskIsFull) {
+    order(Deed::set_timer);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).disk.is_full = true;
+    cluster.run_for(10s);
+    EXPECT_THAT(counts, ElementsAre(1, 2));
+}
+
+// A transcript holds no state.
+TEST_F(KnownBugOneProcess, AStateThatWasReadOutlastsItsPrimaryThoughTheHandlerIsNotDeterministic) {
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+    client.send(name, encode_message(Do{Deed::differ_always}));
+    ASSERT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
+    Doer read;
+    client.call(cluster.shard_of(name), request::Read{name}, [&](const answer::Any& answer) {
+        EXPECT_TRUE(decode_value(std::get<answer::State>(answer).state, read));
+    });
+    ASSERT_TRUE(cluster.run_until([&] { return read.events != 0; }));
+    cluster.power_off(cluster.primary_of(name).value());
+    cluster.run_for(5s);
+    EXPECT_EQ(events(), read.events);
 }
 
 }  // namespace

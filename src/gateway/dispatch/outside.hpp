@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "cluster/map/service_place.hpp"
-#include "protocol/erasure.hpp"
 #include "protocol/service_requests.hpp"
 
 namespace tandem {
@@ -37,8 +36,6 @@ public:
     virtual std::string type_of(const ServiceCall& call) = 0;
     // As a message of that module. Empty if this box does not have the module yet.
     virtual std::optional<Reply> read_reply(const ServiceCall& call, ByteView text, ModuleHash module) = 0;
-    // Has every box purge its files again, since an answer for an erased process has been logged.
-    virtual void purge(const Erasure& /*erasure*/) {}
 };
 
 }  // namespace tandem

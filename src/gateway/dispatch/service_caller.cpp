@@ -41,8 +41,6 @@ public:
     void end() { owner_->sources_[shard_].under_way.erase(call_.key.low); }
 
     void on_answer(std::uint64_t /*tag*/, const answer::Any& answer) override {
-        if (const auto* const erased = std::get_if<answer::AskerIsErased>(&answer))
-            owner_->outside_.purge({erased->shard, erased->through});
         const auto* const modules = std::get_if<answer::Modules>(&answer);
         if (modules == nullptr) return end();
         module_ = modules->current;

@@ -17,11 +17,7 @@ public:
           done_(std::move(done)),
           consent_(std::move(consent)) {}
 
-    void ask() {
-        const request::Any request = step_ == Step::begin ? request::Any(request::SetTable{name_, version_, message_})
-                                                          : request::ReadTable{name_, /*awaits_change=*/true};
-        calls_.call(0, request, shared_from_this());
-    }
+    void ask() { calls_.call(0, next_request(), shared_from_this()); }
 
     void on_answer(std::uint64_t /*tag*/, const answer::Any& answer) override {
         std::visit(wire::Overloaded{
@@ -43,10 +39,17 @@ public:
 private:
     enum class Step : std::uint8_t { await_turn, begin, await_end };
 
+    [[nodiscard]] request::Any next_request() const {
+        if (step_ != Step::begin) return request::ReadTable{name_, /*awaits_change=*/true};
+        const request::SetTable set{name_, version_, message_};
+        return id_ ? request::Any(request::SetTableOnce{set, *id_}) : set;
+    }
+
     void on_settled(const answer::Table& table) {
         // If the version is still lower, a recovery has taken the change back.
         if (step_ == Step::await_end && table.version >= version_) return done_({.version = version_});
         version_ = table.version + 1;
+        if (calls_.speaks(protocol_of_0_6_1)) id_ = calls_.unique_number();
         consent_.ask(table.version, [self = shared_from_this()](bool is_given) {
             is_given ? self->go_on(Step::begin) : self->done_({Kind::unknown, no_longer_wanted});
         });
@@ -70,6 +73,7 @@ private:
     Instant gives_up_at_ = calls_.now() + patience;
     Step step_ = Step::await_turn;
     std::uint64_t version_ = 0;
+    std::optional<std::uint64_t> id_;
 };
 
 }  // namespace

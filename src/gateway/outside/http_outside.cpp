@@ -95,13 +95,6 @@ void HttpOutside::on_result(PostResult result) {
     done(outcome_of(std::move(result)));
 }
 
-void HttpOutside::purge(const Erasure& erasure) {
-    const auto on_result = [this, erasure](const ChangeResult& result) {
-        if (result.kind == ChangeResult::Kind::unknown) purge(erasure);
-    };
-    services_.control.change(change::Purge{{erasure}}, services_.back_here<ChangeResult>(on_result));
-}
-
 std::string HttpOutside::type_of(const ServiceCall& call) {
     const schema::Schema* const schema = services_.catalog.schema_of(call.request);
     return schema == nullptr ? "" : schema->find_message(schema::fingerprint_in(call.request))->name;

@@ -19,7 +19,6 @@ public:
                  std::function<void(CallOutcome)> done) override;
     std::string type_of(const ServiceCall& call) override;
     std::optional<Reply> read_reply(const ServiceCall& call, ByteView text, ModuleHash module) override;
-    void purge(const Erasure& erasure) override;
 
 private:
     Poster& poster_for(const ServicePlace& place);

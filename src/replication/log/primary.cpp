@@ -6,7 +6,6 @@
 #include "base/rare.hpp"
 #include "protocol/parcel.hpp"
 #include "protocol/requests.hpp"
-#include "replication/log/verdict.hpp"
 
 namespace tandem {
 namespace {
@@ -196,6 +195,7 @@ void Primary::defer(Endpoint from, const Frame& frame) {
 }
 
 void Primary::on(const from_node::Leading& leading) {
+    note_own_difference();
     if (leading.generation != lead_generation_) return;
     replica_.advance_clock_to(leading.time);
     Service& service = service_.emplace(
@@ -502,11 +502,22 @@ void Primary::sweep() {
 
 void Primary::on(Endpoint from, const peer::Status& status) {
     replicator_->on(from.box, status);
+    if (status.difference && !status.fault)
+        inherited_differences_.note(from.box, *status.difference, replicator_->first_of_term());
     judge_own_fault();
 }
 
+void Primary::note_own_difference() {
+    if (const auto& own = replica_.difference(); own && !replica_.fault())
+        inherited_differences_.note(lane_.self.box, *own, replicator_->first_of_term());
+}
+
 void Primary::judge_differences() {
-    if (const std::string* const process = find_divergent(replica_, *replicator_, divergence_logged_at_)) {
+    note_own_difference();
+    const std::string* process = find_divergent(replica_, *replicator_, divergence_logged_at_);
+    if (process == nullptr && replicator_->term_has_committed())
+        process = inherited_differences_.find_divergent(std::max(divergence_logged_at_, replica_.latest_verdict()));
+    if (process != nullptr) {
         TANDEM_RARE("a process that is not deterministic parks");
         const std::string reason =
             *process + " is not deterministic: its copies came to differ. The status has an alert that names the event";

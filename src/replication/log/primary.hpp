@@ -10,6 +10,7 @@
 #include "replication/log/letter_window.hpp"
 #include "replication/log/replicator.hpp"
 #include "replication/log/tick_alarm.hpp"
+#include "replication/log/verdict.hpp"
 
 namespace tandem {
 
@@ -155,6 +156,7 @@ private:
     [[nodiscard]] bool is_serving() const { return service_ && lead_generation_ >= replica_.load_generation(); }
     void confirm_highest(Service& service, ShardId sender);
     void judge_own_fault();
+    void note_own_difference();
     void judge_differences();
     [[nodiscard]] std::size_t tail_bytes() const;
     [[nodiscard]] bool has_room_for_transcripts() const;
@@ -195,6 +197,7 @@ private:
     LogIndex divergence_logged_at_{};
     Fifo<Placing> placings_;
     std::vector<CutId> placed_cuts_;  // The latest. The node may have yet to reach them.
+    InheritedDifferences inherited_differences_;
 };
 
 }  // namespace tandem

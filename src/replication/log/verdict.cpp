@@ -36,6 +36,20 @@ const std::string* find_divergent(const Replica& replica, const Replicator& repl
     return nullptr;
 }
 
+void InheritedDifferences::note(BoxId copy, const Difference& difference, LogIndex first_of_term) {
+    if (!difference.process.empty() && difference.index <= first_of_term) by_copy_[copy] = difference;
+}
+
+const std::string* InheritedDifferences::find_divergent(LogIndex since) const {
+    for (const Difference& one : by_copy_ | std::views::values) {
+        const auto agrees = [&](const Difference& other) {
+            return other.index == one.index && other.process == one.process;
+        };
+        if (one.index > since && std::ranges::count_if(by_copy_ | std::views::values, agrees) >= 2) return &one.process;
+    }
+    return nullptr;
+}
+
 std::optional<BoxId> find_odd_copy(const LaneContext& lane, const Replica& replica, const Replicator& replicator) {
     const auto is_in_touch = [&](const Replicator::Follower& follower) {
         return !lane.peers.misses(follower.box, lane.now);

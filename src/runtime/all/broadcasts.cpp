@@ -5,6 +5,7 @@
 #include "runtime/execute/letters.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/tick_part.hpp"
+#include "runtime/flow/pressure.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -48,17 +49,32 @@ void hand_within_run(Turn& turn, Pending& broadcast, std::size_t place) {
         deliver_if_alive(turn, {broadcast.receivers.name_at(place), broadcast.from, broadcast.message});
 }
 
-void hand_to(Turn& turn, Pending& broadcast, std::size_t place) {
-    if (!broadcast.receivers.note_delivery(place)) return;
-    const std::string_view name = broadcast.receivers.name_at(place);
+void run_for(Turn& turn, const Pending& broadcast, std::string_view name) {
     begin_run(turn, hash64(name, static_cast<std::uint64_t>(broadcast.salt)), limits::steps_per_event,
               limits::send_bytes_per_timer_run);
     deliver_if_alive(turn, {name, broadcast.from, broadcast.message});
     finish_run(turn, name);
 }
 
+void hand_to(Turn& turn, Pending& broadcast, std::size_t place) {
+    if (broadcast.receivers.note_delivery(place)) run_for(turn, broadcast, broadcast.receivers.name_at(place));
+}
+
 bool keeps_order_of_arrival(const ShardState& shard) {
     return shard.protocol >= protocol_of_0_6_1;
+}
+
+// A flood of cheap letters would have one entry hand out a whole large broadcast. So most of their receivers keep both
+// as mail, which Ticks work off within their time.
+void hand_before_letter(Turn& turn, Pending& broadcast, std::size_t place) {
+    constexpr std::uint32_t most_at_once = 64;
+    if (!broadcast.receivers.note_delivery(place)) return;
+    const std::string_view name = broadcast.receivers.name_at(place);
+    if (turn.logged_runs > most_at_once && keeps_order_of_arrival(turn.shard) && !is_small(broadcast)) {
+        Process* const process = turn.shard.processes.find(name);
+        if (process != nullptr && process->instance) begin_trial(turn, *process);
+    }
+    run_for(turn, broadcast, name);
 }
 
 // Gives the process the broadcasts before `later`, or all of them, that must come before a letter from that sender.
@@ -155,7 +171,7 @@ WallTime handed_out_before(const ShardState& shard) {
 }
 
 void catch_up_before_letter(Turn& turn, ByteView from, ByteView to) {
-    catch_up(turn, from, to, nullptr);
+    catch_up(turn, from, to, nullptr, hand_before_letter);
 }
 
 void catch_up_before_run(Turn& turn, ByteView process) {

@@ -195,6 +195,19 @@ void serve_table(Turn& turn, Subscriber client, const request::SetTable& set) {
     turn.answer(client, answer::Done{});
 }
 
+void serve_table(Turn& turn, Subscriber client, const request::SetTableOnce& once) {
+    constexpr std::size_t most_remembered = 256;
+    if (turn.shard.protocol < protocol_of_0_6_1) return turn.answer(client, answer::Busy{});
+    std::vector<wire::Fixed64>& latest = turn.shard.later.since_9.since_10.table_changes;
+    const wire::Fixed64 id{hash64(wire::encode(client.gateway), once.id)};
+    if (std::ranges::count(latest, id) != 0) return turn.answer(client, answer::Done{});
+    if (has_begun(turn.shard, once.set)) return turn.answer(client, answer::NotFound{});
+    serve_table(turn, client, once.set);
+    if (!has_begun(turn.shard, once.set)) return;
+    if (latest.size() == most_remembered) latest.erase(latest.begin());
+    latest.push_back(id);
+}
+
 void serve_table(Turn& turn, Subscriber client, const request::KeepTables& keep) {
     ShardState& shard = turn.shard;
     shard.later.since_9.was_set_back = true;

@@ -53,6 +53,7 @@ struct Tables {
 
 void serve_table(Turn& turn, Subscriber client, const request::ReadTable& read);
 void serve_table(Turn& turn, Subscriber client, const request::SetTable& set);
+void serve_table(Turn& turn, Subscriber client, const request::SetTableOnce& once);
 void serve_table(Turn& turn, Subscriber client, const request::KeepTables& keep);
 [[nodiscard]] answer::TableList list_tables(const ShardState& shard, const request::ListTables& list);
 [[nodiscard]] bool is_changing_a_table(const ShardState& shard);

@@ -36,6 +36,7 @@ bool run_input(Turn& turn, Process& process, const Event& input) {
     const bool was_running = static_cast<bool>(process.instance);
     if (run_event(turn, process, input)) {
         if (process.awaits_deploy()) take_mail(process);  // It is sent again, for the new module to read.
+        if (was_running && !process.instance) end_overtaken_watches(turn, process);
         return true;
     }
     if (!was_running && turn.shard.protocol >= protocol_of_true_answers) undo_start(turn, process);
@@ -65,7 +66,10 @@ bool deliver(Turn& turn, Process& process, const Event& event) {
 
 void deliver_taken_input(Turn& turn, Process& process, const Event& input, bool must_wait) {
     run_or_keep(turn, process, input, [&] {
-        must_wait ? keep_mail(turn, process, input, MailEnd::back) : run_or_park(turn, process, input);
+        if (must_wait) return keep_mail(turn, process, input, MailEnd::back);
+        const bool was_running = static_cast<bool>(process.instance);
+        run_or_park(turn, process, input);
+        if (was_running && !process.instance) end_overtaken_watches(turn, process);
     });
 }
 
@@ -86,6 +90,7 @@ void fire_earliest_timer(Turn& turn, Process& process) {
         timers.skip_ids_to(last_id);
     }
     run_kept(turn, process, {Cause::timer, process.name, repeat ? repeat->message : message});
+    if (!process.instance) end_overtaken_watches(turn, process);
     turn.shard.timers.enqueue(process);
 }
 
@@ -109,6 +114,7 @@ void skip_first_mail(Turn& turn, Process& process) {
     apply_first_notes(turn, process);
     if (turn.shard.protocol < protocol_of_0_6_1 || !process.instance || process.events != 0) return;
     undo_start(turn, process);
+    end_watches(turn, process);
     turn.killed = true;
 }
 

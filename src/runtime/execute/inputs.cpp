@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/rare.hpp"
 #include "protocol/notice.hpp"
 #include "protocol/sender_limits.hpp"
 #include "runtime/deploy/deploy.hpp"
@@ -15,6 +14,7 @@
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/outside/positions.hpp"
+#include "runtime/serve/erasing.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -91,7 +91,7 @@ public:
 private:
     void answer(const auto& answer) {
         line_.on_answer(answer);
-        turn_.answer(client_, answer);
+        turn_.answer(client_, answer, needs_purge_);
     }
 
     // For an input that is no repeat. If there is no objection, its process has a record afterwards.
@@ -115,8 +115,12 @@ private:
                 return answer::NotFound{};
             process_ = &shard_.processes.find_or_add(input_.process);
         }
-        if (!line_.has_missed_its_turn()) return std::nullopt;
+        // Time comes last, since a replay takes all the steps above before it obeys the log.
+        const bool is_late = line_.has_missed_its_turn();
+        if (!is_late && !transcriber_.has_no_time_for_input(shard_.protocol, input_.process, shard_.now))
+            return std::nullopt;
         tidy_unless_started();
+        if (!is_late) return answer::Busy{};
         return answer::Refused{"when its turn came, the input was invalid or did not start its process"};
     }
 
@@ -137,7 +141,6 @@ private:
         }
         if (own && is_final(*own) == logged->is_final) return turn_away(*own, logged->was_tried);
         if (!own && logged->was_tried && !process_->is_parked()) return try_to_apply();
-        TANDEM_RARE("a copy turns away an input on the log's word");
         if (!own) tidy_unless_started();
         if (logged->is_final) line_.on_answer(answer::Refused{});
         answer(answer::Busy{});
@@ -175,6 +178,10 @@ private:
         if (process_ == nullptr || !process_->is_behind() || !protocol_runs_inputs_at_once()) return false;
         if (process_->awaits_deploy()) return process_->ties->inputs_in_mail != 0;
         if (process_->is_parked() && shard_.protocol >= protocol_of_0_6) return false;
+        // A letter has brought a broadcast's turn forward (all/broadcasts.cpp). A trial is short.
+        const Ties& ties = *process_->ties;
+        if (shard_.protocol >= protocol_of_0_6_1 && ties.on_trial && ties.mail.front().cause == Cause::broadcast)
+            return true;
         // The timer on which it had parked is spent, so an input that overtook it could not cancel it.
         return process_->is_working_off_inputs() || process_->ties->mail.front().cause == Cause::timer;
     }
@@ -220,6 +227,7 @@ private:
         const Keys::Use* use = shard_.keys.find(input_.process, key_);
         if (use == nullptr) use = shard_.keys.find(input_.process, KeyId{input_.producer});  // As 0.4.0 kept it.
         if (use == nullptr) return true;
+        note_repeat();
         const bool is_other = differs([&](InputDigest digest) { return use->had_other_input(digest); });
         is_other ? answer(answer::Reused{}) : acknowledge_repeat(answer::Duplicate{use->reply});
         return false;
@@ -288,7 +296,11 @@ private:
         return false;
     }
 
+    // It is not applied, but it is in the log all the same, and its first copy may have been erased.
+    void note_repeat() { needs_purge_ = !input_.message.empty() && lately_erased_at(shard_, input_.process); }
+
     void answer_for_used_number(std::uint64_t next) {
+        note_repeat();
         Producers& producers = process_->producers;
         const std::optional<bool> is_other = had_other_input();
         producers.set_disputed(input_.producer, is_other.value_or(false));
@@ -401,6 +413,7 @@ private:
     Process* process_;
     KeyId key_;  // For a numbered input, the low half is its producer.
     InputDigest digest_ = 0;
+    bool needs_purge_ = false;
     bool skips_ = false;  // If the input is taken, the numbers before it are used up too.
 };
 

@@ -46,6 +46,7 @@ void Transcriber::begin_entry(const Turn& turn) {
     script_.clear();
     turned_away_.clear();
     out_of_time_.clear();
+    resumed_.clear();
     lines_ = {};
     next_ = 0;
     may_have_lines_ = has_failed_ = false;
@@ -84,11 +85,14 @@ void Transcriber::read_script(ByteView logged) {
         const auto begin_nameless_part = [&](const line::AtAddressee& at) {
             begin_part({static_cast<std::uint32_t>(at.place.run + 1), at.place});
         };
-        const wire::Overloaded read{
-            begin_part, begin_nameless_part, [&](const line::TurnedAway& input) { turned_away_.push_back(input); },
-            [&](const line::OutOfTime& end) { out_of_time_.push_back(end); }, [](const auto& /*other*/) {}};
+        const wire::Overloaded read{begin_part,
+                                    begin_nameless_part,
+                                    [&](const line::TurnedAway& input) { turned_away_.push_back(input); },
+                                    [&](const line::OutOfTime& end) { out_of_time_.push_back(end); },
+                                    [&](const line::Resumed& resumed) { resumed_.push_back(resumed); },
+                                    [](const auto& /*other*/) {}};
         const bool is_read = wire::read_frame<line::Any>(reader, read);
-        if (is_read && !(turned_away_.empty() && out_of_time_.empty())) continue;
+        if (is_read && !(turned_away_.empty() && out_of_time_.empty() && resumed_.empty())) continue;
         if (!is_read || script_.empty()) throw std::runtime_error("a transcript is malformed");
         ByteView& lines = script_.back().lines;
         lines = {lines.data(), reader.rest().data()};
@@ -107,6 +111,16 @@ void Transcriber::note_turned_away(Protocol protocol, bool is_final, bool was_tr
         wire::put_frame<line::Any>(written_last_, line::TurnedAway{place_.run, is_final, was_tried});
 }
 
+const line::Resumed* Transcriber::find_resumed() const {
+    const auto found = std::ranges::lower_bound(resumed_, place_.run, {}, &line::Resumed::run);
+    return found == resumed_.end() || found->run != place_.run ? nullptr : &*found;
+}
+
+void Transcriber::note_resumed(Protocol protocol, LogIndex had_run_in, std::optional<wire::Fixed64> skipped) {
+    if (mode_ == Mode::writing && protocol >= protocol_of_0_6_1)
+        wire::put_frame<line::Any>(written_last_, line::Resumed{place_.run, had_run_in, skipped});
+}
+
 const line::PlaceInTick* Transcriber::find_end(std::uint32_t logged_runs, TickWork work) const {
     for (const line::OutOfTime& end : out_of_time_) {
         if (end.logged_runs == logged_runs && end.work == work) return &end.before;
@@ -116,7 +130,6 @@ const line::PlaceInTick* Transcriber::find_end(std::uint32_t logged_runs, TickWo
 
 bool Transcriber::note_end(Protocol protocol, const line::OutOfTime& end) {
     if (mode_ != Mode::writing || protocol < protocol_of_0_6_1) return false;
-    TANDEM_RARE("a Tick runs out of time");
     wire::put_frame<line::Any>(written_last_, end);
     return true;
 }
@@ -142,10 +155,9 @@ void Transcriber::find_lines(Turn& turn, const Process& process) {
     lines_ = script_[next_++].lines;
 }
 
-// An input cannot wait as mail. The primary lets fewer in instead (replication/log/admission.hpp).
 void Transcriber::charge_for_time(Turn& turn, Process& process, Cause cause) {
-    if (mode_ != Mode::writing || cause == Cause::input || !process.instance || process.is_parked())
-        return overruns_.drop_sample();
+    if (mode_ == Mode::writing && cause == Cause::input) return overruns_.charge_input(process.name, turn.shard.now);
+    if (mode_ != Mode::writing || !process.instance || process.is_parked()) return overruns_.drop_sample();
     if (!overruns_.charge(process.name, turn.shard.now)) return;
     pass(turn, process, line::Overran{});
     hold_back(turn, process);

@@ -70,7 +70,7 @@ struct CallCount {
     std::uint64_t count = 0;
 };
 
-// The next two are from protocol 10 on. They come at the end of the transcript, under no heading.
+// The rest are from protocol 10 on. They come at the end of the transcript, under no heading.
 
 // The input of this logged run was new, and was not taken.
 struct TurnedAway {
@@ -93,8 +93,15 @@ struct OutOfTime {
     PlaceInTick before;
 };
 
+// The command of this logged run resumed its process.
+struct Resumed {
+    std::uint64_t run = 0;
+    LogIndex had_run_in{};  // Zero unless the process was parked on an event that had run before (reruns.hpp).
+    std::optional<wire::Fixed64> skipped;  // A hash of the event.
+};
+
 using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure, PutOff, Overran, TurnedAway,
-                         OutOfTime, CallCount>;
+                         OutOfTime, CallCount, Resumed>;
 
 }  // namespace line
 
@@ -179,9 +186,17 @@ public:
     [[nodiscard]] bool settles_inputs(Protocol protocol) const {
         return mode_ == Mode::following && protocol >= protocol_of_0_6_1;
     }
+    // Only a copy that writes the transcript may go by its own clock.
+    [[nodiscard]] bool has_no_time_for_input(Protocol protocol, std::string_view process, WallTime now) const {
+        return overruns_.has_had_enough_inputs(process, now) && mode_ == Mode::writing && protocol >= protocol_of_0_6_1;
+    }
     // These two are for the input of the present run.
     [[nodiscard]] const line::TurnedAway* find_turned_away() const;
     void note_turned_away(Protocol protocol, bool is_final, bool was_tried);
+
+    // Likewise for its command.
+    [[nodiscard]] const line::Resumed* find_resumed() const;
+    void note_resumed(Protocol protocol, LogIndex had_run_in, std::optional<wire::Fixed64> skipped);
 
     [[nodiscard]] Duration handler_time() const { return overruns_.handler_time(); }
     // Null unless the log has that part of the Tick end early.
@@ -228,6 +243,7 @@ private:
     std::vector<std::pair<line::Place, std::size_t>> by_place_;  // Sorted, with each part's place in `script_`.
     std::vector<line::TurnedAway> turned_away_;                  // By run.
     std::vector<line::OutOfTime> out_of_time_;
+    std::vector<line::Resumed> resumed_;  // By run.
     Buffer written_;
     Buffer written_last_;  // The lines that have no heading.
     Buffer scratch_;  // A long transcript is logged compressed. This has the form that it was not made or given in.

@@ -87,12 +87,13 @@ struct Turn {
     }
 
     template <class Answer>
-    void answer(Subscriber to, const Answer& answer) {
+    void answer(Subscriber to, const Answer& answer, bool needs_purge = false) {
         if (outputs == nullptr) return;
         constexpr bool acknowledges =
             std::is_same_v<Answer, answer::Saved> || std::is_same_v<Answer, answer::Duplicate> ||
             std::is_same_v<Answer, answer::Uncompared> || std::is_same_v<Answer, answer::Done>;
         workspace.encoded.clear();
+        if (needs_purge) wire::put_frame<answer::Any>(workspace.encoded, answer::NeedsPurge{shard.id, shard.position});
         if (has_messages(answer)) name_running_module(shard, workspace.encoded);
         wire::put_frame<answer::Any>(workspace.encoded, answer);
         wire::put_frame<output::Any>(*outputs,

@@ -61,6 +61,16 @@ void end_watches(Turn& turn, Process& process) {
         send_letter(turn, process, letter::Watch{watched, process.name, 0, Life::none});
 }
 
+void end_overtaken_watches(Turn& turn, Process& process) {
+    if (turn.shard.protocol < protocol_of_0_6_1 || process.is_running() || !process.is_behind()) return;
+    remove_mail_if(turn, process, [&](const Event& mail) {
+        const bool is_told = mail.cause == Cause::watch && wire::Reader(mail.message).get<Life>() == Life::latest &&
+                             turn.shard.endings.is_news(process.name, std::string(mail.sender));
+        if (is_told) tell_watcher(turn, process, mail.sender, mail.seq);
+        return is_told;
+    });
+}
+
 void on_watch(Turn& turn, const letter::Watch& letter) {
     Process& process = turn.shard.processes.find_or_add(letter.to);
     apply_or_keep_note(turn, process, {Cause::watch, letter.from, wire::encode(letter.life), {}, letter.id});

@@ -12,6 +12,8 @@ namespace tandem::runtime {
 void begin_watch(Turn& turn, Process& watcher, std::string_view watched, std::uint64_t fresh_id, bool starts_it);
 // The process's life is over: tells its watchers, and gives up its own watches.
 void end_watches(Turn& turn, Process& process);
+// After an input or a timer has overtaken the process's mail and ended it. The watches in that mail were on that life.
+void end_overtaken_watches(Turn& turn, Process& process);
 
 void on_watch(Turn& turn, const letter::Watch& letter);
 // When its turn has come (mail_notes.hpp).

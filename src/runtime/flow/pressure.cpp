@@ -154,6 +154,16 @@ void drop_mail(Ties& ties) {
     ties.mail_bytes = ties.inputs_in_mail = 0;
 }
 
+void remove_mail_if(Turn& turn, Process& process, const std::function<bool(const Event&)>& is_removed) {
+    Ties& ties = *process.ties;
+    std::exchange(ties.mail, {}).for_each([&](const Event& mail) {
+        if (!is_removed(mail)) return ties.mail.push_back(turn.workspace.spill, mail);
+        ties.mail_bytes -= bytes_of(mail);
+        ties.inputs_in_mail -= mail.cause == Cause::input ? 1 : 0;
+    });
+    reconsider(turn, process);
+}
+
 void reconsider(Turn& turn, Process& process) {
     Ties& ties = *process.ties;
     if (process.awaits_deploy() && !turn.shard.expects_deploy()) clear_parked(turn, process);

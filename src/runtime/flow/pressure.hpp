@@ -6,6 +6,8 @@
 // stands until it is lifted, so nothing leaks through while a shard is stopped for hours.
 #pragma once
 
+#include <functional>
+
 #include "runtime/execute/turn.hpp"
 
 namespace tandem::runtime {
@@ -27,6 +29,8 @@ enum class MailEnd : std::uint8_t { front, back };
 void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end);
 Mail take_mail(Process& process);
 void drop_mail(Ties& ties);
+// It reads all the mail, in order. `is_removed` must not look at the mail, nor `reconsider` the process.
+void remove_mail_if(Turn& turn, Process& process, const std::function<bool(const Event&)>& is_removed);
 
 // Call after any change to the process's ties.
 void reconsider(Turn& turn, Process& process);

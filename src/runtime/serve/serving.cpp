@@ -19,6 +19,7 @@
 #include "runtime/serve/erasing.hpp"
 #include "runtime/serve/guards.hpp"
 #include "runtime/serve/listing.hpp"
+#include "runtime/serve/logged_resumes.hpp"
 #include "runtime/serve/producer_listing.hpp"
 #include "runtime/serve/resume_tallies.hpp"
 #include "runtime/serve/skipping.hpp"
@@ -149,6 +150,7 @@ public:
     void operator()(const request::RestorePart& part) { serve_restore(turn_, client_, part); }
     void operator()(const request::ReadTable& read) { serve_table(turn_, client_, read); }
     void operator()(const request::SetTable& set) { serve_table(turn_, client_, set); }
+    void operator()(const request::SetTableOnce& set) { serve_table(turn_, client_, set); }
 
     void operator()(const request::NextTable& next) {
         if (!shard_.tables) return answer(answer::NotFound{});
@@ -233,6 +235,7 @@ private:
         const std::optional<Parked> parked = process.ties ? process.ties->parked : std::nullopt;
         if (!parked) return "the process is not parked";
         if (parked->ends_by_itself()) return parked->reason;
+        if (auto outcome = replay_resume_of_later_event(turn_, process)) return std::move(*outcome);
         const EarlierRun* const earlier = find_earlier_run(shard_, process.name);
         if (failed == FailedEvent::run_once && earlier != nullptr && (!earlier->ended || earlier->went_further))
             return rerun_is_unsafe;
@@ -242,6 +245,7 @@ private:
             if (schema::Problem problem = try_loading(turn_, process.place)) return problem;
         }
         const bool has_failed_event = parked->why == Parked::Why::event || earlier != nullptr;
+        log_resume(turn_, process, failed == FailedEvent::skip && has_failed_event);
         if (failed != FailedEvent::run_once) forget_earlier_run(shard_, process.name);
         tell_fate(turn_.workspace.observer, process, Observer::Fate::resumed);
         if (failed == FailedEvent::skip && has_failed_event) skip_failed_event(turn_, process);

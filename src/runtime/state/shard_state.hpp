@@ -45,6 +45,7 @@ struct StateOfProtocol10 {
     CallKeyBasis call_keys;
     std::vector<HeldGroup> held_groups;  // By name.
     std::vector<Prompt> prompts;
+    std::vector<wire::Fixed64> table_changes;  // The ids of the latest, oldest first.
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 

@@ -227,7 +227,7 @@ void Client::on_answer(std::uint64_t id, const std::string& bytes) {
     wire::for_each_frame<answer::Any>(bytes, [&]<class Answer>(const Answer& answer) {
         if constexpr (std::is_same_v<Answer, answer::Busy> || std::is_same_v<Answer, answer::Gap>) {
             found->second.to_repeat = true;
-        } else if constexpr (!std::is_same_v<Answer, answer::Switched>) {
+        } else if constexpr (!std::is_same_v<Answer, answer::Switched> && !std::is_same_v<Answer, answer::NeedsPurge>) {
             impatient_.erase(id);
             calls_.extract(found).mapped().on_answer(answer);
         }

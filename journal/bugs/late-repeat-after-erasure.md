@@ -1,0 +1,13 @@
+# A late repeat put an erased input back on disk
+
+**Found by** a model checking what the manual admits. A client repeated an input after its process had been erased. It was not applied, but five data files had its text again.
+
+**Cause.** Every request is logged before the shard reads it, and an erasure purged only the log up to itself.
+
+**Fix.** From protocol 10 on, a shard that meets a repeat for a lately erased name says so with its answer, and the gateway has the boxes purge again. [A service's late answer](answer-after-erasure.md) takes the same way.
+Any sender can cause this, so a gateway's pause between such purges doubles from 1 s to 10 minutes.
+
+**Cost, and what is left.** A repeat to a new life of that name causes a purge too, which shortens the past that `replay` has of its shard. A shard remembers an erasure for 12 to 24 hours.
+A later repeat, or one whose gateway dies before it has asked, stays until the journal is trimmed.
+
+**Test.** `LateRepeats.NeedAPurgeOnlyAfterAnErasure` and `LatePurges.*`.

@@ -1,0 +1,48 @@
+// Inputs that come again after an erasure, or after the shard has forgotten their first copies.
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class LateRepeats : public Story {
+protected:
+    bool needs_purge(const request::Input& input) {
+        rig.ask(input);
+        return wire::Reader(rig.heard.back().payload).varint() == wire::tag_of<answer::Any, answer::NeedsPurge>;
+    }
+};
+
+TEST_F(LateRepeats, NeedAPurgeOnlyAfterAnErasure) {
+    const std::string message = encode_message(Script{{{add, 1}}});
+    const request::Input numbered{a, producer_id("p"), 1, message};
+    const request::Input keyed{a, rig.fresh_key(), 0, message};
+    for (const request::Input& input : {numbered, keyed, numbered, keyed}) EXPECT_FALSE(needs_purge(input));
+    rig.ask(0, request::Erase{a, rig.fresh_key()});
+    restart_from_snapshots();
+    EXPECT_FALSE(needs_purge({a, producer_id("p"), 2, message}));
+    for (const request::Input& input : {numbered, keyed}) EXPECT_TRUE(needs_purge(input));
+    EXPECT_EQ(rig.state(a).total, 1);
+}
+
+using KnownBugLateRepeats = LateRepeats;
+
+TEST_F(KnownBugLateRepeats, AnErasedInputIsPurgedHoweverLateItsRepeatIs) {
+    const std::string message = encode_message(Script{{{add, 1}}});
+    const request::Input numbered{a, producer_id("p"), 1, message};
+    rig.ask(numbered);
+    rig.ask(0, request::Erase{a, rig.fresh_key()});
+    rig.serve(26h);
+    EXPECT_TRUE(needs_purge(numbered));
+}
+
+TEST_F(KnownBugLateRepeats, AKeyIsAppliedOnceHoweverLateItsRepeatIs) {
+    const std::string message = encode_message(Script{{{add, 1}}});
+    const request::Input keyed{a, rig.fresh_key(), 0, message};
+    rig.ask(keyed);
+    rig.serve(26h);
+    rig.ask(keyed);
+    EXPECT_EQ(rig.state(a).total, 1);
+}
+
+}  // namespace
+}  // namespace tandem::rig
