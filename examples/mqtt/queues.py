@@ -87,7 +87,9 @@ class Queues:
         """Takes a key, a number, JSON and whether another bridge may drop it. True if all are saved."""
         inputs = [(key, "Keep", {"number": number, "json": text, "bridge": "" if is_shared else self.bridge})
                   for key, number, text, is_shared in messages]
-        return self._send(inputs) if self.may_read else not inputs
+        if inputs and not self.may_read:
+            return self._note_write(tandem.TandemError("refused", "this bridge does not read them"))
+        return self._send(inputs)
 
     def drop_through(self, positions: Iterable[tuple[str, int, bool]]) -> bool:
         """Takes a key, a number and whether the device itself has confirmed that. True if all are saved."""
@@ -105,8 +107,10 @@ class Queues:
         for error in errors.values():
             if error.kind == "denied":
                 raise error
-        first = next(iter(errors.values()), None)
-        if first and not self.failure:
-            log.warning("cannot write to %s*, so one device can hold up the others: %s", self.prefix, first)
-        self.failure = first.kind if first else None
-        return not first
+        return self._note_write(next(iter(errors.values()), None))
+
+    def _note_write(self, error: tandem.TandemError | None) -> bool:
+        if error and not self.failure:
+            log.warning("cannot write to %s*, so one device can hold up the others: %s", self.prefix, error)
+        self.failure = error.kind if error else None
+        return not error

@@ -9,4 +9,6 @@
   Publishing to a decoy topic, to learn whether a wildcard subscriber exists, misses a logger of one device's topic.
 - **Cost.** Two more inputs for each command to a device that does not confirm, and up to 100 commands in its outbox.
 - **Still open.** A device whose first confirmation comes after over 100 such commands lacks the earliest, and one that never confirms lacks them all.
+  A model testing this fix found a third case: a later command is published after the device has subscribed, and before the bridge has read its first confirmation.
+  Until then the device looks like one that never confirms, so only making confirmations the default can cure all three.
 - **Test.** `tests/python/test_mqtt_unseen.py`: `test_a_command_that_a_logger_took...`. `KnownBugBridge.*` shows what is open.

@@ -67,10 +67,12 @@ bool series_keys(ByteView input) {
     const std::chrono::seconds keep(1);
     const WallTime horizon(std::chrono::seconds(6));
     const auto chosen = cli::find_cut(store, cli::list_series(store), horizon);
+    const bool had_key = chosen && store.get(chosen->series.key());  // A restore of 0.6.0 needs it.
     cli::drop_unfinished_series(store);
     cli::prune(store, horizon + keep, keep);
     TANDEM_CHECK(!chosen ||
                  (!store.get(chosen->series.deletion_key()) && store.get(chosen->series.cut_key(chosen->taken))));
+    TANDEM_CHECK(!chosen || !had_key || store.get(chosen->series.key()));
     return chosen.has_value();
 }
 

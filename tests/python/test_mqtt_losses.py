@@ -2,7 +2,6 @@
 import json
 import signal
 import subprocess
-import time
 
 from mqtt_rig import BROKER, BridgeTest, commands_had_by, confirm, publish, readings
 from rig import FIRST_PORT, PATIENCE, SERVER_PORT, Cluster, eventually, new_folder
@@ -89,8 +88,7 @@ class Losses(BridgeTest):
         self.use_token("bridge", "--prefix", "device/")
         self.start_bridge("subscribed", "--no-queues", "--outbox-after", 0.2, "--most-waiting", 3)
         self.switch("late", True)
-        self.bridge.wait_for("nobody subscribes")
-        time.sleep(1)  # By now it is overdue.
+        self.bridge.wait_for("cannot write to outbox/")
         late = self.listen("late")
         eventually(lambda: commands_had_by(late) == [True])
 
