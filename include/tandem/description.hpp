@@ -113,8 +113,8 @@ inline constexpr std::string_view only_in_asks = "only in asks";  // The process
 inline constexpr std::string_view reloaded = "reloaded";          // See abi::Module::message_upgrades.
 inline constexpr std::string_view vetted = "vetted";              // Likewise.
 inline constexpr std::string_view always_vetted = "always vetted";  // A state or table that loads may still be refused.
-inline constexpr std::string_view choice = "choice";          // This string is `initial`, or another of its choices.
-inline constexpr std::string_view no_default = "no default";  // This number has choices, and zero is none of them.
+inline constexpr std::string_view choice = "choice";  // This string is `initial`, or another of its choices.
+inline constexpr std::string_view number_choice = "number choice";  // Likewise for a number, in decimal.
 inline constexpr std::string_view always_loads = "always loads";  // Loading this state calls none of the author's code.
 // These two come in pairs. The service `initial` takes the first type, and answers with the second.
 inline constexpr std::string_view service_request = "service request";

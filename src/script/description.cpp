@@ -1,5 +1,7 @@
 #include "script/description.hpp"
 
+#include <array>
+#include <charconv>
 #include <set>
 
 #include "module/schema/numbered_members.hpp"
@@ -65,6 +67,11 @@ bool is_restricted(const Shapes& shapes, TypeId id, bool is_state, std::set<Type
                                [&](const auto& part) { return is_restricted(shapes, part.type, is_state, seen); });
 }
 
+std::string in_decimal(double number) {
+    std::array<char, 32> text{};
+    return {text.data(), std::to_chars(text.begin(), text.end(), number).ptr};
+}
+
 class Addition {
 public:
     Addition(Program& program, description::Module& module)
@@ -106,6 +113,8 @@ private:
                 module_.enums.push_back({id, shape.enum_name, shape.enumerators, false});
             }
             for (const std::string& text : shape.texts) note(remark::choice, module_.types.size() - first_, text);
+            for (const double number : shape.numbers)
+                note(remark::number_choice, module_.types.size() - first_, in_decimal(number));
             for (const description::Enumerator& member : shape.numbered_members)
                 note(schema::numbered_member_remark, module_.types.size() - first_, encode_value(member));
             for (description::Part& part : module_.types.emplace_back(shape.type).parts) part.type += first_;

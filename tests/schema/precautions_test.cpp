@@ -136,6 +136,25 @@ TEST(Precautions, TheDefaultOfAnEnumCountsAsAValueThatMayBeSent) {
     EXPECT_EQ(refusal(module_of<Counts, named::Tripped>(), next), "");
 }
 
+namespace before {
+struct Trips {
+    std::optional<Trip> last;
+    std::vector<Trip> all;
+};
+TANDEM_FIELDS(Trips, last, all)
+}  // namespace before
+
+struct Trips {
+    std::optional<TripOrNone> last;
+    std::vector<TripOrNone> all;
+};
+TANDEM_FIELDS(Trips, last, all)
+
+TEST(Precautions, AnEnumMayChangeInAnOptionalAListOrASpentHook) {
+    EXPECT_EQ(refusal(module_of<Counts, before::Trips>(), module_of<Counts, Trips>()), "");
+    EXPECT_EQ(refusal(module_of<Counts>(hook_from<before::Trips>), module_of<Counts>(hook_from<Trips>)), "");
+}
+
 TEST(Precautions, SuchADefaultInAStateWaitsForTheUpgrade) {
     const Schema running = module_of<before::Tripped>();
     const Schema next = module_of<Tripped>([](Describer& describer, Process& process) {
@@ -168,6 +187,7 @@ TEST(Precautions, AMessageThatMayBeSentNeitherGainsAUnionNorLosesAChoice) {
     EXPECT_EQ(refusal(two, three), "");
     EXPECT_THAT(refusal(three, two), HasSubstr("can no longer be \"peak\""));
     EXPECT_EQ(refusal(three, two, {"Usage"}), "");
+    EXPECT_THAT(refusal(module_of<Counts, Usage>(), two), HasSubstr("can no longer be any string"));
 }
 
 TEST(Precautions, ANewTableMustBeReadableBeforeItIsSet) {

@@ -8,6 +8,10 @@ test("the test cluster refuses what a gateway would, such as a new union in a ti
     const [before, after] = await Promise.all([buildText(source), buildText(graded)]);
     const cluster = await TestCluster.start(before);
     await assert.rejects(cluster.deploy(after), /Silence.grade has no default/);
+    const numbered = await buildText(graded.replace('"a" | "b"', "1 | 2").replace('"a"', "1"));
+    await assert.rejects(cluster.deploy(numbered), /Silence.grade has no default/);
+    await cluster.deploy(await buildText(graded.replace('"a" | "b"', "1 | 2 | 3").replace('"a"', "3")), ["Silence"]);
+    await assert.rejects(cluster.deploy(numbered), /Silence.grade can no longer be "3"/);
     await cluster.close();
 });
 

@@ -13,7 +13,8 @@ using Effect = Difference::Effect;
 std::set<ByteView> choices_of(const Schema& schema, TypeId id) {
     std::set<ByteView> choices;
     for (const auto& [what, on, detail] : schema.remarks()) {
-        if (on == id && what == description::remark::choice) choices.insert(detail);
+        if (on == id && (what == description::remark::choice || what == description::remark::number_choice))
+            choices.insert(detail);
     }
     return choices;
 }
@@ -53,7 +54,7 @@ private:
     struct Place {
         std::string path;
         std::string field;
-        ByteView initial;  // As in description::Part, if the value is itself a field.
+        std::optional<ByteView> initial;  // As in description::Part. Only a field has a default.
     };
 
     [[nodiscard]] Problem retyping(TypeId from_id, TypeId to_id) const {
@@ -73,9 +74,9 @@ private:
         const Enum* const from = from_.enum_of(from_id);
         const Enum* const to = to_.enum_of(to_id);
         if (!have_other_enumerators(from, to)) return;
-        Input in(place.initial);
-        const std::uint64_t initial = place.initial.empty() ? 0 : read_integer(in, from_.type(from_id), Width::compact);
-        if (find_number(*from, initial) != nullptr || renumber(*from, *to, initial))
+        Input in(place.initial.value_or(ByteView()));
+        const std::uint64_t initial = in.left() == 0 ? 0 : read_integer(in, from_.type(from_id), Width::compact);
+        if (!place.initial || find_number(*from, initial) != nullptr || renumber(*from, *to, initial))
             return note_unwritten(Effect::doubt, place, "may hold a number that has no name");
         note_unwritten(Effect::loss, place,
                        fmt::format("holds {} by default, which had no name and would change its meaning",
@@ -85,7 +86,11 @@ private:
     void compare_choices(TypeId from_id, TypeId to_id, const Place& place) {
         const std::set<ByteView> later = choices_of(to_, to_id);
         if (later.empty()) return;
-        for (const ByteView choice : choices_of(from_, from_id)) {
+        const std::set<ByteView> earlier = choices_of(from_, from_id);
+        // Not so for a number, since a module of 0.6.0 does not tell its choices.
+        if (earlier.empty() && to_.type(to_id).kind == Kind::text)
+            note_unwritten(Effect::loss, {place.path}, "can no longer be any string");
+        for (const ByteView choice : earlier) {
             if (!later.contains(choice))
                 note_unwritten(Effect::loss, {place.path}, "can no longer be " + in_quotes(choice));
         }
@@ -98,7 +103,7 @@ private:
         if (!converts(from, to)) return note(Effect::unreadable, place, explain_change(from, to));
         if (const Problem change = retyping(from_id, to_id)) return note(Effect::unreadable, place, *change);
         if (from.kind != to.kind || from.size != to.size) note(Effect::none, place, explain_change(from, to));
-        if (to.kind == Kind::text) compare_choices(from_id, to_id, place);
+        if (to.parts.empty()) compare_choices(from_id, to_id, place);
         if (is_integer(to)) compare_unnamed_numbers(from_id, to_id, place);
         if (is_integer(to)) return compare_enums(from_.enum_of(from_id), to_.enum_of(to_id), place);
         if (to.kind == Kind::optional) {
@@ -229,12 +234,8 @@ bool has_default(const Schema& schema, TypeId id) {
         const TypeId next = waiting.back();
         waiting.pop_back();
         const std::set<ByteView> choices = choices_of(schema, next);
-        const auto says_not = [&](const description::Part& remark) {
-            return remark.type == next && remark.name == description::remark::no_default;
-        };
-        if ((choices.size() > 1 && !choices.contains("")) || std::ranges::any_of(schema.remarks(), says_not))
-            return false;
         const Type& type = schema.type(next);
+        if (choices.size() > 1 && !choices.contains(type.kind == Kind::text ? "" : "0")) return false;
         if (type.kind != Kind::structure && type.kind != Kind::tuple && type.kind != Kind::variant) continue;
         // A variant holds its first alternative.
         for (const auto& part : std::span(type.parts).first(type.kind == Kind::variant ? 1 : type.parts.size())) {

@@ -9,11 +9,20 @@ namespace {
 
 constexpr auto edition = Edition::current;
 
+// A spent hook's struct may hold the module's own enums and structs, which go on changing.
+bool is_written_alike(const Type& one, const Type& other) {
+    return one.name == other.name && names_in(one.parts) == names_in(other.parts);
+}
+
 // A hook that the running module has too has had its turn. TypeScript describes each hook in two forms, of one name.
 bool is_new_hook(const DeployPlan& plan, const Process& earlier, const Process& process, TypeId hook) {
     return std::ranges::none_of(process.upgrades_from, [&](TypeId form) {
+        const auto is_alike = [&](TypeId known) {
+            return is_written_alike(plan.running.type(known), plan.next.type(form));
+        };
         return plan.next.type(form).name == plan.next.type(hook).name &&
-               find_upgrade_hook(plan.next, form, plan.running, earlier, edition);
+               (std::ranges::any_of(earlier.upgrades_from, is_alike) ||
+                find_upgrade_hook(plan.next, form, plan.running, earlier, edition));
     });
 }
 
@@ -32,7 +41,8 @@ void find_idle_state_hooks(const DeployPlan& plan, const Process& earlier, const
 bool is_new_hook(const DeployPlan& plan, const MessageHook& hook) {
     return std::ranges::none_of(plan.running.message_hooks(), [&](const MessageHook& known) {
         return known.later.name == hook.later.name &&
-               identical(plan.running, known.earlier, plan.next, hook.earlier, edition);
+               (is_written_alike(plan.running.type(known.earlier), plan.next.type(hook.earlier)) ||
+                identical(plan.running, known.earlier, plan.next, hook.earlier, edition));
     });
 }
 
