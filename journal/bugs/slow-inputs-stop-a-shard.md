@@ -1,14 +1,16 @@
-# Slow inputs that arrived together stopped their shard
+# Slow inputs that arrive together stop their shard
 
 **Found by** a model testing slow handlers. 300 inputs of 50 ms for one process held up its shard for 15 s.
 
-**Cause.** An input cannot wait as mail, and a replay could not know that one had been turned away for time. So only their number bounded an entry.
+**Cause.** An input cannot wait as mail, so only their number bounds an entry.
 
-**Fix.** From protocol 10 on, a transcript [lists the inputs that were turned away](replay-drops-inputs.md). So once the inputs that were logged within 100 ms have taken a process 1.5 s, its further ones of that time are answered `Busy`.
-That test comes after all the others, so that a replay takes the same steps.
+**Still open.** A transcript now [lists the inputs that were turned away](replay-drops-inputs.md), so the primary may answer `Busy` for time. Two rules were tried, and both were taken back.
 
-**What failed.** A debt that only the logged time pays off. Where handlers' clocks run far ahead of that, it throttles a process for good: a client of `Overruns.ThatCopiesSeeDifferentlyChangeNoAnswer` waited 16 s.
+| Rule | Result |
+|---|---|
+| A debt of 1.5 s, which the logged time pays off | A client of `Overruns.ThatCopiesSeeDifferentlyChangeNoAnswer` waited 16 s |
+| 1.5 s for the inputs that were logged within 100 ms | That story and the test below passed, but in seed 969 a client waited 6.3 s. Why was not traced |
 
-**Cost.** Such inputs get 429 once they have waited 2 s. The client libraries send them again.
+In both runs the copies' clocks disagree on which handlers are slow.
 
-**Test.** `SlowProcesses.InputsThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds`.
+**Test.** `KnownBugSlowInputs.*`.

@@ -125,7 +125,10 @@ TEST_F(SlowProcesses, InputsThatTrickleInAreNeverTurnedAway) {
     }
 }
 
-TEST_F(SlowProcesses, InputsThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds) {
+using KnownBugSlowInputs = SlowProcesses;
+
+// Inputs cannot wait as mail, so only their number bounds an entry (journal/bugs/slow-inputs-stop-a-shard.md).
+TEST_F(KnownBugSlowInputs, ThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds) {
     const std::string message = encode_message(Script{{{toil, 50'000}, {add, 1}}});
     Buffer events;
     for (std::uint64_t seq = 1; seq <= 300; ++seq) {

@@ -115,12 +115,8 @@ private:
                 return answer::NotFound{};
             process_ = &shard_.processes.find_or_add(input_.process);
         }
-        // Time comes last, since a replay takes all the steps above before it obeys the log.
-        const bool is_late = line_.has_missed_its_turn();
-        if (!is_late && !transcriber_.has_no_time_for_input(shard_.protocol, input_.process, shard_.now))
-            return std::nullopt;
+        if (!line_.has_missed_its_turn()) return std::nullopt;
         tidy_unless_started();
-        if (!is_late) return answer::Busy{};
         return answer::Refused{"when its turn came, the input was invalid or did not start its process"};
     }
 

@@ -155,9 +155,10 @@ void Transcriber::find_lines(Turn& turn, const Process& process) {
     lines_ = script_[next_++].lines;
 }
 
+// An input cannot wait as mail. The primary lets fewer in instead (replication/log/admission.hpp).
 void Transcriber::charge_for_time(Turn& turn, Process& process, Cause cause) {
-    if (mode_ == Mode::writing && cause == Cause::input) return overruns_.charge_input(process.name, turn.shard.now);
-    if (mode_ != Mode::writing || !process.instance || process.is_parked()) return overruns_.drop_sample();
+    if (mode_ != Mode::writing || cause == Cause::input || !process.instance || process.is_parked())
+        return overruns_.drop_sample();
     if (!overruns_.charge(process.name, turn.shard.now)) return;
     pass(turn, process, line::Overran{});
     hold_back(turn, process);

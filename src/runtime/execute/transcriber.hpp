@@ -186,10 +186,6 @@ public:
     [[nodiscard]] bool settles_inputs(Protocol protocol) const {
         return mode_ == Mode::following && protocol >= protocol_of_0_6_1;
     }
-    // Only a copy that writes the transcript may go by its own clock.
-    [[nodiscard]] bool has_no_time_for_input(Protocol protocol, std::string_view process, WallTime now) const {
-        return overruns_.has_had_enough_inputs(process, now) && mode_ == Mode::writing && protocol >= protocol_of_0_6_1;
-    }
     // These two are for the input of the present run.
     [[nodiscard]] const line::TurnedAway* find_turned_away() const;
     void note_turned_away(Protocol protocol, bool is_final, bool was_tried);

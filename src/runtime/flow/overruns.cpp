@@ -19,22 +19,4 @@ bool Overruns::charge(std::string_view process, WallTime now) {
     return has_overrun;
 }
 
-void Overruns::charge_input(std::string_view process, WallTime now) {
-    constexpr Duration length_of_burst = std::chrono::milliseconds(100);
-    // A node's shards need not agree on the time.
-    if (now >= burst_ends_ || now < burst_ends_ - 2 * length_of_burst) {
-        spent_on_burst_.clear();
-        burst_ends_ = now + length_of_burst;
-    }
-    const Duration before = counted_;
-    drop_sample();
-    spent_on_burst_[hash64(process)] += counted_ - before;
-}
-
-bool Overruns::is_burst_used_up_by(std::string_view process) const {
-    constexpr Duration most = std::chrono::milliseconds(1500);  // Above what one event may take.
-    const auto spent = spent_on_burst_.find(hash64(process));
-    return spent != spent_on_burst_.end() && spent->second >= most;
-}
-
 }  // namespace tandem::runtime

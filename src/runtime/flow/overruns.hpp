@@ -27,23 +27,12 @@ public:
     // True if the process must now wait. `now` is the logged time, which pays its debt off.
     bool charge(std::string_view process, WallTime now);
 
-    // An input cannot wait as mail. Of those that are logged together, a process takes only as many as it has time for.
-    // A lasting flood is for the primary's admission to stem (replication/log/admission.hpp).
-    void charge_input(std::string_view process, WallTime now);
-    [[nodiscard]] bool has_had_enough_inputs(std::string_view process, WallTime now) const {
-        return now < burst_ends_ && is_burst_used_up_by(process);
-    }
-
 private:
-    [[nodiscard]] bool is_burst_used_up_by(std::string_view process) const;
-
     static constexpr std::atomic<Duration> no_time{};
 
     const std::atomic<Duration>& handler_time_;
     Duration counted_{};
-    boost::unordered_flat_map<std::uint64_t, WallTime> paid_off_at_;     // By the hash of the name.
-    boost::unordered_flat_map<std::uint64_t, Duration> spent_on_burst_;  // Likewise.
-    WallTime burst_ends_;
+    boost::unordered_flat_map<std::uint64_t, WallTime> paid_off_at_;  // By the hash of the name.
 };
 
 }  // namespace tandem::runtime
