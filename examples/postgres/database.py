@@ -47,7 +47,7 @@ WRITE = """
 # yet to show what it is holds records back, but is not missed when it goes.
 PROGRESS = """
     WITH senders AS (
-        SELECT flush_lsn, restart_lsn, coalesce(NOT temporary, false) AS has_lasting_slot,
+        SELECT flush_lsn, restart_lsn, coalesce(NOT temporary, false) AS has_lasting_slot, pid,
                pid IS NULL OR state IS NULL OR replay_lsn IS NOT NULL AS has_shown,
                coalesce(pid IN (SELECT pid FROM pg_stat_activity WHERE datid IS NOT NULL) OR replay_lsn IS NULL AND (
                    state = 'backup' OR write_lsn IS NOT NULL OR application_name = ANY(%(copiers)s)), false) AS copies
@@ -56,7 +56,9 @@ PROGRESS = """
         WHERE NOT (pid IS NULL AND temporary))
     SELECT (SELECT id FROM {positions} WHERE consumer = %(consumer)s), pg_current_wal_flush_lsn() - '0/0',
            ARRAY(SELECT coalesce(flush_lsn, restart_lsn, '0/0') - '0/0' FROM senders WHERE NOT copies),
-           (SELECT count(*) FROM senders WHERE has_lasting_slot OR has_shown AND NOT copies)"""
+           (SELECT ARRAY[count(*) FILTER (WHERE has_shown AND NOT copies OR has_lasting_slot),
+                         count(*) FILTER (WHERE has_shown AND NOT copies AND pid IS NOT NULL),
+                         count(*) FILTER (WHERE has_shown AND NOT copies AND NOT has_lasting_slot)] FROM senders)"""
 # The names that such programs give themselves, which every role sees.
 COPIERS = ["pg_basebackup", "pg_receivewal", "barman_streaming_backup", "barman_receive_wal"]
 
@@ -69,7 +71,9 @@ class Progress(NamedTuple):
     position: str | None
     written: int  # A place in the database's log, at or past the commit that stored the position.
     standbys: list[int]  # How much of that log each has on disk, or 0 if that is unknown.
-    lasting: int  # How many senders and slots would be missed.
+    # Of standbys and slots, of connected standbys, and of standbys with no slot. If any falls, a standby may be away.
+    # With the first alone, an archiver's new slot would stand in for it.
+    counts: list[int]
 
 
 def connect(conninfo: str, encoding: str) -> psycopg.Connection[Any]:
@@ -109,10 +113,10 @@ class Database:
 
     def progress(self) -> Progress:
         try:
-            [(position, written, standbys, lasting)] = self._run(PROGRESS, copiers=COPIERS)
+            [(position, written, standbys, counts)] = self._run(PROGRESS, copiers=COPIERS)
         except (errors.InsufficientPrivilege, psycopg.NotSupportedError):
-            return Progress(self.position(), 1, [0], 1)  # There may be a standby.
-        return Progress(position, int(written), [int(each) for each in standbys], lasting)
+            return Progress(self.position(), 1, [0], [1, 0, 0])  # There may be a standby.
+        return Progress(position, int(written), [int(each) for each in standbys], counts)
 
     def write(self, after: str | None, records: list[tandem.ConsumedRecord], last: str) -> bool:
         """Adds the records, and moves the position to `last`. False, with no change, if that was not at `after`."""

@@ -26,7 +26,8 @@ class Standbys:
         self.least_wait = USUAL_WAIT if longest_wait is None else longest_wait
         self.can_wait_longer = has_room if longest_wait is None else lambda: False
         self.awaited: deque[Commit] = deque()
-        self.counted_at: dict[int, float] = {}  # When there last were so many. One with no slot leaves no other trace.
+        # When there last were so many of a kind. One with no slot leaves no other trace.
+        self.counted_at: dict[tuple[int, int], float] = {}
         self.is_overdue = False
 
     def safe_position(self, progress: Progress) -> str | None:
@@ -41,10 +42,10 @@ class Standbys:
 
         is_late = bool(awaited) and now - min([awaited[0].seen_at, *self.counted_at.values()]) >= self.least_wait
         given_up_by = now - self.least_wait if is_late and not self.can_wait_longer() else -math.inf
-        self.counted_at = {count: at for count, at in self.counted_at.items()
-                           if at > given_up_by and count > progress.lasting}
-        self.counted_at[progress.lasting] = now
-        is_one_away = max(self.counted_at) > progress.lasting
+        self.counted_at = {(kind, count): at for (kind, count), at in self.counted_at.items()
+                           if at > given_up_by and count > progress.counts[kind]}
+        is_one_away = bool(self.counted_at)
+        self.counted_at.update(dict.fromkeys(enumerate(progress.counts), now))
         replicated = 0 if is_one_away else min(progress.standbys, default=progress.written)
 
         safe = None

@@ -2,6 +2,7 @@
 import signal
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 from postgres_rig import DATABASE, PROGRAMS, HistorianTest, query, rows
@@ -65,6 +66,16 @@ class Sites(HistorianTest):
             self.assertNotIn("no database", historian.log())
 
     def test_a_failover_to_a_standby_that_lags_loses_nothing(self) -> None:
+        self.fail_over_to_a_standby_that_was_away(lambda: None)
+
+    def test_an_archivers_slot_does_not_stand_in_for_a_standby(self) -> None:
+        def start_archiver() -> None:
+            query("SELECT pg_create_physical_replication_slot('archive')")
+            self.start([f"{PROGRAMS}/pg_receivewal", "-d", DATABASE, "--slot", "archive", "-D", new_folder()])
+            eventually(lambda: query("SELECT active FROM pg_replication_slots") == [(True,)])
+        self.fail_over_to_a_standby_that_was_away(start_archiver)
+
+    def fail_over_to_a_standby_that_was_away(self, meanwhile: Callable[[], None]) -> None:
         copy = self.copy_database("--write-recovery-conf")
         standby = self.start_server(copy, SECOND_PORT)
         standby.wait_for("started streaming")
@@ -73,6 +84,7 @@ class Sites(HistorianTest):
         self.add(2)
         eventually(lambda: self.backlog() == 0)
         standby.stop(signal.SIGINT)
+        meanwhile()
         for count in range(3, 6):
             self.add(1)
             self.has_each_once(count)
