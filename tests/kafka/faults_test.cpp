@@ -170,6 +170,13 @@ struct KafkaWrites : testing::Test {
             {"out", "--consumer", "orders", "--topic", "orders", "--config", files.path() / "settings"});
     }
     void order() { cluster.send("home/a", "Dispatch", R"({"mode":"charge"})"); }
+    void write_without_acknowledging() {
+        const Outcome token = cluster.tandem({"token", "create", "reader", "--role", "read", "--json"});
+        const std::string secret(rest::parse_json(token.out).at("token").as_string());
+        const std::vector<std::string> denied{"out", "--consumer", "orders", "--topic", "orders", "--token", secret};
+        ASSERT_TRUE(eventually(
+            [&] { return start_bridge(cluster, kafka, denied)->finish().status == 1 && kafka.count("orders") != 0; }));
+    }
     bool is_acknowledged() { return cluster.client().get("/v1/consumers/orders").at("records") == 0; }
 
     MockKafka kafka{{{"orders", 1}}, 1};
@@ -206,16 +213,23 @@ TEST_F(KafkaWrites, AreNotRepeatedAfterAStopThatFindsTheQueueFull) {
 
 TEST_F(KafkaWrites, AreNotRepeatedAfterABridgeThatEndedBeforeItsAcknowledgement) {
     for (int made = 0; made < 3; ++made) order();
-    const Outcome token = cluster.tandem({"token", "create", "reader", "--role", "read", "--json"});
-    const std::string secret(rest::parse_json(token.out).at("token").as_string());
-    const std::vector<std::string> denied{"out", "--consumer", "orders", "--topic", "orders", "--token", secret};
-    ASSERT_TRUE(eventually(
-        [&] { return start_bridge(cluster, kafka, denied)->finish().status == 1 && kafka.count("orders") != 0; }));
+    ASSERT_NO_FATAL_FAILURE(write_without_acknowledging());
     const auto next = start();
     EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
     order();
     EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
     EXPECT_EQ(kafka.count("orders"), 4);
+}
+
+TEST_F(KafkaWrites, AreNotRepeatedFromBehindTheOlderOrForeignRecordsOfOthers) {
+    order();
+    ASSERT_NO_FATAL_FAILURE(write_without_acknowledging());
+    constexpr std::size_t others = 4100;
+    kafka.write("orders", std::vector(others, KafkaRecord{"b", "1", {{"tandem-id", "0"}, {"tandem-source", "more"}}}));
+    kafka.write("orders", std::vector(others, KafkaRecord{"c", "1", {}}));
+    const auto next = start();
+    EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
+    EXPECT_EQ(kafka.count("orders"), 1 + 2 * others);
 }
 
 using KnownBugKafkaWrites = KafkaWrites;

@@ -67,8 +67,11 @@ private:
     // False if it must end first.
     bool write(const rest::Event& event) {
         std::string_view body;
-        std::array<Header, 4> headers{
-            {{"tandem-number"}, {"tandem-plain-id"}, {"tandem-type"}, {id_header, event.whole_id}}};
+        std::array<Header, 5> headers{{{"tandem-number"},
+                                       {"tandem-plain-id"},
+                                       {"tandem-type"},
+                                       {id_header, event.whole_id},
+                                       {source_header, source_}}};
         schema::JsonReader json(event.data, event.data.size());
         json.object([&](std::string_view key) {
             if (key == "process") return static_cast<void>(process_ = json.string());
@@ -113,6 +116,7 @@ private:
     const OutOptions& options_;
     std::string path_;
     std::string query_;
+    std::string source_ = source_of(options_);
     Writer writer_{options_.settings, options_.topic};
     PatientClient client_{options_.cluster, 0, after_grace(time_to_settle, is_interrupted)};
     std::string process_;

@@ -7,8 +7,18 @@ namespace {
 
 constexpr Duration time_to_read_tails = std::chrono::seconds(5);
 constexpr std::size_t most_written_ids = 1'000'000;
-// One would do for a single writer. The records of several lie only roughly in the order of their ids.
-constexpr std::int64_t earlier_records_wanted = 2000;
+constexpr std::int64_t first_depth = 4000;
+
+// Empty if the record has none.
+std::string_view header_of(const rd_kafka_message_t& record, const char* name) {
+    rd_kafka_headers_t* headers = nullptr;
+    const void* value = nullptr;
+    std::size_t size = 0;
+    if (rd_kafka_message_headers(&record, &headers) != RD_KAFKA_RESP_ERR_NO_ERROR ||
+        rd_kafka_header_get_last(headers, name, &value, &size) != RD_KAFKA_RESP_ERR_NO_ERROR)
+        return {};
+    return {static_cast<const char*>(value), size};
+}
 
 class TailReader {
 public:
@@ -32,15 +42,14 @@ public:
         const rd_kafka_resp_err_t error = read_to_ends(queue, tails);
         for (int partition = 0; partition < count; ++partition) rd_kafka_consume_stop(topic.get(), partition);
         require(error);
-        return std::ranges::all_of(tails, [&](const Tail& tail) {
-            return tail.earlier_records >= std::min(earlier_records_wanted, tail.records) || tail.records < depth / 2;
-        });
+        return std::ranges::all_of(
+            tails, [&](const Tail& tail) { return tail.begins_earlier.value_or(false) || tail.records < depth / 2; });
     }
 
 private:
     struct Tail {
         std::int64_t records = 0;
-        std::int64_t earlier_records = 0;  // Before the first that has one of the ids.
+        std::optional<bool> begins_earlier;  // Whether its first record from this source precedes the ids.
         bool has_ended = false;
     };
 
@@ -65,25 +74,17 @@ private:
                 open -= std::exchange(tail.has_ended, true) ? 0 : 1;
                 continue;
             }
-            if (!note_id(*record) && tail.earlier_records == tail.records) ++tail.earlier_records;
+            const std::string_view id = header_of(*record, id_header);
+            if (id >= first_id_) ids_.emplace(id);
+            if (!tail.begins_earlier.has_value() && header_of(*record, source_header) == source_)
+                tail.begins_earlier = id < first_id_;
             ++tail.records;
         }
         return RD_KAFKA_RESP_ERR_NO_ERROR;
     }
 
-    bool note_id(const rd_kafka_message_t& record) {
-        rd_kafka_headers_t* headers = nullptr;
-        const void* value = nullptr;
-        std::size_t size = 0;
-        if (rd_kafka_message_headers(&record, &headers) != RD_KAFKA_RESP_ERR_NO_ERROR ||
-            rd_kafka_header_get_last(headers, id_header, &value, &size) != RD_KAFKA_RESP_ERR_NO_ERROR)
-            return false;
-        const std::string_view id(static_cast<const char*>(value), size);
-        if (id >= first_id_) ids_.emplace(id);
-        return id >= first_id_;
-    }
-
     const OutOptions& options_;
+    std::string source_ = source_of(options_);
     std::string_view first_id_;
     std::set<std::string>& ids_;
     Instant limit_ = steady_now() + time_to_read_tails;
@@ -91,11 +92,15 @@ private:
 
 }  // namespace
 
+std::string source_of(const OutOptions& options) {
+    return options.part.empty() ? options.consumer : options.consumer + " " + options.part;
+}
+
 std::set<std::string> find_written_ids(const OutOptions& options, std::string_view first_id) {
     std::set<std::string> ids;
     try {
         TailReader reader(options, first_id, ids);
-        for (std::int64_t depth = 2 * earlier_records_wanted; !reader.read(depth);) depth *= 8;
+        for (std::int64_t depth = first_depth; !reader.read(depth);) depth *= 8;
     } catch (const std::runtime_error& error) {
         log("Cannot read the end of {}, so what a killed bridge wrote last may be written again: {}", options.topic,
             error.what());

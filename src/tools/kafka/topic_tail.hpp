@@ -8,6 +8,10 @@
 namespace tandem::kafka {
 
 inline constexpr const char* id_header = "tandem-id";
+inline constexpr const char* source_header = "tandem-source";
+
+// The consumer and its part. Only the records of one source lie in the order of their ids.
+std::string source_of(const OutOptions& options);
 
 // The ids from `first_id` on that lie at the ends of the topic's partitions. Kafka has each of them. Some are missing
 // if it cannot be read within a few seconds, which is logged.
