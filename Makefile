@@ -71,7 +71,8 @@ test-sanitize: s3-server
 soak:
 	scripts/install-packages build test
 	cmake -G Ninja -B $(RELEASE)
-	cmake --build $(RELEASE) --parallel $(JOBS) --target faults
+	cmake --build $(RELEASE) --parallel $(JOBS) --target faults containment_test
+	$(RELEASE)/bin/containment_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_OnDisk/*'
 	tests/faults/soak.py --build $(RELEASE)
 
 lint:

@@ -60,7 +60,7 @@ function(tandem_test name)
     endif()
     set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
     gtest_discover_tests(${name}_test ${discovery}
-                         TEST_FILTER "*-KnownBug*:${test_ALONE}:${test_HEAVY}:${test_UNITS}:${test_TIMED}"
+                         TEST_FILTER "*-KnownBug*:DISABLED_*:${test_ALONE}:${test_HEAVY}:${test_UNITS}:${test_TIMED}"
                          PROPERTIES ${properties})
     if(NOT TANDEM_SANITIZE)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER KnownBug* PROPERTIES ${properties} ${TANDEM_KNOWN_BUG})

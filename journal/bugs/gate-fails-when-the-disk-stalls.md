@@ -4,4 +4,5 @@
 - **How it showed.** The tests of floods, of a state that outgrows its limit, and of large answers waited 6.6 and 7.8 s, against a bound of 5 s.
 - **Cause.** Their five boxes share one disk with the machine's other tenants. A stall of it is a fault of all five at once, which is beyond the promise, and is not what these tests are about.
 - **Fix.** Their boxes keep their data in `/dev/shm`, if that has 16 GiB free. Bounds and workloads are unchanged. The other tests of containment still use the disk.
-- **Test.** `LoadInMemory.*` and `ClientsInMemory.*`.
+- **Cost.** An independent check found that this is weaker: the gate can no longer see a pause that these tests' own writes cause. So `make soak` runs the same bodies on disk.
+- **Test.** `InMemory/Tight*` in the gate, and `DISABLED_OnDisk/Tight*` in `make soak`.

@@ -4,7 +4,7 @@ target_compile_definitions(suspects_mended PRIVATE SUSPECTS_MENDED)
 
 string(JOIN : heavy Load.ABusyProcess* Consoles.* Upgrade.* Parking.Several* *Storm.* */Allocates */SetsTooManyTimers)
 # These come closest to their time limits, and miss them on a busy machine.
-string(JOIN : alone LoadInMemory.* ClientsInMemory.*)
+string(JOIN : alone InMemory/TightLoad.* InMemory/TightClients.*)
 # A handler that loops takes a core on each of its copies.
 tandem_test(containment tandem_client tandem_net tandem_test_cluster CORES 4 HEAVY ${heavy} ALONE ${alone})
 target_sources(containment_test PRIVATE bystanders.cpp fixture.cpp)

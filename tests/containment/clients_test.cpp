@@ -153,9 +153,11 @@ TEST_F(Clients, MailForAParkedProcessIsPushedBackAndNoneThatWasSavedIsLost) {
     EXPECT_EQ(summary_of("account/a").at("records"), saved);
 }
 
-class ClientsInMemory : private DataInMemory, public Clients {};
+class TightClients : public DataPlace, public Clients {};
+INSTANTIATE_TEST_SUITE_P(InMemory, TightClients, testing::Values(Medium::memory));
+INSTANTIATE_TEST_SUITE_P(DISABLED_OnDisk, TightClients, testing::Values(Medium::disk));  // For `make soak`.
 
-TEST_F(ClientsInMemory, AStateThatOutgrowsItsLimitParksItsProcess) {
+TEST_P(TightClients, AStateThatOutgrowsItsLimitParksItsProcess) {
     Bystanders bystanders(cluster);
     std::uint64_t grown = 0;
     do {
@@ -181,7 +183,7 @@ TEST_F(Clients, AStateOf64MebibytesCanBeReadThroughAnotherBoxWhileItsShardIsBusy
     EXPECT_EQ(failovers(), 0);
 }
 
-TEST_F(ClientsInMemory, LargeAnswersDoNotCrowdOutTheLog) {
+TEST_P(TightClients, LargeAnswersDoNotCrowdOutTheLog) {
     client.call("account/a", Grow{15 * mib});
     const BoxId backup = cluster.boxes_of("account/a").back();
     Bystanders bystanders(cluster);

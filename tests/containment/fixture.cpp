@@ -41,14 +41,14 @@ std::uint64_t spilled_by(pid_t process) {
     return sum;
 }
 
-DataInMemory::DataInMemory() {
+DataPlace::DataPlace() {
     constexpr const char* memory = "/dev/shm";
     std::error_code missing;
     const std::uintmax_t room = std::filesystem::space(memory, missing).available;
-    if (!missing && room >= 16'384 * mib) ::setenv("TMPDIR", memory, 1);
+    if (GetParam() == Medium::memory && !missing && room >= 16'384 * mib) ::setenv("TMPDIR", memory, 1);
 }
 
-DataInMemory::~DataInMemory() {
+DataPlace::~DataPlace() {
     ::setenv("TMPDIR", usual_.c_str(), 1);
 }
 

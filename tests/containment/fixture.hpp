@@ -56,14 +56,16 @@ protected:
     Client client;
 };
 
-// While it exists, temporary folders lie in memory if there is room. As a fixture's first base, it keeps a stall of the
-// machine's one disk, which all boxes would share, out of the test's bounds.
-class DataInMemory {
+enum class Medium : std::uint8_t { disk, memory };
+
+// As a fixture's first base, it chooses where temporary folders lie. Memory, if there is room, keeps a stall of the
+// machine's one disk out of the test's bounds. Only the disk shows a pause that the test's own writes cause.
+class DataPlace : public testing::WithParamInterface<Medium> {
 public:
-    DataInMemory();
-    DataInMemory(const DataInMemory&) = delete;
-    DataInMemory& operator=(const DataInMemory&) = delete;
-    ~DataInMemory();
+    DataPlace();
+    DataPlace(const DataPlace&) = delete;
+    DataPlace& operator=(const DataPlace&) = delete;
+    ~DataPlace() override;
 
 private:
     std::filesystem::path usual_ = std::filesystem::temp_directory_path();

@@ -59,9 +59,11 @@ TEST_F(Load, AShortBurstOfVerySlowMessagesHoldsUpNoNeighbour) {
     expect_no_long_pause(bystanders);
 }
 
-class LoadInMemory : private DataInMemory, public Load {};
+class TightLoad : public DataPlace, public Load {};
+INSTANTIATE_TEST_SUITE_P(InMemory, TightLoad, testing::Values(Medium::memory));
+INSTANTIATE_TEST_SUITE_P(DISABLED_OnDisk, TightLoad, testing::Values(Medium::disk));  // For `make soak`.
 
-TEST_F(LoadInMemory, FloodsSlowTheirSendersAndMemoryLevelsOff) {
+TEST_P(TightLoad, FloodsSlowTheirSendersAndMemoryLevelsOff) {
     // A parcel costs the sink about 0.3 ms, and 40,000 a second are offered.
     const Flood feed{.to = "flooder/sink", .burst = 1, .period = 25ms, .length = 24s, .work = 250'000};
     Bystanders bystanders(cluster);
