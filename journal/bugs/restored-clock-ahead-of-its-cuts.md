@@ -1,6 +1,4 @@
-# After a restore from a fast clock, `--at` loads what came later
-
-Open.
+# Open: after a restore from a fast clock, `--at` loads what came later
 
 - **Found by** a model testing the fixes to backups.
 - **How it showed.** A cluster was restored from one whose clocks were a minute fast. Within that minute it took an input. A restore of its own backup to 3 s before that input's `ctx.now()` had the input.

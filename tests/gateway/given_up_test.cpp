@@ -125,6 +125,21 @@ TEST_F(GivenUp, AKeyedSkipOfAllThatIsRepeatedAfterASplitGetsItsFirstAnswerAndDro
     EXPECT_EQ(insist(skip).status, 422);
 }
 
+using KnownBugRestoredResume = GivenUp;
+
+TEST_F(KnownBugRestoredResume, GetsItsFirstAnswerFromOtherShards) {
+    const rest::Request skip{"POST", "/v1/resume", R"({"skip":true})", {{"Idempotency-Key", "once"}}};
+    for (int key = 0; key < 12; ++key) cluster.send(fmt::format("tally/{}", key), "Throw", "{}");
+    const rest::Response first = insist(skip);
+    const support::TempFolder backup;
+    ASSERT_EQ(cluster.tandem({"backup", "--to", backup.path()}).status, 0);
+    const support::TestCluster restored({.boxes = 3});
+    ASSERT_EQ(restored.tandem({"split", "--to", "32"}).status, 0);
+    ASSERT_EQ(restored.tandem({"restore", "--from", backup.path()}).status, 0);
+    ASSERT_EQ(restored.tandem({"release"}).status, 0);
+    EXPECT_EQ(restored.client().ask(skip).body, first.body);
+}
+
 TEST_F(GivenUp, ARaiseOfAPositionDoesNotKeepOutASkipOfAll) {
     const rest::Request held = with_version({"POST", "/v1/resume", R"({"skip":true})"});
     EXPECT_EQ(insist({"PUT", "/v1/producers/p/position", R"({"from":0,"to":500})"}).status, 200);

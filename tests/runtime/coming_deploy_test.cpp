@@ -164,6 +164,71 @@ TEST_F(RepliesAcrossASwitch, OneToAnAskerThatHasSwitchedFirstArrives) {
     EXPECT_EQ(rig.state<Desk>(p).totals, 1);
 }
 
+struct Sum {
+    std::int64_t count = 0;
+    void upgrade(const Total& /*total*/) { count = 7; }
+};
+TANDEM_FIELDS(Sum, count)
+
+struct SummingDesk {
+    std::int64_t totals = 0;
+    void on(Context& /*context*/, const Ask& /*ask*/) {}
+    void on(Context& /*context*/, const Sum& sum) { totals += sum.count; }
+};
+TANDEM_FIELDS(SummingDesk, totals)
+
+void with_sums(Types& types) {
+    with_meters<SummingDesk, Ask, Sum>(types);
+    types.message<Sum>().upgrade_from<Total>();
+}
+
+TEST_F(RepliesAcrossASwitch, OneForWhichItsAskerHasAHookArrives) {
+    const ModuleHash summing = version<with_sums>();
+    deploy(asking);
+    prepare(summing);
+    rig.ask(1, request::Switch{summing, deploys});
+    rig.input(p, Ask{meter});
+    EXPECT_FALSE(rig.summary(meter).parked);
+    EXPECT_EQ(rig.state<Desk>(p).totals, 1);
+}
+
+namespace renamed {
+
+struct Total {
+    std::int64_t other_name = 0;
+};
+TANDEM_FIELDS(Total, other_name)
+
+struct Desk {
+    std::int64_t totals = 0;
+    static void on(Context& context, const Ask& ask) { context.send(ask.whom, Question{}); }
+    void on(Context& /*context*/, const Total& /*total*/) { ++totals; }
+};
+TANDEM_FIELDS(Desk, totals)
+
+struct Meter {
+    static void on(Context& context, const Question& /*question*/) { context.reply(Total{1}); }
+};
+TANDEM_FIELDS(Meter)
+
+void with_meters(Types& types) {
+    types.process<Desk, Ask, Total>("p");
+    types.process<Meter, Question>("meter");
+}
+
+}  // namespace renamed
+
+using KnownBugEarlyReply = RepliesAcrossASwitch;
+
+TEST_F(KnownBugEarlyReply, WhoseFieldIsRenamedParksNoAsker) {
+    const ModuleHash next = version<renamed::with_meters>();
+    deploy(idle);
+    prepare(next);
+    rig.ask(0, request::Switch{next, deploys});
+    rig.input(p, Ask{meter});
+    EXPECT_FALSE(rig.summary(p).parked);
+}
+
 template <class Cents>
 struct Prices {
     Cents cents{};

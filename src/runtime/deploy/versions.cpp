@@ -96,9 +96,13 @@ StrayReply judge_stray_reply(Turn& turn, ByteView asker, ByteView reply) {
         return type != nullptr && schema::find_accepted(*type->description, sent->name) != nullptr;
     };
     if (shard.prepared != nullptr && is_accepted_in(*shard.prepared) && turn.shard_of(asker) != shard.id)
-        return StrayReply::is_early;
+        return StrayReply::can_arrive;
     const auto was_accepted_in = [&](ModuleHash hash) { return is_accepted_in(turn.workspace.programs.get(hash)); };
-    return std::ranges::any_of(shard.ran, was_accepted_in) ? StrayReply::is_late : StrayReply::is_a_mistake;
+    // Newest first, since a module may have to be loaded for this.
+    if (std::ranges::none_of(shard.ran | std::views::reverse, was_accepted_in)) return StrayReply::is_a_mistake;
+    const ProcessType* const type = shard.program->type_of(asker);
+    const bool is_converted = type != nullptr && type->has_sound_key(asker) && has_hook(turn, *type, reply);
+    return is_converted ? StrayReply::can_arrive : StrayReply::is_late;
 }
 
 schema::Problem check_decodable(Turn& turn, const ProcessType& type, ByteView message,

@@ -42,8 +42,8 @@ bool may_lose_message(Turn& turn, ByteView message, const AllowedLoss& loss);
 
 // Of a reply that the running module's asker does not accept. The question may have come from another module, whose
 // asker did: from the prepared one, on a shard that has switched, or from any earlier one, since a reply can be
-// deferred.
-enum class StrayReply : std::uint8_t { is_a_mistake, is_early, is_late };
+// deferred. It can arrive in the first case, or if the asker has a hook for it.
+enum class StrayReply : std::uint8_t { is_a_mistake, can_arrive, is_late };
 [[nodiscard]] StrayReply judge_stray_reply(Turn& turn, ByteView asker, ByteView reply);
 
 // Whether the module can decode a message that `type` accepts as it is. A step, since SavedAs::load is user code. With

@@ -91,7 +91,7 @@ abi::Refusal Call::reply_to_process(ByteView to, std::uint64_t asked, ByteView m
         is_stray ? std::optional(judge_stray_reply(turn_, to, message)) : std::nullopt;
     if (stray == StrayReply::is_late) return nullptr;
     const abi::Refusal refusal =
-        stray == StrayReply::is_early ? admit_accepted_send(to, message) : admit_send(to, message);
+        stray == StrayReply::can_arrive ? admit_accepted_send(to, message) : admit_send(to, message);
     if (refusal != nullptr) return refusal;
     if (asked == 0) {
         perform<&Call::do_send>(to, message);
