@@ -133,11 +133,10 @@ TEST_F(KnownBugRestoredResume, GetsItsFirstAnswerFromOtherShards) {
     const rest::Response first = insist(skip);
     const support::TempFolder backup;
     ASSERT_EQ(cluster.tandem({"backup", "--to", backup.path()}).status, 0);
-    const support::TestCluster restored({.boxes = 3});
-    ASSERT_EQ(restored.tandem({"split", "--to", "32"}).status, 0);
+    support::TestCluster restored({.module = TALLY1_MODULE, .boxes = 3, .shards = 1});
     ASSERT_EQ(restored.tandem({"restore", "--from", backup.path()}).status, 0);
     ASSERT_EQ(restored.tandem({"release"}).status, 0);
-    EXPECT_EQ(restored.client().ask(skip).body, first.body);
+    EXPECT_EQ(restored.client().ask(skip), first.json());
 }
 
 TEST_F(GivenUp, ARaiseOfAPositionDoesNotKeepOutASkipOfAll) {

@@ -113,11 +113,13 @@ TANDEM_FIELDS(Ask, whom)
 struct Question {};
 TANDEM_FIELDS(Question)
 
-struct Total {};
-TANDEM_FIELDS(Total)
+struct Total {
+    std::int64_t watts = 0;
+};
+TANDEM_FIELDS(Total, watts)
 
 struct Meter {
-    static void on(Context& context, const Question& /*question*/) { context.reply(Total{}); }
+    static void on(Context& context, const Question& /*question*/) { context.reply(Total{1}); }
 };
 TANDEM_FIELDS(Meter)
 
