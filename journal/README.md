@@ -140,6 +140,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The MQTT bridge no longer takes the broker's word](mqtt-from-end-to-end.md)
 - [Telling of overload and outages](telling-of-overload.md)
 - [A shard never answers as if it knew what it has forgotten](what-is-forgotten.md)
+- [When a revocation is confirmed](revoking-everywhere.md)
 
 ## Speed and scale
 
@@ -366,9 +367,165 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A handler could get no caller just after the upgrade](bugs/empty-caller-after-the-upgrade.md)
 - [After two deaths, acknowledgements wait for a whole copy](bugs/acknowledgements-wait-for-a-copy.md)
 
+## Bugs that 0.6.1 fixes
+
+An entry says so if a part of its bug is still open.
+
+- [A C++ client that was connected during a deploy could not read an earlier record](bugs/old-record-after-a-deploy.md)
+- [A C++ client's consumer waited for ever at a box that had no room](bugs/consumer-waits-at-a-full-box.md)
+- [A Disconnect arrived as a Connect](bugs/lookalike-messages.md)
+- [A backup had a credit, and lacked the debit before it](bugs/cut-broke-a-clients-order.md)
+- [A box called shards stopped that it knew nothing of](bugs/unknown-shards-called-stopped.md)
+- [A box that lacked the running module said that it was ready](bugs/ready-without-the-module.md)
+- [A box with a host name did not start while the name server was away](bugs/no-start-without-the-name-server.md)
+- [A bridge with a narrow token overtook what waited in the queues](bugs/narrow-bridge-overtakes-its-queues.md)
+- [A broadcast missed the processes that were told to exit after it](bugs/broadcast-misses-leavers.md)
+- [A bucket kept an erased process, and the backup did not say so](bugs/pinned-backup-kept-in-silence.md)
+- [A bucket with versions kept what had been erased](bugs/versions-keep-erased-data.md)
+- [A call's name still got another key if its new type was no conversion of the old](bugs/name-in-an-unrelated-type.md)
+- [A change to an object that the process had taken was lost](bugs/kept-alias.md)
+- [A client that had seen more only in a stream was not turned away after every disk went back](bugs/reader-is-no-witness.md)
+- [A client that had seen more was let in once a shard had paused 32 times](bugs/witness-after-many-pauses.md)
+- [A client waited 20 s for a handler that had returned nothing](bugs/returns-nothing.md)
+- [A cluster took the map of its former self from a restored etcd](bugs/etcd-of-a-former-cluster.md)
+- [A command that a proxy delayed could undo a later one](bugs/late-command-through-a-proxy.md)
+- [A consumer's reader skipped records that a narrower part had acknowledged, and was not told](bugs/reader-behind-a-narrower-part.md)
+- [A damaged single backup blocked the restore of a follower's cuts](bugs/damaged-manifest-blocks-sound-cuts.md)
+- [A deploy accepted a state that the engine had no room for](bugs/too-large-for-engine.md)
+- [A deploy changed what a waiting handler had done](bugs/changed-past.md)
+- [A deploy moved the values of a Record to other members of its enum](bugs/enum-keys.md)
+- [A deploy parked processes for replying](bugs/deploy-parks-repliers.md)
+- [A deploy passed though it could not read most states](bugs/deploy-skips-unnamed-numbers.md)
+- [A deploy passed, and its hook never ran](bugs/hook-never-runs.md)
+- [A deploy that changed the type of a call's name gave the call another key](bugs/deploy-changes-a-named-calls-key.md)
+- [A drained box's replay passed for the present](bugs/replay-ends-early.md)
+- [A flood of letters handed out a whole broadcast at once](bugs/letters-hand-out-a-whole-broadcast.md)
+- [A follower deleted cuts within another's `--keep`](bugs/shorter-keep-deletes-anothers-cuts.md)
+- [A follower reported cuts that could not be restored](bugs/follower-builds-on-damage.md)
+- [A full consumer refused inputs to processes that never fed it](bugs/full-quota-stops-bystanders.md)
+- [A full disk threw inside a handler](bugs/full-disk-throws-in-handler.md)
+- [A hook was given fewer entries than were saved](bugs/hook-loses-entries.md)
+- [A large bad record stopped a bridge that had a topic for bad records](bugs/kafka-large-bad-record.md)
+- [A late repeat put an erased input back on disk](bugs/late-repeat-after-erasure.md)
+- [A late request set a deleted producer's position](bugs/late-position-after-delete.md)
+- [A listed input meant its opposite after a deploy](bugs/inputs-with-old-enum-numbers.md)
+- [A logged skip dropped another event on a replay](bugs/replayed-skip-drops-another-event.md)
+- [A logger took a confirming device's command](bugs/logger-takes-a-command.md)
+- [A long refusal parked the process that was told of it](bugs/refusal-text.md)
+- [A message of both languages was vetted only as C++](bugs/shared-message-unvetted.md)
+- [A module that was deployed before `tandem upgrade` barred the way back](bugs/module-bars-the-way-back.md)
+- [A new broker's bridge overtook a dead bridge's commands](bugs/new-bridge-overtakes-a-dead-one.md)
+- [A new union parked the processes that met its default](bugs/union-without-a-default.md)
+- [A payment that was taken looked declined](bugs/succeeded-service-called-refusing.md)
+- [A payment was made, and its process was told that it was not](bugs/renamed-request.md)
+- [A process that is not deterministic did not park if its primary changed](bugs/difference-lost-in-a-take-over.md)
+- [A reader that resumed past a full backlog waited for ever, and so did the feeders](bugs/reader-past-a-full-backlog.md)
+- [A recovered child delivered none of its own messages](bugs/orphan-split-from-itself.md)
+- [A refused record did not reach the topic for bad records](bugs/kafka-forgotten-refusal.md)
+- [A replay crashed on an event that the cluster had undone](bugs/replay-crashes-without-a-transcript.md)
+- [A replay dropped acknowledged inputs](bugs/replay-drops-inputs.md)
+- [A replay showed a reply that no client got](bugs/replay-invents-a-reply.md)
+- [A replay told of an event that never happened](bugs/replay-tells-an-undone-event.md)
+- [A replay's state changed with no line to say why](bugs/replay-omits-a-kill.md)
+- [A reply that could not be decoded ended its ask on one copy](bugs/undecodable-reply-ends-its-ask.md)
+- [A reply vanished though its asker had a hook for it](bugs/hooked-reply-discarded.md)
+- [A restore before `tandem upgrade` dropped part of the backup](bugs/restore-before-the-upgrade.md)
+- [A restored cluster told a former token to try again, for ever](bugs/former-clusters-token-never-denied.md)
+- [A result of ctx.state lost the fields that its type lacked](bugs/narrowed-result.md)
+- [A retained reading brought an erased device back](bugs/retained-reading-undoes-an-erasure.md)
+- [A revoked token made two boxes that were cut off a second cluster](bugs/revoked-token-starts-a-recovery.md)
+- [A revoked token worked at a box that lacked a module, or whose disk was stuck](bugs/revoked-at-a-box-that-lags.md)
+- [A revoked token worked at a box that was cut off for a moment](bugs/revoked-during-a-short-cut.md)
+- [A rolling restart lost the past of every shard](bugs/restart-loses-the-past.md)
+- [A service that was removed with a full quota held its askers for good](bugs/retired-service-holds-its-askers.md)
+- [A service's answer that broke off counted as a reply](bugs/broken-answer-taken-for-a-reply.md)
+- [A service's answer was dropped if it took over a minute](bugs/slow-late-answer-is-dropped.md)
+- [A service's compressed answer was reported as undelivered](bugs/compressed-answer-is-unreadable.md)
+- [A service's late answer brought erased data back](bugs/answer-after-erasure.md)
+- [A service's secret headers lay on every disk in the clear](bugs/service-secret-in-the-clear.md)
+- [A setting made the bridge to Kafka scatter a process's records](bugs/kafka-random-partitioner.md)
+- [A shard dropped entries beyond a hole, and told nobody](bugs/hole-passed-in-silence.md)
+- [A skip let a new call take a paid one's key](bugs/skip-reuses-key.md)
+- [A skipped first event left its process running](bugs/skip-leaves-it-started.md)
+- [A skipped result left its handler waiting for good](bugs/skipped-result-strands-its-handler.md)
+- [A split's child began from a half that the log did not lead to](bugs/half-on-a-lost-transcript.md)
+- [A state of over 16 MiB kept its old size in listings](bugs/large-state-never-weighed-again.md)
+- [A stream that had come through an outage stayed slow to leave a silent box](bugs/stream-stays-slow-after-an-outage.md)
+- [A table that a deploy dropped came back](bugs/dropped-table-returns.md)
+- [A token for one consumer listed another producer's processes](bugs/consumer-token-lists-processes.md)
+- [A token for one message made another token's inputs vanish](bugs/narrow-token-drops-inputs.md)
+- [A token for one message raised another token's position](bugs/narrow-token-raises-a-position.md)
+- [A token for one process made the status say that data was lost](bugs/narrow-token-raises-an-alert.md)
+- [A token with an empty list of messages could send all of them](bugs/empty-limit-allows-everything.md)
+- [A watch overtook its sender's messages](bugs/watch-overtakes-mail.md)
+- [A write to an array at 0.5 was forgotten](bugs/stray-properties.md)
+- [After a hook, a waiting handler billed a thousand times too much](bugs/hook-skips-journal.md)
+- [An archiver's slot stood in for a standby that was away](bugs/archiver-hides-an-absent-standby.md)
+- [An erasure that waited behind another was never answered](bugs/queued-erasure-never-answered.md)
+- [An exit hid a rejected promise](bugs/exit-hid-a-rejection.md)
+- [An export broke off though its reader never paused](bugs/slow-export-breaks-off.md)
+- [An input ended a busy process, and its watcher was not told](bugs/input-overtakes-a-watch.md)
+- [An input with the key `bare kill` was taken for a repeat](bugs/key-bare-kill.md)
+- [An older backup deleted or hid a newer one](bugs/older-backup-replaces-a-newer.md)
+- [An operator's etcd that returned from a backup made an old map win](bugs/restored-etcd-forks-the-map.md)
+- [An operator's etcd that was full and slow got too many writes](bugs/slow-full-etcd-flooded.md)
+- [Clients believed a proxy's error as if a box had given it](bugs/proxy-error-taken-for-a-boxs.md)
+- [Different payments shared a key when their name was an optional that held an empty string](bugs/blank-optional-names-a-call.md)
+- [Many narrow broadcasts stalled every shard](bugs/narrow-broadcasts-stall.md)
+- [One 409 from a bucket ended a backup](bugs/bucket-conflict-not-repeated.md)
+- [One answer with a wrong encoding made the next, sound one unreadable](bugs/gzip-after-a-bad-page.md)
+- [One group's long job held up all deadlines and tables](bugs/group-job-holds-deadlines.md)
+- [One large event on narrow links began a storm of take-overs](bugs/large-output-storm.md)
+- [One large reading stopped all devices' readings](bugs/large-reading-stops-all.md)
+- [One lost empty object made a restore take an older cut](bugs/lost-marker-hides-a-series.md)
+- [One token got the reply that was made for another](bugs/repeat-gets-anothers-reply.md)
+- [Partly open: a deploy changed a constant that a waiting handler had used](bugs/changed-constant.md)
+- [Plain expressions gave other values than in Node](bugs/engine-differs-from-node.md)
+- [Readings that the token forbade were dropped as invalid](bugs/denied-readings-dropped.md)
+- [Records were applied twice after a change of the bridge's `--to`](bugs/kafka-change-of-destination.md)
+- [Repeating a request brought a revoked token back](bugs/seed-revives-a-revoked-token.md)
+- [Senders to a slow process stayed in memory](bugs/senders-stay-in-memory.md)
+- [Slow timers that were due together stopped their shard](bugs/slow-timers-stop-a-shard.md)
+- [Small faults of the dashboard](bugs/faults-of-the-dashboard.md)
+- [Spreading a table wiped out a default](bugs/table-spread.md)
+- [The bridge from Kafka skipped deleted records of a partition that had been empty](bugs/kafka-gap-at-zero.md)
+- [The bridge skipped the first records of a topic that had been made anew](bugs/kafka-topic-made-anew.md)
+- [The bridge to Kafka repeated records after SIGTERM](bugs/kafka-out-repeats-after-a-stop.md)
+- [The bridges to and from Kafka exited after errors that would have passed](bugs/kafka-bridges-exit-on-passing-errors.md)
+- [The historian gave up on a standby after ten minutes](bugs/historian-gives-up-on-a-standby.md)
+- [The historian took a base backup for a standby](bugs/historian-waits-for-a-backup.md)
+- [The new rules for deploys refused two sound changes](bugs/sound-deploy-refused.md)
+- [The repeat of a keyed skip of all dropped another input](bugs/keyed-skip-of-all-acts-again.md)
+- [The revoked first token still signed people in](bugs/revoked-first-token-signs-sessions.md)
+- [The status promised a past that an erasure had removed](bugs/replay-since-after-an-erasure.md)
+- [The status said that sound boxes could not run etcd](bugs/lonely-seat-blamed-on-its-box.md)
+- [The status said that two boxes could be lost while a third's disk was full](bugs/can-lose-ignores-a-full-disk.md)
+- [The status was healthy while full disks refused every input](bugs/healthy-with-full-disks.md)
+- [The steps to keep a majority that was wrongly named as gone failed](bugs/majority-could-not-be-kept.md)
+- [The watch on stored objects parked sound handlers](bugs/replaced-copy-parks.md)
+- [Three sound pieces of TypeScript parked their process](bugs/sound-code-parks.md)
+- [Three tests failed the gate when the machine's disk stalled](bugs/gate-fails-when-the-disk-stalls.md)
+- [Two clients could both set a table on one version](bugs/two-set-a-table-on-one-version.md)
+- [Two waiting handlers in one process blocked every deploy](bugs/two-waiting-block-deploys.md)
+- [Unnamed calls got new keys in a restore of a backup from before their service](bugs/backup-without-the-salt.md)
+- [While a backup followed, one busy shard held up all the others](bugs/cut-spreads-a-slow-shard.md)
+- [`--run-faults` stopped at another process's failure](bugs/run-faults-stops-at-a-neighbour.md)
+- [`after` got round the rules for numbers](bugs/after-gets-round-the-rules.md)
+- [`kafka out` repeated records in silence when others wrote to its topic](bugs/kafka-out-repeats-behind-others.md)
+- [`kafka out` wrote records twice after a kill](bugs/kafka-out-repeats-after-a-kill.md)
+- [`recover` made a second cluster though the operator's etcd reached the first](bugs/recovery-beside-a-living-majority.md)
+- [`restore --at 10s` loaded a cut of 30 s ago](bugs/long-ago-by-another-clock.md)
+- [`restore --at` loaded what happened after that time](bugs/cut-dated-by-a-clock-that-stepped.md)
+
 ## Bugs that are open
 
 The README has [the whole list](../README.md#known-issues). These have an entry of their own:
 
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
+- [A process's waiting handlers are all rehearsed in one step](bugs/many-waiting-handlers.md)
+- [A reply from a shard that has not switched can park its asker](bugs/early-reply-parks-its-asker.md)
+- [After a restore from a fast clock, `--at` loads what came later](bugs/restored-clock-ahead-of-its-cuts.md)
+- [Slow inputs that arrive together stop their shard](bugs/slow-inputs-stop-a-shard.md)
+- [The repeat of a resume of all has wrong counts after a restore](bugs/resume-counts-after-a-restore.md)
+- [What a restore cannot know](bugs/what-a-restore-cannot-know.md)
