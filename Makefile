@@ -71,8 +71,9 @@ test-sanitize: s3-server
 soak:
 	scripts/install-packages build test
 	cmake -G Ninja -B $(RELEASE)
-	cmake --build $(RELEASE) --parallel $(JOBS) --target faults containment_test
+	cmake --build $(RELEASE) --parallel $(JOBS) --target faults containment_test node_test
 	$(RELEASE)/bin/containment_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_OnDisk/*'
+	$(RELEASE)/bin/node_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_ByTheClock.*'
 	tests/faults/soak.py --build $(RELEASE)
 
 lint:

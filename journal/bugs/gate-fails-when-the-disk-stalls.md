@@ -6,3 +6,4 @@
 - **Fix.** Their boxes keep their data in `/dev/shm`, if that has 16 GiB free. Bounds and workloads are unchanged. The other tests of containment still use the disk.
 - **Cost.** An independent check found that this is weaker: the gate can no longer see a pause that these tests' own writes cause. So `make soak` runs the same bodies on disk.
 - **Test.** `InMemory/Tight*` in the gate, and `DISABLED_OnDisk/Tight*` in `make soak`.
+- **Likewise,** `Node.SixEndlessLoops...` failed once in 38 runs on a busy machine. The gate now judges its processor time. That would miss a node that blocks, so `make soak` keeps the 5 s by the clock.

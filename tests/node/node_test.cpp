@@ -201,7 +201,7 @@ TEST(Node, ReportsAnEndlessLoop) {
 }
 
 #ifndef __SANITIZE_ADDRESS__  // It would time the sanitizer's start in each of seven nodes.
-TEST(Node, SixEndlessLoopsHoldUpANeighbourForUnderFiveSeconds) {
+void serve_a_neighbour_of_six_endless_loops() {
     std::chrono::nanoseconds taken{};
     const auto feed = [](RealNode& node) {
         node.log(event::UseProtocol{newest_protocol});
@@ -223,6 +223,17 @@ TEST(Node, SixEndlessLoopsHoldUpANeighbourForUnderFiveSeconds) {
     taken += node.processor_time();
     EXPECT_GT(taken, std::chrono::seconds(2));
     EXPECT_LT(taken, std::chrono::seconds(4));  // The rest of the five is for starting the nodes.
+}
+
+TEST(Node, SixEndlessLoopsHoldUpANeighbourForUnderFiveSeconds) {
+    serve_a_neighbour_of_six_endless_loops();
+}
+
+// For `make soak`, since the machine's other tenants can make it fail.
+TEST(DISABLED_ByTheClock, SixEndlessLoopsHoldUpANeighbourForUnderFiveSeconds) {
+    const auto began = std::chrono::steady_clock::now();
+    serve_a_neighbour_of_six_endless_loops();
+    EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(5));
 }
 #endif
 

@@ -75,6 +75,11 @@ class Sites(HistorianTest):
             eventually(lambda: query("SELECT active FROM pg_replication_slots") == [(True,)])
         self.fail_over_to_a_standby_that_was_away(start_archiver)
 
+    def known_bug_a_new_standby_does_not_stand_in_for_one_that_is_away(self) -> None:
+        def start_another() -> None:
+            self.start_server(self.copy_database("--write-recovery-conf"), SECOND_PORT - 1).wait_for("streaming")
+        self.fail_over_to_a_standby_that_was_away(start_another)
+
     def fail_over_to_a_standby_that_was_away(self, meanwhile: Callable[[], None]) -> None:
         copy = self.copy_database("--write-recovery-conf")
         standby = self.start_server(copy, SECOND_PORT)
