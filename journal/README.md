@@ -190,6 +190,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Checking cold processes](checking-cold-processes.md)
 - [Checking sites, batches and sick boxes](checking-sites.md)
 - [The last check of 0.6.0](checking-0.6.0.md)
+- [Checking the tests that changed for 0.6.1](checking-the-changed-tests-of-0.6.1.md)
 
 ## Bugs that 0.5.1 fixes
 

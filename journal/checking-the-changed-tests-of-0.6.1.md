@@ -1,0 +1,50 @@
+# Checking the tests that changed for 0.6.1
+
+A model that wrote none of the changes read every change to an existing test, checker, rig or simulator file from `ba46442` to `f5ea12b`, with its commit and journal entry.
+It asked whether each old test was wrong or outdated, and whether the new one is as strict. Nothing was built or run.
+
+**In short.** No seed changed, and no check of a client's answer is looser. Four tests of the 5 s are looser in the gate, and two scripts prove less when they roll from 0.6.0.
+
+## Looser
+
+| Test | Was the old one wrong? | What is lost |
+|---|---|---|
+| `Node.SixEndlessLoops...` demands 2 to 4 s of processor time, where it demanded under 5 s by the clock | No, though a busy machine could fail it. Its commit gives no reason | A wait that uses no processor, as a node starts or reports a fault, no longer counts |
+| `TightLoad` and `TightClients`: three tests keep their data in memory | Partly: two [failed when the one disk stalled for all boxes](bugs/gate-fails-when-the-disk-stalls.md). `LargeAnswers...` is recorded as failing only under load | The gate cannot see a pause that their own writes cause. `make soak` now runs them on disk, as strictly as before |
+
+## Made strict again
+
+| Test | What had been lost | Now |
+|---|---|---|
+| `OperatorsEtcd.ServesForDeathsAndABlackout...` | Any number of foundings over 1 passed, since [a blackout founds etcd anew](bugs/restored-etcd-forks-the-map.md) | Exactly 1 before the blackout, and 2 after it |
+| The MQTT bridge without outboxes | It slept 1 s, with no proof that the command was overdue | The old wait is back. [`--no-queues`](bugs/narrow-bridge-overtakes-its-queues.md) is intended |
+| The fuzz target `series_keys` | Pruning could delete the empty object that a restore of 0.6.0 needs | It must stay. The new keys with `/keep-` are not fuzzed |
+
+## The two scripts that rolled from 0.5.1
+
+A program of protocol 10 cannot run beside 0.5.1, so both are outdated. They run unedited with 0.6.0 in its place. That tests the same promises, but less strictly: by the code, both would pass with no fix.
+
+| Script | Why it passes anyway | What covers the promise |
+|---|---|---|
+| `restore_before_upgrade.py` | It accepts a refusal or a kept position, and protocol 9 keeps positions | `MixedCluster.TakesABackupOfThisReleaseOnlyAfterTheUpgrade` demands the command's refusal. It does not reach the shard's |
+| `no_way_back.py` | `abi::sizes` is as in 0.6.0, so an old box has no reason to refuse the module | The script still shows that boxes can go back to 0.6.0 after this deploy. Nothing compares a module's sizes with the cluster's protocol, so [the bug](bugs/module-bars-the-way-back.md) returns when they grow |
+
+## As strict
+
+| Change | Why |
+|---|---|
+| `Spares.TheFourthMemberExecutesUntilTheUpgrade...` and `MixedCluster.AModuleThatReadsItsCaller...` are gone | They need a cluster of protocol 8. `TheirNumberChangesWhileTheClusterRuns` keeps the exact counts |
+| Rolls and saved folders start from 0.6.0 | The older archives and recorded logs stay. The rolling scenario now has the default two spares |
+| `EndsWithItsNewestCutThoughTheClockGoesBack` is replaced | It pinned [the raising of a cut's time](bugs/older-backup-replaces-a-newer.md). Its successor demands exact times and both states |
+| The other tests of `SeriesOfCuts` | The horizons are the same. Where a cut had to fail, it must now be restorable. Only empty objects are spared damage |
+| `Storms.ASmallBroadcastPassesALargeOne...`; `Erasures.ReachAShardOneAtATime...` | They pinned [an overtaken broadcast](bugs/broadcast-misses-leavers.md) and [a missing answer](bugs/queued-erasure-never-answered.md), and are as exact |
+| `Figures.ShowAStop...` counts shards as `unknown` | A box that is out of touch [cannot tell](bugs/unknown-shards-called-stopped.md). It still demands all shards, none safe, and the climbing wait |
+| Tokens and sessions that are newer than the map | They keep 503 for protocol 9, and add 401 for 10 |
+| TypeScript: a caught error of `ctx.state`, and a deploy's refusal | The first [pinned a bug](bugs/sound-code-parks.md), and two cases replace it. The same edit is still refused, and a new case keeps the old message |
+| Two tests of `Replay` log their transcripts first | They demand the same lines. A new test covers a log without transcripts |
+| The clients' mock boxes give errors as problem documents | Real boxes do. Bare errors have tests of their own |
+| `Node` has the handlers' clock; the recorded logs' rig waits for a snapshot; `BucketRequest` adds a 409 | No assertion changed |
+| `Lives.ABroadcastThatBeginsATrial...` | The broadcast [now comes first](bugs/letters-hand-out-a-whole-broadcast.md). A second test keeps the old demands for protocol 9 |
+| The bank's late cut sends `placed` | It follows [the new step](bugs/cut-spreads-a-slow-shard.md), and also demands that the cut was not taken again |
+| `KnownBugSlowInputs`; `Commands` expects `SetTableOnce` | The 300 inputs, the 5 s and the table's version are the same |
+| The runtime's rig and the simulator's client pass over `NeedsPurge` | It is for the gateway, and is no answer |
