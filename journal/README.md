@@ -171,6 +171,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [The national load](national-load.md)
 - [Winning back the wait](the-wait.md)
 - [What stands between 0.6.0 and its targets for speed](what-stands-in-the-way.md)
+- [What the fixes of 0.6.1 cost](cost-of-the-fixes-of-0.6.1.md)
 
 ## Checking
 

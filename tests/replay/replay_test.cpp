@@ -1,5 +1,9 @@
 #include "tools/replay/replay.hpp"
 
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/lsan_interface.h>
+#endif
+
 #include <boost/json/parse.hpp>
 
 #include "protocol/transcript.hpp"
@@ -112,6 +116,9 @@ TEST_F(Replay, ACrashThatThePrimaryUndidIsUndoneAgainWhereNoTranscriptTellsOfIt)
     whim() = -1;
     old.run(a, {{add, 1}, {follow_whim, 0, b}});
     whim() = INT32_MIN;  // The rig has no guard, so it is only here that the failure is a crash.
+#ifdef __SANITIZE_ADDRESS__
+    const __lsan::ScopedDisabler leaks_allowed;  // What a crashed handler held is leaked on purpose.
+#endif
     EXPECT_THAT(lines_of(old.shards[0], {a}, {}),
                 AllOf(Contains(HasSubstr("is undone")), Contains(HasSubstr("parks: its handler crashed"))));
     EXPECT_THAT(lines.back(), HasSubstr(R"({"total":0,)"));
