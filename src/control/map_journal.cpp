@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "base/hash.hpp"
 #include "base/os/error.hpp"
 #include "base/wire.hpp"
@@ -57,7 +59,8 @@ std::optional<Record> newest_record(const std::filesystem::path& data) {
 MapJournal::MapJournal(const std::filesystem::path& data, const BoxConfig& config)
     : cluster_id_(config.cluster_id),
       self_(config.self),
-      files_{open_in(data, file_names[0]), open_in(data, file_names[1])} {
+      files_{open_in(data, file_names[0]), open_in(data, file_names[1])},
+      used_bytes_{files_[0].size(), files_[1].size()} {
     // A host that was killed may have left its last write unsynced, and the next goes over the only other copy.
     const os::File folder(data, O_RDONLY | O_DIRECTORY);
     os::sync_together(std::array<const os::File*, 3>{&files_.front(), &files_.back(), &folder});
@@ -80,10 +83,13 @@ std::string read_journaled_map(const std::filesystem::path& data) {
 }
 
 void MapJournal::write(ByteView map) {
-    const os::File& file = files_.at(writes_ % files_.size());
+    const std::size_t turn = writes_ % files_.size();
+    const os::File& file = files_.at(turn);
     const std::string record = wire::encode(Record{cluster_id_, self_, writes_++, std::string(map)});
     std::string bytes =
         wire::encode(Sealed{.checksum = wire::Fixed64{hash64(record, format_version)}, .record = record});
+    const std::size_t used_before = std::exchange(used_bytes_.at(turn), bytes.size());
+    if (bytes.size() < used_before) bytes.resize(used_before);  // The end of a longer map may hold a secret.
     if (bytes.size() > file.size()) bytes.resize((bytes.size() / growth_step + 1) * growth_step);
     file.write_at(0, bytes);
     os::checked(::fdatasync(file.fd()), "cannot sync {}", file.path().string());

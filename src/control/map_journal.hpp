@@ -28,6 +28,7 @@ private:
     std::uint64_t cluster_id_;
     BoxId self_;
     std::array<os::File, 2> files_;
+    std::array<std::size_t, 2> used_bytes_;  // Beyond these, each file has only zeros.
     std::uint64_t writes_ = 0;
     std::string found_;
     bool damaged_ = false;

@@ -186,7 +186,18 @@ void Control::Plane::journal(Blob bytes) {
             spdlog::info("syncing the map took {} ms", took / 1ms);
         if (!std::exchange(marked_, true)) leave_mark();
         post([this] { agent_.on_journaled(steady_now()); });
+        overwrite_clear_headers(*bytes);
     });
+}
+
+// The journal also keeps the map before, which may have had services' headers in the clear.
+void Control::Plane::overwrite_clear_headers(ByteView journaled) {
+    const auto map = decode_map(journaled);
+    if (!map) return;
+    std::ptrdiff_t sealed = 0;
+    for (const ServicePlace& place : map->later.since_9.services)
+        sealed += std::ranges::count_if(place.headers, ServicePlace::is_sealed);
+    if (std::exchange(sealed_headers_, sealed) < sealed) journal_.write(journaled);
 }
 
 // After the first map, or a crash between the two would bar the first start. Before acting on it, so that nothing is

@@ -15,7 +15,7 @@ ServicePlace with_sealed_headers(ServicePlace place, const BoxConfig& config);
 std::optional<ServicePlace> with_open_headers(ServicePlace place, const BoxConfig& config);
 
 inline constexpr const char* headers_have_other_key =
-    "this box cannot open the service's headers, since its sealing_key, or else its admin_token, has changed: set the "
-    "service again";
+    "this box cannot open the service's headers, since its sealing_key, or else its admin_token, is not the one "
+    "that sealed them: give every box the same sealing_key, and set the service again";
 
 }  // namespace tandem::gateway

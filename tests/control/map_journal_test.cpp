@@ -30,6 +30,17 @@ TEST_F(MapJournalTest, GivesBackTheLastMapWhetherItGrewOrShrank) {
     }
 }
 
+TEST_F(MapJournalTest, AShorterMapLeavesNothingOfTheOneThatItOverwrites) {
+    const std::string longer = std::string(100, 'x') + "hush";
+    open().write(longer);
+    MapJournal journal = open();
+    journal.write(longer);
+    journal.write("short");
+    journal.write("short");
+    for (const char* name : {"map.0", "map.1"})
+        EXPECT_EQ(os::read_file(data / name).find("hush"), std::string::npos) << name;
+}
+
 TEST_F(MapJournalTest, DamageToAnyByteOfTheNewestLeavesTheMapBefore) {
     open().write("first");
     open().write("second");

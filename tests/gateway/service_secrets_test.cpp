@@ -3,6 +3,7 @@
 #include "cluster/map/map_codec.hpp"
 #include "control/map_journal.hpp"
 #include "fixture.hpp"
+#include "support/temp_folder.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -31,6 +32,11 @@ TEST(SealedHeaders, OfAnEarlierClusterUseItsAdminTokenWhichCanBecomeTheKey) {
     EXPECT_EQ(with_open_headers(market, {}), market);
 }
 
+TEST(KnownBugSealedHeaders, OpenOnEveryBoxOfAnEarlierClusterWhoseAdminTokensDiffer) {
+    const ServicePlace sealed = with_sealed_headers(market, {.admin_token = "a new one"});
+    EXPECT_EQ(with_open_headers(sealed, {.admin_token = "the first"}), market);
+}
+
 struct ServiceSecrets : GatewayTest {
     [[nodiscard]] Map map_on_disk(BoxId box) const {
         return *decode_map(MapJournal(cluster.data(box), cluster.config(box)).found());
@@ -46,6 +52,19 @@ TEST_F(ServiceSecrets, AreOnNoDiskInTheClear) {
     EXPECT_THAT(wire::encode(map), Not(HasSubstr("hush")));
 }
 
+TEST_F(ServiceSecrets, LeaveNoMapFromBeforeTheirSealing) {
+    ASSERT_EQ(insist({"PUT", "/v1/services/market", R"({"url":"http://127.0.0.1:9","headers":["A: hush"]})"}).status,
+              200);
+    for (const char* name : {"map.0", "map.1"}) {
+        EXPECT_TRUE(support::eventually([&] {
+            const support::TempFolder alone;
+            std::filesystem::copy_file(cluster.data(1) / name, alone / name);
+            const auto map = decode_map(read_journaled_map(alone.path()));
+            return map && !map->later.since_9.services.empty();
+        })) << name;
+    }
+}
+
 TEST_F(ServiceSecrets, ThatWereSetBeforeTheUpgradeAreSealed) {
     cluster.stop_all();
     Map earlier = map_on_disk(0);
@@ -57,6 +76,13 @@ TEST_F(ServiceSecrets, ThatWereSetBeforeTheUpgradeAreSealed) {
     cluster.wait_healthy();
     EXPECT_TRUE(support::eventually([&] { return wire::encode(map_on_disk(1)).find("hush") == std::string::npos; }));
     EXPECT_EQ(with_open_headers(map_on_disk(1).later.since_9.services.at(0), cluster.config(1)), market);
+    for (const BoxId box : cluster.boxes()) {
+        for (const char* name : {"map.0", "map.1"}) {
+            const std::filesystem::path file = cluster.data(box) / name;
+            EXPECT_TRUE(support::eventually([&] { return os::read_file(file).find("hush") == std::string::npos; }))
+                << file;
+        }
+    }
 }
 
 }  // namespace

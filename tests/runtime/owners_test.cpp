@@ -87,6 +87,20 @@ TEST_F(KnownBugOwners, ATokenWithTheSameLimitsUsesUpNoNumbers) {
     EXPECT_FALSE(is<answer::Uncompared>(submit(boss, 2)));
 }
 
+TEST_F(KnownBugOwners, ALesserTokenThatForesawTheFirstInputUsesUpNoNumbers) {
+    submit(boss, 1);
+    skip_far(boss);
+    submit(plain, 1);
+    EXPECT_FALSE(is<answer::Uncompared>(submit(plain, 2)));
+}
+
+TEST_F(KnownBugOwners, ATokenThatLostOnlyItsConsumerMayRepeatWhatCanNoLongerBeCompared) {
+    const Sender reader{"reader", SenderLimits::encode("out", {"Script"})};
+    submit(reader, 1);
+    submit(reader, 100, {{add, 1}}, /*skips=*/true);
+    EXPECT_FALSE(is<answer::Reused>(submit(boss, 7, {{add, 1}}, /*skips=*/true)));
+}
+
 TEST_F(Owners, AReplyGoesOnlyToItsCaller) {
     const std::vector<Action> asking{{add, 1}, {reply}};
     const Sender other{"other", ""};
