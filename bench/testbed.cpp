@@ -68,6 +68,7 @@ LocalCluster::Options Testbed::plan(const Options& options) {
                  .shards = options.shards,
                  .lanes = options.lanes,
                  .module = module_of(options.load)};
+    plan.spec.has_sealing_key = false;  // The program may be an earlier release.
     plan.spec.spares = static_cast<std::uint8_t>(options.spares);
     plan.spec.memory_bytes = options.memory_bytes;
     if (options.journal_bytes != 0) plan.spec.journal_bytes = options.journal_bytes;

@@ -20,7 +20,10 @@ LocalCluster::Options options_for(const ClusterShape& shape, const ClusterGround
                                            .module = shape.module,
                                            .journal_bytes = shape.journal_bytes},
                                   .program = shape.program};
-    if (shape.program != shape.command) options.spec.spares = 1;  // The most that 0.5.1 allows.
+    if (shape.program != shape.command) {  // As in a cluster that 0.5.1 founded.
+        options.spec.spares = 1;
+        options.spec.has_sealing_key = false;
+    }
     return options;
 }
 

@@ -26,7 +26,7 @@ struct ClusterShape {
     std::uint32_t shards = 0;  // Zero: four for each node.
     std::uint64_t journal_bytes = BoxConfig{}.journal_bytes;
     std::size_t more_boxes = 2;                        // For which ports are kept free.
-    std::filesystem::path program = tandem_program();  // The boxes'. If it is not `command`, it is 0.5.1.
+    std::filesystem::path program = tandem_program();  // The boxes'. If it is not `command`, it is an earlier release.
     std::filesystem::path command = tandem_program();
 };
 

@@ -33,7 +33,7 @@ BoxConfig shared_settings(const ClusterSpec& spec) {
                      .nodes = spec.nodes,
                      .module = spec.module,
                      .admin_token = make_token(),
-                     .sealing_key = make_token(),
+                     .sealing_key = spec.has_sealing_key ? make_token() : "",
                      .journal_bytes = spec.journal_bytes,
                      .memory_bytes = spec.memory_bytes,
                      .names = spec.names,

@@ -21,6 +21,7 @@ struct ClusterSpec {
     std::uint8_t spares = BoxConfig{}.spares;
     std::vector<std::string> names;  // As in BoxConfig.
     SiteEtcdConfig etcd;
+    bool has_sealing_key = true;  // A program from before 0.6.1 refuses a file with one.
 };
 
 // The default, which depends on how many of the boxes share a machine.
