@@ -168,6 +168,18 @@ TEST_F(Replay, AnEventIsUncertainUntilItAndItsTranscriptAreKnownToBeCommitted) {
     EXPECT_THAT(lines_of({.process = a, .json = true}).back(), HasSubstr(R"("certain":true)"));
 }
 
+TEST_F(Replay, ACertainStateIsDatedByCommittedEntriesAlone) {
+    rig.run(a, {{add, 5}});
+    log_transcripts();
+    const Position committed = rig.shards[0].position;
+    rig.pass(9s);
+    rig.run(beside_a, {{add, 1}});
+    for (const std::optional<WallTime> at : {std::optional(rig.now), std::optional<WallTime>()}) {
+        EXPECT_THAT(lines_of({.process = a, .json = true, .at = at}, committed).back(),
+                    HasSubstr(R"("time":"2027-01-15T08:00:00.000000Z","log_ends":true,"certain":true)"));
+    }
+}
+
 TEST_F(Replay, ShowsTheReplyThatTheClientGotWhateverTheHandlerNowMakes) {
     rig.run(a, {{reply, 8}});
     log_transcripts();

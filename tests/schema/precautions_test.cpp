@@ -155,6 +155,43 @@ TEST(Precautions, AnEnumMayChangeInAnOptionalAListOrASpentHook) {
     EXPECT_EQ(refusal(module_of<Counts>(hook_from<before::Trips>), module_of<Counts>(hook_from<Trips>)), "");
 }
 
+namespace spent {
+struct Day {
+    double total = 0;
+};
+TANDEM_FIELDS(Day, total)
+
+struct Previous {
+    std::vector<Day> days;
+};
+TANDEM_FIELDS(Previous, days)
+}  // namespace spent
+
+struct Day {
+    std::uint64_t total = 0;
+};
+TANDEM_FIELDS(Day, total)
+
+struct Previous {
+    std::vector<Day> days;
+};
+TANDEM_FIELDS(Previous, days)
+
+struct Today {
+    Day day;
+};
+TANDEM_FIELDS(Today, day)
+
+TEST(Precautions, AHookWithASpentOnesNamesAndOtherTypesIsNew) {
+    EXPECT_THAT(refusal(module_of<Counts>(hook_from<spent::Day>), module_of<Totals>(hook_from<Day>)),
+                HasSubstr("the hook would not run"));
+    EXPECT_THAT(refusal(module_of<Counts, Alarm>(alarm_from<spent::Day>), module_of<Counts, Alarm>(alarm_from<Day>)),
+                HasSubstr("would not run"));
+    const Schema running = module_of<Counts>(hook_from<spent::Previous>);
+    EXPECT_THAT(refusal(running, module_of<Totals>(hook_from<Previous>)), HasSubstr("the hook would not run"));
+    EXPECT_EQ(refusal(running, module_of<Today>(hook_from<Previous>)), "") << "the state's own struct may change";
+}
+
 TEST(Precautions, SuchADefaultInAStateWaitsForTheUpgrade) {
     const Schema running = module_of<before::Tripped>();
     const Schema next = module_of<Tripped>([](Describer& describer, Process& process) {
@@ -188,6 +225,14 @@ TEST(Precautions, AMessageThatMayBeSentNeitherGainsAUnionNorLosesAChoice) {
     EXPECT_THAT(refusal(three, two), HasSubstr("can no longer be \"peak\""));
     EXPECT_EQ(refusal(three, two, {"Usage"}), "");
     EXPECT_THAT(refusal(module_of<Counts, Usage>(), two), HasSubstr("can no longer be any string"));
+}
+
+TEST(KnownBugPrecautions, ANumberThatMayBeSentDoesNotBecomeAUnion) {
+    const Schema next = module_of<Counts, Usage>([](Describer& describer, Process& /*process*/) {
+        for (const char* const choice : {"1", "2"})
+            describer.remark(description::remark::number_choice, describer.type<int>(), choice);
+    });
+    EXPECT_THAT(refusal(module_of<Counts, Usage>(), next), HasSubstr("Usage.watts"));
 }
 
 TEST(Precautions, ANewTableMustBeReadableBeforeItIsSet) {

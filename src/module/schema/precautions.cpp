@@ -1,5 +1,7 @@
 #include "module/schema/precautions.hpp"
 
+#include <set>
+
 #include "module/schema/comparison.hpp"
 #include "module/schema/pairing.hpp"
 #include "module/schema/walk.hpp"
@@ -9,17 +11,41 @@ namespace {
 
 constexpr auto edition = Edition::current;
 
-// A spent hook's struct may hold the module's own enums and structs, which go on changing.
-bool is_written_alike(const Type& one, const Type& other) {
-    return one.name == other.name && names_in(one.parts) == names_in(other.parts);
+std::set<TypeId> types_within(const Schema& schema, TypeId root) {
+    std::set<TypeId> found;
+    for (std::vector<TypeId> waiting{root}; !waiting.empty();) {
+        const Type& type = schema.type(waiting.back());
+        waiting.pop_back();
+        for (const auto& part : type.parts) {
+            if (found.insert(part.type).second) waiting.push_back(part.type);
+        }
+    }
+    return found;
+}
+
+// A spent hook's struct may hold enums, and share structs and variants with its `result`. Those go on changing.
+bool is_written_alike(const DeployPlan& plan, TypeId known, TypeId hook, TypeId result) {
+    const std::set<TypeId> shared = types_within(plan.next, result);
+    std::set<std::pair<TypeId, TypeId>> seen;
+    for (std::vector<std::pair<TypeId, TypeId>> waiting{{known, hook}}; !waiting.empty();) {
+        const auto [was_id, now_id] = waiting.back();
+        waiting.pop_back();
+        if (!seen.emplace(was_id, now_id).second) continue;
+        const Type& was = plan.running.type(was_id);
+        const Type& now = plan.next.type(now_id);
+        if (was.kind != now.kind || was.size != now.size || was.name != now.name) return false;
+        if ((now.kind == Kind::structure || now.kind == Kind::variant) && shared.contains(now_id)) continue;
+        if (was.parts.size() != now.parts.size() || names_in(was.parts) != names_in(now.parts)) return false;
+        for (std::size_t place = 0; place < now.parts.size(); ++place)
+            waiting.emplace_back(was.parts[place].type, now.parts[place].type);
+    }
+    return true;
 }
 
 // A hook that the running module has too has had its turn. TypeScript describes each hook in two forms, of one name.
 bool is_new_hook(const DeployPlan& plan, const Process& earlier, const Process& process, TypeId hook) {
     return std::ranges::none_of(process.upgrades_from, [&](TypeId form) {
-        const auto is_alike = [&](TypeId known) {
-            return is_written_alike(plan.running.type(known), plan.next.type(form));
-        };
+        const auto is_alike = [&](TypeId known) { return is_written_alike(plan, known, form, process.state); };
         return plan.next.type(form).name == plan.next.type(hook).name &&
                (std::ranges::any_of(earlier.upgrades_from, is_alike) ||
                 find_upgrade_hook(plan.next, form, plan.running, earlier, edition));
@@ -41,7 +67,7 @@ void find_idle_state_hooks(const DeployPlan& plan, const Process& earlier, const
 bool is_new_hook(const DeployPlan& plan, const MessageHook& hook) {
     return std::ranges::none_of(plan.running.message_hooks(), [&](const MessageHook& known) {
         return known.later.name == hook.later.name &&
-               (is_written_alike(plan.running.type(known.earlier), plan.next.type(hook.earlier)) ||
+               (is_written_alike(plan, known.earlier, hook.earlier, hook.later.type) ||
                 identical(plan.running, known.earlier, plan.next, hook.earlier, edition));
     });
 }

@@ -67,7 +67,7 @@ void Narrator::begin() {
 
 bool Narrator::attends_to(const runtime::Process& process) {
     if (process.name != options_.process) return false;
-    if (is_in_doubt_ && std::exchange(is_certain_, false)) {
+    if (known_until_ && std::exchange(is_certain_, false)) {
         const auto entry = static_cast<std::uint64_t>(shard_.position.index);
         const std::string time = time_text(shard_.now);
         say(fmt::format("{} UNCERTAIN: what follows may never have happened", time), "uncertain",
@@ -90,7 +90,9 @@ void Narrator::notice_deploy() {
 
 std::string Narrator::ending(bool log_ends) const {
     std::string lead_in = fmt::format("After {} event{}", events_, events_ == 1 ? "" : "s");
-    const WallTime time = log_ends ? shard_.now : options_.at.value_or(shard_.now);
+    // Entries that may never have been committed do not show that nothing happened to the process in their time.
+    const WallTime reached = is_certain_ ? known_until_.value_or(shard_.now) : shard_.now;
+    const WallTime time = log_ends ? reached : options_.at.value_or(reached);
     if (log_ends || options_.at) lead_in += (log_ends ? ", where this log ends at " : ", at ") + time_text(time);
     if (!is_certain_) lead_in += ", if all that happened";
     return state_line("end", lead_in, time,

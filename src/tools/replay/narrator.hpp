@@ -31,7 +31,7 @@ public:
     void begin();
     void go_on() { is_telling_ = true; }
     // Whatever the process does from here on may never have happened.
-    void doubt_the_rest() { is_in_doubt_ = true; }
+    void doubt_the_rest() { known_until_ = known_until_.value_or(shard_.now); }
     // Tells of a switch to another module since the last call.
     void notice_deploy();
     // The last line. If the log ends here, nothing shows that the disk has all that happened until the time asked for.
@@ -71,7 +71,7 @@ private:
     std::uint64_t events_;
     std::uint64_t runs_ = 0;
     bool is_telling_ = false;
-    bool is_in_doubt_ = false;
+    std::optional<WallTime> known_until_;  // Set once the rest of the log is in doubt.
     bool is_certain_ = true;
     const runtime::Program* program_ = nullptr;
 
