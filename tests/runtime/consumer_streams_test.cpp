@@ -79,6 +79,22 @@ TEST_F(ConsumerStreams, OneOfAPartGetsThatRecordFromItsOwnProcesses) {
     EXPECT_TRUE(may_emit(beside_a));
 }
 
+using KnownBugConsumerStreams = ConsumerStreams;
+
+TEST_F(KnownBugConsumerStreams, AQuietPartThatResumesPastItsRecordsHoldsUpNoOther) {
+    rig.ask(0, request::PutConsumer{{.name = "c", .quota_bytes = 400}});
+    may_emit(beside_a);
+    numbers(1);
+    const StreamPosition stored = last;
+    for (int count = 0; count < 100; ++count) {
+        rig.ask(0, request::FollowPart{{"c", "", stored}, {stored.point, stored.point + 1ULL}});
+        ASSERT_TRUE(may_emit(a)) << "after " << count;
+        const Stamp latest = std::get<answer::Followed>(rig.ask(0, request::FollowBacklog{{"c"}})).page.latest;
+        const Point busy = point_of(a);
+        rig.ask(0, request::AcknowledgePart{{"c", "", {latest, busy}}, {busy, busy + 1ULL}});
+    }
+}
+
 TEST_F(ConsumerStreams, OneThatKeepsResumingAndNeverAcknowledgesDoesNotUndoTheQuota) {
     fill();
     const std::uint64_t at_quota = backlog();
