@@ -192,6 +192,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Checking sites, batches and sick boxes](checking-sites.md)
 - [The last check of 0.6.0](checking-0.6.0.md)
 - [Checking the tests that changed for 0.6.1](checking-the-changed-tests-of-0.6.1.md)
+- [Checking the fixes of 0.6.1](checking-the-fixes-of-0.6.1.md)
 
 ## Bugs that 0.5.1 fixes
 
@@ -392,6 +393,7 @@ An entry says so if a part of its bug is still open.
 - [A cluster took the map of its former self from a restored etcd](bugs/etcd-of-a-former-cluster.md)
 - [A command that a proxy delayed could undo a later one](bugs/late-command-through-a-proxy.md)
 - [A consumer's reader skipped records that a narrower part had acknowledged, and was not told](bugs/reader-behind-a-narrower-part.md)
+- [A cut-off primary's replay gave a stale state as certain](bugs/replay-stale-yet-certain.md)
 - [A damaged single backup blocked the restore of a follower's cuts](bugs/damaged-manifest-blocks-sound-cuts.md)
 - [A deploy accepted a state that the engine had no room for](bugs/too-large-for-engine.md)
 - [A deploy changed what a waiting handler had done](bugs/changed-past.md)
@@ -438,6 +440,7 @@ An entry says so if a part of its bug is still open.
 - [A revoked token made two boxes that were cut off a second cluster](bugs/revoked-token-starts-a-recovery.md)
 - [A revoked token worked at a box that lacked a module, or whose disk was stuck](bugs/revoked-at-a-box-that-lags.md)
 - [A revoked token worked at a box that was cut off for a moment](bugs/revoked-during-a-short-cut.md)
+- [A rewritten hook passed for a spent one](bugs/rewritten-hook-passed-by.md)
 - [A rolling restart lost the past of every shard](bugs/restart-loses-the-past.md)
 - [A service that was removed with a full quota held its askers for good](bugs/retired-service-holds-its-askers.md)
 - [A service's answer that broke off counted as a reply](bugs/broken-answer-taken-for-a-reply.md)
@@ -445,6 +448,7 @@ An entry says so if a part of its bug is still open.
 - [A service's compressed answer was reported as undelivered](bugs/compressed-answer-is-unreadable.md)
 - [A service's late answer brought erased data back](bugs/answer-after-erasure.md)
 - [A service's secret headers lay on every disk in the clear](bugs/service-secret-in-the-clear.md)
+- [A service's secret stayed on every disk after it was sealed](bugs/secret-in-the-map-before.md)
 - [A setting made the bridge to Kafka scatter a process's records](bugs/kafka-random-partitioner.md)
 - [A shard dropped entries beyond a hole, and told nobody](bugs/hole-passed-in-silence.md)
 - [A skip let a new call take a paid one's key](bugs/skip-reuses-key.md)
@@ -526,8 +530,12 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
 - [A process's waiting handlers are all rehearsed in one step](bugs/many-waiting-handlers.md)
+- [A reader that resumes past its backlog can still hold up the feeders](bugs/backlog-still-stuck.md)
 - [A reply from a shard that has not switched can park its asker](bugs/early-reply-parks-its-asker.md)
+- [A sent message's number that becomes a union parks receivers](bugs/number-becomes-a-union.md)
 - [After a restore from a fast clock, `--at` loads what came later](bugs/restored-clock-ahead-of-its-cuts.md)
+- [After a token with fewer rights, some repeats are misjudged](bugs/repeats-after-a-lesser-token.md)
+- [An upgrade stops calls to services if the boxes' admin tokens differ](bugs/sealing-with-unequal-tokens.md)
 - [Slow inputs that arrive together stop their shard](bugs/slow-inputs-stop-a-shard.md)
 - [The repeat of a resume of all has wrong counts after a restore](bugs/resume-counts-after-a-restore.md)
 - [What a restore cannot know](bugs/what-a-restore-cannot-know.md)

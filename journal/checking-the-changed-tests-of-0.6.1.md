@@ -9,7 +9,7 @@ It asked whether each old test was wrong or outdated, and whether the new one is
 
 | Test | Was the old one wrong? | What is lost |
 |---|---|---|
-| `Node.SixEndlessLoops...` demands 2 to 4 s of processor time, where it demanded under 5 s by the clock | No, though a busy machine could fail it. Its commit gives no reason | A wait that uses no processor, as a node starts or reports a fault, no longer counts |
+| `Node.SixEndlessLoops...` demands 2 to 4 s of processor time, where it demanded under 5 s by the clock | No, though a busy machine could fail it. Its commit gives no reason | A wait that uses no processor, as a node starts or reports a fault, no longer counts. `make soak` has since got the bound by the clock |
 | `TightLoad` and `TightClients`: three tests keep their data in memory | Partly: two [failed when the one disk stalled for all boxes](bugs/gate-fails-when-the-disk-stalls.md). `LargeAnswers...` is recorded as failing only under load | The gate cannot see a pause that their own writes cause. `make soak` now runs them on disk, as strictly as before |
 
 ## Made strict again

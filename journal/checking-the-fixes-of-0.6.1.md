@@ -1,0 +1,27 @@
+# Checking the fixes of 0.6.1
+
+Six models that had written none of the fixes read them, and tried to break them on real clusters. They made 40 finds. About half were caused by a fix, and most of the rest were other cases of a bug that a fix had claimed.
+Their storms of faults gave no wrong answer. Nearly every find came from reading one change.
+
+| Part | Commit | Finds | What held |
+|---|---|---|---|
+| The core | 24046e2f | 6 | 16 storms with about a million inputs, 2,100 scans and 23 restores. Three rolled from 0.6.0. The record was checked against promises 1 to 6, 8 to 17 and 19. The machine was too busy to judge pauses |
+| TypeScript, services and Kafka | 24046e2f | 12 | 3,144 invoices were each paid once, through an upgrade, six deploys, 15 kills, a split and a restore |
+| The operator's tools | 24046e2f | 5 | A roll from 0.6.0 and back, 27 outages of an etcd over TLS, two sites, and 16 revocations amid faults |
+| The bridges | c9fbd7eb | 3 | 5,627 commands and 7,054 readings through 69 faults |
+| Deploys and the status | c9fbd7eb | 7 | Five storms of slow timers and broadcasts, and 30 erasures with late answers |
+| Cuts, links, secrets and replays | 6fa84eb7 | 7 | 3,305 consistent cuts and 400 right replays amid faults, splits and upgrades |
+
+Each find has its entry in [the list of bugs](README.md#bugs-that-061-fixes). The fixes for these finds have had little testing by others, or none.
+
+## The finders' scripts
+
+Of the 201 scripts for bugs of 0.5.0 and 0.5.1, 200 held at 6fa84eb7. The other shows [what a restore cannot know](bugs/what-a-restore-cannot-know.md).
+
+Of the 120 for 0.6.0, 116 held at 825baf46, without their extra flags. One more timed out on the busy machine, and held when it was run again. The other three show open pauses: a large output on narrow links, and two of [many waiting handlers](bugs/many-waiting-handlers.md).
+Two of the 116 roll from the previous release, which is now 0.6.0, and so [prove less](checking-the-changed-tests-of-0.6.1.md).
+
+## What went wrong
+
+- For a while no new backup could be restored, since a `const` overload lost to a fallback that was not `const`. The scripts of that change had last run before its final edit. The existing tests showed it at once.
+- Many of the new tests were never run against the code without their fix. Where a bug has a finder's script, that failed before and holds now.
