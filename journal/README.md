@@ -529,6 +529,7 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
+- [A cut between two sites left etcd's leader in the one that was down](bugs/seats-stay-in-a-site-that-is-down.md)
 - [A process's waiting handlers are all rehearsed in one step](bugs/many-waiting-handlers.md)
 - [A reader that resumes past its backlog can still hold up the feeders](bugs/backlog-still-stuck.md)
 - [A reply from a shard that has not switched can park its asker](bugs/early-reply-parks-its-asker.md)

@@ -18,7 +18,7 @@ Each find has its entry in [the list of bugs](README.md#bugs-that-061-fixes). Th
 
 Of the 201 scripts for bugs of 0.5.0 and 0.5.1, 200 held at 6fa84eb7. The other shows [what a restore cannot know](bugs/what-a-restore-cannot-know.md).
 
-Of the 120 for 0.6.0, 116 held at 825baf46, without their extra flags. One more timed out on the busy machine, and held when it was run again. The other three show open pauses: a large output on narrow links, and two of [many waiting handlers](bugs/many-waiting-handlers.md).
+Of the 120 for 0.6.0, 116 held with a build of 69822c00 and the fix of 825baf46, without their extra flags. One more timed out on the busy machine, and held when it was run again. The other three show open pauses: a large output on narrow links, and two of [many waiting handlers](bugs/many-waiting-handlers.md).
 Two of the 116 roll from the previous release, which is now 0.6.0, and so [prove less](checking-the-changed-tests-of-0.6.1.md).
 
 ## What went wrong
