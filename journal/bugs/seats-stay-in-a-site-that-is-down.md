@@ -1,13 +1,19 @@
-# Open: a cut between two sites left etcd's leader in the one that was down
+# A cut between two sites left etcd's leader in the one that was down
 
-**Found by** the gate, at 8bcbda2b. `faults.three_sites` had passed at 1986d944.
+**Found by** the gate, at 8bcbda2b. `faults.three_sites` failed in one run of three.
 
-**How it showed.** Zone 2 had returned 1.5 s before it was cut off from zone 0, so seats were still moving. Zone 0 was taken down. Zone 1 said that it was healthy, but for 120 s neither b2 in zone 2 nor b0's zone did.
+**How it showed.** Zone 2 had returned 1.5 s before it was cut off from zone 0, so seats were still moving. Zone 0 was taken down. Zone 1 said that it was healthy, but for 120 s zone 2 did not.
 No answer was wrong, and the longest wait was 1.2 s.
 
-**Cause.** Not proved. etcd's leader was b0, in zone 0. It invited b5 and b8 of zone 2, which it could not reach, removed each after 0.8 s, and then removed b2.
-The seats stayed on b0, b1, b3, b4 and b7, and b0 still led though it was down. It is not known whether 0.6.0 does the same.
+**Cause.** etcd's leader was b0, in zone 0, so zone 2 heard no steward. b0 could not reach zone 2's seats, and replaced them with a third in zone 1.
+It gave the lead only to a seat with lesser drawbacks, and judged by the order in which seats are replaced. There a crowded zone is worse than a box that is down but answers.
+All three seats that could reach every box were crowded, so b0 kept the lead for as long as the cut lasted. That code is unchanged since 0.6.0.
 
-**Fix.** None yet. Begin with why the steward leaves the lead and two seats on boxes that are down, and replay that order in `SeatWorld`.
+**Fix.** For the lead, being down counts as worse than being crowded. The new leader reaches zone 2, and spreads the seats again.
+The order for replacing seats stays: with three seats in one zone, losing that zone would end the quorum.
 
-**Test.** None yet shows it every time.
+**A wrong guess.** The failed invitations of b5 and b8 looked like the fault. They were right, and the usual run escapes only because it has no crowded zone when the cut comes.
+
+**Test.** `Seats.TheLeadLeavesAZoneThatIsDownForACutThoughTheOtherSeatsAreCrowded` fails every time without the fix, with the seats of that run.
+
+**Cost.** None.

@@ -127,12 +127,14 @@ public:
         return boxes;
     }
     [[nodiscard]] Founding latest_founding() const { return latest_; }
+    [[nodiscard]] bool has_quorum(BoxId box) const { return hosts_[box]->seats.has_quorum(now_); }
     [[nodiscard]] const MapPtr& disk(BoxId box) const { return disks_[box]; }
     [[nodiscard]] Host& host(BoxId box) const { return *hosts_[box]; }
     std::size_t draw(std::size_t limit) { return random_() % limit; }
 
     static constexpr BoxId dead_seat = 999;
-    std::set<BoxId> cut_off;  // These reach each other, and no other box.
+    std::set<BoxId> cut_off;   // These reach each other, and no other box.
+    std::set<BoxId> bridging;  // Except these, which reach both sides.
     std::set<BoxId> draining;
     std::set<BoxId> on_probation;  // These stay down, though they answer.
     std::set<BoxId> set_aside;
@@ -147,7 +149,9 @@ private:
         std::string bytes;
     };
 
-    [[nodiscard]] bool linked(BoxId one, BoxId other) const { return cut_off.contains(one) == cut_off.contains(other); }
+    [[nodiscard]] bool linked(BoxId one, BoxId other) const {
+        return cut_off.contains(one) == cut_off.contains(other) || bridging.contains(one) || bridging.contains(other);
+    }
 
     void carry(BoxId from, BoxId to, std::string bytes) {
         if (!linked(from, to) || draw(100) < loss_percent) return;

@@ -144,6 +144,25 @@ TEST(Seats, NoZoneKeepsMoreThanTwoSeatsAndNoBoxThatIsSetAsideKeepsOne) {
     EXPECT_THAT(world.voters(), Contains(8));
 }
 
+TEST(Seats, TheLeadLeavesAZoneThatIsDownForACutThoughTheOtherSeatsAreCrowded) {
+    SeatWorld world(9);
+    world.run_for(3s);
+    for (const BoxId box : box_ids(9)) world.zones[box] = std::to_string(box % 3);
+    world.set_aside = {6};
+    world.cut_off = {2, 5, 8};
+    world.run_for(5s);
+    ASSERT_THAT(world.voters(), ElementsAre(0, 1, 3, 4, 7));
+    ASSERT_EQ(world.host(1).seats.roster().steward, 0);
+
+    world.set_aside = {0, 3, 6};
+    world.bridging = {1, 4, 7};
+    world.run_for(5s);
+    for (const BoxId box : std::array<BoxId, 6>{1, 2, 4, 5, 7, 8}) EXPECT_TRUE(world.has_quorum(box)) << box;
+    std::multiset<std::string> zones;
+    for (const BoxId box : world.voters()) zones.insert(world.zones[box]);
+    EXPECT_THAT(zones, ElementsAre("0", "1", "1", "2", "2"));
+}
+
 TEST(Seats, AFounderThatCannotRunEtcdLeavesTheFoundingToTheNext) {
     SeatWorld world(5);
     world.run_for(3s);

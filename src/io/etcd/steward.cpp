@@ -157,10 +157,15 @@ std::optional<Step> Steward::retire() const {
 std::optional<Step> Steward::hand_over() const {
     const auto own = std::ranges::find(roster_.seats, roster_.steward, &Seat::box);
     if (own == roster_.seats.end()) return std::nullopt;
+    // Every box must hear the steward, and one that is down may lie beyond a cut. That is graver than a crowded zone.
+    const auto against_leading = [&](const Seat& seat) {
+        const Drawbacks found = drawbacks(seat);
+        return std::tuple(found.mute, found.leaving, found.lagging, found.crowded);
+    };
     // A seat that is still starting can lead, but its host would not know, and there would be no steward.
     const auto is_better = [&](const Seat& seat) {
         return works(seat) && peer(seat.box).standing.value_or(Standing{}).seat == SeatState::serving &&
-               drawbacks(seat) < drawbacks(*own);
+               against_leading(seat) < against_leading(*own);
     };
     const auto heir = std::ranges::find_if(roster_.seats, is_better);
     if (heir == roster_.seats.end()) return std::nullopt;
