@@ -27,6 +27,9 @@ PHASE_USAGE = RESULTS / "phases.tsv"
 TEST_USAGE = RESULTS / "tests.tsv"
 POOL = RESULTS / "pool"
 BUILDS = {"plain": ROOT / "build", "sanitized": ROOT / "build-sanitize"}
+# How GoogleTest, a fault scenario, Python's unittest and a sanitizer begin a complaint.
+COMPLAINT = re.compile(r"^(.*: Failure$|BROKEN |FAIL: |ERROR: |.*(Sanitizer|runtime error): )", re.MULTILINE)
+COMPLAINT_LENGTH = 900
 
 
 @dataclass
@@ -51,6 +54,14 @@ def read_outcomes(junit: Path) -> dict[str, str]:
     return {case.attrib["name"]: outcome(case) for case in ElementTree.parse(junit).iter("testcase")}
 
 
+def read_first_complaint(junit: Path, test: str) -> str:
+    """The end of the test's output, if it has no complaint of a known form."""
+    case = next(case for case in ElementTree.parse(junit).iter("testcase") if case.attrib["name"] == test)
+    output = case.findtext("system-out", "")
+    found = COMPLAINT.search(output)
+    return output[found.start() if found else -COMPLAINT_LENGTH:][:COMPLAINT_LENGTH].rstrip()
+
+
 class Gate:
     def __init__(self, jobs: int, only: str) -> None:
         self.jobs = jobs
@@ -59,6 +70,7 @@ class Gate:
         self.phases: list[Phase] = []
         self.tests: list[Test] = []
         self.outcomes: dict[str, str] = {}
+        self.complaints: dict[str, str] = {}
 
     def run_phase(self, name: str, *command: str | Path, pooled: bool = True) -> bool:
         phase = Phase(name, time.monotonic() - self.began)
@@ -81,7 +93,10 @@ class Gate:
         parallel = self.jobs if pooled else len(os.sched_getaffinity(0))
         self.run_phase(name, "ctest", "--test-dir", folder, "--parallel", str(parallel), "--output-on-failure",
                        "--no-label-summary", "--output-junit", folder / "junit.xml", pooled=pooled)
-        self.outcomes.update(read_outcomes(folder / "junit.xml"))
+        for test, outcome in read_outcomes(folder / "junit.xml").items():
+            self.outcomes[test] = outcome
+            if outcome == "failed":
+                self.complaints[test] = read_first_complaint(folder / "junit.xml", test)
 
     def build_and_test(self, build: str) -> bool:
         """Runs the build's tests that need no cluster. Returns whether it could be built."""
@@ -131,9 +146,9 @@ class Gate:
         print(f"{'all':32} {clock(time.monotonic() - self.began):>6}  {clock(total):>14}\n")
 
     def print_verdict(self) -> bool:
-        for name, outcome in self.outcomes.items():
-            if outcome == "failed":
-                print(f"FAILED: {name}")
+        # Last, since a service that runs the gate may keep only the end of its output.
+        for name, complaint in self.complaints.items():
+            print(f"{complaint}\nFAILED: {name}")
         counts = Counter(self.outcomes.values())
         print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
         if failed_phases := [phase.name for phase in self.phases if not phase.passed]:
