@@ -8,6 +8,7 @@
 #include "base/os/log_relay.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "control/config_check.hpp"
+#include "control/folder_stamp.hpp"
 #include "io/config/keys.hpp"
 #include "module/module_file.hpp"
 
@@ -56,6 +57,12 @@ bool has_run(const BoxConfig& config, const MapJournal& journal, const FoundingM
     return mark.find() || journal.damaged() || !journal.found().empty() || config.boxes.size() > config.founders;
 }
 
+// Whether the folder is the one in which the box last ran. In a cluster that has not run, any will do.
+bool settle_in(const std::filesystem::path& data, bool has_cluster_run) {
+    if (!has_cluster_run) stamp_folder(data);
+    return has_own_stamp(data);
+}
+
 std::string advice_without_mark(const BoxConfig& config) {
     return fmt::format(
         "this box cannot record that its cluster has run, so it joins only boxes that have data. To start a new "
@@ -73,6 +80,8 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
       mark_(config),
       found_mark_(mark_.find()),
       cannot_mark_(!has_run(config, journal_, mark_) && !mark_.can_be_left()),
+      data_(data),
+      is_stamped_(settle_in(data, has_run(config, journal_, mark_))),
       modules_(data / "modules", "/proc/self/exe"),
       first_map_(prepare_first_map(config, incarnation_, journal_, found_mark_.has_value(), modules_)),
       links_(loop_, listener, net::Service::control),
@@ -86,7 +95,8 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
               .incarnation = incarnation_,
               .first_map = *first_map_,
               .had_map = cannot_mark_ || has_run(config, journal_, mark_),
-              .site_etcd = first_map_->site_etcd},
+              .site_etcd = first_map_->site_etcd,
+              .is_in_other_folder = !is_stamped_},
              listener, agent_,
              {.send =
                   [this](BoxId to, ByteView frame) {
@@ -185,9 +195,22 @@ void Control::Plane::journal(Blob bytes) {
         if (const Duration took = steady_now() - began; took > slow_sync)
             spdlog::info("syncing the map took {} ms", took / 1ms);
         if (!std::exchange(marked_, true)) leave_mark();
+        stamp_once_admitted(*bytes);
         post([this] { agent_.on_journaled(steady_now()); });
         overwrite_clear_headers(*bytes);
     });
+}
+
+// Any sooner, and a restart before the founding would hide that the folder is a copy.
+void Control::Plane::stamp_once_admitted(ByteView journaled) {
+    const MapPtr map = is_stamped_ ? nullptr : decode_map(journaled);
+    if (!map || !map->has_admitted(config_.self, incarnation_)) return;
+    try {
+        stamp_folder(data_);
+        is_stamped_ = true;
+    } catch (const std::system_error& error) {
+        spdlog::warn("{}", error.what());
+    }
 }
 
 // The journal also keeps the map before, which may have had services' headers in the clear.

@@ -62,6 +62,7 @@ private:
     void on_removed_box(BoxId box, ByteView packet, Instant now);
     void on_expelled(BoxId by, ByteView map, Instant now);
     void leave_mark();
+    void stamp_once_admitted(ByteView journaled);
     void overwrite_clear_headers(ByteView journaled);
     void turn();
     void take_lane_reports(Instant now);
@@ -82,7 +83,9 @@ private:
     FoundingMark mark_;
     std::optional<std::filesystem::path> found_mark_;  // At the start.
     bool cannot_mark_;                                 // And nothing else says whether the cluster has run.
-    bool marked_ = false;                              // For the disk's thread.
+    std::filesystem::path data_;
+    bool is_stamped_;      // For the disk's thread.
+    bool marked_ = false;  // For the disk's thread.
     // In the map that was journaled last. Only the disk's thread uses it.
     std::ptrdiff_t sealed_headers_ = 0;
     ModuleStore modules_;

@@ -141,7 +141,8 @@ struct Reseed {
     ShardId child = 0;
 };
 
-// Follows the first Begin after a recovery that may have lost a part of this shard's log. From `protocol_of_0_6` on.
+// Follows the first Begin after a recovery, or a start from copies, that may have lost a part of this shard's log. From
+// `protocol_of_0_6` on.
 struct Forked {};
 
 // The next three are from `protocol_of_0_6` on. This one is a NewSplits or Split that makes `child` out of this shard,

@@ -209,7 +209,7 @@ TEST(Client, ReadersAreResetThoughAnOutputOnOlderDisksHasGrownPastThem) {
     EXPECT_THAT(seen.at(0), Pair(3, true));
 }
 
-TEST(KnownBugPlainReader, IsResetAfterEveryDiskWentBack) {
+TEST(PlainReader, IsResetAfterEveryDiskWentBack) {
     namespace fs = std::filesystem;
     TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
     const auto emit_after_restart = [&](int records, const auto& change_disk) {

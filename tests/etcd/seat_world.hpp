@@ -31,7 +31,11 @@ public:
     public:
         Host(SeatWorld& world, BoxId self)
             : incarnation(++world.next_id_),
-              seats({.self = self, .incarnation = incarnation, .first_map = world.first_map_}, *this),
+              seats({.self = self,
+                     .incarnation = incarnation,
+                     .first_map = world.first_map_,
+                     .is_in_other_folder = world.copied.contains(self)},
+                    *this),
               world_(world),
               self_(self) {}
 
@@ -138,6 +142,7 @@ public:
     std::set<BoxId> draining;
     std::set<BoxId> on_probation;  // These stay down, though they answer.
     std::set<BoxId> set_aside;
+    std::set<BoxId> copied;      // These start from copies of their folders.
     std::set<BoxId> full_disks;  // Their seats fail to start.
     std::map<BoxId, std::string> zones;
     bool promotes = true;

@@ -34,6 +34,24 @@ TEST(Seats, TwoDeadSeatsMoveToOtherBoxesTheLeadersIncluded) {
     EXPECT_EQ(world.latest_founding(), 1);
 }
 
+TEST(Seats, NumbersComeAgainOnlyIfEveryBoxHasJustStartedFromACopy) {
+    SeatWorld world(3);
+    const auto restart = [&](const std::set<BoxId>& boxes, const std::set<BoxId>& copied) {
+        const Founding before = world.latest_founding();
+        world.copied = copied;
+        for (const BoxId box : boxes) world.kill(box);
+        for (const BoxId box : boxes) world.start(box);
+        world.run_for(15s);
+        EXPECT_GT(world.latest_founding(), before);
+        return !world.disk(0)->since_10().epochs_on_copies.empty();
+    };
+    world.run_for(3s);
+    EXPECT_FALSE(restart({0, 1, 2}, {}));
+    EXPECT_FALSE(restart({0, 1, 2}, {0, 1}));
+    EXPECT_FALSE(restart({1, 2}, {1, 2})) << "the first has caught up since it started from its copy";
+    EXPECT_TRUE(restart({0, 1, 2}, {0, 1, 2}));
+}
+
 TEST(Seats, ARestartedBoxGetsANewSeat) {
     SeatWorld world(5);
     world.run_for(3s);

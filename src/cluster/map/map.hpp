@@ -133,6 +133,8 @@ struct MapOfProtocol10 {
     std::vector<SeededToken> seeded_tokens;
     // Sessions are signed with this and the first token. It is drawn when that token is revoked.
     std::string pass_salt;
+    // By shard: its first epoch after the latest founding in which no box had the folder that it last ran in.
+    std::vector<Epoch> epochs_on_copies;
     friend bool operator==(const MapOfProtocol10&, const MapOfProtocol10&) = default;
 };
 
@@ -216,6 +218,14 @@ struct Map {
     }
     [[nodiscard]] const MapOfProtocol10& since_10() const { return later.since_9.since_10; }
     [[nodiscard]] MapOfProtocol10& since_10() { return later.since_9.since_10; }
+    // From this epoch on, the shard may give out the numbers of records that readers have seen in another history.
+    [[nodiscard]] Epoch numbers_again_from(ShardId shard) const {
+        const std::vector<Epoch>& on_copies = since_10().epochs_on_copies;
+        return std::max(shards[shard].forked, shard < on_copies.size() ? on_copies[shard] : Epoch{});
+    }
+    [[nodiscard]] bool has_admitted(BoxId box, std::uint64_t incarnation) const {
+        return box < boxes.size() && boxes[box].incarnation == incarnation;
+    }
     [[nodiscard]] const Parting& parting() const { return later.since_9.parting; }
     [[nodiscard]] bool is_held() const { return parting().is_held; }
     // It takes no message and fires no timer.

@@ -16,8 +16,10 @@ constexpr Duration wait_for_stragglers = 1s;
 
 }  // namespace
 
-void Founder::on_vote(BoxId from, const frame::Vote& vote) {
-    if (vote.round == round_) votes_[from] = vote.standing;
+void Founder::on_vote(BoxId from, const frame::Vote& vote, bool is_in_other_folder) {
+    if (vote.round != round_) return;
+    votes_[from] = vote.standing;
+    is_in_other_folder_[from] = is_in_other_folder;
 }
 
 std::optional<Founding> Founder::tick(const Survey& survey, Instant now) {
@@ -31,6 +33,8 @@ std::optional<Founding> Founder::tick(const Survey& survey, Instant now) {
             if (!is_fencing()) excused_.clear();
         } else if (check_fence(survey)) {
             const Founding founding = ballot_;
+            has_founded_on_copies_ =
+                std::ranges::all_of(votes_, [&](const auto& vote) { return is_in_other_folder_[vote.first]; });
             give_up();
             return founding;
         }

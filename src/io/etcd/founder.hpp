@@ -27,12 +27,14 @@ public:
 
     Founder(BoxId self, SeatShell& shell) : self_(self), shell_(shell) {}
 
-    void on_vote(BoxId from, const frame::Vote& vote);
+    void on_vote(BoxId from, const frame::Vote& vote, bool is_in_other_folder = false);
     // Returns a founding once it is safe to start it from the survey's map, or from nothing if there is none.
     std::optional<Founding> tick(const Survey& survey, Instant now);
     void give_up();
 
     [[nodiscard]] bool is_fencing() const { return ballot_ != 0; }
+    // No box in the last founding had the folder in which it last ran, so all may have gone back together.
+    [[nodiscard]] bool has_founded_on_copies() const { return has_founded_on_copies_; }
     [[nodiscard]] Instant due() const { return next_poll_; }
 
 private:
@@ -50,8 +52,10 @@ private:
     Founding ballot_ = 0;
     std::uint64_t round_ = 0;
     Votes votes_;
-    Votes fenced_;             // The round before, if it showed every box fenced.
-    std::set<BoxId> excused_;  // From this ballot.
+    Votes fenced_;                              // The round before, if it showed every box fenced.
+    std::set<BoxId> excused_;                   // From this ballot.
+    std::map<BoxId, bool> is_in_other_folder_;  // By its latest vote.
+    bool has_founded_on_copies_ = false;
     Instant round_end_;
     Instant next_poll_;
 };

@@ -122,7 +122,14 @@ struct Deputize {
 // To the steward, from a box that is about to stop: the seats that answer would be no quorum without its own.
 struct Stopping {};
 
-using Any = std::variant<Announce, Present, Hello, News, MapCopy, Poll, Vote, Gone, Deputize, Stopping>;
+// In place of a Vote, from a box that has started with an empty or a copied data folder, until it is
+// admitted. From `protocol_of_0_6_1` on.
+struct VoteFromOtherFolder {
+    Vote vote;
+};
+
+using Any =
+    std::variant<Announce, Present, Hello, News, MapCopy, Poll, Vote, Gone, Deputize, Stopping, VoteFromOtherFolder>;
 
 }  // namespace frame
 }  // namespace tandem::etcd

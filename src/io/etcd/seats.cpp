@@ -40,8 +40,11 @@ void Seats::on_frame(BoxId from, ByteView frame, Instant now) {
                                 [&](const frame::Poll& poll) { on_poll(from, poll, now); },
                                 [&](const frame::Vote& vote) { on_vote(from, vote, now); },
                                 [&](const frame::Gone& gone) { on_gone(gone, now); },
-                                [&](const frame::Deputize& deputize) { on_deputize(deputize, now); }, on_present,
-                                on_stopping});
+                                [&](const frame::Deputize& deputize) { on_deputize(deputize, now); },
+                                [&](const frame::VoteFromOtherFolder& other) {
+                                    on_vote(from, other.vote, now, /*is_in_other_folder=*/true);
+                                },
+                                on_present, on_stopping});
 }
 
 void Seats::on_seat_status(const SeatStatus& status, Instant now) {
@@ -180,11 +183,14 @@ void Seats::on_poll(BoxId from, const frame::Poll& poll, Instant now) {
         stop_seat();
     }
     offer_map(from, poll.map);
-    shell_.send(from, frame::Vote{.round = poll.round, .standing = standing(now)});
+    const frame::Vote vote{.round = poll.round, .standing = standing(now)};
+    const bool is_in_other_folder = config_.is_in_other_folder && newest() && newest()->protocol >= protocol_of_0_6_1 &&
+                                    !newest()->has_admitted(config_.self, config_.incarnation);
+    is_in_other_folder ? shell_.send(from, frame::VoteFromOtherFolder{vote}) : shell_.send(from, vote);
 }
 
-void Seats::on_vote(BoxId from, const frame::Vote& vote, Instant now) {
-    founder_.on_vote(from, vote);
+void Seats::on_vote(BoxId from, const frame::Vote& vote, Instant now, bool is_in_other_folder) {
+    founder_.on_vote(from, vote, is_in_other_folder);
     if (config_.site_etcd) trust_.on_standing(from, vote.standing, start_of_round(vote.round), newest(), now);
 }
 
@@ -310,6 +316,11 @@ void Seats::found(Founding founding, Instant now) {
     map.founding = founding - 1;
     if (founding > 1) map = refounded(std::move(map));
     map.founding = founding;
+    if (founder_.has_founded_on_copies()) {
+        shell_.note("every box has a copy of its data folder, which may be old, so plain ids jump ahead");
+        map.since_10().epochs_on_copies.clear();
+        for (const ShardPlan& plan : map.shards) map.since_10().epochs_on_copies.push_back(plan.epoch);
+    }
     if (!gone_.empty()) {
         change::Recover recover;
         for (const BoxId box : gone_) {

@@ -21,6 +21,7 @@ struct SeatsConfig {
     bool had_map = false;  // As in Standing.
     // The operator runs etcd. There are then no seats, and a founding is needed only if no box trusts that etcd.
     bool site_etcd = false;
+    bool is_in_other_folder = false;  // Than the one in which this box last ran.
 };
 
 class Seats {
@@ -68,7 +69,7 @@ private:
     void on_announce(BoxId from, const Roster& roster, Instant now);
     void on_hello(BoxId from, const Standing& other, Instant now);
     void on_poll(BoxId from, const frame::Poll& poll, Instant now);
-    void on_vote(BoxId from, const frame::Vote& vote, Instant now);
+    void on_vote(BoxId from, const frame::Vote& vote, Instant now, bool is_in_other_folder = false);
     void on_gone(const frame::Gone& gone, Instant now);
     void on_deputize(const frame::Deputize& deputize, Instant now);
     void on_map_copy(ByteView bytes);

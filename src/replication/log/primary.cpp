@@ -47,7 +47,7 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     in_outage_ = false;
     self_contained_.clear();
     follow_protocol();
-    const Epoch forked = lane_.plan_of(replica_.shard()).forked;
+    const Epoch forked = lane_.map->numbers_again_from(replica_.shard());
     if (protocol_ >= protocol_of_0_6 && epoch_of(replica_.log().last_position().term) < forked) log(event::Forked{});
     seal();
     ship();
