@@ -25,6 +25,11 @@ abi::Entry entry_of(void* handle) {
     return entry;
 }
 
+const abi::Rehearsing* rehearsing_of(void* handle) {
+    const auto entry = reinterpret_cast<abi::RehearsingEntry>(dlsym(handle, abi::rehearsing_symbol));
+    return entry == nullptr ? nullptr : entry();
+}
+
 char* base_of(void* handle) {
     const link_map* library = nullptr;
     TANDEM_CHECK(dlinfo(handle, RTLD_DI_LINKMAP, &library) == 0);

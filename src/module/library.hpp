@@ -4,7 +4,8 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
-#include <tandem/abi.hpp>
+
+#include "module/rehearsing.hpp"
 
 namespace tandem {
 
@@ -13,6 +14,8 @@ namespace tandem {
 void* load_library(const std::filesystem::path& file);
 
 abi::Entry entry_of(void* handle);
+// Null unless the module has TypeScript, and was built with 0.6.1 or later.
+const abi::Rehearsing* rehearsing_of(void* handle);
 
 // What to add to a symbol's address in the file.
 char* base_of(void* handle);

@@ -91,11 +91,21 @@ std::shared_ptr<const Module> Module::linked(abi::Entry entry) {
     return std::shared_ptr<const Module>(new Module(nullptr, entry));
 }
 
+schema::Problem Module::run_vetting(schema::TypeId type, const auto& call) const {
+    Buffer reason;
+    if (BufferOutput error(reason); call(&error) == abi::Status::ok) return std::nullopt;
+    return fmt::format("in {}, {}", schema_.type(type).name, reason.view());
+}
+
 schema::Problem Module::load_earlier_state(const schema::Process& process, void* object, const schema::Schema& from,
                                            const schema::Process& saved_as, ByteView state,
                                            const schema::Conversion& rules) const {
+    const bool is_directed = rehearsing_ != nullptr && rules.director != nullptr && rules.vets;
     if (const auto hook = schema::find_upgrade_hook(from, saved_as.state, schema_, process, rules.edition)) {
-        return run_load(code(process).upgrades[*hook], object, state);
+        if (!is_directed) return run_load(code(process).upgrades[*hook], object, state);
+        return run_upgrade([&](abi::Output* error) {
+            return rehearsing_->upgrade(object, *hook, to_abi(state), rules.director, error);
+        });
     }
     if (auto problem = schema::check_rollback(from, saved_as, schema_, process, rules.drops, rules.edition))
         return problem;
@@ -108,6 +118,11 @@ schema::Problem Module::load_earlier_state(const schema::Process& process, void*
         state = converted.view();
     }
     if (auto problem = run_load(code(process).load, object, state)) return problem;
+    if (is_directed) {
+        return run_vetting(process.state, [&](abi::Output* error) {
+            return rehearsing_->vet(object, to_abi(state), rules.director, error);
+        });
+    }
     return is_current ? check_loaded(code(process), object, process.state, state, rules) : std::nullopt;
 }
 
@@ -151,14 +166,11 @@ Module::Vetted Module::vet(schema::TypeId type, ByteView value, const schema::Co
     const auto vetting = vettings_.find(type);
     if (!rules.vets || vetting == vettings_.end()) return {};
     Buffer merged;
-    Buffer reason;
-    const abi::Status status = [&] {
+    const schema::Problem problem = run_vetting(type, [&](abi::Output* error) {
         BufferOutput merged_output(merged);
-        BufferOutput error(reason);
-        return vetting->second(to_abi(value), &merged_output, &error);
-    }();
-    if (status == abi::Status::ok) return {.is_whole = merged.empty()};
-    return {fmt::format("in {}, {}", schema_.type(type).name, reason.view())};
+        return vetting->second(to_abi(value), &merged_output, error);
+    });
+    return {problem, !problem && merged.empty()};
 }
 
 schema::Problem Module::upgrade_message(std::size_t hook, ByteView message, Buffer& out) const {

@@ -84,8 +84,10 @@ private:
 
     // Whether every SavedAs keeps the value that it is given. A module from before 0.6.0 cannot tell.
     [[nodiscard]] Vetted vet(schema::TypeId type, ByteView value, const schema::Conversion& rules) const;
+    [[nodiscard]] schema::Problem run_vetting(schema::TypeId type, const auto& call) const;
 
     Library library_;
+    const abi::Rehearsing* rehearsing_ = library_ ? rehearsing_of(library_.get()) : nullptr;
     abi::Module exports_;
     schema::Schema schema_;
     std::vector<abi::ProcessType> code_;

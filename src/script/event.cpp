@@ -235,19 +235,14 @@ void Event::abandon_flow(std::string_view awaited) {
     });
 }
 
-void Event::rehearse(const Class& its_class, State& state, const Method* hook) {
+void Event::rehearse(const Class& its_class, State& state, std::int64_t flow, const Method* hook) {
     attend(its_class, state);
-    // Each gets the fuel and the memory that its next event will have.
-    for (const auto& [id, flow] : state.stores.back().entries) {
-        engine_.machine().rewind(program_.image);
-        results_of_state_ = tables_ = {};  // They know the memory of the handler before.
-        run("an async handler", [&, number = id.number] {
-            const Value process = tagged(engine_tag_int, class_ - program_.classes.data());
-            engine_.call(engine_.get(program_.runtime, "rehearseFlow"), undefined, process,
-                         engine_.number(static_cast<double>(number)),
-                         hook == nullptr ? undefined : engine_.string(hook->name));
-        });
-    }
+    run("an async handler", [&] {
+        const Value process = tagged(engine_tag_int, class_ - program_.classes.data());
+        engine_.call(engine_.get(program_.runtime, "rehearseFlow"), undefined, process,
+                     engine_.number(static_cast<double>(flow)),
+                     hook == nullptr ? undefined : engine_.string(hook->name));
+    });
 }
 
 void Event::copy_in_and_out(const Class& its_class, State& state) {

@@ -22,9 +22,9 @@ public:
     abi::Status handle(const Class& its_class, State& state, std::string_view message);
     void upgrade(const Class& its_class, const Method& hook, State& earlier, State& state);
     void upgrade_message(std::size_t hook, std::string_view earlier, abi::Output& later);
-    // Runs each waiting async handler up to its `await`, with no effect, to see that this code still gets there.
+    // Runs a waiting async handler up to its `await`, with no effect, to see that this code still gets there.
     // `hook` is the one that has just made the state, or null.
-    void rehearse(const Class& its_class, State& state, const Method* hook);
+    void rehearse(const Class& its_class, State& state, std::int64_t flow, const Method* hook);
     // As an event does with a handler that does nothing.
     void copy_in_and_out(const Class& its_class, State& state);
 

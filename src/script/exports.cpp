@@ -1,6 +1,7 @@
 // The entry of a module that `tandem build` has linked: a TypeScript program, and perhaps C++ types, behind abi.hpp.
 #include <tandem/process_code.hpp>
 
+#include "module/rehearsing.hpp"
 #include "script/description.hpp"
 #include "script/event.hpp"
 
@@ -84,9 +85,29 @@ void without_node(const std::function<void(Event&)>& use) {
     });
 }
 
-void rehearse(const Class& its_class, State& state, const Method* hook = nullptr) {
-    if (the_program().has_flows(state) && !state.stores.back().entries.empty())
-        without_node([&](Event& event) { event.rehearse(its_class, state, hook); });
+// With no director, it replays every waiting handler.
+void rehearse(const Class& its_class, State& state, const Method* hook, abi::Director* director) {
+    if (!the_program().has_flows(state)) return;
+    const auto& flows = state.stores.back().entries;
+    auto flow = flows.end();
+    std::size_t place = flows.size();
+    const auto find_next = [&] {
+        while (place != 0) {
+            const std::string& saved = (--flow)->second;
+            --place;
+            if (director == nullptr || director->wants(director, place, {saved.data(), saved.size()})) return true;
+        }
+        return false;
+    };
+    if (!find_next()) return;
+    // If this runs twice, it goes on with the handler that needed more memory.
+    Machine::borrow(the_program().image.bytes.size(), [&](Machine& machine) {
+        for (bool is_found = true; is_found; is_found = find_next()) {
+            // Each gets the fuel and the memory that its next event will have.
+            Event(the_program(), machine, nullptr).rehearse(its_class, state, flow->first.number, hook);
+            if (director != nullptr) director->has_passed(director, machine.burnt_fuel());
+        }
+    });
 }
 
 // A state from C++, or one whose Store has become a Map, has never been in the engine.
@@ -100,6 +121,19 @@ void require_room_in_engine(const Class& its_class, std::string_view saved) {
     if (reader.was_small() && fields.size() <= few_bytes) return;
     state.fields = fields;
     without_node([&](Event& event) { event.copy_in_and_out(its_class, state); });
+}
+
+void vet_value(TypeId type, std::string_view bytes) {
+    ValueReader(the_program().shapes, bytes, ValueReader::Purpose::vetting).read_whole(type);
+    if (const Class* const its_class = class_of(type)) require_room_in_engine(*its_class, bytes);
+}
+
+Status vet_loaded(void* object, abi::Bytes saved, abi::Director* director, abi::Output* error) noexcept {
+    return attempt(error, [&] {
+        State& state = *static_cast<State*>(object);
+        vet_value(state.type, view(saved));
+        rehearse(*class_of(state.type), state, nullptr, director);
+    });
 }
 
 // The functions of abi.hpp have no argument that could name a type. So there is one for each place, which knows it.
@@ -124,9 +158,10 @@ struct Construct {
 };
 
 struct Upgrade {
-    [[gnu::noinline]] static Status run(std::size_t place, State& state, abi::Bytes saved,
+    [[gnu::noinline]] static Status run(void* object, std::size_t place, abi::Bytes saved, abi::Director* director,
                                         abi::Output* error) noexcept {
         return attempt(error, [&] {
+            State& state = *static_cast<State*>(object);
             const Class& its_class = *class_of(state.type);
             const Method& hook = its_class.plan->hooks[place];
             without_node([&](Event& event) {
@@ -135,26 +170,24 @@ struct Upgrade {
                 state = its_class.initial;
                 event.upgrade(its_class, hook, earlier, state);
             });
-            rehearse(its_class, state, &hook);
+            rehearse(its_class, state, &hook, director);
         });
     }
     template <std::size_t Place>
     static Status at(void* object, abi::Bytes saved, abi::Output* error) noexcept {
-        return run(Place, *static_cast<State*>(object), saved, error);
+        return run(object, Place, saved, nullptr, error);
     }
 };
 
 struct Convert {
     static void vet(TypeId type, std::string_view bytes) {
         const Program& program = the_program();
-        ValueReader(program.shapes, bytes, ValueReader::Purpose::vetting).read_whole(type);
+        vet_value(type, bytes);
         const Class* const its_class = class_of(type);
-        if (its_class == nullptr) return;
-        require_room_in_engine(*its_class, bytes);
-        if (!program.has_flows(its_class->initial)) return;
+        if (its_class == nullptr || !program.has_flows(its_class->initial)) return;
         State state = its_class->initial;
         state.load(program.shapes, bytes);
-        rehearse(*its_class, state);
+        rehearse(*its_class, state, nullptr, nullptr);
     }
 
     static void reload(TypeId type, std::string_view body, abi::Output& out) {
@@ -268,4 +301,9 @@ void Exports::publish() {
 
 extern "C" [[gnu::visibility("default")]] const tandem::abi::Module* tandem_module() {
     return &tandem::script::exports().module;
+}
+
+extern "C" [[gnu::visibility("default")]] const tandem::abi::Rehearsing* tandem_module_rehearsing() {
+    static constexpr tandem::abi::Rehearsing rehearsing{&tandem::script::Upgrade::run, &tandem::script::vet_loaded};
+    return &rehearsing;
 }

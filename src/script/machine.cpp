@@ -113,6 +113,10 @@ void Machine::refuel(const Image& image) {
     state_->stack_pointer = image.stack_pointer;
 }
 
+std::uint64_t Machine::burnt_fuel() const {
+    return fuel_for_an_event - state_->fuel;
+}
+
 bool Machine::has_changed(const Image& image) const {
     const char* const memory = memory_of(state_);
     unsigned changed = 0;

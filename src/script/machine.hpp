@@ -56,6 +56,8 @@ public:
     void write(EngineAddress address, std::string_view bytes);
     // Lets the engine say where a trap has stopped it.
     void refuel(const Image& image);
+    // Since the last rewind.
+    [[nodiscard]] std::uint64_t burnt_fuel() const;
 
     [[nodiscard]] TandemMachine* raw() const { return state_; }
 

@@ -124,8 +124,8 @@ void define_workers(Types& types) {
     types.process<Worker, Script, Report, AddEven, Due>("job").starts_on<Script, AddEven>();
 }
 
-std::map<ModuleHash, abi::Entry>& added_modules() {
-    static std::map<ModuleHash, abi::Entry> added;
+std::map<ModuleHash, std::shared_ptr<const Module>>& added_modules() {
+    static std::map<ModuleHash, std::shared_ptr<const Module>> added;
     return added;
 }
 
@@ -170,12 +170,16 @@ std::shared_ptr<const Module> test_module(ModuleHash hash) {
     if (hash == first_version) return Module::linked(&module_entry<&define_first>);
     if (hash == second_version) return Module::linked(&module_entry<&define_second>);
     if (hash == third_version) return Module::linked(&module_entry<&define_third>);
-    if (added_modules().contains(hash)) return Module::linked(added_modules().at(hash));
+    if (added_modules().contains(hash)) return added_modules().at(hash);
     throw std::runtime_error("no such module");
 }
 
 ModuleHash add_test_module(abi::Entry entry) {
-    return added_modules().emplace(ModuleHash{1000 + added_modules().size()}, entry).first->first;
+    return add_test_module(Module::linked(entry));
+}
+
+ModuleHash add_test_module(std::shared_ptr<const Module> module) {
+    return added_modules().emplace(ModuleHash{1000 + added_modules().size()}, std::move(module)).first->first;
 }
 
 }  // namespace tandem::rig

@@ -165,6 +165,7 @@ inline constexpr ModuleHash second_version{2};
 inline constexpr ModuleHash third_version{3};
 std::shared_ptr<const Module> test_module(ModuleHash hash);
 ModuleHash add_test_module(abi::Entry entry);
+ModuleHash add_test_module(std::shared_ptr<const Module> module);
 
 // Moves only when a worker toils.
 Instant handler_clock();

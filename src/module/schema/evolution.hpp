@@ -7,6 +7,10 @@
 
 #include "module/schema/schema.hpp"
 
+namespace tandem::abi {
+struct Director;
+}
+
 namespace tandem::schema {
 
 // What an operator allows a deploy to lose: "Meter.total" names a field, and "Reading" whole messages.
@@ -54,8 +58,9 @@ struct Conversion {
     Origin origin = Origin::module;
     std::size_t most_bytes = SIZE_MAX;
     Edition edition = Edition::current;
-    bool vets = false;     // It is a problem if a SavedAs changes a value in loading it.
-    bool narrows = false;  // A value that fits may leave an optional, and go into a smaller integer.
+    bool vets = false;                  // It is a problem if a SavedAs changes a value in loading it.
+    bool narrows = false;               // A value that fits may leave an optional, and go into a smaller integer.
+    abi::Director* director = nullptr;  // Only for a state that is vetted slowly.
 };
 
 // These append to `out`, and leave it as it was if there is a problem.

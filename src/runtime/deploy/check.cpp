@@ -55,12 +55,14 @@ public:
     Trial(Turn& turn, const Program& program, const AllowedLoss& loss) : turn_(turn), program_(program), loss_(loss) {}
 
     // Returns the work that it did.
-    std::int64_t process(const Process& process) {
+    std::int64_t process(const Process& process, RehearsalSlice* slice) {
         work_ = 0;
         if (!problem && process.instance && !is_sure_to_convert(process)) {
             Instance converted;
-            problem = convert_state(turn_, process, program_, loss_, converted);
+            problem = convert_state(turn_, process, program_, loss_, converted, slice);
             work_ += work::of_converting(program_.weigh_state(process.name, process.audited_size));
+            if (slice != nullptr) work_ += slice->work;
+            if (slice != nullptr && slice->is_unfinished) return work_;
         }
         if (!problem && process.output) problem = check_output(process);
         if (process.timers) {
@@ -267,7 +269,7 @@ schema::Problem try_processes(Turn& turn, const request::Check& check,
                               const std::function<void(const TryProcess&)>& walk) {
     const AllowedLoss loss{.drops = check.drops};
     Trial trial(turn, turn.workspace.programs.get(check.module), loss);
-    walk([&](const Process& process) { return trial.process(process); });
+    walk([&](const Process& process, RehearsalSlice* slice) { return trial.process(process, slice); });
     return trial.problem;
 }
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "runtime/execute/turn.hpp"
+#include "runtime/deploy/rehearsal.hpp"
 
 namespace tandem::runtime {
 
@@ -11,8 +11,9 @@ namespace tandem::runtime {
 // accepts as it is. No deploy may begin before that: `switch_if_sender_has` could take an older message for a newer.
 [[nodiscard]] bool has_settled(ShardState& shard);
 
+// Returns the work that it did (walk.hpp). `slice` is as for `convert_state`.
+using TryProcess = std::function<std::int64_t(const Process& process, RehearsalSlice* slice)>;
 // Tries all but the processes, which `walk` is given to try. A problem with the types alone spares that.
-using TryProcess = std::function<std::int64_t(const Process& process)>;  // Returns the work that it did (walk.hpp).
 [[nodiscard]] schema::Problem try_module(Turn& turn, const request::Check& check,
                                          const std::function<void(const TryProcess&)>& walk);
 // Tries only the processes: their states, timers, mail and output.

@@ -117,9 +117,11 @@ bool leaves_to_prepared_module(Turn& turn, const Process& process) {
 
 bool fits_coming_modules(Turn& turn, const Process& process) {
     return std::ranges::all_of(turn.shard.later.since_9.coming_deploys, [&](const ComingDeploy& deploy) {
+        if (!may_not_fit(turn, process, deploy)) return true;
         Instance converted;
+        RehearsalSlice slice;
         const Program& next = turn.workspace.programs.get(deploy.module);
-        return !may_not_fit(turn, process, deploy) || !convert_state(turn, process, next, {deploy.drops}, converted);
+        return !convert_state(turn, process, next, {deploy.drops}, converted, &slice) && !slice.is_unfinished;
     });
 }
 

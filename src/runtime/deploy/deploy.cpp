@@ -79,14 +79,16 @@ void switch_to_prepared(Turn& turn) {
 
 bool convert_more_states(Turn& turn) {
     ShardState& shard = turn.shard;
-    return walk_on(turn, shard.later.since_9.conversion, work::slice, [&](std::size_t place) {
+    const bool is_over = walk_on(turn, shard.later.since_9.conversion, work::slice, [&](std::size_t place) {
         const ProcessType* const type = shard.processes.type_at(place);
         return type == nullptr || type->program == shard.program ? 0 : upgrade_at(turn, place);
     });
+    forget_stale_rehearsals(shard);
+    return is_over;
 }
 
 schema::Problem convert_state(Turn& turn, const Process& process, const Program& program, const AllowedLoss& loss,
-                              Instance& converted) {
+                              Instance& converted, RehearsalSlice* slice) {
     const ProcessType* const type = program.type_of(process.name);
     if (type == nullptr) return fmt::format("{} is running, and the module does not have its type", process.name);
     if (const event::Park* const park = turn.take_park()) return park->reason;
@@ -98,6 +100,8 @@ schema::Problem convert_state(Turn& turn, const Process& process, const Program&
     turn.workspace.activity.state_bytes = std::min(room_to_grow * state.size(), limits::state_bytes);
     schema::Conversion rules = loss.conversion(edition_of(turn.shard));
     rules.vets = turn.shard.protocol >= protocol_of_0_6;
+    std::optional<Rehearsal> rehearsal;
+    if (type->is_vetted_slowly) rules.director = &rehearsal.emplace(turn, process, program.hash(), state.size(), slice);
     const bool is_same = turn.shard.protocol >= protocol_of_0_6 && program.has_same_state_as(process.instance.type());
     const schema::Problem problem = is_same ? converted.load({type, state.view()})
                                             : converted.migrate(*type, state.view(), process.instance.type(), rules);

@@ -3,7 +3,7 @@
 // a walk gets to it. Messages, mail and timers stay as they are, and are converted when they are delivered.
 #pragma once
 
-#include "runtime/execute/turn.hpp"
+#include "runtime/deploy/rehearsal.hpp"
 
 namespace tandem::runtime {
 
@@ -28,8 +28,10 @@ inline bool is_left_behind(const ShardState& shard, const Process& process) {
 [[nodiscard]] schema::Problem upgrade(Turn& turn, Process& process);
 
 // Fills an empty Instance. A step, because an upgrade hook can crash or loop like any handler.
+// If it leaves `slice` unfinished, the state is not yet known to fit.
 [[nodiscard]] schema::Problem convert_state(Turn& turn, const Process& process, const Program& program,
-                                            const AllowedLoss& loss, Instance& converted);
+                                            const AllowedLoss& loss, Instance& converted,
+                                            RehearsalSlice* slice = nullptr);
 
 // Only once some shard is known to have switched.
 void switch_to_prepared(Turn& turn);

@@ -63,6 +63,16 @@ struct Survey {
     friend bool operator==(const Survey&, const Survey&) = default;
 };
 
+// The waiting handlers that a module has replayed on trial (rehearsal.hpp).
+struct Rehearsed {
+    ModuleHash module{};
+    std::vector<wire::Fixed64> passed;  // Their hashes, in order.
+    // Where a survey last stopped within a process: a hash of both, and RehearsalSlice::left.
+    wire::Fixed64 visit{};
+    std::uint64_t left = 0;
+    friend bool operator==(const Rehearsed&, const Rehearsed&) = default;
+};
+
 // A deploy that has not failed its check on this shard, and has neither switched nor been called off.
 struct ComingDeploy {
     ModuleHash module{};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.hpp"
 #include "runtime/deploy/check.hpp"
 #include "runtime/deploy/coming.hpp"
 #include "runtime/deploy/walk.hpp"
@@ -47,6 +48,27 @@ std::optional<Survey> take_survey(ShardState& shard, Subscriber client, const re
     return survey;
 }
 
+// It goes on where it stopped within this process, or handlers that keep changing could keep it there for ever.
+std::int64_t try_further(ShardState& shard, const Survey& survey, const Process& process,
+                         const TryProcess& try_process) {
+    const auto this_visit = [&] {
+        Buffer which;
+        wire::put(which, survey.began, survey.binding, ByteView(process.name));
+        return wire::Fixed64{hash64(which.view())};
+    };
+    RehearsalSlice slice;
+    for (Rehearsed& each : shard.later.since_9.since_10.rehearsed) {
+        if (each.left != 0 && each.module == survey.module && each.visit == this_visit())
+            slice.left = std::exchange(each.left, 0);
+    }
+    const std::int64_t done = try_process(process, &slice);
+    if (!slice.is_unfinished) return done;
+    Rehearsed& rehearsed = rehearsed_for(shard, survey.module);
+    rehearsed.visit = this_visit();
+    rehearsed.left = slice.left;
+    return work::unfinished;
+}
+
 CheckOutcome survey_a_slice(Turn& turn, Subscriber client, const request::Check& check, CheckFor purpose) {
     ShardState& shard = turn.shard;
     StateOfProtocol9& state = shard.later.since_9;
@@ -68,8 +90,8 @@ CheckOutcome survey_a_slice(Turn& turn, Subscriber client, const request::Check&
             std::int64_t done = 0;
             shard.processes.peek(place, [&](const Process& process) {
                 if (!has_passed || !has_rested_since(process, state.passed_survey->began, shard.now))
-                    done = try_process(process);
-                done = std::max(done, work::of_reading(process.audited_size));
+                    done = try_further(shard, survey, process, try_process);
+                if (done != work::unfinished) done = std::max(done, work::of_reading(process.audited_size));
             });
             return done;
         });
@@ -93,7 +115,9 @@ CheckOutcome run_check(Turn& turn, Subscriber client, const request::Check& chec
     const ShardState& shard = turn.shard;
     if (shard.program == nullptr || shard.program->hash() == check.module) return {};
     if (shard.protocol >= protocol_of_0_6) return survey_a_slice(turn, client, check, purpose);
-    return {try_module(turn, check, [&](const TryProcess& try_process) { shard.processes.peek_at_each(try_process); })};
+    return {try_module(turn, check, [&](const TryProcess& try_process) {
+        shard.processes.peek_at_each([&](const Process& process) { try_process(process, nullptr); });
+    })};
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ namespace tandem::runtime {
 namespace work {
 inline constexpr std::int64_t slice = 512 * limits::kib;  // About a millisecond, or ten if a struct changes.
 inline constexpr std::int64_t look = 64;
+inline constexpr std::int64_t unfinished = -1;  // The visit ends the slice, and the next slice repeats it.
 
 inline std::int64_t of_converting(std::size_t bytes) {
     constexpr std::int64_t beside_the_bytes = 512;
@@ -44,7 +45,12 @@ bool walk_on(const Turn& turn, Walk& walk, std::int64_t budget, const auto& visi
         while (processes.any_is_on_disk() && fetched != 0 && fetched + wanted > walk.left) {
             if (--fetched < walk.left && processes.rests(fetched) && reads(fetched)) processes.prefetch(fetched);
         }
-        budget -= work::look + visit(--walk.left);
+        const std::int64_t done = visit(--walk.left);
+        if (done == work::unfinished) {
+            ++walk.left;
+            return false;
+        }
+        budget -= work::look + done;
     }
     if (walk.left == 0) walk = {};
     return walk.left == 0;

@@ -46,6 +46,7 @@ struct StateOfProtocol10 {
     std::vector<HeldGroup> held_groups;  // By name.
     std::vector<Prompt> prompts;
     std::vector<wire::Fixed64> table_changes;  // The ids of the latest, oldest first.
+    std::vector<Rehearsed> rehearsed;
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 

@@ -1,2 +1,2 @@
-tandem_test(script_cluster tandem_test_cluster CORES 4)
+tandem_test(script_cluster tandem_test_cluster runtime_rig CORES 4)
 add_dependencies(script_cluster_test product typescript)

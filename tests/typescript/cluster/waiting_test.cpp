@@ -1,19 +1,8 @@
 // TypeScript processes on a real cluster, where a node times each step.
-#include <fstream>
-
-#include "support/outcomes.hpp"
-#include "support/test_cluster.hpp"
+#include "typescript/cluster/building.hpp"
 
 namespace tandem::support {
 namespace {
-
-std::filesystem::path build(const TempFolder& folder, const std::string& name, const std::string& text) {
-    const std::filesystem::path source = folder / (name + ".ts");
-    std::filesystem::path module = folder / (name + ".so");
-    std::ofstream(source) << text;
-    EXPECT_THAT(run_tandem({"build", source, "--output", module}), prints());
-    return module;
-}
 
 std::filesystem::path build_planner(const TempFolder& folder, const std::string& version) {
     return build(folder, version,
@@ -31,13 +20,13 @@ std::filesystem::path build_planner(const TempFolder& folder, const std::string&
         })");
 }
 
-// A deploy rehearses all the waiting handlers of a process in one step, which holds up its shard or ends its node.
-TEST(KnownBugWaitingHandlers, OfOneProcessAreRehearsedInSlices) {
+// Together they take several times as long as a step may.
+TEST(WaitingHandlers, OfOneProcessAreRehearsedInSlices) {
     constexpr int handlers = 120;
     const TempFolder folder;
     TestCluster cluster({.module = build_planner(folder, "first"), .boxes = 3});
     for (int count = 0; count < handlers; ++count) cluster.send("planner/1", "Forecast", "{}");
-    EXPECT_THAT(cluster.tandem({"deploy", build_planner(folder, "second"), "--timeout", "20"}), prints());
+    EXPECT_THAT(cluster.tandem({"deploy", build_planner(folder, "second"), "--timeout", "120"}), prints());
 }
 
 // The hash of a function that is passed to a wrapper covers its code, but not the constants that it reads.

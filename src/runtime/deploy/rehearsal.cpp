@@ -1,0 +1,75 @@
+#include "runtime/deploy/rehearsal.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+#include "runtime/deploy/walk.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+constexpr std::int64_t fuel_for_a_unit_of_work = 4;
+
+// Each slice converts the whole state again, which should not take most of its time.
+std::int64_t budget_beside(std::size_t state_bytes) {
+    constexpr std::int64_t about_half_a_second = 24 * work::slice;
+    return std::clamp(static_cast<std::int64_t>(state_bytes / 4), work::slice, about_half_a_second);
+}
+
+bool has_passed_before(const ShardState& shard, ModuleHash module, wire::Fixed64 handler) {
+    return std::ranges::any_of(shard.later.since_9.since_10.rehearsed, [&](const Rehearsed& each) {
+        return each.module == module && std::ranges::binary_search(each.passed, handler);
+    });
+}
+
+}  // namespace
+
+Rehearsal::Rehearsal(Turn& turn, const Process& process, ModuleHash next, std::size_t state_bytes,
+                     RehearsalSlice* slice)
+    : abi::Director{[](abi::Director* self, std::uint64_t place, abi::Bytes saved) {
+                        return static_cast<Rehearsal*>(self)->admit(place, from_abi(saved));
+                    },
+                    [](abi::Director* self, std::uint64_t fuel) { static_cast<Rehearsal*>(self)->note_passed(fuel); }},
+      turn_(turn),
+      next_(next),
+      slice_(turn.shard.protocol >= protocol_of_0_6_1 ? slice : nullptr),
+      budget_(budget_beside(state_bytes)),
+      seed_(hash64(process.name, static_cast<std::uint64_t>(process.instance.type().module))) {}
+
+bool Rehearsal::admit(std::uint64_t place, ByteView saved) {
+    if (slice_ != nullptr && (slice_->is_unfinished || place >= slice_->left)) return false;
+    admitted_ = wire::Fixed64{hash64(saved, seed_)};
+    if (has_passed_before(turn_.shard, next_, admitted_)) return false;
+    if (slice_ != nullptr && slice_->work >= budget_) {
+        slice_->left = place + 1;
+        slice_->is_unfinished = true;
+        return false;
+    }
+    turn_.workspace.activity.enter(Activity::Running::step);  // Each gets the time that its next event will have.
+    return true;
+}
+
+void Rehearsal::note_passed(std::uint64_t fuel) {
+    if (slice_ == nullptr) return;
+    slice_->work += static_cast<std::int64_t>(fuel) / fuel_for_a_unit_of_work;
+    std::vector<wire::Fixed64>& passed = rehearsed_for(turn_.shard, next_).passed;
+    passed.insert(std::ranges::lower_bound(passed, admitted_), admitted_);
+}
+
+Rehearsed& rehearsed_for(ShardState& shard, ModuleHash module) {
+    std::vector<Rehearsed>& all = shard.later.since_9.since_10.rehearsed;
+    const auto found = std::ranges::find(all, module, &Rehearsed::module);
+    return found != all.end() ? *found : all.emplace_back(Rehearsed{module});
+}
+
+void forget_stale_rehearsals(ShardState& shard) {
+    StateOfProtocol9& state = shard.later.since_9;
+    std::erase_if(state.since_10.rehearsed, [&](const Rehearsed& each) {
+        const bool is_converting = state.conversion.left != 0 && shard.program->hash() == each.module;
+        const bool has_passed = state.passed_survey && state.passed_survey->module == each.module;
+        return !is_converting && !has_passed && std::ranges::count(state.surveys, each.module, &Survey::module) == 0 &&
+               std::ranges::count(state.coming_deploys, each.module, &ComingDeploy::module) == 0;
+    });
+}
+
+}  // namespace tandem::runtime
