@@ -3,6 +3,7 @@
 
 #include "backup/fixture.hpp"
 #include "base/os/file.hpp"
+#include "support/repeated_input.hpp"
 
 namespace tandem::support {
 namespace {
@@ -85,11 +86,9 @@ TEST(Backup, OfFiveBusyBoxesThroughAKillRunsOnOnThreeWithEveryMessageCountedOnce
     EXPECT_THAT(fresh.tandem({"release"}), prints("already running"));
     EXPECT_TRUE(eventually([&] { return fresh.status().at("restore").is_null(); }));
     EXPECT_EQ(fresh.client().call(numbered_deposit(6)).json().at("expected"), 4);
-    EXPECT_EQ(fresh.client().ask(numbered_deposit(3)).at("status"), "duplicate");
+    repeat_input(fresh.client(), numbered_deposit(3));
     EXPECT_EQ(fresh.client().ask(numbered_deposit(4)).at_pointer("/reply/balance"), 20);
-    const boost::json::value repeat = fresh.client().ask(keyed);
-    EXPECT_EQ(repeat.at("status"), "duplicate");
-    EXPECT_EQ(repeat.at_pointer("/reply/balance"), 5);
+    EXPECT_EQ(repeat_input(fresh.client(), keyed).at_pointer("/reply/balance"), 5);
     fresh.send("account/watched", "Close", "{}");
     EXPECT_TRUE(eventually([&] { return fresh.state("account/watcher").at("closed_neighbour") == "account/watched"; }));
     EXPECT_THAT(fresh.tandem({"resume", "account/parked", "--skip"}), prints());

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "backup/fixture.hpp"
+#include "support/repeated_input.hpp"
 
 namespace tandem::support {
 namespace {
@@ -55,7 +56,7 @@ TEST(Split, CarriesMessagesProducersKeysTimersWatchesAndStreamsThroughAKillAndAB
         EXPECT_THAT(cluster.tandem({"resume", "--all", "--skip"}), prints("12"));
         for (std::uint32_t account = 0; account < sample; ++account) {
             const std::string other = std::to_string(account);
-            EXPECT_EQ(cluster.client().ask(keyed(account)).at("status"), "duplicate");
+            EXPECT_EQ(repeat_input(cluster.client(), keyed(account)).at_pointer("/reply/balance"), 1005);
             EXPECT_EQ(cluster.state(bank::account_name(account)).at("deposited"), 1006);
             EXPECT_EQ(rest::parse_json(readers[account].next(patience).value_or(rest::Event{}).data).at("type"),
                       "Balance");

@@ -1,5 +1,6 @@
 #include "erasing/fixture.hpp"
 #include "storage/search.hpp"
+#include "support/repeated_input.hpp"
 
 namespace tandem::support {
 namespace {
@@ -14,10 +15,10 @@ const std::string secret = "Erika-Mustermann-of-Heidestrasse-17";
 const std::string story = fmt::format("{}", fmt::join(std::vector<std::string>(100, secret), " "));
 
 struct Erase : Customers {
-    rest::Response send_with_key() {
-        return cluster.client().call(
-            {"POST", "/v1/processes/customer/17/inputs/Remember", body_with(story), {{"Idempotency-Key", "first"}}});
+    static rest::Request keyed_input() {
+        return {"POST", "/v1/processes/customer/17/inputs/Remember", body_with(story), {{"Idempotency-Key", "first"}}};
     }
+    rest::Response send_with_key() { return cluster.client().call(keyed_input()); }
     std::size_t boxes_that_hold(const std::string& text) {
         return std::ranges::count_if(cluster.boxes(),
                                      [&](BoxId box) { return !files_that_hold(cluster.data(box), text).empty(); });
@@ -56,7 +57,7 @@ TEST_F(Erase, LeavesNothingOnAnyRunningBoxAndTheOneThatWasAwayFollows) {
     for (int other = 0; other < 20; ++other) {
         EXPECT_EQ(cluster.state(fmt::format("customer/other-{}", other)).at("text"), "stays");
     }
-    EXPECT_THAT(send_with_key().body, AllOf(testing::HasSubstr("duplicate"), Not(testing::HasSubstr(secret))));
+    EXPECT_THAT(serialize(repeat_input(cluster.client(), keyed_input())), Not(testing::HasSubstr(secret)));
     tell("customer/17", "somebody new");
     EXPECT_EQ(cluster.state("customer/17").at("told"), 1);
     EXPECT_EQ(cluster.inspect("customer/17").at("records"), 3);

@@ -11,6 +11,7 @@
 #include "io/storage/offline.hpp"
 #include "support/eventually.hpp"
 #include "support/outcomes.hpp"
+#include "support/repeated_input.hpp"
 #include "support/test_cluster.hpp"
 
 namespace tandem::support {
@@ -47,11 +48,11 @@ protected:
     LocalCluster& cluster() { return *cluster_; }
     rest::Client& client() { return *client_; }
     json::value inspect(const std::string& name) { return client().get(rest::process_path(name)); }
-    json::value post(const std::string& name, std::int64_t seq, std::int64_t amount) {
-        return client().ask({"POST",
-                             rest::process_path(name) + "/inputs/Post",
-                             serialize(json::object{{"amount", amount}}),
-                             {{"Tandem-Producer", "clerk"}, {"Tandem-Seq", std::to_string(seq)}}});
+    static rest::Request post(const std::string& name, std::int64_t seq, std::int64_t amount) {
+        return {"POST",
+                rest::process_path(name) + "/inputs/Post",
+                serialize(json::object{{"amount", amount}}),
+                {{"Tandem-Producer", "clerk"}, {"Tandem-Seq", std::to_string(seq)}}};
     }
 
     void expect_whole(const std::string& name) {
@@ -63,10 +64,8 @@ protected:
             const json::value record = rest::parse_json(reader.next(patience).value().data);
             ASSERT_EQ(record.at("body").at("total"), number * (number + 1) / 2);
         }
-        const json::value repeat = post(name, inputs, inputs);
-        EXPECT_EQ(repeat.at("status"), "duplicate");
-        EXPECT_EQ(repeat.at("reply").at("total"), total);
-        EXPECT_EQ(post(name, inputs + 1, 1).at("reply").at("total"), total + 1);
+        EXPECT_EQ(repeat_input(client(), post(name, inputs, inputs)).at("reply").at("total"), total);
+        EXPECT_EQ(client().ask(post(name, inputs + 1, 1)).at("reply").at("total"), total + 1);
     }
 
     void expect_open_desk(const std::string& name) {

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/version.hpp"
+#include "support/repeated_input.hpp"
 #include "upgrade/tills.hpp"
 
 namespace tandem::support {
@@ -212,7 +213,7 @@ TEST(Lifetime, FiveBoxesGrowTo25AreBackedUpAndUpgradedAndTheBackupRunsOnThree) {
         const auto saved = static_cast<std::uint64_t>(held.accounts.at(Tills::account(till)).deposited);
         EXPECT_GE(saved, before[till]);
         EXPECT_LE(saved, after[till] + 1);
-        EXPECT_EQ(fresh.client().ask(Tills::deposit_number(till, saved)).at("status"), "duplicate");
+        repeat_input(fresh.client(), Tills::deposit_number(till, saved));
         EXPECT_EQ(fresh.client().ask(Tills::deposit_number(till, saved + 1)).at_pointer("/reply/balance"), saved + 1);
     }
     const std::string payer = bank::account_name(0);
