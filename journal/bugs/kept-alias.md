@@ -9,7 +9,7 @@ JavaScript gives, but a wrong guess about which copy is the object's would then 
 
 **Fix.** While `ctx.state` saves the process, the writer notes each object that the function could reach before it ran, with the keys that lead to it. The journal
 keeps those, and the way from the function's variables to the object, so that a replay finds it without running the function. If an event has changed the object, and
-the process's copy still has the earlier value of what changed, the event fails. An array's items move, so there an item counts only if it equals the earlier object.
+the process's copy still has the earlier value of what changed, the event fails, [unless the handler can still store it](stored-object-parks.md). An array's items move, so there an item counts only if it equals the earlier object.
 
 The first version took its snapshots in JavaScript and followed every object. The largest batch of rows that one call could put into a Store fell from 52,000 to 6,700, which would
 have parked code that works. The engine now copies and compares, and a handler's first 2,000 objects are followed. That batch is 47,000 again.

@@ -11,7 +11,12 @@ async function attempt(what: string): Promise<string> {
 }
 
 const fields = { "in a Store": "orders", "at once": "last", "in an array": "queue", "in a Map": "notes" };
-for (const [how, field] of Object.entries({ ...fields, "in a date": "marks", "beside another change": "orders" })) {
+const inOrders = ["beside another change", "before a wait", "after a move", "in one of two places"];
+for (const [how, field] of Object.entries({
+    ...fields,
+    "in a date": "marks",
+    ...Object.fromEntries(inOrders.map((how) => [how, "orders"])),
+})) {
     test(`a change to an object that the process has taken is an error if it is lost ${how}`, () =>
         assert.rejects(
             attempt(`lost ${how}`),
@@ -21,6 +26,10 @@ for (const [how, field] of Object.entries({ ...fields, "in a date": "marks", "be
 
 for (const what of [
     "stored again",
+    "stored again after waits",
+    "changed in both, a wait apart",
+    "many items stored again",
+    "filled afresh for each place",
     "stored in bulk",
     "changed in both",
     "taken out first",
@@ -28,6 +37,13 @@ for (const what of [
     "exited",
 ])
     test(`a handler may change its object: ${what}`, async () => assert.equal(await attempt(what), "sent"));
+
+test("a change is an error as soon as the rest of its handler cannot store it", async () => {
+    for (const what of ["new", "paid"]) await cluster.submit(`till/${what}`, "Try", { what });
+    await cluster.runFor(3000);
+    assert.equal(await cluster.whyParked("till/new"), null);
+    assert.match((await cluster.whyParked("till/paid")) ?? "", /put it into the field open/);
+});
 
 test("a result keeps the fields that its type lacks, also through a deploy", async () => {
     await cluster.submit("shop/wider", "Try", { what: "wider" });

@@ -1,6 +1,7 @@
 // Finds the program's calls of "tandem". Types are gone at run time, so each call gets its types as further arguments.
 import type TS from "typescript";
 import type { StateUse } from "../runtime/host.js";
+import { noteLaterFields } from "./later.js";
 import type { Lookalikes } from "./lookalikes.js";
 import { typeMark, type Plan, type TypeId } from "./plan.js";
 import type { Shapes } from "./shapes.js";
@@ -15,7 +16,7 @@ export class Calls {
     readonly replies = new Set<TypeId>();
     /** The results of `ctx.state`. */
     readonly results = new Set<TypeId>();
-    readonly stateUses: StateUse[] = [];
+    readonly stateUses = new Map<TS.Node, StateUse>();
     readonly tables: Plan["tables"] = [];
     readonly services: Plan["services"] = [];
     readonly messageHooks: Plan["messageHooks"] = [];
@@ -34,6 +35,7 @@ export class Calls {
                 if (ts.isDeleteExpression(node)) this.deletesProperties = true;
             });
         }
+        noteLaterFields(source, this.stateUses);
     }
 
     private visit(call: TS.CallExpression): void {
@@ -100,14 +102,8 @@ export class Calls {
 
     private addStateUse(call: TS.CallExpression, result: TS.Type): number {
         const { code, reads } = new Use(this.source, requireNothingLeavesState(this.source, call));
-        return (
-            this.stateUses.push({
-                result: this.resultOfState(call, result),
-                isOnlyRead: this.isOnlyRead(call),
-                code,
-                reads,
-            }) - 1
-        );
+        const use = { result: this.resultOfState(call, result), isOnlyRead: this.isOnlyRead(call), code, reads };
+        return this.stateUses.set(call, use).size - 1;
     }
 
     private isOnlyRead(value: TS.Node): boolean {

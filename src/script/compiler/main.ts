@@ -74,7 +74,7 @@ function makeOutline(plan: Plan, shapes: Shapes, calls: Calls): Outline {
         })),
         recorded: Object.fromEntries(recorded.map((type) => [typeMark + type, describe(type)])),
         hookedForms: hookedForms.filter((form) => ![...received].some((type) => formOf(type, type) === form)),
-        stateUses: Object.fromEntries(calls.stateUses.map((use, place) => [typeMark + place, use])),
+        stateUses: Object.fromEntries([...calls.stateUses.values()].map((use, place) => [typeMark + place, use])),
         awaited: typeMark + plan.own.awaited,
         undelivered: typeMark + plan.own.undelivered,
     };

@@ -1,6 +1,7 @@
 // The process gets a copy of an object that a handler puts into it. In JavaScript it would have the object itself, so a
-// later change to the handler's object is lost unless the handler brings the process up to date. That is an error.
-import { host, type TakenObject } from "./host.js";
+// later change to the handler's object is lost unless the handler brings the process up to date. That is an error as soon
+// as the handler has no way left to do so.
+import { host, type StateUse, type TakenObject } from "./host.js";
 import { pack, unpack, type Packed } from "./packed.js";
 import { Store } from "./store.js";
 
@@ -12,6 +13,10 @@ export interface Alias {
     from: Label[];
     /** The keys from the process to its copy. Null stands for any item of an array, since those move. */
     to: Packed[];
+    /** The process still lacks changes that the handler has made since it had this many results. */
+    behindSince?: number;
+    /** The handler fills the object afresh for each place, and so means each to keep what it got. */
+    isReused?: true;
 }
 
 export function describeAliases(use: object, taken: TakenObject[]): Alias[] {
@@ -47,7 +52,9 @@ function follow(holder: unknown, [key, ...rest]: unknown[]): unknown[] {
     let values = [(holder as Record<string, unknown>)[key as string]];
     if (holder instanceof Store || holder instanceof Map) values = [holder.get(key as string)];
     else if (Array.isArray(holder)) values = holder;
-    return rest.length === 0 ? values : values.flatMap((value) => follow(value, rest));
+    if (rest.length === 0) return values;
+    // Each of an array's items may come this way, so the array must not be copied.
+    return values.length === 1 ? follow(values[0], rest) : values.flatMap((value) => follow(value, rest));
 }
 
 function isStruct(value: unknown): value is Record<string, unknown> {
@@ -74,31 +81,66 @@ function isAnother(copy: unknown, before: unknown, now: unknown): boolean {
 
 interface Watched {
     object: unknown;
-    to: Packed[];
+    /** These two are of the latest call that has put it there. */
+    alias: Alias;
+    use: StateUse;
+    /** The object as it was when the handler had `since` results. */
     before?: unknown;
+    since?: number;
+}
+
+function isStale(copy: unknown, { alias, before }: Watched, now: unknown): boolean {
+    return alias.to.includes(null) ? host.areAlike(copy, before) : hasMissedChange(copy, before, now);
 }
 
 export class Aliases {
     #all: Watched[] = [];
     #latest = new Map<unknown, Watched>();
-    #unwatched = new Set<Watched>();
+    /** By the count of results from which each is to be watched. */
+    #unwatched = new Map<number, Set<Watched>>();
+    #reused = new Set<unknown>();
     /** Each of those objects that a function of `ctx.state` has had in this event, as it was then. */
     #offered = new Map<unknown, unknown>();
+
+    /** Takes how many results the handler has had, with that of this event. */
+    constructor(private readonly results: number) {}
 
     get room(): number {
         return mostAliases - this.#all.length;
     }
 
     /** An object that is stored in one place again and again counts once. */
-    add(use: object, aliases: Alias[]): void {
-        for (const { from, to } of aliases) {
-            const object = from.reduce<unknown>(partOf, use);
-            let alias = this.#latest.get(object);
-            if (!alias || !host.areAlike(alias.to, to)) {
-                this.#all.push((alias = { object, to }));
-                this.#latest.set(object, alias);
+    add(use: StateUse, itsFunction: object, aliases: Alias[]): void {
+        for (const alias of aliases) {
+            const object = alias.from.reduce<unknown>(partOf, itsFunction);
+            let watched = this.#latest.get(object);
+            if (watched && host.areAlike(watched.alias.to, alias.to)) {
+                this.#unwatchedLike(watched.alias).delete(watched);
+                delete watched.alias.behindSince;
+                Object.assign(watched, { alias, use });
+            } else {
+                this.#all.push((watched = { object, alias, use }));
+                this.#latest.set(object, watched);
             }
-            this.#unwatched.add(alias);
+            if (alias.isReused) this.#reused.add(object);
+            this.#unwatchedLike(alias).add(watched);
+        }
+    }
+
+    /**
+     * As by a loop that moves a date on, and stores it beside the earlier ones. In JavaScript they would all be alike, so
+     * only copies can be meant. Such a loop stores few objects at a time, and each costs a search.
+     */
+    noteReuse(use: StateUse, itsFunction: object, aliases: Alias[]): void {
+        const few = 8;
+        for (const alias of aliases.length > few ? [] : aliases) {
+            const earlier = this.#latest.get(alias.from.reduce<unknown>(partOf, itsFunction));
+            if (earlier?.use !== use || earlier.alias.to[0] !== alias.to[0]) continue;
+            const [{ object, before }, { to }] = [earlier, earlier.alias];
+            const isReplaced = !to.includes(null) && host.areAlike(to, alias.to);
+            if (isReplaced || this.#reused.has(object) || host.areAlike(before, object)) continue;
+            if (follow(host.loadState(), to.map(unpack)).some((copy) => isStale(copy, earlier, object)))
+                alias.isReused = true;
         }
     }
 
@@ -107,28 +149,46 @@ export class Aliases {
         for (const part of host.partsOf(use)) if (this.#latest.has(part)) this.#offered.set(part, host.snapshot(part));
     }
 
-    /** Changes count from now on. Earlier events have judged those before. */
-    watch(): void {
-        for (const alias of this.#unwatched) alias.before = host.snapshot(alias.object);
-        this.#unwatched.clear();
+    /** The handler has come to this many results. Earlier events have cleared any change that is not watched yet. */
+    watch(given: number): void {
+        const due = this.#unwatched.get(given);
+        if (!due) return;
+        for (const watched of due) [watched.before, watched.since] = [host.snapshot(watched.object), given];
+        due.clear();
     }
 
-    requireNoChangeLost(): void {
+    /** `inReach` has the fields that the handler can yet change, and is undefined if that is any. */
+    requireNoChangeLost(inReach: string[] | undefined): void {
         let process: object | undefined;
-        for (const { object, to, before } of this.#all) {
-            if (host.areAlike(before, object)) continue;
-            const copies = follow((process ??= host.loadState()), to.map(unpack));
-            const now = host.snapshot(object);
-            const isStale = (copy: unknown): boolean =>
-                to.includes(null) ? host.areAlike(copy, before) : hasMissedChange(copy, before, now);
-            if (copies.some((copy) => host.areAlike(copy, now)) || !copies.some(isStale)) continue;
-            // The handler has seen that another object has taken the place, and has left that there.
-            const wasOffered = !to.includes(null) && host.areAlike(this.#offered.get(object), now);
-            if (wasOffered && copies.every((copy) => isAnother(copy, before, now))) continue;
+        let found = -1;
+        for (const watched of this.#all) {
+            const { object, alias, before } = watched;
+            delete alias.behindSince;
+            if (this.#reused.has(object) || host.areAlike(before, object)) continue;
+            const [field, isItem] = [alias.to[0] as string, alias.to.includes(null)];
+            const canCatchUp = inReach?.includes(field) ?? true;
+            // Searching an array for each of its items would use up the event.
+            if (!canCatchUp || !isItem) {
+                const copies = follow((process ??= host.loadState()), alias.to.map(unpack));
+                const now = host.snapshot(object);
+                // An array's items were mostly stored in their order.
+                if (!host.areAlike(copies[++found], now)) found = copies.findIndex((copy) => host.areAlike(copy, now));
+                if (found >= 0 || !copies.some((copy) => isStale(copy, watched, now))) continue;
+                // The handler has seen that another object has taken the place, and has left that there.
+                const wasOffered = !isItem && host.areAlike(this.#offered.get(object), now);
+                if (wasOffered && copies.every((copy) => isAnother(copy, before, now))) continue;
+            }
+            alias.behindSince = watched.since;
+            if (canCatchUp) continue;
             host.fail(
-                `an object was changed after ctx.state had put it into the field ${to[0] as string}, which has only ` +
-                    "a copy. Put it there again before the next await, or change the process inside ctx.state",
+                `an object was changed after ctx.state had put it into the field ${field}, which has only a copy. ` +
+                    "Put it there again, or store a copy of your own if the process is to keep the earlier value",
             );
         }
+    }
+
+    #unwatchedLike({ behindSince = this.results }: Alias): Set<Watched> {
+        if (!this.#unwatched.has(behindSince)) this.#unwatched.set(behindSince, new Set());
+        return this.#unwatched.get(behindSince) as Set<Watched>;
     }
 }

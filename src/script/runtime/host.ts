@@ -100,6 +100,8 @@ export interface StateUse {
     code: string;
     /** The properties that it names. Undefined if it may read any field of the process. */
     reads?: string[];
+    /** Likewise for all that its handler can run after it. Undefined for a call in a helper. */
+    later?: { untilReturn?: string[]; afterReturn?: string[] };
 }
 
 /** What the compiler tells the runtime of a program. */

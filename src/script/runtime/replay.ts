@@ -3,7 +3,7 @@
 // given in the order in which they came, so the handler arrives where it was and goes on.
 import type { Asker } from "../package/index.js";
 import { Aliases, type Alias } from "./aliases.js";
-import { host, type Digest, type Outline, type TypeMark } from "./host.js";
+import { host, type Digest, type Outline, type StateUse, type TypeMark } from "./host.js";
 import {
     addOnce,
     findChangedField,
@@ -49,7 +49,9 @@ export class Replay {
     /** While `ctx.state` runs its function. That runs only once, so its calls go straight to the host. */
     isInState = false;
     hasExited = false;
-    readonly aliases = new Aliases();
+    readonly aliases: Aliases;
+    /** Of the latest `ctx.state` of which the compiler knows that. */
+    later: StateUse["later"];
     readonly unseenFields = new UnseenFields();
     #hasAnswered = false;
     #made = 0;
@@ -65,7 +67,9 @@ export class Replay {
         readonly id: number,
         readonly journal: Journal,
         readonly rehearsal?: Rehearsal,
-    ) {}
+    ) {
+        this.aliases = new Aliases(journal.results.length);
+    }
 
     /** Whether the handler has passed all that it did in earlier events. */
     get isLive(): boolean {
@@ -93,10 +97,10 @@ export class Replay {
         if (form !== undefined) addOnce((this.journal.forms ??= []), form);
     }
 
-    addAliases(use: object, aliases: Alias[]): void {
+    addAliases(use: StateUse, itsFunction: object, aliases: Alias[]): void {
         if (this.rehearsal) return;
-        this.aliases.add(use, aliases);
-        if (this.isLive) this.aliases.watch();
+        this.aliases.add(use, itsFunction, aliases);
+        this.aliases.watch(this.#given);
     }
 
     recall(type: TypeMark, packed: Packed | undefined): unknown {
@@ -193,7 +197,7 @@ export class Replay {
         for (const result of journal.results) {
             this.#requireMade(result.after);
             if (++this.#given === journal.results.length && !this.rehearsal) this.#requireSameProgress();
-            if (this.isLive) this.aliases.watch();
+            this.aliases.watch(this.#given);
             host.setClock(result.time);
             this.#resumers[result.call]?.(result);
             this.#settle();
@@ -220,7 +224,8 @@ export class Replay {
 
     #conclude(): void {
         const { journal, handler, isWaiting } = this;
-        if (!this.hasExited) this.aliases.requireNoChangeLost();
+        const inReach = this.#outcome ? this.later?.afterReturn : this.later?.untilReturn;
+        if (!this.hasExited) this.aliases.requireNoChangeLost(isWaiting ? inReach : []);
         const owesReply = handler.reply !== undefined && !this.#hasAnswered && !journal.hasReturned;
         const reply = this.#outcome?.reply;
         if (owesReply && handler.reply !== undefined && reply !== undefined) {

@@ -69,6 +69,7 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
         replay.isInState = true;
         try {
             keepOutcome(replay, use, call, (outcome = run(replay, itsFunction, context, call)));
+            if (call.aliases) replay.aliases.noteReuse(use, itsFunction, call.aliases);
         } catch (error) {
             // Some of its effects may have happened, and a replay could not throw the same error.
             replay.abort(error);
@@ -79,7 +80,8 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
     };
     const call = replay.once("state", act, () => digestOf(use, itsFunction));
     if (replay.rehearsal) requireSameMeaning(replay, use, call);
-    if (call.aliases) replay.addAliases(itsFunction, call.aliases);
+    replay.later = use.later ?? replay.later;
+    if (call.aliases) replay.addAliases(use, itsFunction, call.aliases);
     if (call.thrown) {
         const error = unpackThrown(call.thrown, (name) => replay.stray(`it has caught a ${name}, which is gone`));
         if (error instanceof Error && outcome && "error" in outcome) error.stack = (outcome.error as Error).stack;

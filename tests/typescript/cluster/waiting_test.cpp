@@ -51,27 +51,6 @@ TEST(KnownBugWaitingHandlers, KeepAConstantThatAWrappedFunctionHasUsed) {
     EXPECT_THAT(cluster.tandem({"deploy", build_with("900")}), fails_with("stranded"));
 }
 
-// A change that the handler will store later looks like one that it expects the process to have.
-TEST(KnownBugStoredObject, MayChangeUntilItIsStoredAgain) {
-    const TempFolder folder;
-    const std::string source = R"(
-        import type { Flow } from "tandem";
-        interface Buy {}
-        export class Shop {
-            order = { status: "" };
-            static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> {
-                const order = { status: "new" };
-                ctx.state((shop) => { shop.order = order; });
-                order.status = "tried";
-                await ctx.sleep(86_400_000);
-                ctx.state((shop) => { shop.order = order; });
-            }
-        })";
-    TestCluster cluster({.module = build(folder, "shop", source), .boxes = 3});
-    cluster.send("shop/1", "Buy", "{}");
-    EXPECT_NE(cluster.state("shop/1").at_pointer("/order/status"), "");
-}
-
 // TypeScript has nothing like tandem::Late.
 TEST(KnownBugLateReply, ReachesAProcessInTypeScript) {
     const TempFolder folder;

@@ -47,7 +47,50 @@ const attempts: Record<string, Attempt> = {
         await ctx.sleep(1);
         marks.at.setTime(1);
     },
+    "lost before a wait": async (ctx, order) => { keep(ctx, order); order.status = "paid"; await ctx.sleep(1); await ctx.sleep(1); },
+    "lost after a move": async (ctx, order) => {
+        for (const id of ["a", "b"]) { order.id = id; ctx.state((shop) => { shop.orders.clear(); shop.orders.set(id, order); }); }
+        order.status = "paid";
+    },
+    "lost in one of two places": async (ctx, order) => {
+        keep(ctx, order);
+        order.status = "paid";
+        await ctx.sleep(1);
+        ctx.state((shop) => { shop.last = order; });
+    },
 
+    "stored again after waits": async (ctx, order) => {
+        keep(ctx, order);
+        for (; order.tries < 3; order.tries++) await ctx.sleep(1);
+        order.status = "sent";
+        keep(ctx, order);
+        await ctx.sleep(1);
+        return ctx.state((shop) => shop.orders.get("a")!.status);
+    },
+    "changed in both, a wait apart": async (ctx, order) => {
+        keep(ctx, order);
+        order.status = "sent";
+        await ctx.sleep(1);
+        return ctx.state((shop) => (shop.orders.get("a")!.status = "sent"));
+    },
+    "many items stored again": async (ctx, order) => {
+        const all = Array.from({ length: 1900 }, (_, id) => ({ ...order, id: String(id) }));
+        ctx.state((shop) => { shop.queue = [...all]; });
+        for (const each of all) each.status = "sent";
+        await ctx.sleep(1);
+        return ctx.state((shop) => (shop.queue = [...all])[0]!.status);
+    },
+    "filled afresh for each place": async (ctx, order) => {
+        const item = { ...order };
+        for (const id of ["a", "b", "c"]) {
+            keep(ctx, order);
+            ctx.state((shop) => shop.queue.push(item));
+            order.id = item.id = id + id;
+            await ctx.sleep(1);
+        }
+        const ids = ctx.state((shop) => [...shop.orders.values(), ...shop.queue].map((each) => each.id).join());
+        return ids === "a,aa,bb,a,aa,bb" ? "sent" : ids;
+    },
     "stored in bulk": async (ctx, order) => {
         const all = Array.from({ length: 20_000 }, (_, id) => ({ ...order, id: String(id) }));
         ctx.state((shop) => { for (const each of all) shop.orders.set(each.id, each); });
@@ -110,6 +153,22 @@ export class Shop {
 
     static async onTry(ctx: Flow<Shop>, { what }: Try): Promise<Done> {
         return { text: String(await attempts[what]!(ctx, { id: "a", status: "new", tries: 0 })) };
+    }
+}
+
+export class Till {
+    open?: Order;
+    days = 0;
+
+    static async onTry(ctx: Flow<Till>, { what }: Try): Promise<void> {
+        const order = { id: "a", status: "new", tries: 0 };
+        ctx.state((till) => { till.open = order; });
+        order.tries++;
+        await ctx.sleep(1);
+        ctx.state((till) => { till.open = order; });
+        order.status = what;
+        await ctx.sleep(86_400_000);
+        ctx.state((till) => till.days++);
     }
 }
 
