@@ -34,9 +34,10 @@ struct Shape {
     // Members of enums that it knows only by number, in its fields' names or as its values. Each is named
     // "Enum.member".
     std::vector<description::Enumerator> numbered_members;
-    std::string tag;  // Of a variant: the field that tells its structs apart.
+    std::string tag;                       // Of a variant: the field that tells its structs apart.
+    std::vector<std::uint32_t> key_order;  // Of a struct whose object has its fields in another order: their places.
 };
-TANDEM_FIELDS(Shape, type, form, numbers, texts, choices, enum_name, enumerators, numbered_members, tag)
+TANDEM_FIELDS(Shape, type, form, numbers, texts, choices, enum_name, enumerators, numbered_members, tag, key_order)
 
 // A handler, or a hook that takes an earlier state.
 struct Method {

@@ -105,12 +105,18 @@ Value ValueReader::read_parts(TypeId type) {
 void ValueReader::read_fields(TypeId type, std::size_t count, Value object, bool omits_undefined) {
     const std::vector<description::Part>& fields = shapes_[type].type.parts;
     if (fields.empty() && in_.flag()) throw Malformed();
+    const auto define = [&](std::size_t place, Value value) {
+        if (engine_ != nullptr && !(omits_undefined && value == undefined))
+            (*engine_)(tandem_engine_define, object, shapes_.field_names[type][place], value);
+    };
+    const std::vector<std::uint32_t>& key_order = shapes_[type].key_order;
+    std::vector<Value> values;
     for (std::size_t place = 0; place < count; ++place) {
         const description::Part& field = fields[place];
         const Value value = Misfit::within([&] { return "." + field.name; }, [&] { return read(field.type); });
-        if (engine_ != nullptr && !(omits_undefined && value == undefined))
-            (*engine_)(tandem_engine_define, object, shapes_.field_names[type][place], value);
+        key_order.empty() ? define(place, value) : values.push_back(value);
     }
+    for (const std::uint32_t place : key_order) define(place, values.at(place));
 }
 
 Value ValueReader::read_typed_array(const Shape& item) {

@@ -76,6 +76,13 @@ const mistaken = [
     withBody("const pick = <T>(one: T, other: T) => (go.n ? one : other); ctx.emit(pick(on, off));"),
     withBody("const choose = () => { if (go.n) return off; return on; }; ctx.broadcast('p/', choose());"),
     withBody("if (go.n) return off; return on;"),
+    withBody("const next: On | Off = go.n ? off : on; ctx.emit(next);"),
+    withBody("let next: On | Twin | undefined; next = go.n ? twin : on; ctx.emit(next);"),
+    withBody("const box: { next?: On | Off } = {}; box.next = go.n ? off : on; ctx.emit(box.next);"),
+    withBody("ctx.emit(go.n ? { ...off, owed: 2 } : on);"),
+    withBody("ctx.emit(go.n ? on : { ...twin });"),
+    withBody("ctx.emit(go.n ? { ...on, owed: 2 } : on);"),
+    withBody("const mine = { meter: '', owed: 2 }; ctx.emit(go.n ? mine : on);"),
     withFlow("const choose = async () => (go.n ? off : on); return await choose();"),
     withFlow("ctx.emit(ctx.state((p) => (p.n ? off : on)));"),
     withFlow("ctx.emit(await Promise.race([Promise.resolve(on), Promise.resolve(off)]));"),
@@ -86,6 +93,8 @@ const certain = `function make(): On { return on; }
         onGo(ctx: Context, go: Go) {
             const either = go.n ? off : on, made = make();
             ctx.log(either.meter); ctx.emit(on); ctx.emit(off); ctx.emit(made); ctx.emit<On>(either);
+            const only: On | Off = on; ctx.emit(only); ctx.emit(go.n ? on : { ...on, meter: "m" });
+            const tell = (what: On | Off) => ("owed" in what ? ctx.emit(what) : ctx.emit(what)); tell(off);
             return go.n ? made : on;
         }
         onOn(ctx: Context, given: On): On { ctx.send("p/1", given); return given.meter ? off : on; }

@@ -79,6 +79,7 @@ export async function bundle(source: Source, outline: Outline, scratchPackages: 
             // The browser's version of a package is the one that needs nothing of Node.
             ...{ platform: "browser", target: "es2022", format: "iife", globalName: "bundle", legalComments: "none" },
             ...{ sourcemap: "external", sourcesContent: false, plugins: [pluginFor(source)] },
+            keepNames: true, // Or the second of two classes named Declined would call itself Declined2.
             banner: { js: "(function (__tandemHost) {" },
             // Until the bundle's own function has returned, its variables lie on the stack and cannot be guarded.
             footer: { js: "return bundle.default(); })" },

@@ -33,6 +33,7 @@ export class Lookalikes {
     private readonly compared = new Map<TS.Type, Set<TS.Type>>();
     /** All that has gone into each variable whose type grows with its uses, as that of `let next` or `const all = []`. */
     private readonly collected = new Map<TS.Node, TS.Type[]>();
+    private readonly assigned = new Set<TS.Node | undefined>();
 
     constructor(
         private readonly source: Source,
@@ -71,6 +72,7 @@ export class Lookalikes {
             this.compare(this.typeAt(node.initializer), this.typeAt(node.name), node);
             this.visitDefault(node, node.initializer);
         } else if (isAssignment(node)) {
+            this.assigned.add(this.declarationOf(node.left));
             const isItem = ts.isElementAccessExpression(node.left);
             this.collect(isItem ? node.left.expression : node.left, [node.right]);
             if (!writtenTypeOf(this.declarationOf(node.left)))
@@ -142,12 +144,34 @@ export class Lookalikes {
                 const seen = this.compared.get(given) ?? new Set();
                 if (seen.has(taken) || !this.checker.isTypeAssignableTo(given, taken)) continue;
                 this.compared.set(given, seen.add(taken));
-                const name = this.shapes.builtInName(given) === undefined ? this.shapes.nameOf(given) : undefined;
-                if (name !== undefined && name !== this.shapes.nameOf(taken) && !this.hidden.has(taken))
-                    this.hidden.set(taken, { name, node });
+                const name = this.otherNameOf(given, taken);
+                if (name !== undefined && !this.hidden.has(taken)) this.hidden.set(taken, { name, node });
                 for (const [one, other] of this.partsOf(given, taken)) this.compare(one, other, node, depth + 1);
             }
         }
+    }
+
+    private isLookalike(given: TS.Type, taken: TS.Type): boolean {
+        const name = this.shapes.nameOf(given);
+        return (
+            name !== undefined && name !== this.shapes.nameOf(taken) && this.checker.isTypeAssignableTo(given, taken)
+        );
+    }
+
+    /** What `given` is, unless it is just a `taken`. An object with no name shows that by what it spreads or adds. */
+    private otherNameOf(given: TS.Type, taken: TS.Type): string | undefined {
+        if (this.shapes.builtInName(given) !== undefined) return undefined;
+        const name = this.shapes.nameOf(given);
+        if (name !== undefined) return name === this.shapes.nameOf(taken) ? undefined : name;
+        const literal = given.getSymbol()?.valueDeclaration;
+        const parts = literal && ts.isObjectLiteralExpression(literal) ? literal.properties : [];
+        const spread = [...parts]
+            .filter(ts.isSpreadAssignment)
+            .flatMap(({ expression }) => this.membersOf(this.typeAt(expression)))
+            .find((type) => this.isLookalike(type, taken));
+        if (spread) return this.shapes.nameOf(spread);
+        const added = given.getProperties().find((field) => !taken.getProperty(field.name));
+        return added && `an object with the field ${added.name}`;
     }
 
     /** What the two hold in the same places. */
@@ -174,7 +198,8 @@ export class Lookalikes {
     /** Whether the value is an object literal, or comes straight from something that is declared as that message. */
     private isCertain(wrapped: TS.Node, message: TS.Type, seen: Set<TS.Node>): boolean {
         const node = withoutWrappers(wrapped, true);
-        if (seen.has(node) || ts.isObjectLiteralExpression(node)) return true;
+        if (seen.has(node)) return true;
+        if (ts.isObjectLiteralExpression(node)) return this.otherNameOf(this.typeAt(node), message) === undefined;
         seen.add(node);
         const areCertain = (all: TS.Node[]): boolean => all.every((each) => this.isCertain(each, message, seen));
         const branches = ts.isAwaitExpression(node) ? [node.expression] : branchesOf(node);
@@ -186,8 +211,14 @@ export class Lookalikes {
         const isCall = ts.isCallExpression(node);
         const declaration = isCall ? this.checker.getResolvedSignature(node)?.declaration : this.declarationOf(node);
         const written = writtenTypeOf(declaration);
-        if (written) return this.membersOf(this.checker.getTypeFromTypeNode(written)).includes(message);
         if (!declaration) return false;
+        if (written) {
+            const declared = this.membersOf(this.checker.getTypeFromTypeNode(written));
+            // A written union is narrowed to the inferred type of what is assigned to it.
+            const isNarrowed = ts.isVariableDeclaration(declaration) || this.assigned.has(declaration);
+            if (!isNarrowed || !declared.some((member) => this.isLookalike(member, message)))
+                return declared.includes(message);
+        }
         if (ts.isFunctionLike(declaration)) return areCertain(resultsOf(declaration));
         const isConstant = ts.isVariableDeclaration(declaration) && declaration.parent.flags & ts.NodeFlags.Const;
         return Boolean(isConstant && declaration.initializer && areCertain([declaration.initializer]));

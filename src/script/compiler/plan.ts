@@ -46,6 +46,7 @@ export interface Shape {
     enumerators?: [name: string, number: number][];
     numberedMembers?: [name: string, number: number][];
     tag?: string;
+    keyOrder?: number[];
 }
 
 export interface Method {
@@ -190,6 +191,7 @@ class Writer {
             });
         }
         this.text(tag);
+        this.types(shape.keyOrder ?? []);
     };
 
     method = (method: Method): void => {

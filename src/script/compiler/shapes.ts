@@ -1,6 +1,7 @@
 // Turns TypeScript's types into the shapes that Tandem stores, and refuses the rest with the reason.
 import type TS from "typescript";
 import { enumOf, membersIn, membersInKeys, membersOf } from "./enums.js";
+import { KeyOrders } from "./key_order.js";
 import { Form, Kind, type Part, type Shape, type TypeId } from "./plan.js";
 import { isOfLanguage, type Source } from "./source.js";
 import { shortHash, ts } from "./tools.js";
@@ -48,9 +49,11 @@ export class Shapes {
     private readonly messages = new Map<string, TypeId>();
     private readonly structPlaces = new Map<TypeId, Place>();
     private readonly checker: TS.TypeChecker;
+    private readonly keyOrders: KeyOrders;
 
     constructor(readonly source: Source) {
         this.checker = source.checker;
+        this.keyOrders = new KeyOrders(source);
     }
 
     at(type: TypeId): Shape {
@@ -263,6 +266,10 @@ export class Shapes {
             name: name ?? place.path.replace(/\W+/g, "_").replace(/_$/, ""),
             parts,
             numberedMembers,
+            keyOrder: this.keyOrders.of(
+                type,
+                parts.map((part) => part.name),
+            ),
         };
     }
 

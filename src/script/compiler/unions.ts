@@ -1,5 +1,6 @@
 // A union is stored as a variant. Types are gone at run time, so a value must show by itself which alternative it is.
 import type TS from "typescript";
+import { enumOf } from "./enums.js";
 import { Form, Kind, type Shape, type TypeId } from "./plan.js";
 import type { Place, Shapes } from "./shapes.js";
 
@@ -51,13 +52,27 @@ function tagStructs(shapes: Shapes, structs: Alternative[], place: Place): strin
     return tag;
 }
 
+/** TypeScript drops the 0 of `number | 0`, but not that of `Int | 0`, which `stock.get(id) ?? 0` has. */
+function isHeldByAnother(shapes: Shapes, member: TS.Type, members: TS.Type[]): boolean {
+    const value = enumOf(member) ? undefined : shapes.literalValue(member);
+    return members.some((other) => {
+        const shape = shapes.literalValue(other) === undefined && !enumOf(other) ? shapes.primitive(other) : undefined;
+        if (!shape || shape.form === Form.bigint) return false;
+        if (shape.kind === Kind.text) return typeof value === "string";
+        const limit = 2 ** (8 * (shape.size ?? 0) - 1);
+        const least = shape.kind === Kind.unsigned ? 0 : -limit;
+        return typeof value === "number" && Number.isSafeInteger(value) && value >= least && value < limit;
+    });
+}
+
 export function groupAlternatives(
     shapes: Shapes,
     members: TS.Type[],
     place: Place,
 ): { alternatives: Alternative[]; tag?: string } {
     const alternatives: Alternative[] = [];
-    for (const alternative of members.map((type) => alternativeOf(shapes, type))) {
+    const distinct = members.filter((member) => !isHeldByAnother(shapes, member, members));
+    for (const alternative of distinct.map((type) => alternativeOf(shapes, type))) {
         const group = alternatives.find(({ looks, literals }) => literals && looks === alternative.looks);
         if (group?.literals && alternative.literals) group.literals.push(...alternative.literals);
         else alternatives.push(alternative);
