@@ -103,6 +103,29 @@ struct BacklogOfTwoShards : testing::Test, BacklogSink {
     Rig rig;
 };
 
+TEST_F(BacklogOfTwoShards, SaysAgainWhereItResumedUntilItGetsARecord) {
+    const auto reminders_within = [&](int polls, const answer::Followed& answer) {
+        int reminders = 0;
+        for (; polls > 0; --polls) {
+            rig.pass(200ms);
+            for (const SentRequest& sent : rig.sent()) {
+                if (sent.is<request::FollowPart>()) {
+                    EXPECT_EQ(sent.as<request::FollowPart>().read.after.stamp, 50);
+                    ++reminders;
+                } else {
+                    rig.answer(sent.id, answer);
+                }
+            }
+        }
+        return reminders;
+    };
+    read_after(50);
+    EXPECT_EQ(reminders_within(14, {.page = {.latest = 100}}), 1);
+    const std::string record = record_at(150);
+    reminders_within(1, {.page = {.records = record, .latest = 200}});
+    EXPECT_EQ(reminders_within(30, {.page = {.latest = 200}}), 0);
+}
+
 TEST_F(BacklogOfTwoShards, EndsIfAChildHasDroppedWhatItsParentKeptForTheStream) {
     read_after(std::nullopt);
     answer_poll({{.page = {.latest = 100}}});

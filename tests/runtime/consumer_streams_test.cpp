@@ -1,4 +1,5 @@
-#include "runtime/consume/backlog.hpp"
+#include "runtime/consume/parts.hpp"
+#include "runtime/consume/sifting.hpp"
 #include "runtime/fixture.hpp"
 
 namespace tandem::rig {
@@ -79,9 +80,7 @@ TEST_F(ConsumerStreams, OneOfAPartGetsThatRecordFromItsOwnProcesses) {
     EXPECT_TRUE(may_emit(beside_a));
 }
 
-using KnownBugConsumerStreams = ConsumerStreams;
-
-TEST_F(KnownBugConsumerStreams, AQuietPartThatResumesPastItsRecordsHoldsUpNoOther) {
+TEST_F(ConsumerStreams, AQuietPartThatResumesPastItsRecordsHoldsUpNoOther) {
     rig.ask(0, request::PutConsumer{{.name = "c", .quota_bytes = 400}});
     may_emit(beside_a);
     numbers(1);
@@ -93,6 +92,42 @@ TEST_F(KnownBugConsumerStreams, AQuietPartThatResumesPastItsRecordsHoldsUpNoOthe
         const Point busy = point_of(a);
         rig.ask(0, request::AcknowledgePart{{"c", "", {latest, busy}}, {busy, busy + 1ULL}});
     }
+}
+
+TEST(Sifting, LeavesOfManyBlocksJustTheRecordsThatNoPartHasAcknowledged) {
+    Spill spill({.file = std::make_shared<HeapSpillFile>(), .page_bytes = 64});
+    runtime::Consumer consumer;
+    std::vector<RecordNumber> expected;
+    for (RecordNumber number = 1; number <= 1000; ++number) {
+        const bool is_unread = number % 7 == 1;
+        consumer.backlog.append({spill}, {wire::Fixed64{number}, is_unread ? "w/unread" : "w/busy", number});
+        if (is_unread || number > 998) expected.push_back(number);
+    }
+    AcknowledgedParts parts;
+    const Point busy = point_of("w/busy");
+    runtime::acknowledge_part(parts, {busy, busy + 1ULL}, StreamPosition::last_at(998));
+    for (std::uint64_t entry = 1; entry <= 300; ++entry) sift_backlog({spill, LogIndex{entry}}, consumer, parts);
+
+    Buffer page;
+    consumer.backlog.read({}, SIZE_MAX, page);
+    std::vector<RecordNumber> found;
+    runtime::for_each_kept(page.view(),
+                           [&](const KeptRecord& record, ByteView /*bytes*/) { found.push_back(record.number); });
+    EXPECT_EQ(found, expected);
+    EXPECT_EQ(consumer.backlog.records(), expected.size());
+    EXPECT_EQ(consumer.backlog.bytes(), page.size());
+}
+
+TEST_F(ConsumerStreams, OneOfTheWholeThatLagsLearnsThatAPartsRecordsHaveGone) {
+    rig.ask(0, request::PutConsumer{{.name = "c", .quota_bytes = 400}});
+    may_emit(beside_a);
+    numbers(2);
+    const request::FollowBacklog read_on{{"c", "", last, last}, 2};
+    rig.ask(0, read_on);
+    fill();
+    rig.ask(0, request::AcknowledgePart{{"c", "", last}, {last.point, last.point + 1ULL}});
+    EXPECT_EQ(std::get<answer::Followed>(rig.ask(0, read_on)).from, last);
+    EXPECT_EQ(backlog(), 1);
 }
 
 TEST_F(ConsumerStreams, OneThatKeepsResumingAndNeverAcknowledgesDoesNotUndoTheQuota) {

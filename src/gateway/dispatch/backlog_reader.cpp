@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 // Each question is an entry in a shard's log, so a quiet stream asks less often, and so does one of very many shards.
 constexpr Duration quiet_poll_interval = 100ms;
 constexpr Duration poll_interval_for_each_shard = 200us;
+constexpr Duration reminder_interval = 2s;
 
 std::uint32_t page_bytes_for(std::size_t shards) {
     constexpr std::size_t of_all_shards = 16U << 20U;
@@ -47,6 +48,18 @@ void BacklogReader::tick() {
     if (now - last_poll_ < (is_quiet ? std::max(interval, quiet_poll_interval) : interval)) return;
     last_poll_ = now;
     ask(/*all=*/true);
+    if (now >= remind_at_) remind_of_resumption();
+}
+
+// A shard lets a record in for a stream that resumes past its full backlog (runtime/consume/prompts.hpp). But the
+// backlog may become full only later, as in a split.
+void BacklogReader::remind_of_resumption() {
+    remind_at_ = calls_.now() + reminder_interval;
+    if (!is_open_ || is_stopped() || !calls_.speaks(protocol_of_0_6_1)) return;
+    const request::ReadBacklog read{consumer_, reach_, delivered_, {}, latest_, /*page_bytes=*/1};
+    for (ShardId shard = 0; shard < sources_.size(); ++shard) {
+        if (!sources_[shard].is_left_out) calls_.tell(shard, request::FollowPart{read, part_.value_or(all_points)});
+    }
 }
 
 // From its position, which is as good for the halves of a shard as it was for the whole.
@@ -82,6 +95,7 @@ void BacklogReader::open() {
         start_afresh();
     }
     if (!after_) delivered_ = acknowledged_;
+    if (delivered_ > acknowledged_) remind_at_ = calls_.now() + reminder_interval;
     sink_->on_open(bookmark_at(delivered_), standing.has_seen_other_history);
     const bool has_own_place = after_ && (standing.is_position_good || !standing.has_seen_other_history);
     if (!has_own_place || delivered_ >= std::max(acknowledged_, furthest_part_) || is_stopped()) return;
@@ -132,6 +146,7 @@ void BacklogReader::deliver() {
         if (position > acknowledged_) {
             if (!sink_->take(record, bookmark_at(position))) return;
             delivered_ = position;
+            remind_at_ = Instant::max();
         }
         records->consume(records->size() - in.rest().size());
         enqueue(*records);

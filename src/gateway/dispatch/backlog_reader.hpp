@@ -65,6 +65,7 @@ private:
                                                         StreamPosition furthest);
     void deliver();
     void ask(bool all);
+    void remind_of_resumption();
     [[nodiscard]] Bookmark bookmark_at(StreamPosition position) const {
         return {position, latest_ / stamps_per_restore, issuer_};
     }
@@ -92,6 +93,7 @@ private:
     bool is_open_ = false;
     Instant last_record_;
     Instant last_poll_;
+    Instant remind_at_ = Instant::max();  // Unless it has resumed past unacknowledged records, and has had none since.
 };
 
 }  // namespace tandem

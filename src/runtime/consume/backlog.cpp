@@ -126,6 +126,38 @@ void Backlog::drop_through(BlockSite site, StreamPosition last) {
     block_bytes_ -= bytes;
 }
 
+void Backlog::drop_among(BlockSite site, std::size_t first, std::size_t count,
+                         const std::function<bool(StreamPosition)>& is_dropped) {
+    const bool has_tail = first + count > blocks_.size();
+    const auto begin = blocks_.begin() + static_cast<std::ptrdiff_t>(first);
+    const auto end = has_tail ? blocks_.end() : begin + static_cast<std::ptrdiff_t>(count);
+    Buffer kept;
+    bool has_dropped = false;
+    const auto sift = [&](const KeptRecord& record, ByteView bytes) {
+        if (!is_dropped(record.position())) return kept.append(bytes);
+        has_dropped = true;
+    };
+    for (auto block = begin; block != end; ++block) for_each_kept((*block)->read().view(), sift);
+    if (has_tail) for_each_kept(tail_.view(), sift);
+    if (!has_dropped) return;
+
+    Backlog rest;
+    for_each_kept(kept.view(), [&](const KeptRecord& record, ByteView /*bytes*/) { rest.append(site, record); });
+    if (has_tail) {
+        tail_.swap(rest.tail_);
+        tail_records_ = rest.tail_records_;
+    } else if (rest.tail_records_ != 0) {
+        rest.append(std::make_shared<const Block>(site, std::exchange(rest.tail_, {}).view()));
+    }
+    for (auto block = begin; block != end; ++block) {
+        block_records_ -= (*block)->records;
+        block_bytes_ -= (*block)->bytes;
+    }
+    block_records_ += rest.block_records_;
+    block_bytes_ += rest.block_bytes_;
+    blocks_.insert(blocks_.erase(begin, end), rest.blocks_.begin(), rest.blocks_.end());
+}
+
 void Backlog::pop_block() {
     block_records_ -= blocks_.front()->records;
     block_bytes_ -= blocks_.front()->bytes;

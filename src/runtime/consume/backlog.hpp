@@ -77,6 +77,9 @@ public:
     [[nodiscard]] Measure measure_after(StreamPosition after) const;
 
     void drop_through(BlockSite site, StreamPosition last);
+    // Looks at so many blocks from the `first` on, where the tail counts as the last.
+    void drop_among(BlockSite site, std::size_t first, std::size_t count,
+                    const std::function<bool(StreamPosition)>& is_dropped);
     [[nodiscard]] Backlog part(BlockSite site, const ProcessFilter& is_kept) const;
     [[nodiscard]] Backlog share() const;
     // After records of several shards have been appended.

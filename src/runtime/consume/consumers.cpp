@@ -7,6 +7,7 @@
 #include "base/rare.hpp"
 #include "runtime/consume/parts.hpp"
 #include "runtime/consume/prompts.hpp"
+#include "runtime/consume/sifting.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/limits.hpp"
 
@@ -18,6 +19,7 @@ constexpr std::uint64_t default_quota_bytes = 1024 * limits::mib;
 constexpr std::uint64_t transient_backlog_bytes = 16 * limits::mib;
 constexpr std::size_t most_streams =
     1000;  // Of one consumer, for which records are kept. Closed ones count for a lease.
+constexpr Duration sifting_interval = std::chrono::milliseconds(50);  // However many parts are read.
 
 void catch_up(Consumer& consumer, WallTime now) {
     consumer.latest = std::max(consumer.latest, stamp_at(consumer, now));
@@ -145,7 +147,16 @@ void let_go_of_part(Turn& turn, Consumer& consumer, Range part) {
     }
 }
 
-// A stream says that it has delivered nothing until it is open.
+void sift_if_full(Turn& turn, Consumer& consumer) {
+    if (turn.shard.protocol < protocol_of_0_6_1 || fullness(turn, consumer) == 0) return;
+    if (const AcknowledgedParts* const parts = find_parts(turn.shard, consumer)) {
+        drop_acknowledged(turn, consumer);  // For the streams whose leases have run out.
+        sift_backlog(block_site(turn), consumer, *parts);
+        let_go_if_there_is_room(turn, consumer);
+    }
+}
+
+// A stream says that it has delivered nothing until it is open, and now and then until it has had a record.
 void prompt_if_stuck(Turn& turn, Consumer& consumer, Range part, const request::ReadBacklog& read) {
     if (turn.shard.protocol < protocol_of_0_6_1 || read.delivered != StreamPosition{} ||
         fullness(turn, consumer) == 0 || !part.overlaps(turn.layout().range_of(turn.shard.id)))
@@ -340,6 +351,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::Acknowledge& a
         consumer->life.acknowledged = std::max(consumer->life.acknowledged, acknowledge.through);
         drop_acknowledged(turn, *consumer);
         drop_what_parts_have_acknowledged(turn, *consumer);
+        sift_if_full(turn, *consumer);
     } else {
         consumer->backlog.drop_through(block_site(turn), acknowledge.through);
     }
@@ -368,6 +380,10 @@ void serve_consumer(Turn& turn, Subscriber client, const request::FollowPart& fo
     if (turn.shard.protocol < protocol_of_0_6) return turn.answer(client, answer::Busy{});
     Consumer* const consumer = find_reached(turn, client, follow.read);
     if (consumer == nullptr) return;
+    // Acknowledgements end once the backlog is full, but reads go on.
+    if (consumer->last_read.time_since_epoch() / sifting_interval !=
+        turn.shard.served().time_since_epoch() / sifting_interval)
+        sift_if_full(turn, *consumer);
     note_read(turn, *consumer, follow.read);
     prompt_if_stuck(turn, *consumer, follow.part, follow.read);
     if (turn.outputs == nullptr) return;
