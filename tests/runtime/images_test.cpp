@@ -101,22 +101,25 @@ TEST_F(Images, ThatOneFollowerKeepsAbandoningLeaveRoomForOthersAndEndNoneOfTheir
         copy->now += 1s;
         ASSERT_TRUE(take(with_owner(CutId{restart}, 7)));
     }
+    ask(request::AdvanceCut{of_another, CutStep::keep});
     for (std::uint64_t single = 1; single <= 6; ++single) EXPECT_EQ(take(CutId{single}), single <= 5);
     EXPECT_TRUE(read(of_another));
     for (const std::uint64_t restart : {28, 29, 30})
         EXPECT_EQ(read(with_owner(CutId{restart}, 7)).has_value(), restart != 28);
 }
 
-using KnownBugImages = Images;
-
 // A follower is known by its host's name, which a container gets anew at each start.
-TEST_F(KnownBugImages, ThatAFollowerKeepsAbandoningUnderNewNamesLeaveRoomForOthers) {
+TEST_F(Images, ThatAFollowerKeepsAbandoningUnderNewNamesLeaveRoomForOthers) {
     fill();
+    const CutId living = with_owner(late, 99);
+    ASSERT_TRUE(take(living));
     for (CutOwner restart = 1; restart <= 30; ++restart) {
         copy->now += 1s;
+        if (restart % 2 == 0) ask(request::AdvanceCut{living, CutStep::keep});
         take(with_owner(CutId{restart}, restart));
     }
     EXPECT_TRUE(take(late));
+    EXPECT_TRUE(read(living));
 }
 
 class ImagesOfEachKind : public Images, public testing::WithParamInterface<CutContents::Kind> {};

@@ -111,6 +111,17 @@ void Cuts::end_abandoned_for(CutId next) {
     if (owned.size() >= most_cuts_of_one_owner) end(*std::ranges::min(owned, {}, &Cut::expires));
 }
 
+bool Cuts::end_silent_backup() {
+    if (shard_.protocol < protocol_of_0_6_1) return false;
+    const auto last_heard = [](const Cut& cut) {
+        return cut.is_backup && cut.phase != Phase::ended ? cut.expires - cut_lease : WallTime::max();
+    };
+    Cut& stalest = *std::ranges::min_element(cuts_, {}, last_heard);
+    if (last_heard(stalest) > shard_.now - cut_gives_way_after) return false;
+    end(stalest);
+    return true;
+}
+
 Cuts::Cut* Cuts::find(ShardState& shard, CutId id) {
     if (!shard.cuts) return nullptr;
     const auto cut = std::ranges::find(shard.cuts->cuts_, id, &Cut::id);
@@ -133,7 +144,7 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::OpenCut& open) {
     shard.cuts->end_abandoned_for(open.cut);
     const bool is_backup = open.contents.is_backup();
     const auto is_rival = [&](const Cut& cut) { return cut.phase != Phase::ended && cut.is_backup == is_backup; };
-    if (std::ranges::count_if(cuts, is_rival) >= most_cuts) {
+    if (std::ranges::count_if(cuts, is_rival) >= most_cuts && !(is_backup && shard.cuts->end_silent_backup())) {
         return turn.answer(client,
                            answer::Full{is_backup ? "too many backups are under way" : "too many scans are under way"});
     }

@@ -76,6 +76,8 @@ private:
     void take_those_named_in(ByteView events);
     void end(Cut& cut) const;
     void end_abandoned_for(CutId next);
+    // False if there is none.
+    bool end_silent_backup();
 
     void before_process_changes(std::size_t place) override;
     void before_key_changes(KeyNumber key) override;

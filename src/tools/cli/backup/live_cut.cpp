@@ -40,7 +40,7 @@ LiveCut::LiveCut(Session& session, ConnectionPool<rest::Client>& clients, Follow
       cluster_(starting_at_current_box(session.client())),
       path_(fmt::format("/v1/cuts/{}", count_at(taken_, "cut"))),
       units_(boost::json::value_to<std::vector<std::uint64_t>>(taken_.at("units"))),
-      keeper_(cut_lease / 6, [this] {
+      keeper_(cut_gives_way_after / 3, [this] {
           tell_cluster({"POST", path_});
       }) {
     cut_ = {.id = count_at(taken_, "cut"),
