@@ -176,6 +176,25 @@ TEST(Services, ThatAreRemovedAndDroppedFromTheModuleLetTheirAskersGo) {
     EXPECT_TRUE(eventually([&] { return cluster.state("payer/a").at("timeouts") == 600; }));
 }
 
+TEST(Services, ThatAreRemovedAndDroppedFromTheModuleStillAnswerTheAttemptsThatHadBegun) {
+    std::atomic<int> asked = 0;
+    std::latch retired(1);
+    const HttpService service([&](const ServiceRequest& /*request*/) {
+        ++asked;
+        retired.wait();
+        return ServiceResponse{200, "{}"};
+    });
+    TestCluster cluster({.module = PAYERS, .boxes = 3});
+    set_market(cluster, service.url());
+    cluster.send("payer/a", "Pay", "{}");
+    EXPECT_TRUE(eventually([&] { return asked == 1; }));
+    cluster.send("payer/a", "CallOff", "{}");
+    EXPECT_EQ(cluster.tandem({"service", "remove", "market"}).status, 0);
+    EXPECT_EQ(cluster.tandem({"deploy", PAYERS_WITHOUT_MARKET}).status, 0);
+    retired.count_down();
+    EXPECT_TRUE(eventually([&] { return cluster.state("payer/a").at("late") == 1; })) << cluster.state("payer/a");
+}
+
 TEST(Services, NeverGetAKeyAgainFromALaterLifeOfTheSameName) {
     Market market;
     const HttpService service([&](const ServiceRequest& request) { return market.pay(request); });

@@ -35,7 +35,8 @@ public:
     // The name of the request's struct.
     virtual std::string type_of(const ServiceCall& call) = 0;
     // As a message of that module. Empty if this box does not have the module yet.
-    virtual std::optional<Reply> read_reply(const ServiceCall& call, ByteView text, ModuleHash module) = 0;
+    virtual std::optional<Reply> read_reply(const ServiceCall& call, std::string_view asker, ByteView text,
+                                            ModuleHash module) = 0;
 };
 
 }  // namespace tandem

@@ -52,7 +52,7 @@ private:
     void send_answer() {
         Outside& outside = owner_->outside_;
         const std::optional<Outside::Reply> reply = outcome_.kind == CallOutcome::Kind::replied
-                                                        ? outside.read_reply(call_, outcome_.text, module_)
+                                                        ? outside.read_reply(call_, asker_, outcome_.text, module_)
                                                         : Outside::Reply{.problem = outcome_.text};
         if (!reply) return end();
         const std::string type = reply->message.empty() ? outside.type_of(call_) : std::string();

@@ -100,13 +100,31 @@ std::string HttpOutside::type_of(const ServiceCall& call) {
     return schema == nullptr ? "" : schema->find_message(schema::fingerprint_in(call.request))->name;
 }
 
-std::optional<Outside::Reply> HttpOutside::read_reply(const ServiceCall& call, ByteView text, ModuleHash module) {
+const schema::Message* HttpOutside::reply_to(const ServiceCall& call, std::string_view asker,
+                                             const schema::Schema& running) {
+    const std::string_view name = call.to.substr(0, call.to.find('/'));
+    const std::string request = type_of(call);
+    if (const schema::Service* const service = running.find_service(name, request)) return &service->reply;
+    // The service has been retired while this attempt was under way.
+    const schema::Process* const process = running.find_process(asker.substr(0, asker.find('/')));
+    if (process == nullptr || running.has_service(name)) return nullptr;
+    const std::vector<std::string>& known = services_.map().modules.known;
+    for (std::size_t place = known.size(); place-- > 0;) {
+        const schema::Schema* const earlier = services_.catalog.find(hash_of_module(known[place]));
+        if (const schema::Service* const service = earlier == nullptr ? nullptr : earlier->find_service(name, request))
+            return schema::find_accepted(*process, service->reply.name);
+    }
+    return nullptr;
+}
+
+std::optional<Outside::Reply> HttpOutside::read_reply(const ServiceCall& call, std::string_view asker, ByteView text,
+                                                      ModuleHash module) {
     const schema::Schema* const schema = services_.catalog.find(module);
     if (schema == nullptr) return std::nullopt;
-    const schema::Service* const service = schema->find_service(call.to.substr(0, call.to.find('/')), type_of(call));
+    const schema::Message* const reply = reply_to(call, asker, *schema);
     Buffer message;
-    schema::Problem problem = service == nullptr ? "the module no longer declares this service for this request"
-                                                 : reply_from_json(*schema, service->reply, text, message);
+    schema::Problem problem = reply == nullptr ? "the module no longer declares this service for this request"
+                                               : reply_from_json(*schema, *reply, text, message);
     if (message.size() > limits::message_bytes) problem = "it is over the limit of 1 MiB";
     if (!problem) return Reply{std::string(message.view())};
     return Reply{.problem = "the service succeeded, but its answer cannot be read: " +

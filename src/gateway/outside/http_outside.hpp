@@ -18,9 +18,12 @@ public:
     void attempt(const std::shared_ptr<const ServicePlace>& place, const ServiceCall& call, Instant start_by,
                  std::function<void(CallOutcome)> done) override;
     std::string type_of(const ServiceCall& call) override;
-    std::optional<Reply> read_reply(const ServiceCall& call, ByteView text, ModuleHash module) override;
+    std::optional<Reply> read_reply(const ServiceCall& call, std::string_view asker, ByteView text,
+                                    ModuleHash module) override;
 
 private:
+    // Null if the asker can no longer take it.
+    const schema::Message* reply_to(const ServiceCall& call, std::string_view asker, const schema::Schema& running);
     Poster& poster_for(const ServicePlace& place);
     void on_result(PostResult result);
 

@@ -35,7 +35,8 @@ public:
         return type == nullptr ? "" : type->name;
     }
 
-    std::optional<Reply> read_reply(const ServiceCall& /*call*/, ByteView text, ModuleHash /*module*/) override {
+    std::optional<Reply> read_reply(const ServiceCall& /*call*/, std::string_view /*asker*/, ByteView text,
+                                    ModuleHash /*module*/) override {
         return Reply{std::string(text)};
     }
 
