@@ -31,6 +31,6 @@ An id has no room to name its backup. The same mistake was in `find_fork` for re
 **Where it ends.**
 
 - Two histories share an id if a process emits more records than there are microseconds between their beginnings.
-- If the second restore of a backup has a clock that is behind the first's, readers are still reset, but devices drop commands. A clock behind that of the backed-up cluster is handled.
+- If the second restore of a backup has a clock that is behind the first's, and finds [no note of it](bugs/second-restore-with-an-earlier-clock.md), readers are still reset, but devices drop commands. A clock behind that of the backed-up cluster is handled.
 - [An output that has lost its records](bugs/an-erased-output-forgets-a-restore.md) keeps its jumps, but one that lost them before protocol 9 has no eras.
 - When every disk is put back from an image, no restore or recovery takes place, so only eras show it. [Copied folders](bugs/plain-reader-after-copied-folders.md) are noticed.

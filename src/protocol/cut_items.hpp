@@ -110,9 +110,14 @@ struct LeastProtocol {
     Protocol protocol = 0;
 };
 
-using Any =
-    std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
-                 ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts, CallKeyBasis, LeastProtocol>;
+// No backup has it. From `protocol_of_0_6_1` on, a restore adds it if an earlier one may have given ids up to here.
+struct IdsAbove {
+    std::uint64_t plain_id = 0;
+};
+
+using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
+                         ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts, CallKeyBasis,
+                         LeastProtocol, IdsAbove>;
 
 }  // namespace item
 

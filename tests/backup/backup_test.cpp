@@ -156,6 +156,26 @@ TEST(Backup, ALaterOneAddsWhatChangedAndNoneThatIsDamagedOrUnfinishedIsRestored)
     EXPECT_TRUE(eventually([&] { return fresh.status().at("processes") == accounts; })) << fresh.status();
 }
 
+TEST(Restore, GivesPlainIdsAboveThoseOfAnEarlierOneWhoseClockWasAhead) {
+    const TempFolder folder;
+    ASSERT_THAT(TestCluster({.module = BANK, .boxes = 3}).tandem({"backup", "--to", folder.path()}),
+                prints("Backed up"));
+    const auto first_id_after_restore = [&] {
+        TestCluster fresh({.module = BANK, .boxes = 3});
+        EXPECT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("nothing runs"));
+        EXPECT_THAT(fresh.tandem({"release"}), prints("Released"));
+        fresh.send("account/1", "Deposit", R"({"amount":5})");
+        rest::OutputReader reader(fresh.cluster_file(), {"/v1/processes/account/1/output?", "0"});
+        return std::stoull(reader.next(patience).value().whole_id);
+    };
+    constexpr std::uint64_t in_2096 = 4'000'000'000'000'000;
+    os::create_folder(folder / "restored");
+    os::replace_file(folder / "restored" / std::to_string(in_2096), "");
+    const std::uint64_t second = first_id_after_restore();
+    EXPECT_GT(second, in_2096);
+    EXPECT_GT(first_id_after_restore(), second + 1'000'000'000);
+}
+
 TEST(Restore, ThatBrokeOffOrIsMalformedCannotBeReleased) {
     TestCluster fresh({.module = BANK, .boxes = 3});
     fresh.client().ask({"POST", "/v1/restores/1"});

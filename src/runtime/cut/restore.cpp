@@ -60,6 +60,12 @@ public:
         return shard_.protocol >= std::max(least.protocol, protocol_of_0_6_1);
     }
 
+    bool operator()(const item::IdsAbove& above) {
+        if (shard_.protocol < protocol_of_0_6_1) return false;
+        keep_ids_above(above.plain_id);
+        return true;
+    }
+
     bool operator()(const item::Clock& clock) {
         if (shard_.protocol < protocol_of_true_answers) return false;
         shard_.skip_to(bounded(clock.now));

@@ -7,6 +7,7 @@
 #include "tools/cli/backup/archive.hpp"
 #include "tools/cli/backup/commands.hpp"
 #include "tools/cli/backup/live_cut.hpp"
+#include "tools/cli/backup/restore_note.hpp"
 #include "tools/cli/moment.hpp"
 #include "tools/cli/series/fetch.hpp"
 #include "tools/cli/stores/bucket.hpp"
@@ -48,7 +49,7 @@ void require_protocol_for(const Cut& cut, Protocol of_cluster) {
 
 // The same cut always gives a shard the same bytes, so a restore that broke off can simply be run again.
 void send_items(rest::Client& client, const std::string& path, const Cut& cut, ShardId to, Range range,
-                Protocol protocol) {
+                Protocol protocol, PlainId ids_above) {
     bool has_key_basis = false;
     Buffer unsent;
     std::uint64_t offset = 0;
@@ -72,9 +73,15 @@ void send_items(rest::Client& client, const std::string& path, const Cut& cut, S
     if (!has_key_basis && protocol >= protocol_of_0_6_1)
         put_item(unsent, CallKeyBasis{.salt = wire::Fixed64{cut.origin}});
     while (!unsent.empty()) send_part();
+    // In a part of its own, since a restore that is run again may send another or none.
+    if (ids_above == 0 || protocol < protocol_of_0_6_1) return;
+    put_item(unsent, item::IdsAbove{ids_above});
+    send_part();
 }
 
-void load_cut(Session& session, const Cut& cut) {
+void load_cut(Session& session, ObjectStore& store, const Cut& cut) {
+    const auto cluster_time = [&] { return moment_at(count_at(session.status(), "now_ms")); };
+    RestoreNote note(store, cluster_time());
     const auto protocol = static_cast<Protocol>(count_at(session.status(), "protocol"));
     require_protocol_for(cut, protocol);
     const std::string path = fmt::format("/v1/restores/{}", cut.id);
@@ -91,12 +98,13 @@ void load_cut(Session& session, const Cut& cut) {
         ConnectionPool<rest::Client> clients = clients_of(session);
         side_by_side(shards, [&](std::size_t number) {
             const auto shard = static_cast<ShardId>(number);
-            send_items(*clients.borrow(), path, cut, shard, layout.range_of(shard), protocol);
+            send_items(*clients.borrow(), path, cut, shard, layout.range_of(shard), protocol, note.ids_above());
             progress.advance(1);
         });
     }
     const std::time_t taken = std::chrono::system_clock::to_time_t(cut.taken);
     const rest::Response ended = session.change({"POST", path + "/end"});
+    note.leave(std::max(cluster_time(), cut.taken));
     // Shards tell the status a moment after they have answered, and until then it would call the restore unfinished.
     const Instant limit = steady_now() + std::chrono::seconds(5);
     while (field(session.status(), "restore") != "held" && steady_now() < limit)
@@ -144,14 +152,14 @@ void restore(Session& session, const BackupOptions& options) {
 
     if (single && single->taken <= at && (!found || found->taken < single->taken)) {
         check_whole(archive, *single);
-        return load_cut(session, archive.cut_of(*single));
+        return load_cut(session, *store, archive.cut_of(*single));
     }
     if (!found)
         throw std::runtime_error(fmt::format("{} holds {}", options.place, why_there_is_no_cut(*store, single)));
     // By then there may be a later cut, and a cluster that has begun with one takes no other.
     if (found->series.kind == BackupKind::following)
         fmt::print(stderr, "If this is interrupted, run it again with --at {}\n", exact_moment_text(found->taken));
-    load_cut(session, fetch_cut(*store, *found));
+    load_cut(session, *store, fetch_cut(*store, *found));
 }
 
 void release(Session& session) {
