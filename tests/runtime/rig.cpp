@@ -162,7 +162,7 @@ void Rig::hear(ByteView reports, bool from_primary) {
         [](const from_node::SnapshotWaits&) {},
         [](const from_node::Inherited&) {},
         [](const from_node::Divided&) {},
-        [](const from_node::ClockMoved&) {},
+        [&](const from_node::ClockMoved& moved) { shards[moved.shard].clock_moved_to = moved.time; },
         [](const from_node::UnsealedCuts&) {},
         [](const from_node::WantsSplit&) {},
         [&](const from_node::BinReturned& returned) {

@@ -40,6 +40,7 @@ public:
         std::map<ShardId, SendNumber> taken;
         std::vector<from_node::Census::OfType> census;
         std::uint64_t ended_names_bytes = 0;
+        WallTime clock_moved_to;  // A host dates no later entry before this.
         std::size_t sends_when_leading = 0;
     };
 
