@@ -1,6 +1,8 @@
 // Services remember keys, so a call's key must outlast upgrades, deploys and restores.
 #include <fmt/format.h>
 
+#include "module/module.hpp"
+#include "module/schema/call_names.hpp"
 #include "runtime/versions.hpp"
 
 namespace tandem::rig {
@@ -197,6 +199,23 @@ TEST_F(CallKeys, ANameKeepsItsKeyWhenADeployChangesItsType) {
     expect_one_key(by_text::Payment{"A7"}, by_optional::Refund{"A7"});
     expect_one_key(by_enum::Payment{by_enum::Month::may}, by_longer_enum::Payment{by_longer_enum::Month::may});
     expect_one_key(by_struct::Payment{{2027}}, by_wider_struct::Payment{{2027, 0}});
+}
+
+template <class Earlier, class Later>
+bool retypes_a_name() {
+    const auto earlier = Module::linked(&module_entry<&paying_by<Earlier>>);
+    const auto later = Module::linked(&module_entry<&paying_by<Later>>);
+    return schema::request_with_retyped_name(earlier->schema(), later->schema()) != nullptr;
+}
+
+// A gateway refuses such a deploy until the upgrade.
+TEST(RetypedNames, AreFoundInAChangedARenamedAndASecondRequest) {
+    EXPECT_TRUE((retypes_a_name<by_text::Payment, by_optional::Payment>()));
+    EXPECT_TRUE((retypes_a_name<by_text::Payment, by_optional::Charge>()));
+    EXPECT_TRUE((retypes_a_name<by_text::Payment, by_optional::Refund>()));
+    EXPECT_FALSE((retypes_a_name<by_optional::Payment, by_optional::Charge>()));
+    EXPECT_FALSE((retypes_a_name<by_optional::Refund, by_optional::Refund>()));
+    EXPECT_FALSE((retypes_a_name<by_optional::Refund, by_text::Payment>()));
 }
 
 TEST_F(CallKeys, ANameThatOnlyTheNewTypeHoldsHasAKeyOfItsOwnAndKeepsIt) {

@@ -97,12 +97,26 @@ const Service* earlier_request(const Schema& from, const Schema& to, const Servi
     return only_request_not_in(from, to, later.name) == &later ? only_request_not_in(to, from, later.name) : nullptr;
 }
 
+std::vector<const Service*> forerunners_of(const Service& later, const Schema& from, const Schema& to) {
+    if (const Service* const earlier = earlier_request(from, to, later)) return {earlier};
+    const std::optional<TypeId> type = type_of_call_name(to, later.request);
+    std::vector<const Service*> all;
+    for (const Service& each : from.services()) {
+        const std::optional<TypeId> its = type_of_call_name(from, each.request);
+        if (each.name != later.name || !type || !its) continue;
+        if (identical(from, *its, to, *type, Edition::current)) return {&each};
+        all.push_back(&each);
+    }
+    return all;
+}
+
 const Service* request_with_retyped_name(const Schema& from, const Schema& to) {
     for (const Service& later : to.services()) {
-        const Service* const earlier = earlier_request(from, to, later);
-        const std::optional<TypeId> was = earlier == nullptr ? std::nullopt : type_of_call_name(from, earlier->request);
         const std::optional<TypeId> is = type_of_call_name(to, later.request);
-        if (was && is && !identical(from, *was, to, *is, Edition::current)) return &later;
+        for (const Service* const earlier : forerunners_of(later, from, to)) {
+            const std::optional<TypeId> was = type_of_call_name(from, earlier->request);
+            if (was && is && !identical(from, *was, to, *is, Edition::current)) return &later;
+        }
     }
     return nullptr;
 }

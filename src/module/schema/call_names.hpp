@@ -25,7 +25,11 @@ std::optional<std::string> name_as(NameType to, NameType from, ByteView name);
 // lost, if `later` is its only new one. Null if there is none.
 const Service* earlier_request(const Schema& from, const Schema& to, const Service& later);
 
-// The first request whose calls' names have another type in `to`. Null if there is none.
+// The requests of `from` whose names `later` may give again. It may take over from any that stays beside it. If some
+// have its very type of name, it must hash as they do.
+std::vector<const Service*> forerunners_of(const Service& later, const Schema& from, const Schema& to);
+
+// The first request of `to` whose calls' names have another type than a forerunner's. Null if there is none.
 const Service* request_with_retyped_name(const Schema& from, const Schema& to);
 
 }  // namespace tandem::schema

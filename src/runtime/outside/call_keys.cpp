@@ -59,22 +59,6 @@ CallKey key_of_name(Turn& turn, const Process& asker, ByteView to, ByteView requ
     return lookalikes == 0 ? key_from(asker.name, to, bytes) : key_from(asker.name, to, bytes, lookalikes);
 }
 
-// The requests whose names a new one may give again. It may take over from any that stays beside it. If some have its
-// very type of name, it must hash as they do.
-std::vector<const schema::Service*> forerunners_of(const schema::Service& later, const schema::Schema& running,
-                                                   const schema::Schema& next) {
-    if (const schema::Service* const earlier = earlier_request(running, next, later)) return {earlier};
-    const std::optional<schema::TypeId> type = type_of_call_name(next, later.request);
-    std::vector<const schema::Service*> all;
-    for (const schema::Service& each : running.services()) {
-        const std::optional<schema::TypeId> its = type_of_call_name(running, each.request);
-        if (each.name != later.name || !type || !its) continue;
-        if (identical(running, *its, next, *type, schema::Edition::current)) return {&each};
-        all.push_back(&each);
-    }
-    return all;
-}
-
 }  // namespace
 
 // A restored process that makes again what it had made after the backup's cut should come to the same key. Only a name
