@@ -7,6 +7,6 @@
 **Fix.** From protocol 10 on, a transcript lists the resumes that took effect, with a hash of the event that each skipped. A copy that is parked on another event, which has run before, stays parked, and drops the skipped one from its mail.
 Ignoring every resume that is logged before the park would need no line. But not every such park is logged, and a process could then never be resumed.
 
-**What is left.** A skipped timer has not fired on such a replay, so it fires after the resume and parks the process again.
+That missed [timers and broadcasts](skipped-timer-fires-again.md).
 
 **Test.** `Reruns.ALoggedSkipDropsTheEventThatItHadDroppedAndNoOther`.

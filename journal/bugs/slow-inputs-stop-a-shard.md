@@ -1,10 +1,10 @@
-# Slow inputs that arrive together stop their shard
+# Slow inputs that arrive together stopped their shard
 
 **Found by** a model testing slow handlers. 300 inputs of 50 ms for one process held up its shard for 15 s.
 
 **Cause.** An input cannot wait as mail, so only their number bounds an entry.
 
-**Still open.** A transcript now [lists the inputs that were turned away](replay-drops-inputs.md), so the primary may answer `Busy` for time. Two rules were tried, and both were taken back.
+**Two failed attempts.** A transcript now [lists the inputs that were turned away](replay-drops-inputs.md), so the primary may answer `Busy` for time. Two rules were tried, and both were taken back.
 
 | Rule | Result |
 |---|---|
@@ -13,4 +13,11 @@
 
 In both runs the copies' clocks disagree on which handlers are slow.
 
-**Test.** `KnownBugSlowInputs.*`.
+**Fix.** Those rules went by the clock at every input, so a backup that had run ahead could differ again and again. Now the clock decides once. When a shard's inputs are a second in debt, the transcript marks each process
+that goes on taking time. It then takes 4 to 32 inputs for each Tick, about as many as it had run, and that count follows from the log. The primary's next pace for it lifts the mark. The 300 inputs now take 1.05 s in their first entry.
+
+A fixed limit of four was tried first. Each round of repeats then did only 0.2 s of work, and 69 of the 300 had run after twelve rounds.
+
+**What is left.** One slow input for each of hundreds of processes is bounded only by the primary's admission.
+
+**Tests.** `SlowProcesses.InputsThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds` and `SlowProcesses.InputsThatTurnQuickAreSoonTakenFreelyAgain`.

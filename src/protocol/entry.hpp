@@ -167,9 +167,15 @@ struct OfferSalt {
     wire::Fixed64 salt{};  // For the keys of calls to services.
 };
 
-using Any =
-    std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick, Divergence,
-                 Split, UseProtocol, NewSplits, Outage, Reseed, Forked, SplitInPlace, Inherit, Release, OfferSalt>;
+// The shard has begun to refuse inputs because its members' disks are full, or has room again. Its timers wait
+// meanwhile. A Begin ends that too. From `protocol_of_0_6_1` on.
+struct FullDisks {
+    bool lasts = false;
+};
+
+using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,
+                         Divergence, Split, UseProtocol, NewSplits, Outage, Reseed, Forked, SplitInPlace, Inherit,
+                         Release, OfferSalt, FullDisks>;
 
 }  // namespace event
 

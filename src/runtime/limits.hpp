@@ -42,6 +42,11 @@ inline constexpr std::uint32_t surge_events = 256;
 // Between two Ticks, a process that is paced or on trial takes this many slices of inputs, or else this many inputs.
 inline constexpr std::uint32_t input_slices_per_tick = 10;
 inline constexpr std::uint32_t least_inputs_per_tick = 64;
+// Once they have overrun (flow/overruns.hpp), it takes about as many as it had by then, within these bounds.
+inline constexpr std::uint32_t least_slow_inputs = 4;
+inline constexpr std::uint32_t most_slow_inputs = 32;
+// Between two Ticks, so many letters and so many inputs may run a large broadcast early, unless the Tick allows more.
+inline constexpr std::uint32_t least_early_broadcasts = 32;
 
 inline constexpr Duration output_age = std::chrono::minutes(5);
 inline constexpr std::uint64_t output_records = 1000;
@@ -57,7 +62,8 @@ inline constexpr std::uint32_t listed_processes = 10'000;
 inline constexpr std::ptrdiff_t listed_producers = 1000;
 // Once a node's answers pass this, large replies and pushed records wait for their gateways to ask again.
 inline constexpr std::size_t burst_bytes = 2 * mib;
-// An entry's transcript is held and copied whole. Once it is this long, the entry's further inputs are answered Busy.
+// An entry's transcript is held and copied whole. Once it is this long, the entry's further inputs are answered Busy,
+// its messages are kept as mail, and its Tick ends.
 inline constexpr std::size_t transcript_bytes = 32 * mib;
 
 inline constexpr Duration key_age = std::chrono::hours(24);

@@ -200,8 +200,9 @@ private:
         round_time_ += work;
         advise_on_splitting(slot, work, out);
         slot.unsaved_work += work;
-        if (slot.unsaved_work < snapshot_options_.longest_replay) return;
-        if (slot.unsaved_work < slot.snapshotter->longest_replay()) return;
+        const bool is_long = slot.unsaved_work >= snapshot_options_.longest_replay &&
+                             slot.unsaved_work >= slot.snapshotter->longest_replay();
+        if (!is_long && !slot.snapshotter->take_news_of_shrinking()) return;
         slot.unsaved_work = {};
         reports_.put(out, from_node::SnapshotDue{slot.copy->state().id, slot.copy->generation()});
     }

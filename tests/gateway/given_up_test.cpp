@@ -125,9 +125,7 @@ TEST_F(GivenUp, AKeyedSkipOfAllThatIsRepeatedAfterASplitGetsItsFirstAnswerAndDro
     EXPECT_EQ(insist(skip).status, 422);
 }
 
-using KnownBugRestoredResume = GivenUp;
-
-TEST_F(KnownBugRestoredResume, GetsItsFirstAnswerFromOtherShards) {
+TEST_F(GivenUp, AKeyedSkipOfAllGetsItsFirstAnswerAfterARestoreIntoOtherShards) {
     const rest::Request skip{"POST", "/v1/resume", R"({"skip":true})", {{"Idempotency-Key", "once"}}};
     for (int key = 0; key < 12; ++key) cluster.send(fmt::format("tally/{}", key), "Throw", "{}");
     const rest::Response first = insist(skip);

@@ -135,9 +135,9 @@ TEST_F(ChangedMessage, ATableThatCannotBeLoadedIsNeitherCarriedOverNorSet) {
     rig.pass(1s);
     EXPECT_THAT(check(version<has_table<priced::Shed>>()), HasSubstr("--drop t would discard"));
     ASSERT_EQ(deploy(version<has_table<priced::Shed>>(), {"t"}), "");
-    EXPECT_THAT(refusal(rig.ask(0, request::SetTable{"t", 1, encode_message(priced::Shed{1, {"x"}})})),
+    EXPECT_THAT(refusal(rig.ask(0, request::SetTable{"t", 3, encode_message(priced::Shed{1, {"x"}})})),
                 HasSubstr("cannot be loaded"));
-    EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::SetTable{"t", 1, encode_message(priced::Shed{1, {"3"}})})));
+    EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::SetTable{"t", 3, encode_message(priced::Shed{1, {"3"}})})));
 }
 
 TEST_F(ChangedMessage, OfTwoThatSetATableToTheSameValueOnOneVersionOnlyOneSucceeds) {

@@ -150,13 +150,20 @@ TEST_F(KnownBugColdShard, ForgetsAProducerWithoutReadingAllItsProcessesInOneEntr
     EXPECT_LT(file->reads, count / 4);
 }
 
-TEST_F(KnownBugColdShard, LetsParkedProcessesRest) {
+TEST_F(ColdShard, LetsParkedProcessesRest) {
     for (const std::string& name : names) {
         run(name, {{grow, ballast}});
         log(event::Divergence{name, "it parks"});
+        run(name, {{add, 1}});
+        run(name, {{after, 1}, {emit, 1}});
     }
     pass(40s, 200ms);
     EXPECT_LT(memory().resident(), 2 * budget);
+    request(request::List{.parked_only = true, .limit = 10});
+    for (const std::string& name : names) request(request::Resume{name, false, producer_id("once")});
+    pass(2s, 100ms);
+    EXPECT_EQ(count_of([](const runtime::Process& each) { return each.latest_record() == 1; }), count);
+    expect_copies_alike();
 }
 
 TEST_F(ColdShard, IsCheckedForADeployWithoutMuchOfItBeingReadInOneEntry) {

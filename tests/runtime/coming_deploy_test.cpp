@@ -250,9 +250,9 @@ TEST_F(EventsBeforeASwitch, ATableThatTheDeployDropsIsNotSetMeanwhile) {
     EXPECT_TRUE(is<answer::Busy>(rig.ask(0, request::SetTable{"prices", 1, encode_message(Prices<int>{1})})));
 }
 
-using KnownBugDroppedTable = Versions;
+using DroppedTable = Versions;
 
-TEST_F(KnownBugDroppedTable, NeverHasOneVersionForTwoValues) {
+TEST_F(DroppedTable, NeverHasOneVersionForTwoValues) {
     const auto set_prices = [&](const auto& prices) {
         const std::uint64_t next = std::get<answer::Table>(rig.ask(0, request::ReadTable{"prices"})).version + 1;
         EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::SetTable{"prices", next, encode_message(prices)})));
@@ -262,7 +262,14 @@ TEST_F(KnownBugDroppedTable, NeverHasOneVersionForTwoValues) {
     deploy(version<with_prices<int>>());
     const std::uint64_t before = set_prices(Prices<int>{1});
     ASSERT_EQ(deploy(version<with_prices<std::string>>(), {"prices"}), "");
-    EXPECT_GT(set_prices(Prices<std::string>{"2"}), before);
+    rig.reload_backup(0);
+    rig.restart(0);
+    const auto dropped = std::get<answer::Table>(rig.ask(0, request::ReadTable{"prices"}));
+    EXPECT_GT(dropped.version, before);
+    EXPECT_EQ(dropped.message, "");
+    ASSERT_EQ(deploy(version<with_prices<int>>()), "");
+    ASSERT_EQ(deploy(version<with_prices<std::string>>()), "");
+    EXPECT_GT(set_prices(Prices<std::string>{"2"}), dropped.version);
 }
 
 }  // namespace

@@ -108,6 +108,14 @@ TEST_F(Images, ThatOneFollowerKeepsAbandoningLeaveRoomForOthersAndEndNoneOfTheir
         EXPECT_EQ(read(with_owner(CutId{restart}, 7)).has_value(), restart != 28);
 }
 
+TEST_F(Images, AScanWithMailHasTheInputsThatAParkedProcessHasAcknowledged) {
+    fill();
+    copy->log(copy->parent, event::Divergence{names[0], "it parks"});
+    run(names[0], {{emit, 1, "acknowledged"}});
+    ASSERT_TRUE(take(late, {.kind = CutContents::Kind::states_and_mail}));
+    EXPECT_NE(read(late).value().find("acknowledged"), std::string::npos);
+}
+
 // A follower is known by its host's name, which a container gets anew at each start.
 TEST_F(Images, ThatAFollowerKeepsAbandoningUnderNewNamesLeaveRoomForOthers) {
     fill();

@@ -160,14 +160,51 @@ TEST_F(Lives, AnInputThatOvertakesAWatchAndEndsTheProcessTellsTheWatcherOnce) {
     }
 }
 
-using KnownBugLives = Lives;
-
-// An input overtakes the mail of a busy process, and the broadcast waits in that.
-TEST_F(KnownBugLives, ABusyProcessGetsABroadcastBeforeALaterInput) {
+TEST_F(Lives, ABusyProcessGetsABroadcastBeforeALaterInput) {
     rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
     rig.run(b, {{broadcast, 0, a}, {add, 1}});
     rig.pass(100ms);
     while (is<answer::Busy>(rig.run(a, {{emit, 1}}))) rig.pass(1s, 15ms);
+    EXPECT_THAT(rig.records(a), ElementsAre(Report{1, ""}));
+}
+
+TEST_F(Lives, ThatInputWaitsOnlyForTheMailOfTheBroadcastsSender) {
+    rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
+    rig.run(b, {{send, 0, a}, {emit, 1, "before"}});
+    rig.run(b, {{broadcast, 0, a}, {emit, 1, "broadcast"}});
+    rig.run(b, {{send, 0, a}, {emit, 1, "after"}});
+    rig.pass(100ms);
+    restart_from_snapshots();
+    ASSERT_TRUE(is<answer::Saved>(rig.run(a, {{emit, 1, "input"}})));
+    EXPECT_GT(rig.summary(a).mail, 1000);
+    rig.restart(0);
+    rig.pass(10s, 15ms);
+    EXPECT_THAT(rig.records(a),
+                ElementsAre(Report{0, "before"}, Report{0, "broadcast"}, Report{0, "input"}, Report{0, "after"}));
+}
+
+TEST_F(Lives, ASenderIsPressedIfItsBroadcastsKeepAnInputWaiting) {
+    rig.run(b, {{send_each, 1000, a}, {toil, 1000}});
+    rig.run(b, {{broadcast, 0, a}, {add, 1}});
+    EXPECT_TRUE(is<answer::Busy>(rig.run(a, {})));
+    restart_from_snapshots();
+    rig.run(c, {{send, 0, a}});
+    rig.run(b, {{broadcast, 0, a}, {add, 1}});
+    rig.pass(15ms);
+    EXPECT_TRUE(rig.summary(b).pressed);
+    EXPECT_FALSE(rig.summary(c).pressed);
+    rig.pass(3s, 15ms);
+    EXPECT_FALSE(rig.summary(b).pressed);
+    EXPECT_TRUE(is<answer::Saved>(rig.run(a, {{emit, 1}})));
+    EXPECT_THAT(rig.records(a), ElementsAre(Report{2, ""}));
+}
+
+TEST_F(Lives, ABusyProcessGetsABroadcastBeforeATimerThatIsLate) {
+    rig.run(a, {{after, 500}, {emit, 1}});
+    rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
+    rig.run(b, {{broadcast, 0, a}, {add, 1}});
+    rig.pass(2s, 15ms);
+    EXPECT_GT(rig.summary(a).mail, 100);
     EXPECT_THAT(rig.records(a), ElementsAre(Report{1, ""}));
 }
 

@@ -125,10 +125,19 @@ TEST_F(SlowProcesses, InputsThatTrickleInAreNeverTurnedAway) {
     }
 }
 
-using KnownBugSlowInputs = SlowProcesses;
+TEST_F(SlowProcesses, InputsThatTurnQuickAreSoonTakenFreelyAgain) {
+    std::uint64_t seq = 1;
+    while (seq < 100 && takes(seq, 50'000)) ++seq;
+    EXPECT_LT(seq, 30);
+    restart_from_snapshots();
+    for (; seq < 100; ++seq) {
+        rig.pass(100ms);
+        ASSERT_TRUE(takes(seq, 0));
+    }
+    for (; seq < 200; ++seq) ASSERT_TRUE(takes(seq, 0));
+}
 
-// Inputs cannot wait as mail, so only their number bounds an entry (journal/bugs/slow-inputs-stop-a-shard.md).
-TEST_F(KnownBugSlowInputs, ThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds) {
+TEST_F(SlowProcesses, InputsThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds) {
     const std::string message = encode_message(Script{{{toil, 50'000}, {add, 1}}});
     Buffer events;
     for (std::uint64_t seq = 1; seq <= 300; ++seq) {
@@ -148,17 +157,33 @@ TEST_F(KnownBugSlowInputs, ThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds
     EXPECT_EQ(rig.state(a).total, 300);
 }
 
-using KnownBugLongTranscript = Story;
-
-// Only inputs are turned away once a transcript is long, and the shard's answers wait until all of it is saved.
-TEST_F(KnownBugLongTranscript, MessagesThatEmitMuchAreSpreadOverEntries) {
-    rig.run(b, {{send_each, 10, a}, {emit, 40, std::string(100'000, 'x')}, {add, 1}});
-    std::size_t longest = 0;
-    for (const auto& [index, transcript] : rig.shards[0].transcripts) {
-        Buffer plain;
-        longest = std::max(longest, unpack_events(transcript, plain).value().size());
+// The shard's answers wait until all of a transcript is saved.
+class LongTranscripts : public Story {
+protected:
+    void expect_bounded() {
+        std::size_t longest = 0;
+        for (const auto& [index, transcript] : rig.shards[0].transcripts) {
+            Buffer plain;
+            longest = std::max(longest, unpack_events(transcript, plain).value().size());
+        }
+        EXPECT_LT(longest, runtime::limits::transcript_bytes + 4 * runtime::limits::mib);
+        rig.work_off();
     }
-    EXPECT_LT(longest, runtime::limits::transcript_bytes + 4 * runtime::limits::mib);
+
+    const Action emit_much{emit, 40, std::string(100'000, 'x')};
+};
+
+TEST_F(LongTranscripts, MessagesThatEmitMuchAreSpreadOverEntries) {
+    rig.run(b, {{send_each, 10, a}, emit_much, {add, 1}});
+    expect_bounded();
+    EXPECT_EQ(rig.state(a).total, 10);
+}
+
+TEST_F(LongTranscripts, SoAreTheTimersOfManyProcesses) {
+    for (int nth = 0; nth < 10; ++nth) rig.run(name_on(0, nth), {{after, 10}, emit_much, {add, 1}});
+    rig.pass(100ms);
+    expect_bounded();
+    for (int nth = 0; nth < 10; ++nth) EXPECT_EQ(rig.state(name_on(0, nth)).total, 1);
 }
 
 // Each loop runs until its limit, and the shard's other processes wait for all of them.

@@ -218,6 +218,21 @@ TEST_F(Snapshots, ACopyThatStopsOrGoesGivesItsBinBack) {
     EXPECT_FALSE(node.has_backlog());
 }
 
+TEST_F(Snapshots, OneIsDueOnceKillsHaveFreedMuchOfTheLast) {
+    save();
+    const auto kill = [&](int first, int end) {
+        for (int nth = first; nth < end; ++nth) ask(request::Kill{name_on(0, nth), producer_id("once")});
+    };
+    kill(0, 10);
+    EXPECT_THAT(take_reports<from_node::SnapshotDue>(), IsEmpty());
+    kill(10, 40);
+    EXPECT_THAT(take_reports<from_node::SnapshotDue>(), SizeIs(1));
+    save();
+    EXPECT_LT(disk.size(), 70 * state_bytes);
+    run(1, {});
+    EXPECT_THAT(take_reports<from_node::SnapshotDue>(), IsEmpty());
+}
+
 TEST_F(Snapshots, OneIsDueAfterASecondOfHandlersHoweverShortTheLog) {
     run(1, {{toil, 600'000}});
     save();

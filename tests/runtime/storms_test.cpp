@@ -160,10 +160,7 @@ TEST_F(Storms, AFloodOfLettersDoesNotHandOutAWholeBroadcastInOneEntry) {
     EXPECT_THAT(rig.records(members.back()), ElementsAre(Report{1, ""}));
 }
 
-using KnownBugBroadcasts = Storms;
-
-// Each input brings the broadcast's turn forward, and cannot wait as mail.
-TEST_F(KnownBugBroadcasts, AFloodOfInputsDuringOneHoldsUpItsShardForUnderFiveSeconds) {
+TEST_F(Storms, AFloodOfInputsDuringABroadcastHoldsUpItsShardForUnderFiveSeconds) {
     give_each({});
     rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}});
     Buffer events;
@@ -177,8 +174,27 @@ TEST_F(KnownBugBroadcasts, AFloodOfInputsDuringOneHoldsUpItsShardForUnderFiveSec
     EXPECT_LT((handler_clock() - before) / 2 / 1ms, 5000);
 }
 
-// The oldest is then handed out in one entry.
-TEST_F(KnownBugBroadcasts, ASeventeenthHoldsUpItsShardForUnderFiveSeconds) {
+TEST_F(Storms, ABackupAmidSlowBroadcastsLeavesTheRestAsMail) {
+    give_each({});
+    rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}, {add, 1}});
+    rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}, {emit, 1}, {send, 0, b}, {add, 1}});
+    const Instant before = handler_clock();
+    EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::OpenCut{.cut = CutId{1}})));
+    EXPECT_LT((handler_clock() - before) / 2 / 1ms, 1000);
+    rig.restart(0);
+    rig.work_off();
+    EXPECT_EQ(woken(), many);
+    EXPECT_THAT(rig.records(members.back()), ElementsAre(Report{1, ""}));
+}
+
+TEST_F(Storms, AQuickBroadcastTurnsNoInputAwayOnceItsCostIsKnown) {
+    give_each({});
+    rig.run(c, {{broadcast, 0, "w/member"}, {add, 1}});
+    rig.pass(30ms, 10ms);
+    for (const std::string& member : std::span(members).first(500)) ASSERT_TRUE(is<answer::Saved>(rig.run(member, {})));
+}
+
+TEST_F(Storms, ASeventeenthBroadcastHoldsUpItsShardForUnderFiveSeconds) {
     give_each({});
     const std::vector<Action> millisecond_for_each{{broadcast, 0, "w/member"}, {toil, 1000}};
     for (int pending = 0; pending < 16; ++pending) rig.run(c, millisecond_for_each);

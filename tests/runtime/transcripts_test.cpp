@@ -225,6 +225,57 @@ TEST_F(Reruns, ALoggedSkipDropsTheEventThatItHadDroppedAndNoOther) {
     EXPECT_EQ(rig.state(a).total, 111);
 }
 
+TEST_F(Reruns, ATimerThatWasSkippedDoesNotFireAgain) {
+    rig.run(a, {{after, 100}, {fail}});
+    rig.run(a, {{follow_whim, 0, b}, {add, 1}});
+    rig.run(a, {{after, 300}, {add, 10}, {fail}});
+    rig.run(a, {{after, 5000}, {fail}});
+    for (int timer = 0; timer < 2; ++timer) {
+        rig.pass(200ms);
+        ASSERT_TRUE(is<answer::Done>(rig.ask(request::Resume{a, true, rig.fresh_key()})));
+    }
+    park_on_replay();
+    restart_from_snapshots();
+    rig.ask(request::RunAgain{a, rig.fresh_key()});
+    rig.pass(1s);
+    EXPECT_EQ(why_parked(), "");
+    EXPECT_EQ(rig.state(a).total, 1);
+    EXPECT_EQ(rig.summary(a).timers, 1);
+}
+
+TEST_F(Reruns, NorDoesABroadcastThatWasSkippedRunAgain) {
+    rig.run(a, {{follow_whim, 0, b}});
+    rig.run(c, {{broadcast, 0, a}, {fail}});
+    rig.pass(200ms);
+    ASSERT_TRUE(is<answer::Done>(rig.ask(request::Resume{a, true, rig.fresh_key()})));
+    park_on_replay();
+    rig.ask(request::RunAgain{a, rig.fresh_key()});
+    rig.work_off();
+    EXPECT_EQ(why_parked(), "");
+}
+
+TEST_F(Reruns, ALoggedKillCallsOnlyThoseInputsDroppedThatItHadDropped) {
+    const std::vector<std::vector<Action>> inputs{{{follow_whim, 0, b}}, {{add, 1}}, {{fail}}, {{add, 2}}};
+    const auto is_dropped = [&](std::uint64_t seq) {
+        const answer::Any told =
+            rig.ask(request::Input{a, producer_id("p"), seq, encode_message(Script{inputs[seq - 1]})});
+        const auto* const repeat = std::get_if<answer::Duplicate>(&told);
+        return repeat != nullptr && repeat->reply.find("dropped") != ByteView::npos;
+    };
+    for (const std::uint64_t seq : {1, 2, 3, 4}) is_dropped(seq);
+    rig.ask(request::Kill{a, rig.fresh_key()});
+    replay_with(-1);
+    for (const std::uint64_t seq : {1, 2, 3, 4}) EXPECT_EQ(is_dropped(seq), seq > 2) << seq;
+}
+
+TEST_F(Reruns, AKillThatFoundNoProcessFindsNoneOnAReplay) {
+    rig.run(a, {{follow_whim, 0, b}, {exit}});
+    const request::Kill kill{a, rig.fresh_key()};
+    ASSERT_TRUE(is<answer::NotFound>(rig.ask(kill)));
+    replay_with(-1);
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(kill)));
+}
+
 TEST_F(Reruns, TheOperatorChoosesIfTheEventsTimerHadFired) {
     rig.run(a, {{follow_whim, 0, b}, {after, 10}, {send, 0, c}, {add, 1}});
     rig.pass(200ms);

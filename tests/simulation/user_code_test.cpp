@@ -367,6 +367,16 @@ TEST_F(OneProcess, ATimerRunsOnWhenEveryBoxRestartsWithItsClockBehind) {
     expect_timer(set_at, 3s);  // Nothing tells of the time between the last entry and the recovery.
 }
 
+TEST_F(OneProcess, TimersWaitWhileEveryDiskIsFull) {
+    order(Deed::set_timer);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).disk.is_full = true;
+    cluster.run_for(10s);
+    EXPECT_THAT(counts, ElementsAre(1, 2));
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).disk.is_full = false;
+    cluster.run_for(10s);
+    EXPECT_THAT(counts, ElementsAre(1, 2, 3));
+}
+
 using KnownBugOneProcess = OneProcess;
 
 // A timer is kept as a time of the cluster's clock, which follows most boxes' clocks.
@@ -375,14 +385,6 @@ TEST_F(KnownBugOneProcess, ATimerIsNotEarlyWhenEveryClockStepsForward) {
     order(Deed::set_timer);
     step_clocks(1h);
     expect_timer(set_at, {});
-}
-
-// Only inputs are held back, so timers go on filling the disks until the hosts stop.
-TEST_F(KnownBugOneProcess, TimersWaitWhileEveryDiskIsFull) {
-    order(Deed::set_timer);
-    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).disk.is_full = true;
-    cluster.run_for(10s);
-    EXPECT_THAT(counts, ElementsAre(1, 2));
 }
 
 // A transcript holds no state.

@@ -71,7 +71,8 @@ ScanLines::ScanLines(const Catalog& catalog, const schema::Schema* numbering, st
                                     },
                                     [&](const item::Fields& fields) { lines_.push_back({fields}); },
                                     [&](const item::Mail& mail) {
-                                        if (!mail.from.starts_with(reach) || !mail.to.starts_with(reach)) return;
+                                        const bool reaches_sender = mail.from.empty() || mail.from.starts_with(reach);
+                                        if (!reaches_sender || !mail.to.starts_with(reach)) return;
                                         lines_.push_back({mail, catalog.schema_of(mail.message)});
                                     },
                                     [&](const auto& /*of_a_backup*/) { problem_ = "a shard's answer is malformed"; }},

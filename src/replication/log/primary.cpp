@@ -44,7 +44,7 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     seal();
     replicator_ = std::make_unique<Replicator>(lane_, replica_, term, votes);
     log(event::Begin{wire::Fixed64{lane_.ports.random_seed()}});
-    in_outage_ = false;
+    in_outage_ = timers_wait_ = false;
     self_contained_.clear();
     follow_protocol();
     const Epoch forked = lane_.map->numbers_again_from(replica_.shard());
@@ -495,6 +495,8 @@ void Primary::sweep() {
     Service* serving = service();
     if (serving == nullptr) return;
     log_outages();
+    if (lacks_disk_room_ != timers_wait_ && lane_.map->protocol >= protocol_of_0_6_1)
+        log(event::FullDisks{timers_wait_ = lacks_disk_room_});
     serving->channels.probe_overdue();
     if (replica_.log().unsettled_bytes() > lane_.tuning.tail_that_stops) return;
     log_confirmed(*serving);

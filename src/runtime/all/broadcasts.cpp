@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/all/broadcast_mail.hpp"
 #include "runtime/execute/letters.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/tick_part.hpp"
@@ -64,16 +65,11 @@ bool keeps_order_of_arrival(const ShardState& shard) {
     return shard.protocol >= protocol_of_0_6_1;
 }
 
-// A flood of cheap letters would have one entry hand out a whole large broadcast. So most of their receivers keep both
-// as mail, which Ticks work off within their time.
-void hand_before_letter(Turn& turn, Pending& broadcast, std::size_t place) {
-    constexpr std::uint32_t most_at_once = 64;
+void hand_as_mail(Turn& turn, Pending& broadcast, std::size_t place) {
     if (!broadcast.receivers.note_delivery(place)) return;
     const std::string_view name = broadcast.receivers.name_at(place);
-    if (turn.logged_runs > most_at_once && keeps_order_of_arrival(turn.shard) && !is_small(broadcast)) {
-        Process* const process = turn.shard.processes.find(name);
-        if (process != nullptr && process->instance) begin_trial(turn, *process);
-    }
+    Process* const process = turn.shard.processes.find(name);
+    if (process != nullptr && process->instance) begin_trial(turn, *process);
     run_for(turn, broadcast, name);
 }
 
@@ -85,6 +81,16 @@ void catch_up(Turn& turn, ByteView from, ByteView to, const Pending* later, decl
             continue;
         if (const auto place = broadcast.receivers.find(to, broadcast.passed)) hand(turn, broadcast, *place);
     }
+}
+
+// It counts by the names alone, since who has had a broadcast depends on handlers (execute/run.hpp).
+void catch_up_within_allowance(Turn& turn, ByteView process, std::uint32_t EarlyBroadcasts::*count) {
+    EarlyBroadcasts& early = turn.shard.later.since_9.since_10.early_broadcasts;
+    const auto is_for_it = [&](const Pending& each) { return !is_small(each) && process.starts_with(each.prefix); };
+    const auto runs = std::ranges::count_if(turn.shard.broadcasts->pending, is_for_it);
+    const bool has_room = runs == 0 || early.*count < std::max(early.allowed, limits::least_early_broadcasts);
+    if (has_room) early.*count += runs;
+    catch_up(turn, {}, process, nullptr, has_room ? hand_to : hand_as_mail);
 }
 
 // Many at once, so that those on disk cost only one wait. Returns the place after the last.
@@ -115,13 +121,49 @@ void hand_out(Turn& turn, Pending& broadcast, std::size_t count) {
 
 void forget_broadcast(ShardState& shard, const std::deque<Pending>::iterator& broadcast) {
     shard.broadcasts->pending.erase(broadcast);
-    if (shard.broadcasts->pending.empty()) shard.broadcasts.reset();
+    if (!shard.broadcasts->pending.empty()) return;
+    shard.broadcasts.reset();
+    shard.later.since_9.since_10.early_broadcasts = {};
 }
 
 void finish_oldest(Turn& turn) {
     const auto oldest = turn.shard.broadcasts->pending.begin();
     hand_out(turn, *oldest, oldest->receivers.size());
     forget_broadcast(turn.shard, oldest);
+}
+
+// Each receiver needs ties, and a copy of the message.
+bool can_keep_rest_as_mail(const Pending& broadcast) {
+    constexpr std::size_t most_bytes = 256 * limits::mib;
+    return (broadcast.receivers.size() - broadcast.passed) * (sizeof(Ties) + broadcast.message.size()) <= most_bytes;
+}
+
+// Ticks serve the receivers in turn, so a few can press the sender for all.
+void keep_rest_as_mail(Turn& turn, Pending& broadcast) {
+    constexpr std::size_t pressing = 16;
+    for (; broadcast.passed < broadcast.receivers.size(); ++broadcast.passed) {
+        hand_as_mail(turn, broadcast, broadcast.passed);
+        if (broadcast.passed + pressing < broadcast.receivers.size()) continue;
+        Process* const process = turn.shard.processes.find(broadcast.receivers.name_at(broadcast.passed));
+        if (process != nullptr && has_broadcast_to_handle(turn.shard, *process)) await_broadcasts(turn, *process);
+    }
+}
+
+void finish_all_but(Turn& turn, std::size_t latest) {
+    const auto has_more = [&] { return turn.shard.broadcasts && turn.shard.broadcasts->pending.size() > latest; };
+    if (!has_more()) return;
+    TickPart part(turn, TickWork::overdue_broadcasts);
+    for (bool has_time = true; has_more();) {
+        const auto oldest = turn.shard.broadcasts->pending.begin();
+        const auto ends_before = [&](std::string_view name) {
+            const auto salt = static_cast<std::int64_t>(oldest->salt);
+            const auto place = [&] { return line::PlaceInTick{salt, Receivers::turn_at(point_of(name)), name}; };
+            return can_keep_rest_as_mail(*oldest) && (!has_time || part.ends_before(place));
+        };
+        has_time &= hand_out(turn, *oldest, oldest->receivers.size(), ends_before);
+        keep_rest_as_mail(turn, *oldest);
+        forget_broadcast(turn.shard, oldest);
+    }
 }
 
 }  // namespace
@@ -149,12 +191,12 @@ void on_broadcast(Turn& turn, const letter::Broadcast& broadcast) {
     ensure(shard.broadcasts)
         .pending.push_back({std::string(broadcast.from), std::string(broadcast.prefix), std::string(broadcast.message),
                             broadcast.sent, shard.now, salt, std::move(receivers)});
-    if (shard.broadcasts->pending.size() > most_pending) finish_oldest(turn);
-    if (Cuts::awaits_backup_cut(shard)) finish_broadcasts(turn);
+    if (has_untried_broadcast(shard)) shard.later.since_9.since_10.early_broadcasts.allowed = 0;
+    finish_all_but(turn, Cuts::awaits_backup_cut(shard) ? 0 : most_pending);
 }
 
 void finish_broadcasts(Turn& turn) {
-    while (turn.shard.broadcasts) finish_oldest(turn);
+    finish_all_but(turn, 0);
 }
 
 // Several might overlap without end.
@@ -171,7 +213,13 @@ WallTime handed_out_before(const ShardState& shard) {
 }
 
 void catch_up_before_letter(Turn& turn, ByteView from, ByteView to) {
-    catch_up(turn, from, to, nullptr, hand_before_letter);
+    if (!keeps_order_of_arrival(turn.shard)) return catch_up(turn, from, to, nullptr);
+    catch_up_within_allowance(turn, to, &EarlyBroadcasts::by_letters);
+}
+
+void catch_up_before_input(Turn& turn, ByteView process) {
+    if (keeps_order_of_arrival(turn.shard) && !turn.shard.hold)
+        catch_up_within_allowance(turn, process, &EarlyBroadcasts::by_inputs);
 }
 
 void catch_up_before_run(Turn& turn, ByteView process) {
@@ -237,6 +285,17 @@ std::optional<WallTime> latest_small_broadcast(const ShardState& shard) {
         latest = broadcast.arrived;
     }
     return latest;
+}
+
+bool has_untried_broadcast(const ShardState& shard) {
+    const std::deque<Pending>& pending = shard.broadcasts->pending;
+    return std::ranges::any_of(pending, [&](const Pending& broadcast) {
+        const auto shows_its_cost = [&](const Pending& other) {
+            return other.passed != 0 &&
+                   schema::fingerprint_in(other.message) == schema::fingerprint_in(broadcast.message);
+        };
+        return !is_small(broadcast) && std::ranges::none_of(pending, shows_its_cost);
+    });
 }
 
 WallTime next_broadcast_step(const ShardState& shard) {

@@ -42,18 +42,29 @@ struct Broadcasts {
     WallTime stepped;             // Only for choosing when to ask for a Tick.
 };
 
+// A flood of cheap letters or inputs would have one entry hand out a whole large broadcast. So each Tick says how many
+// may do so until the next. Beyond that the broadcast becomes mail, which Ticks work off within their time.
+struct EarlyBroadcasts {
+    std::uint32_t allowed = 0;  // Or limits::least_early_broadcasts, if that is more.
+    std::uint32_t by_letters = 0;
+    std::uint32_t by_inputs = 0;
+    friend bool operator==(const EarlyBroadcasts&, const EarlyBroadcasts&) = default;
+};
+
 // If `author` then has ties, the caller must `reconsider` it.
 void send_broadcast(Turn& turn, Process& author, ByteView prefix, ByteView message);
 void on_broadcast(Turn& turn, const letter::Broadcast& broadcast);
+// Those receivers for which there is no time keep them as mail.
 void finish_broadcasts(Turn& turn);
 // Whether one should rather be waited for than finished at once. That is never so for long.
 [[nodiscard]] bool is_amid_one_broadcast(const ShardState& shard);
 // Every broadcast that was sent before this has been handed out, if it has arrived.
 [[nodiscard]] WallTime handed_out_before(const ShardState& shard);
 
-// These are only for a shard that has Broadcasts. The first three give a process the broadcasts that it has yet to get.
+// These are only for a shard that has Broadcasts. The first four give a process the broadcasts that it has yet to get.
 // Before protocol 10, only a letter did that, and only for those of its own sender.
 void catch_up_before_letter(Turn& turn, ByteView from, ByteView to);
+void catch_up_before_input(Turn& turn, ByteView process);
 // Before the run of anything else that may give the process an event or end it.
 void catch_up_before_run(Turn& turn, ByteView process);
 // Before a letter within its group. The present run goes on.
@@ -63,6 +74,8 @@ void step_broadcasts(Turn& turn, std::span<const Broadcasts::Share> shares);
 // Small broadcasts need only stay within `affordable`.
 bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most, std::size_t affordable,
                           std::vector<Broadcasts::Share>& shares);
+// Whether a large one has yet to show what its handlers cost.
+[[nodiscard]] bool has_untried_broadcast(const ShardState& shard);
 [[nodiscard]] WallTime next_broadcast_step(const ShardState& shard);
 // Before protocol 9 the time alone set the pace, but for those that arrived by `finish_through`.
 void step_broadcasts_of_0_5(Turn& turn, std::optional<WallTime> finish_through);

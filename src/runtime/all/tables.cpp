@@ -31,7 +31,7 @@ TableSummary summary_of_table(const std::string& name, const Tables::Table& tabl
 // Null unless the module has this table, with exactly the message's type.
 const ProcessType* type_reading(const Program* program, ByteView name, ByteView message) {
     const ProcessType* const type = program == nullptr ? nullptr : program->table_named(name);
-    return type != nullptr && type->find_accepted(message) != nullptr ? type : nullptr;
+    return type != nullptr && !message.empty() && type->find_accepted(message) != nullptr ? type : nullptr;
 }
 
 Tables::Table table_of(const ShardState& shard, const item::SharedTable& saved, Workspace& workspace) {
@@ -159,7 +159,8 @@ schema::Problem find_table(Turn& turn, std::uint32_t fingerprint, const void*& o
     const ProcessType* const type = turn.shard.program->table_of_type(fingerprint);
     if (type == nullptr) return "ctx.table() needs a type that TANDEM_MODULE gives to types.table()";
     const Tables::Table* const table = find_current(turn.shard, type->name);
-    const TableValue& value = table == nullptr ? turn.workspace.table_values.initial(*type) : *table->value;
+    const TableValue& value =
+        table == nullptr || table->is_dropped() ? turn.workspace.table_values.initial(*type) : *table->value;
     if (value.type != type) return fmt::format("the table {} was set for another module. Set it again", type->name);
     const bool is_sealed = turn.shard.protocol >= protocol_of_true_answers;
     if (const schema::Problem problem = turn.workspace.table_values.decode(value, is_sealed, object))
@@ -305,6 +306,7 @@ void on_table_switch(Turn& turn, const letter::TableSwitch& letter) {
 schema::Problem check_tables(Turn& turn, const Program& program, const AllowedLoss& loss) {
     if (!turn.shard.tables) return std::nullopt;
     for (const auto& [name, table] : turn.shard.tables->current) {
+        if (table.is_dropped()) continue;
         schema::Problem cause = convert(turn, item_of(name, table), program, loss);
         if (!cause) cause = check_entries(turn, table, *program.table_named(name), loss.drops);
         if (!cause || schema::is_dropped(loss.drops, name)) continue;
@@ -317,17 +319,25 @@ schema::Problem check_tables(Turn& turn, const Program& program, const AllowedLo
 void upgrade_tables(Turn& turn) {
     if (!turn.shard.tables) return;
     auto& [current, coming, change] = *turn.shard.tables;
-    for (auto& [name, table] : current) table = upgraded(turn, item_of(name, table));
-    std::erase_if(current, [&](const auto& named) {
-        return named.second.value->type == nullptr && schema::is_dropped(turn.shard.losses.running.drops, named.first);
-    });
+    for (auto named = current.begin(); named != current.end();) {
+        auto& [name, table] = *named;
+        bool stays = true;
+        if (!table.is_dropped()) table = upgraded(turn, item_of(name, table));
+        if (!table.is_dropped() && table.value->type == nullptr &&
+            schema::is_dropped(turn.shard.losses.running.drops, name)) {
+            table = table_of(turn.shard, {name, table.version + 1, {}}, turn.workspace);
+            stays = turn.shard.id == 0 && turn.shard.protocol >= protocol_of_0_6_1;
+        }
+        named = stays ? std::next(named) : current.erase(named);
+    }
     if (coming) coming->table = upgraded(turn, item_of(coming->name, coming->table));
 }
 
 wire::Fixed64 checksum_of_tables(const ShardState& shard) {
     std::uint64_t checksum = 0;
     if (shard.tables) {
-        for (const auto& [name, table] : shard.tables->current) checksum ^= hash64(name, table.version);
+        for (const auto& [name, table] : shard.tables->current)
+            checksum ^= table.is_dropped() ? 0 : hash64(name, table.version);
     }
     return wire::Fixed64{checksum};
 }

@@ -161,10 +161,11 @@ void Image::write_pinned(std::uint64_t unit, Buffer& out) {
     });
 }
 
-// One at rest has no mail and no letters.
+// One at rest has no letters, and no mail unless it is parked.
 bool Image::needs_process(std::size_t place) const {
     const ProcessTable& processes = shard_.processes;
-    return contents_.is_backup() || !processes.rests(place) || processes.name_at(place).starts_with(contents_.prefix);
+    return contents_.is_backup() || !processes.rests(place) || processes.name_at(place).starts_with(contents_.prefix) ||
+           (contents_.has_letters() && processes.habit_at(place).is_parked);
 }
 
 void Image::prefetch(std::uint64_t unit) const {
@@ -206,6 +207,9 @@ void Image::write_scanned(const Process& process, Buffer& out) {
     if (!process.ties || !contents_.has_letters()) return;
     process.ties->mail.for_each([&](const Event& mail) {
         if (mail.is_from_process()) write_mail({mail.sender, process.name, opened(mail.message)}, out);
+        // It was acknowledged while the process was parked.
+        if (mail.cause == Cause::input && shard_.protocol >= protocol_of_0_6_1)
+            write_mail({{}, process.name, mail.message}, out);
     });
     process.ties->unsent.for_each([&](const Unsent& unsent) { write_letters(unsent.frame, out); });
 }

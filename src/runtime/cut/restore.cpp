@@ -15,6 +15,7 @@
 #include "runtime/outside/call_keys.hpp"
 #include "runtime/outside/call_queues.hpp"
 #include "runtime/outside/positions.hpp"
+#include "runtime/serve/resume_tallies.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/estate.hpp"
 
@@ -105,9 +106,9 @@ public:
 
     bool operator()(const item::Key& key) {
         return read_whole(key.record, [&](wire::Reader& in) {
-            const auto is_truer = [&](const Keys::Use& loaded, const Keys::Use& known) {
+            const auto is_truer = [&](Keys::Use& loaded, const Keys::Use& known) {
                 if (!protocol_reconciles_halves()) return false;
-                if (!key.process.empty()) return true;
+                if (!key.process.empty() || merge_tallies(loaded, known)) return true;
                 // A process comes after its own shard's keys.
                 const bool has_own =
                     !shard_.processes.name_with_hash(static_cast<std::uint64_t>(known.process)).empty();

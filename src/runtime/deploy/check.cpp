@@ -70,7 +70,7 @@ public:
         }
         if (!process.ties) return work_;
         process.ties->mail.for_each([&](const Event& mail) {
-            if (mail.cause != Cause::watch) message("the mail of", process.name, mail.message);
+            if (!mail.is_note()) message("the mail of", process.name, mail.message);
         });
         if (is_current_ && !process.ties->watching.empty()) message("a watch of", process.name, exited_message({}));
         return work_;

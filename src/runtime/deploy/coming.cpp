@@ -61,7 +61,7 @@ void end_coming_deploys(Turn& turn, const std::function<bool(const ComingDeploy&
     ShardState& shard = turn.shard;
     if (std::erase_if(shard.later.since_9.coming_deploys, has_ended) == 0) return;
     for (const std::string& name : Names(shard.parked)) {
-        if (!shard.processes.find_to_read(name)->awaits_deploy()) continue;
+        if (!shard.processes.awaits_deploy(name)) continue;
         Process& process = *shard.processes.find(name);
         reconsider(turn, process);
         shard.processes.tidy(process);

@@ -14,8 +14,14 @@ constexpr std::uint32_t steps_of_quick = limits::slice_time / slow_event;
 constexpr Duration patience_of_timers = std::chrono::milliseconds(400);
 constexpr Duration patience_of_broadcasts = std::chrono::seconds(4);
 
+struct AgendaOfProtocol10 {
+    std::uint32_t early_broadcasts = 0;  // As EarlyBroadcasts::allowed.
+    friend bool operator==(const AgendaOfProtocol10&, const AgendaOfProtocol10&) = default;
+};
+
 struct AgendaOfProtocol9 {
     std::vector<Broadcasts::Share> broadcasts;
+    wire::Tail<AgendaOfProtocol10> since_10;
     friend bool operator==(const AgendaOfProtocol9&, const AgendaOfProtocol9&) = default;
 };
 
@@ -36,6 +42,7 @@ struct Agenda {
 
 // They are all chosen first, so that a timer which sets another cannot keep the Tick going.
 void run_due_timers(Turn& turn, std::optional<TimerKey> last) {
+    if (turn.shard.holds_timers()) return;
     const TimerKey all_due = TimerKey::last_at(turn.shard.now);
     Buffer& names = turn.workspace.due_names;
     names.clear();
@@ -59,9 +66,10 @@ void run_due_timers(Turn& turn, std::optional<TimerKey> last) {
     }
 }
 
-WallTime when_ready(const Process* process, WallTime now) {
+WallTime when_ready(const Process* process, const ShardState& shard) {
+    const WallTime now = shard.now;
     if (process == nullptr) return never;
-    if (process->has_timer_to_fire(now)) return now;
+    if (process->has_timer_to_fire(now) && !shard.holds_timers()) return now;
     const Ties* const ties = process->ties.get();
     if (ties == nullptr || !ties->has_backlog()) return never;
     return !ties->needs_tick_at_once() && ties->has_used_slice() ? std::max(ties->slice_ends, now) : now;
@@ -108,6 +116,10 @@ void run_agenda(Turn& turn, ByteView encoded) {
         turn.shard.protocol >= protocol_of_0_6 ? step_broadcasts(turn, agenda->later.since_9.broadcasts)
                                                : step_broadcasts_of_0_5(turn, agenda->last_broadcast);
     }
+    if (turn.shard.broadcasts) {
+        const std::uint32_t allowed = agenda->later.since_9.since_10.early_broadcasts;
+        turn.shard.later.since_9.since_10.early_broadcasts = {has_untried_broadcast(turn.shard) ? 0 : allowed};
+    }
     if (turn.shard.roll_call) spread_table(turn);
     if (agenda->calls_roll) begin_roll_call_if_allowed(turn);
     run_backlogs(turn, *agenda);
@@ -130,7 +142,7 @@ std::uint32_t Planner::steps_for(const Process& process) const {
 WallTime Planner::next_backlog(ShardState& shard) {
     WallTime next = never;
     for (auto name = shard.awaiting_tick.begin(); name != shard.awaiting_tick.end() && next > shard.now;) {
-        const WallTime ready = when_ready(shard.processes.find(*name), shard.now);
+        const WallTime ready = when_ready(shard.processes.find(*name), shard);
         next = std::min(next, ready);
         name = ready == never ? shard.awaiting_tick.erase(name) : std::next(name);
     }
@@ -156,7 +168,7 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
          left != 0 && agenda.backlogs.size() < backlogs && first_letters < limits::send_bytes_per_entry; --left) {
         if (name == waiting.end()) name = waiting.begin();
         const Process* const process = shard.processes.find(*name);
-        if (when_ready(process, shard.now) == never) {
+        if (when_ready(process, shard) == never) {
             name = waiting.erase(name);
             continue;
         }
@@ -176,17 +188,20 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
         const Duration age = shard.now - shard.broadcasts->pending.front().arrived;
         is_behind |= share_out_broadcasts(shard, at, pace_.runs(age, patience_of_broadcasts),
                                           affordable(TickWork::broadcasts), shares);
+        if (shard.protocol >= protocol_of_0_6_1 && !has_untried_broadcast(shard))
+            agenda.later.since_9.since_10.early_broadcasts = affordable(TickWork::broadcasts);
     } else if (shard.broadcasts) {
         agenda.last_broadcast = latest_small_broadcast(shard);
     }
     pace_.on_asked(at, shard.now, is_behind);
-    if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll || agenda.last_broadcast || !shares.empty())
+    if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll || agenda.last_broadcast ||
+        agenda.later.since_9.added() != AgendaOfProtocol9{})
         wire::put(out, agenda);
 }
 
 void forget_finished_backlogs(ShardState& shard) {
     std::erase_if(shard.awaiting_tick,
-                  [&](const std::string& name) { return when_ready(shard.processes.find(name), shard.now) == never; });
+                  [&](const std::string& name) { return when_ready(shard.processes.find(name), shard) == never; });
 }
 
 }  // namespace tandem::runtime

@@ -140,7 +140,7 @@ void forget_instance(Turn& turn, Process& process) {
     process.audited_size = 0;
     process.audit_shift = 0;
     if (process.ties) {
-        process.ties->slice = process.ties->slice_used = 0;
+        process.ties->slice = process.ties->slice_used = process.ties->slow_inputs = 0;
         process.ties->claims.clear();
     }
     end_watches(turn, process);

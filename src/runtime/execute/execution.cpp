@@ -44,6 +44,7 @@ public:
         shard_.outbox.begin_epoch(static_cast<std::uint64_t>(epoch_of(shard_.position.term)));
         shard_.digests.expect_new_primary();
         shard_.later.in_outage = false;
+        shard_.later.since_9.since_10.has_full_disks = false;
         if (shard_.in_format_2) format_2::leave(turn_);
     }
 
@@ -74,6 +75,8 @@ public:
     }
 
     void operator()(const event::Outage& outage) { shard_.later.in_outage = outage.lasts; }
+
+    void operator()(const event::FullDisks& full) { shard_.later.since_9.since_10.has_full_disks = full.lasts; }
 
     void operator()(const event::Split& split) { on_split(turn_, split); }
 

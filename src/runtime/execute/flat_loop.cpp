@@ -2,6 +2,7 @@
 
 #include "runtime/execute/letters.hpp"
 #include "runtime/execute/routine.hpp"
+#include "runtime/flow/pressure.hpp"
 #include "runtime/serve/serving.hpp"
 
 namespace tandem::runtime {
@@ -22,7 +23,10 @@ using Item = Worklist::Item;
         reader.varint();
         payload = reader.get<Fenced>().command;
     }
-    if (is_any_of<Input, AnswerCall, Kill, Erase, Guarded>(payload)) catch_up_before_run(turn, addressee_of(payload));
+    const ByteView process = addressee_of(payload);
+    if (is_any_of<Input, AnswerCall>(payload) && turn.shard.broadcasts) catch_up_before_input(turn, process);
+    if (is_any_of<Kill, Erase, Guarded>(payload) && turn.shard.broadcasts) catch_up_before_run(turn, process);
+    if (is_any_of<Input>(payload)) run_broadcasts_in_mail(turn, process);
 }
 
 [[gnu::noinline]] void run_other_letter(Turn& turn, ByteView frame) {
@@ -31,11 +35,14 @@ using Item = Worklist::Item;
 }
 
 // Only a process with ties can have work waiting. Asking `awaiting_tick` would cost far more.
-[[gnu::always_inline]] inline bool leaves_work(const ShardState& shard, const Item& item) {
-    if (!shard.local.letters.empty() || shard.in_format_2) return true;
+[[gnu::always_inline]] inline bool may_have_backlog(const ShardState& shard, const Item& item) {
     if (shard.awaiting_tick.empty()) return false;
     const Process* const process = shard.processes.awake_in(item.slot, item.to);
     return process == nullptr || process->ties;
+}
+
+[[gnu::always_inline]] inline bool leaves_work(const ShardState& shard, const Item& item) {
+    return !shard.local.letters.empty() || shard.in_format_2 || may_have_backlog(shard, item);
 }
 
 }  // namespace
@@ -52,9 +59,11 @@ bool run_letters_and_requests(Turn& turn, wire::Reader& events) {
         if (item.kind == Item::Kind::message) [[likely]] {
             const letter::Message letter{item.to, item.from, item.body};
             begin_letters_run(turn, letter);
+            if (turn.is_full) [[unlikely]]
+                begin_trial(turn, shard.processes.find_or_add(letter.to));
             receive_message(turn, letter);
         } else if (item.kind == Item::Kind::request) {
-            if (shard.broadcasts) [[unlikely]]
+            if (shard.broadcasts || may_have_backlog(shard, item)) [[unlikely]]
                 catch_up_before_request(turn, item.body);
             begin_logged_run(turn, item.to, item.body.size());
             serve(turn, {item.origin, item.request, item.body});

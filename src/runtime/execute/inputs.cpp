@@ -6,6 +6,7 @@
 
 #include "protocol/notice.hpp"
 #include "protocol/sender_limits.hpp"
+#include "runtime/all/broadcast_mail.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/batch_line.hpp"
@@ -159,12 +160,13 @@ private:
 
     [[nodiscard]] bool is_overloaded() const {
         if (transcriber_.bytes_so_far() > limits::transcript_bytes) return true;
-        return process_ != nullptr && (process_->pressed || process_->awaits_deploy() ||
-                                       (process_->ties && process_->ties->has_had_its_inputs()));
+        return process_ != nullptr &&
+               (process_->pressed || process_->awaits_deploy() || has_broadcast_to_handle(shard_, *process_) ||
+                (process_->ties && process_->ties->has_had_its_inputs()));
     }
 
     void count_if_held_back(Ties& ties) {
-        if (!ties.is_held_back() || ties.parked || !protocol_runs_inputs_at_once()) return;
+        if (!ties.limits_inputs() || ties.parked || !protocol_runs_inputs_at_once()) return;
         ++ties.inputs_since_tick;
         if (ties.needs_tick_at_once()) shard_.awaiting_tick.insert(process_->name);
     }
@@ -174,10 +176,6 @@ private:
         if (process_ == nullptr || !process_->is_behind() || !protocol_runs_inputs_at_once()) return false;
         if (process_->awaits_deploy()) return process_->ties->inputs_in_mail != 0;
         if (process_->is_parked() && shard_.protocol >= protocol_of_0_6) return false;
-        // A letter has brought a broadcast's turn forward (all/broadcasts.cpp). A trial is short.
-        const Ties& ties = *process_->ties;
-        if (shard_.protocol >= protocol_of_0_6_1 && ties.on_trial && ties.mail.front().cause == Cause::broadcast)
-            return true;
         // The timer on which it had parked is spent, so an input that overtook it could not cancel it.
         return process_->is_working_off_inputs() || process_->ties->mail.front().cause == Cause::timer;
     }
@@ -377,7 +375,8 @@ private:
 
     void apply_as_logged() {
         turn_.workspace.reply.clear();
-        deliver_taken_input(turn_, *process_, as_event(), /*must_wait=*/has_inputs_ahead());
+        const bool must_wait = has_inputs_ahead() || has_broadcast_to_handle(shard_, *process_);
+        deliver_taken_input(turn_, *process_, as_event(), must_wait);
         count_as_taken();
     }
 

@@ -2,12 +2,14 @@
 
 #include "runtime/execute/watches.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/serve/logged_resumes.hpp"
 
 namespace tandem::runtime {
 namespace {
 
 void apply_note(Turn& turn, Process& process, const Event& note) {
     if (note.cause == Cause::watch) return apply_watch(turn, process, note);
+    if (note.cause == Cause::skipped_timer) return apply_skip_of_timer(turn, process, note);
     if (process.producers.numbering(note.producer).seq < note.seq)
         process.producers.skip_through(note.producer, note.seq);
 }
@@ -36,7 +38,7 @@ void apply_first_notes(Turn& turn, Process& process) {
 void apply_all_notes(Turn& turn, Process& process) {
     if (!may_have_notes(turn, process)) return;
     process.ties->mail.for_each([&](const Event& mail) {
-        if (mail.is_note()) apply_note(turn, process, mail);
+        if (mail.is_note() && mail.cause != Cause::skipped_timer) apply_note(turn, process, mail);
     });
 }
 

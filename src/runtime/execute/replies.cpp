@@ -69,11 +69,9 @@ bool owes(const Process& process, Claim claim) {
     return is_bare_number(claim.ticket) || (process.ties && process.ties->claims.contains(claim));
 }
 
-void disown_mail(Turn& turn, std::string_view name, ProducerId producer) {
-    const Process* const process = turn.shard.processes.find_to_read(name);
-    if (process == nullptr || !process->ties || process->ties->inputs_in_mail == 0) return;
-    if (process->producers.numbering(producer).seq == 0) return;
-    Spool<Event>& mail = turn.shard.processes.at(process->place).ties->mail;
+void disown_mail(Turn& turn, Process& process, ProducerId producer) {
+    if (!process.ties || process.ties->inputs_in_mail == 0 || turn.shard.protocol < protocol_of_true_answers) return;
+    Spool<Event>& mail = process.ties->mail;
     std::exchange(mail, {}).for_each([&](Event event) {
         if (event.seq != 0 && event.producer == producer) event.producer = {};
         mail.push_back(turn.workspace.spill, event);
@@ -89,6 +87,7 @@ void forget_in_processes(Turn& turn, ProducerId producer) {
         if (!may_know_it(place)) return 0;
         const bool rested = processes.rests(place);
         if (processes.at_to_read(place).producers.numbering(producer).seq != 0) {
+            disown_mail(turn, processes.at(place), producer);
             processes.at(place).producers.forget(producer);
             processes.tidy(processes.at(place));
         }
@@ -124,11 +123,6 @@ void note_dropped(Turn& turn, Process& process, const Event& mail) {
 
 void forget_producer(Turn& turn, ProducerId producer) {
     ShardState& shard = turn.shard;
-    if (shard.protocol >= protocol_of_true_answers) {
-        for (const Names* const with_mail : {&shard.parked, &shard.awaiting_tick}) {
-            for (const std::string& name : *with_mail) disown_mail(turn, name, producer);
-        }
-    }
     forget_in_processes(turn, producer);
     shard.producer_names.forget(producer);
     shard.later.since_9.blanks.forget(producer);

@@ -1,6 +1,7 @@
 #include "runtime/execute/run.hpp"
 
 #include "base/rare.hpp"
+#include "runtime/all/broadcast_mail.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/format_2.hpp"
 #include "runtime/execute/letters.hpp"
@@ -47,6 +48,12 @@ bool has_starved_timer(const Process& process, WallTime now) {
 bool fire_timer(Turn& turn, Process& process) {
     const WallTime now = turn.shard.now;
     if (turn.budget <= 0 || !(process.has_timer_to_fire(now) || has_starved_timer(process, now))) return false;
+    if (turn.shard.holds_timers()) return false;
+    if (has_broadcast_to_handle(turn.shard, process)) {
+        move_broadcasts_forward(turn, process);
+        await_broadcasts(turn, process);
+        return false;
+    }
     --turn.budget;
     fire_earliest_timer(turn, process);
     return true;
@@ -107,6 +114,26 @@ void finish_long_run(Turn& turn, std::string_view process) {
     deliver_local_letters(turn);
     if (turn.shard.awaiting_tick.empty() || turn.shard.hold || !turn.shard.awaiting_tick.contains(process)) return;
     keep_at(turn, process, [&](Process& found) { return work_off_backlog(turn, found, false); });
+}
+
+void run_broadcasts_in_mail(Turn& turn, std::string_view process) {
+    const Process* const behind = turn.shard.processes.find_to_read(process);
+    if (behind == nullptr || !has_broadcast_to_handle(turn.shard, *behind) || behind->pressed || turn.shard.hold)
+        return;
+    // There was no time for them when they became mail, or when an earlier input came.
+    const Ties& ties = *behind->ties;
+    const bool is_left_to_ticks = ties.awaits_broadcasts ||
+                                  (ties.on_trial && ties.mail.front().cause == Cause::broadcast) ||
+                                  std::ranges::count(turn.held_back, process) != 0;
+    begin_run(turn, hash64(process, ~std::uint64_t{turn.logged_runs}), is_left_to_ticks ? 0 : limits::steps_per_event,
+              limits::send_bytes_per_timer_run);
+    keep_at(turn, process, [&](Process& found) {
+        if (!has_broadcast_to_handle(turn.shard, found)) return false;
+        move_broadcasts_forward(turn, found);
+        const bool goes_on = turn.budget-- > 0;
+        goes_on ? handle_first_mail(turn, found) : await_broadcasts(turn, found);
+        return goes_on;
+    });
 }
 
 void run_timers(Turn& turn, std::string_view process) {

@@ -17,7 +17,9 @@ public:
           tick_(turn.logged_runs),
           work_(work),
           logged_end_(transcriber_.find_end(tick_, work)),
-          began_(transcriber_.handler_time()) {}
+          // One entry may bring any number of broadcasts.
+          began_(work == TickWork::overdue_broadcasts ? transcriber_.handler_time_before_entry()
+                                                      : transcriber_.handler_time()) {}
     TickPart(const TickPart&) = delete;
     TickPart& operator=(const TickPart&) = delete;
     ~TickPart() {
@@ -45,7 +47,7 @@ private:
     // It prefers a round count, at which copies whose clocks differ a little mostly agree.
     [[nodiscard]] bool is_out_of_time() const {
         const Duration bound = turn_.shard.now < turn_.workspace.wary_of_ticks_until ? wary_bound : usual_bound;
-        return elapsed() >= (std::has_single_bit(runs_) ? 1 : 3) * bound;
+        return turn_.is_full || elapsed() >= (std::has_single_bit(runs_) ? 1 : 3) * bound;
     }
 
     Turn& turn_;

@@ -12,6 +12,11 @@
 namespace tandem::runtime {
 namespace {
 
+void fill_entry(Turn& turn) {
+    turn.is_full = true;
+    turn.budget = 0;
+}
+
 // For lines that the process's handler has not asked for on this copy. Returns the reply among them.
 ByteView adopt_lines(Turn& turn, Process& process, ByteView lines, bool has_failed) {
     ByteView reply;
@@ -30,6 +35,8 @@ ByteView adopt_lines(Turn& turn, Process& process, ByteView lines, bool has_fail
             has_failed ? keep_note_second(turn, process, note) : apply_or_keep_note(turn, process, note);
         },
         [&](line::Overran /*overran*/) { hold_back(turn, process); },
+        [&](line::SlowInputs /*slow*/) { limit_slow_inputs(turn, process); },
+        [&](line::FilledEntry /*filled*/) { fill_entry(turn); },
         [](const auto& /*other*/) {},
     };
     wire::for_each_frame<line::Any>(lines, adopt);
@@ -47,10 +54,12 @@ void Transcriber::begin_entry(const Turn& turn) {
     turned_away_.clear();
     out_of_time_.clear();
     resumed_.clear();
+    killed_.clear();
     lines_ = {};
     next_ = 0;
     may_have_lines_ = has_failed_ = false;
     overruns_.drop_sample();
+    handler_time_before_entry_ = handler_time();
     if (turn.shard.protocol < protocol_of_0_6) {
         mode_ = Mode::off;
     } else if (turn.transcript) {
@@ -90,9 +99,10 @@ void Transcriber::read_script(ByteView logged) {
                                     [&](const line::TurnedAway& input) { turned_away_.push_back(input); },
                                     [&](const line::OutOfTime& end) { out_of_time_.push_back(end); },
                                     [&](const line::Resumed& resumed) { resumed_.push_back(resumed); },
+                                    [&](const line::Killed& killed) { killed_.push_back(killed); },
                                     [](const auto& /*other*/) {}};
         const bool is_read = wire::read_frame<line::Any>(reader, read);
-        if (is_read && !(turned_away_.empty() && out_of_time_.empty() && resumed_.empty())) continue;
+        if (is_read && !(turned_away_.empty() && out_of_time_.empty() && resumed_.empty() && killed_.empty())) continue;
         if (!is_read || script_.empty()) throw std::runtime_error("a transcript is malformed");
         ByteView& lines = script_.back().lines;
         lines = {lines.data(), reader.rest().data()};
@@ -119,6 +129,22 @@ const line::Resumed* Transcriber::find_resumed() const {
 void Transcriber::note_resumed(Protocol protocol, LogIndex had_run_in, std::optional<wire::Fixed64> skipped) {
     if (mode_ == Mode::writing && protocol >= protocol_of_0_6_1)
         wire::put_frame<line::Any>(written_last_, line::Resumed{place_.run, had_run_in, skipped});
+}
+
+const line::Killed* Transcriber::find_killed(std::string_view process) const {
+    const auto of_run = std::ranges::equal_range(killed_, place_.run, {}, &line::Killed::run);
+    const auto found = std::ranges::find(of_run, wire::Fixed64{hash64(process)}, &line::Killed::process);
+    return found == of_run.end() ? nullptr : &*found;
+}
+
+std::uint64_t Transcriber::settle_kill(Protocol protocol, std::string_view process, std::uint64_t own) {
+    if (settles_inputs(protocol)) {
+        const line::Killed* const logged = find_killed(process);
+        return logged == nullptr ? 0 : logged->dropped_inputs;
+    }
+    if (mode_ == Mode::writing && protocol >= protocol_of_0_6_1)
+        wire::put_frame<line::Any>(written_last_, line::Killed{place_.run, wire::Fixed64{hash64(process)}, own});
+    return own;
 }
 
 const line::PlaceInTick* Transcriber::find_end(std::uint32_t logged_runs, TickWork work) const {
@@ -155,18 +181,25 @@ void Transcriber::find_lines(Turn& turn, const Process& process) {
     lines_ = script_[next_++].lines;
 }
 
-// An input cannot wait as mail. The primary lets fewer in instead (replication/log/admission.hpp).
 void Transcriber::charge_for_time(Turn& turn, Process& process, Cause cause) {
-    if (mode_ != Mode::writing || cause == Cause::input || !process.instance || process.is_parked())
-        return overruns_.drop_sample();
+    if (mode_ != Mode::writing || !process.instance || process.is_parked()) return overruns_.drop_sample();
+    if (cause == Cause::input) {  // It cannot wait as mail.
+        const bool has_overrun = overruns_.charge_inputs(turn.shard.id, turn.shard.now);
+        if (!has_overrun || process.has_slow_inputs() || turn.shard.protocol < protocol_of_0_6_1) return;
+        pass(turn, process, line::SlowInputs{});
+        return limit_slow_inputs(turn, process);
+    }
     if (!overruns_.charge(process.name, turn.shard.now)) return;
     pass(turn, process, line::Overran{});
     hold_back(turn, process);
 }
 
 void Transcriber::finish_lines(Turn& turn, Process& process, Cause cause) {
-    if (overruns_.has_sample()) [[unlikely]]
+    if (overruns_.has_sample()) [[unlikely]] {
+        const bool is_long = written_.size() > limits::transcript_bytes && turn.shard.protocol >= protocol_of_0_6_1;
+        if (is_long && !turn.is_full && pass(turn, process, line::FilledEntry{})) fill_entry(turn);
         charge_for_time(turn, process, cause);
+    }
     Buffer& reply = turn.workspace.reply;
     if (mode_ != Mode::following) {
         // After any other event the buffer still has the reply to an earlier input, which may be of another shard.

@@ -13,7 +13,9 @@ namespace tandem::runtime {
 
 struct Turn;
 
-enum class TickWork : std::uint8_t { timers, broadcasts, backlogs };
+// The last is done outside Ticks: the rest of broadcasts that can wait no longer.
+enum class TickWork : std::uint8_t { timers, broadcasts, backlogs, overdue_broadcasts };
+inline constexpr std::size_t kinds_of_tick_work = 4;
 
 // A transcript is frames of this family.
 namespace line {
@@ -70,6 +72,12 @@ struct CallCount {
     std::uint64_t count = 0;
 };
 
+// After this input, those of its process were limited for the time that they had taken. From protocol 10 on.
+struct SlowInputs {};
+
+// This event made the transcript so long that the entry's further work was left to Ticks. From protocol 10 on.
+struct FilledEntry {};
+
 // The rest are from protocol 10 on. They come at the end of the transcript, under no heading.
 
 // The input of this logged run was new, and was not taken.
@@ -100,8 +108,15 @@ struct Resumed {
     std::optional<wire::Fixed64> skipped;  // A hash of the event.
 };
 
+// The command of this logged run killed that process.
+struct Killed {
+    std::uint64_t run = 0;
+    wire::Fixed64 process{};  // A hash, since the command may be an erasure.
+    std::uint64_t dropped_inputs = 0;
+};
+
 using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure, PutOff, Overran, TurnedAway,
-                         OutOfTime, CallCount, Resumed>;
+                         OutOfTime, CallCount, Resumed, SlowInputs, Killed, FilledEntry>;
 
 }  // namespace line
 
@@ -148,6 +163,8 @@ public:
         if (mode_ == Mode::writing) {
             if (!std::exchange(has_heading_, true)) write_heading(turn, process);
             wire::put_frame<line::Any>(written_, own);
+            if (written_.size() > limits::transcript_bytes) [[unlikely]]
+                overruns_.ask_for_sample();  // So `end_event` needs no test of its own for this.
         }
         return own;
     }
@@ -193,8 +210,12 @@ public:
     // Likewise for its command.
     [[nodiscard]] const line::Resumed* find_resumed() const;
     void note_resumed(Protocol protocol, LogIndex had_run_in, std::optional<wire::Fixed64> skipped);
+    [[nodiscard]] const line::Killed* find_killed(std::string_view process) const;
+    // How many inputs the kill drops. The log overrules this copy's `own` count.
+    std::uint64_t settle_kill(Protocol protocol, std::string_view process, std::uint64_t own);
 
     [[nodiscard]] Duration handler_time() const { return overruns_.handler_time(); }
+    [[nodiscard]] Duration handler_time_before_entry() const { return handler_time_before_entry_; }
     // Null unless the log has that part of the Tick end early.
     [[nodiscard]] const line::PlaceInTick* find_end(std::uint32_t logged_runs, TickWork work) const;
     // False if this copy may not decide that.
@@ -235,11 +256,13 @@ private:
     ByteView lines_;  // What is left of the present event's, when following.
     std::size_t next_ = 0;
     Overruns overruns_;
+    Duration handler_time_before_entry_{};
     std::vector<Part> script_;
     std::vector<std::pair<line::Place, std::size_t>> by_place_;  // Sorted, with each part's place in `script_`.
     std::vector<line::TurnedAway> turned_away_;                  // By run.
     std::vector<line::OutOfTime> out_of_time_;
     std::vector<line::Resumed> resumed_;  // By run.
+    std::vector<line::Killed> killed_;    // By run.
     Buffer written_;
     Buffer written_last_;  // The lines that have no heading.
     Buffer scratch_;  // A long transcript is logged compressed. This has the form that it was not made or given in.

@@ -43,14 +43,15 @@ struct Turn {
     std::size_t allowance_per_byte = 1;
     std::uint32_t lives_ended = 0;  // By exits and kills in this entry.
     bool has_events = false;
+    bool is_full = false;  // See line::FilledEntry.
     bool ticked = false;
     bool killed = false;
     bool has_inherited = false;
-    bool has_new_places = false;               // A split has numbered the processes afresh.
-    bool tries_loading = false;                // Every state, once the entry's events have run.
-    std::optional<Pace> new_pace;              // For the primary to propose.
-    std::vector<TimedBacklog> timed_backlogs;  // For its Planner.
-    std::array<TickCost, 3> tick_costs{};      // Likewise. By TickWork.
+    bool has_new_places = false;                            // A split has numbered the processes afresh.
+    bool tries_loading = false;                             // Every state, once the entry's events have run.
+    std::optional<Pace> new_pace;                           // For the primary to propose.
+    std::vector<TimedBacklog> timed_backlogs;               // For its Planner.
+    std::array<TickCost, kinds_of_tick_work> tick_costs{};  // Likewise. By TickWork.
     // These have overrun, and get no more mail in this entry. A Park counts steps, and would name another event
     // if the entry were run again and they overran elsewhere.
     std::vector<std::string> held_back;

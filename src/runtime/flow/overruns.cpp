@@ -6,16 +6,33 @@
 
 namespace tandem::runtime {
 
-bool Overruns::charge(std::string_view process, WallTime now) {
-    constexpr Duration most_debt = std::chrono::milliseconds(400);
-    constexpr std::size_t most_debtors = 1024;
+Duration Overruns::take_sample() {
     const Duration before = counted_;
     drop_sample();
+    return counted_ - before;
+}
+
+WallTime& Overruns::paid_off_at(std::uint64_t debtor) {
+    constexpr std::size_t most_debtors = 1024;
     if (paid_off_at_.size() >= most_debtors) paid_off_at_.clear();
-    WallTime& paid_off_at = paid_off_at_[hash64(process)];
+    return paid_off_at_[debtor];
+}
+
+bool Overruns::charge(std::string_view process, WallTime now) {
+    constexpr Duration most_debt = std::chrono::milliseconds(400);
+    WallTime& end = paid_off_at(hash64(process));
     // Without the latest event, since one long event is no burst, and to hold its process back would gain nothing.
-    const bool has_overrun = paid_off_at - now >= most_debt;
-    paid_off_at = has_overrun ? now : std::max(paid_off_at, now) + (counted_ - before);
+    const bool has_overrun = end - now >= most_debt;
+    const Duration sample = take_sample();
+    end = has_overrun ? now : std::max(end, now) + sample;
+    return has_overrun;
+}
+
+bool Overruns::charge_inputs(ShardId shard, WallTime now) {
+    constexpr Duration most_debt = std::chrono::seconds(1);
+    WallTime& end = paid_off_at(shard);
+    const bool has_overrun = end - now >= most_debt;
+    end = std::clamp(end, now, now + most_debt) + take_sample();
     return has_overrun;
 }
 

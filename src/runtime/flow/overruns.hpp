@@ -23,16 +23,22 @@ public:
         return handler_time_.load(std::memory_order_relaxed) != counted_;
     }
     [[nodiscard]] Duration handler_time() const { return handler_time_.load(std::memory_order_relaxed); }
+    void ask_for_sample() { counted_ -= Duration{1}; }
     void drop_sample() { counted_ = handler_time_.load(std::memory_order_relaxed); }
     // True if the process must now wait. `now` is the logged time, which pays its debt off.
     bool charge(std::string_view process, WallTime now);
+    // For an input. All of a shard's have one debt, since they are cut short only as a last resort.
+    bool charge_inputs(ShardId shard, WallTime now);
 
 private:
     static constexpr std::atomic<Duration> no_time{};
 
+    Duration take_sample();
+    WallTime& paid_off_at(std::uint64_t debtor);
+
     const std::atomic<Duration>& handler_time_;
     Duration counted_{};
-    boost::unordered_flat_map<std::uint64_t, WallTime> paid_off_at_;  // By the hash of the name.
+    boost::unordered_flat_map<std::uint64_t, WallTime> paid_off_at_;  // By the hash of the name, or by shard.
 };
 
 }  // namespace tandem::runtime

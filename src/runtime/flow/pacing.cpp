@@ -8,7 +8,8 @@ std::optional<Pace> Stopwatch::stop(const Process& process, Instant started) {
     constexpr int enough = 8;
 
     const Duration took = since(started);
-    const std::uint32_t current = process.ties ? process.ties->slice : 0;
+    const std::uint32_t logged = process.ties ? process.ties->slice : 0;
+    const std::uint32_t current = process.has_slow_inputs() ? 1 : logged;
     if (!is_suspect(process)) {
         if (took < slow_event && current == 0) return std::nullopt;
         suspect_ = process.name;

@@ -42,7 +42,8 @@ public:
 
     // Whether the process's next event is to be timed.
     [[nodiscard, gnu::always_inline]] bool is_due(const Process& process, WallTime now) const {
-        const bool is_sample = process.events % sample_interval == 0 && process.rate.per_second(now) >= sample_interval;
+        const bool is_sample = process.events % sample_interval == 0 &&
+                               (process.rate.per_second(now) >= sample_interval || process.has_slow_inputs());
         return (is_sample || is_suspect(process)) && clock_ != nullptr;
     }
     [[nodiscard]] Instant start() const { return clock_ == nullptr ? Instant{} : clock_(); }

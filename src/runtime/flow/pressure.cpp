@@ -17,6 +17,12 @@ std::uint64_t bytes_of(const Event& mail) {
     return bookkeeping + mail.sender.size() + mail.message.size();
 }
 
+void uncount(Ties& ties, const Event& mail) {
+    ties.mail_bytes -= bytes_of(mail);
+    ties.inputs_in_mail -= mail.cause == Cause::input ? 1 : 0;
+    ties.broadcasts_in_mail -= mail.cause == Cause::broadcast ? 1 : 0;
+}
+
 bool is_congested(const Ties& ties) {
     return ties.debt.overdue_sends >= limits::press_overdue_sends ||
            std::cmp_greater(ties.debt.bytes, limits::press_unsettled_bytes) ||
@@ -36,6 +42,7 @@ Halt halt_of(const Ties& ties, Protocol protocol) {
 // Hops only grow round a cycle, so once the congestion is gone its members soon stop pressing each other.
 Signal signal_of(const Ties& ties, Protocol protocol) {
     if (is_congested(ties)) return {1, halt_of(ties, protocol)};
+    if (ties.awaits_broadcasts) return {1};
     const std::uint8_t nearest = ties.holds.fewest_hops();
     return nearest < limits::pressure_hops ? Signal{static_cast<std::uint8_t>(nearest + 1)} : Signal{};
 }
@@ -96,6 +103,7 @@ void set_pace(Turn& turn, const Pace& pace) {
     if (process == nullptr || !process->instance) return;
     Ties& ties = ensure(process->ties);
     ties.slice = pace.slice;
+    ties.slow_inputs = 0;
     // The quick events that lift a pace may be inputs, which say nothing of the mail that they overtook.
     ties.on_trial = pace.slice == 0 && !ties.mail.empty() && turn.shard.protocol >= protocol_of_true_answers;
     ties.begin_slice(turn.shard.now);
@@ -120,6 +128,15 @@ void hold_back(Turn& turn, Process& process) {
     reconsider(turn, process);
 }
 
+void limit_slow_inputs(Turn& turn, Process& process) {
+    if (!process.instance) return;
+    Ties& ties = ensure(process.ties);
+    const std::uint32_t lately = process.rate.per_second(turn.shard.now);
+    ties.slow_inputs = std::clamp(lately + lately / 4, limits::least_slow_inputs, limits::most_slow_inputs);
+    ties.inputs_since_tick = ties.slow_inputs;
+    reconsider(turn, process);
+}
+
 void unpark(Turn& turn, Process& process) {
     raise_caution(turn.shard, *process.ties);
     clear_parked(turn, process);
@@ -130,37 +147,39 @@ void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end) {
     Ties& ties = ensure(process.ties);
     ties.mail_bytes += bytes_of(event);
     ties.inputs_in_mail += event.cause == Cause::input ? 1 : 0;
+    ties.broadcasts_in_mail += event.cause == Cause::broadcast ? 1 : 0;
+    if (event.cause == Cause::broadcast || end == MailEnd::front) ties.broadcasts_are_first = false;
     if (end == MailEnd::front) {
         ties.mail.push_front(event);
     } else {
         ties.mail.push_back(turn.workspace.spill, event);
     }
     reconsider(turn, process);
-    if (event.is_from_process()) press_feeder(turn, process, event.sender);
+    if (process.pressed ? event.is_from_process() : event.cause == Cause::broadcast)
+        press_feeder(turn, process, event.sender);
 }
 
 Mail take_mail(Process& process) {
     Ties& ties = *process.ties;
     const Event first = ties.mail.front();
     Mail mail{first.cause, std::string(first.sender), std::string(first.message), first.producer, first.seq};
-    ties.mail_bytes -= bytes_of(first);
-    ties.inputs_in_mail -= first.cause == Cause::input ? 1 : 0;
+    uncount(ties, first);
     ties.mail.pop_front();
     return mail;
 }
 
 void drop_mail(Ties& ties) {
     ties.mail.clear();
-    ties.mail_bytes = ties.inputs_in_mail = 0;
+    ties.mail_bytes = ties.inputs_in_mail = ties.broadcasts_in_mail = 0;
 }
 
 void remove_mail_if(Turn& turn, Process& process, const std::function<bool(const Event&)>& is_removed) {
     Ties& ties = *process.ties;
     std::exchange(ties.mail, {}).for_each([&](const Event& mail) {
         if (!is_removed(mail)) return ties.mail.push_back(turn.workspace.spill, mail);
-        ties.mail_bytes -= bytes_of(mail);
-        ties.inputs_in_mail -= mail.cause == Cause::input ? 1 : 0;
+        uncount(ties, mail);
     });
+    ties.broadcasts_are_first = false;
     reconsider(turn, process);
 }
 
@@ -168,6 +187,7 @@ void reconsider(Turn& turn, Process& process) {
     Ties& ties = *process.ties;
     if (process.awaits_deploy() && !turn.shard.expects_deploy()) clear_parked(turn, process);
     enforce_quotas(turn, process);
+    if (ties.broadcasts_in_mail == 0 || ties.parked) ties.awaits_broadcasts = false;
     process.pressed = is_congested(ties) || !ties.holds.empty();
     if (const Signal signal = signal_of(ties, turn.shard.protocol); signal != ties.signal) {
         ties.signal = signal;

@@ -85,12 +85,18 @@ std::optional<WallTime> lately_erased_at(const ShardState& shard, std::string_vi
 }
 
 void kill_process(Turn& turn, Process& process) {
+    // After a failure that came only on a replay, the mail begins with inputs that had been applied.
+    std::uint64_t inputs = process.ties ? process.ties->inputs_in_mail : 0;
+    const std::uint64_t dropped = turn.workspace.transcriber.settle_kill(turn.shard.protocol, process.name, inputs);
     apply_all_notes(turn, process);
+    turn.shard.killed_bytes += std::max<std::uint64_t>(process.audited_size, process.instance.last_saved_size());
     end_process(turn, process);
     tell_fate(turn.workspace.observer, process, Observer::Fate::killed);
     if (!process.ties) return;
-    if (process.ties->inputs_in_mail != 0) {
-        process.ties->mail.for_each([&](const Event& mail) { note_dropped(turn, process, mail); });
+    if (dropped != 0) {
+        process.ties->mail.for_each([&](const Event& mail) {
+            if (mail.cause == Cause::input && inputs-- <= dropped) note_dropped(turn, process, mail);
+        });
     }
     drop_mail(*process.ties);
     if (turn.shard.protocol >= protocol_of_true_answers) drop_messages_to_itself(turn, process);

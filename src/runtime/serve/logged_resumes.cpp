@@ -2,12 +2,28 @@
 
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/serve/skipping.hpp"
 
 namespace tandem::runtime {
 namespace {
 
-wire::Fixed64 hash_of_event(const Event& event) {
+// The same whether it has had its turn or still waits.
+wire::Fixed64 hash_of_event(Event event) {
+    if (event.cause == Cause::broadcast) event.cause = Cause::message;
+    if (event.cause == Cause::exit) event.seq = 0;
     return wire::Fixed64{hash64(wire::encode(event))};
+}
+
+// The note has the event's hash in place of a producer, and the time of the skip in place of a number.
+std::optional<TimerKey> find_skipped_timer(const Process& process, const Event& note) {
+    if (!process.timers) return std::nullopt;
+    return process.timers->find_if([&](ByteView message) {
+        return hash_of_event({Cause::timer, process.name, message}) == note.producer;
+    });
+}
+
+std::uint64_t as_number(WallTime time) {
+    return static_cast<std::uint64_t>(time.time_since_epoch().count());
 }
 
 LogIndex entry_of_earlier_run(const ShardState& shard, const Process& process) {
@@ -37,7 +53,24 @@ std::optional<schema::Problem> replay_resume_of_later_event(Turn& turn, Process&
         skipped.reset();
         return true;
     });
+    if (skipped) {
+        const Event note{.cause = Cause::skipped_timer, .producer = *skipped, .seq = as_number(turn.shard.now)};
+        keep_mail(turn, process, note, MailEnd::back);
+    }
     return schema::Problem();
+}
+
+void apply_skip_of_timer(Turn& turn, Process& process, const Event& note) {
+    if (const std::optional<TimerKey> timer = find_skipped_timer(process, note)) skip_timer(turn, process, *timer);
+}
+
+void forget_skips_of_unset_timers(Turn& turn, Process& process) {
+    if (turn.shard.protocol < protocol_of_0_6_1) return;
+    remove_mail_if(turn, process, [&](const Event& mail) {
+        if (mail.cause != Cause::skipped_timer) return false;
+        const std::optional<TimerKey> timer = find_skipped_timer(process, mail);
+        return !timer || as_number(timer->due) > mail.seq;
+    });
 }
 
 }  // namespace tandem::runtime

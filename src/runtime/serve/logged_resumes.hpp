@@ -13,4 +13,10 @@ void log_resume(Turn& turn, const Process& process, bool skips);
 // its mail the event that the primary skipped.
 std::optional<schema::Problem> replay_resume_of_later_event(Turn& turn, Process& process);
 
+// A timer that the primary skipped has not fired on such a replay, and may not even be set. So a note in the mail
+// drops it in its turn.
+void apply_skip_of_timer(Turn& turn, Process& process, const Event& note);
+// Call before the event that had run is skipped. The timers that it had set never come, and no others may go for them.
+void forget_skips_of_unset_timers(Turn& turn, Process& process);
+
 }  // namespace tandem::runtime

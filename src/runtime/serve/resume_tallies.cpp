@@ -1,5 +1,7 @@
 #include "runtime/serve/resume_tallies.hpp"
 
+#include <algorithm>
+
 namespace tandem::runtime {
 namespace {
 
@@ -7,17 +9,25 @@ namespace {
 constexpr std::string_view owner_of_tallies = "resume all";
 constexpr std::string_view owner_of_refusals = "refusals of resume all";
 
-struct KeptTally {
-    WallTime parked_by;
-    ShardId counted_by = 0;
+// Splits and restores copy a tally to other shards. Each part is reported by the one that now has its point.
+struct Part {
+    std::uint64_t point = 0;  // The first of the shard that counted.
     std::uint64_t resumed = 0;
     std::uint64_t refused = 0;
 };
 
-// The child of a split counts from zero, since its parent still reports what it has counted.
+struct KeptTally {
+    WallTime parked_by;
+    std::vector<Part> parts;
+};
+
+Part& part_at(KeptTally& tally, std::uint64_t point) {
+    const auto found = std::ranges::find(tally.parts, point, &Part::point);
+    return found != tally.parts.end() ? *found : *tally.parts.insert(found, Part{point});
+}
+
 std::optional<KeptTally> find_tally(const ShardState& shard, ProducerId once) {
-    const std::optional<KeptTally> kept = wire::decode<KeptTally>(shard.keys.reply(owner_of_tallies, once));
-    return !kept || kept->counted_by == shard.id ? kept : KeptTally{kept->parked_by, shard.id};
+    return wire::decode<KeptTally>(shard.keys.reply(owner_of_tallies, once));
 }
 
 }  // namespace
@@ -26,7 +36,7 @@ void serve_resume_key(Turn& turn, Subscriber client, const request::KeyResumeAll
     ShardState& shard = turn.shard;
     if (shard.protocol < protocol_of_0_6_1) return turn.answer(client, answer::Busy{});
     const InputDigest digest = digest_from(static_cast<std::uint64_t>(key.digest));
-    const KeptTally fresh{fenced_at, shard.id};
+    const KeptTally fresh{fenced_at};
     if (const Keys::Use* const use = shard.keys.find(owner_of_tallies, {key.once}); use == nullptr) {
         shard.keys.add(owner_of_tallies, {key.once}, digest, wire::encode(fresh), shard.served());
         shard.keys.add(owner_of_refusals, {key.once}, digest, "", shard.served());
@@ -34,16 +44,37 @@ void serve_resume_key(Turn& turn, Subscriber client, const request::KeyResumeAll
         return turn.answer(client, answer::Reused{});
     }
     const KeptTally tally = find_tally(shard, key.once).value_or(fresh);
-    turn.answer(client, answer::ResumeTally{tally.parked_by, tally.resumed, tally.refused,
+    Part own;
+    for (const Part& part : tally.parts) {
+        if (!turn.layout().range_of(shard.id).contains(static_cast<Point>(part.point))) continue;
+        own.resumed += part.resumed;
+        own.refused += part.refused;
+    }
+    turn.answer(client, answer::ResumeTally{tally.parked_by, own.resumed, own.refused,
                                             shard.keys.reply(owner_of_refusals, key.once)});
 }
 
-void tally_resume(ShardState& shard, ProducerId once, const schema::Problem& refusal) {
+void tally_resume(Turn& turn, ProducerId once, const schema::Problem& refusal) {
+    ShardState& shard = turn.shard;
     std::optional<KeptTally> tally = find_tally(shard, once);
     if (!tally) return;
-    ++(refusal ? tally->refused : tally->resumed);
+    Part& own = part_at(*tally, turn.layout().range_of(shard.id).from);
+    ++(refusal ? own.refused : own.resumed);
     shard.keys.set_reply(owner_of_tallies, once, wire::encode(*tally));
     if (refusal) shard.keys.set_reply(owner_of_refusals, once, *refusal);
+}
+
+bool merge_tallies(Keys::Use& loaded, const Keys::Use& known) {
+    if (known.process != wire::Fixed64{hash64(owner_of_tallies)}) return false;
+    std::optional<KeptTally> merged = wire::decode<KeptTally>(known.reply);
+    const std::optional<KeptTally> other = wire::decode<KeptTally>(loaded.reply);
+    if (!merged || !other) return false;
+    for (const Part& part : other->parts) {
+        Part& kept = part_at(*merged, part.point);
+        kept = {part.point, std::max(kept.resumed, part.resumed), std::max(kept.refused, part.refused)};
+    }
+    loaded.reply = wire::encode(*merged);
+    return true;
 }
 
 void forget_tallied_refusals(ShardState& shard) {

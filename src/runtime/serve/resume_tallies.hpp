@@ -8,7 +8,9 @@ namespace tandem::runtime {
 
 void serve_resume_key(Turn& turn, Subscriber client, const request::KeyResumeAll& key, WallTime fenced_at);
 // For one process that the command has acted on for the first time. It does nothing if the command has no key.
-void tally_resume(ShardState& shard, ProducerId once, const schema::Problem& refusal);
+void tally_resume(Turn& turn, ProducerId once, const schema::Problem& refusal);
+// For a restore that meets a key twice. False if it is no tally, and otherwise `loaded` now has the counts of both.
+bool merge_tallies(Keys::Use& loaded, const Keys::Use& known);
 // For an erasure, since a refusal can quote a state.
 void forget_tallied_refusals(ShardState& shard);
 

@@ -100,10 +100,14 @@ public:
     }
 
     void operator()(const request::Kill& kill) {
-        command(kill.process, kill.once, "kill", [&](Process& process) -> schema::Problem {
+        const Transcriber& transcriber = turn_.workspace.transcriber;
+        const bool found_none =
+            transcriber.settles_inputs(shard_.protocol) && transcriber.find_killed(kill.process) == nullptr;
+        const auto act = [&](Process& process) -> schema::Problem {
             kill_process(turn_, process);
             return std::nullopt;
-        });
+        };
+        command(kill.process, kill.once, "kill", act, found_none);
     }
 
     void operator()(const request::Erase& erase) { serve_erase(turn_, client_, erase); }
@@ -161,6 +165,7 @@ public:
     }
 
     void operator()(const request::AdoptTable& table) {
+        if (table.message.empty() && shard_.id != 0) return answer(answer::Done{});  // It has been dropped.
         const auto& current = ensure(shard_.tables).current;
         if (const auto own = current.find(table.name); own == current.end() || own->second.version < table.version)
             load_table(shard_, {table.name, table.version, table.message}, turn_.workspace);
@@ -246,6 +251,7 @@ private:
         }
         const bool has_failed_event = parked->why == Parked::Why::event || earlier != nullptr;
         log_resume(turn_, process, failed == FailedEvent::skip && has_failed_event);
+        if (failed == FailedEvent::skip && earlier != nullptr) forget_skips_of_unset_timers(turn_, process);
         if (failed != FailedEvent::run_once) forget_earlier_run(shard_, process.name);
         tell_fate(turn_.workspace.observer, process, Observer::Fate::resumed);
         if (failed == FailedEvent::skip && has_failed_event) skip_failed_event(turn_, process);
@@ -298,16 +304,18 @@ private:
 
     // A refusal is kept as a success is, or a late copy of a command that the operator saw fail could still take
     // effect.
-    void command(std::string_view name, ProducerId once, std::string_view verb, const auto& act) {
+    void command(std::string_view name, ProducerId once, std::string_view verb, const auto& act,
+                 bool primary_found_none = false) {
         const KeyId key = key_of_command(once);
         const InputDigest digest = digest_from(hash64(verb));
         if (shard_.keys.find(name, key) == nullptr) {
             Buffer outcome;
-            if (Process* const process = shard_.processes.find(name); process == nullptr || !process->is_alive()) {
+            if (Process* const process = shard_.processes.find(name);
+                primary_found_none || process == nullptr || !process->is_alive()) {
                 wire::put_frame<answer::Any>(outcome, answer::NotFound{});
             } else {
                 const schema::Problem problem = act(*process);
-                if (is_one_of_all_) tally_resume(shard_, once, problem);
+                if (is_one_of_all_) tally_resume(turn_, once, problem);
                 if (!problem) shard_.processes.tidy(*process);
                 problem ? wire::put_frame<answer::Any>(outcome, answer::Refused{*problem})
                         : wire::put_frame<answer::Any>(outcome, answer::Done{});

@@ -23,6 +23,11 @@ bool hears_of_skip(Turn& turn, const Process& process, const Event& event) {
     });
 }
 
+void tell_of_skip(Turn& turn, Process& process, ByteView message) {
+    const std::string word = seal(Envelope{Envelope::Kind::reply, opened(message)});
+    keep_mail(turn, process, {Cause::timer, process.name, word}, MailEnd::front);
+}
+
 }  // namespace
 
 void skip_failed_event(Turn& turn, Process& process) {
@@ -31,9 +36,12 @@ void skip_failed_event(Turn& turn, Process& process) {
     const bool is_told = hears_of_skip(turn, process, failed);
     skip_first_mail(turn, process);
     tell_fate(turn.workspace.observer, process, Observer::Fate::skipped, message);
-    if (!is_told) return;
-    const std::string word = seal(Envelope{Envelope::Kind::reply, opened(message)});
-    keep_mail(turn, process, {Cause::timer, process.name, word}, MailEnd::front);
+    if (is_told) tell_of_skip(turn, process, message);
+}
+
+void skip_timer(Turn& turn, Process& process, TimerKey timer) {
+    const std::string message = process.timers->take(timer);
+    if (hears_of_skip(turn, process, {Cause::timer, process.name, message})) tell_of_skip(turn, process, message);
 }
 
 }  // namespace tandem::runtime

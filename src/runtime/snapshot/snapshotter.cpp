@@ -58,7 +58,7 @@ std::optional<Changes> Snapshotter::increment_for(const to_node::TakeSnapshot& o
     if (!order.to_save) return history_.since(order.extends.index, shard_.keys.end_number());
     const std::uint64_t increments = saved_sizes_.increments + unsaved_bytes() + table_bytes;
     const bool has_room = 100 * increments <= options_.most_increments_percent * saved_sizes_.base;
-    return order.extends == saved_at_ && has_room ? std::optional(unsaved_) : std::nullopt;
+    return order.extends == saved_at_ && has_room && !has_shrunk() ? std::optional(unsaved_) : std::nullopt;
 }
 
 void Snapshotter::begin(const to_node::TakeSnapshot& order) {
@@ -75,6 +75,8 @@ void Snapshotter::begin(const to_node::TakeSnapshot& order) {
                     std::move(blocks), order.bin, options_.piece_bytes);
     is_to_save_ = order.to_save;
     if (!is_to_save_) return;
+    if (taking_.extends == Position{}) shard_.killed_bytes = 0;
+    has_told_of_shrinking_ = false;
     saved_at_ = shard_.position;
     unsaved_ = {.first_key = shard_.keys.end_number()};
     unsaved_process_bytes_ = 0;
@@ -102,6 +104,15 @@ std::optional<from_node::Snapshot> Snapshotter::write_piece(NodeShelf& shelf) {
                                                      : LayerSizes{saved_sizes_.base, saved_sizes_.increments + bytes};
     }
     return taking_;
+}
+
+bool Snapshotter::has_shrunk() const {
+    return shard_.killed_bytes >=
+           std::max<std::uint64_t>(limits::mib / 4, (saved_sizes_.base + saved_sizes_.increments) / 4);
+}
+
+bool Snapshotter::take_news_of_shrinking() {
+    return has_shrunk() && !std::exchange(has_told_of_shrinking_, true);
 }
 
 // A busy process that is also large would otherwise keep the disk busy with nothing but its snapshots.

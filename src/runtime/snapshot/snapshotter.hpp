@@ -38,8 +38,11 @@ public:
 
     // How long the node may spend on the shard's entries before a snapshot is due.
     [[nodiscard]] Duration longest_replay() const;
+    // True once, when kills have freed much of what is saved. A full disk may have no other cause for a snapshot.
+    bool take_news_of_shrinking();
 
 private:
+    [[nodiscard]] bool has_shrunk() const;
     [[nodiscard]] std::optional<Changes> increment_for(const to_node::TakeSnapshot& order,
                                                        std::size_t table_bytes) const;
     void before_process_changes(std::size_t place) override;
@@ -61,6 +64,7 @@ private:
 
     std::optional<LayerWriter> writer_;
     from_node::Snapshot taking_;
+    bool has_told_of_shrinking_ = false;
     bool is_to_save_ = false;
     bool is_waiting_ = false;
     bool had_large_tables_ = false;

@@ -62,8 +62,8 @@ public:
     void save(Buffer& out) const;
     void save_key(KeyNumber number, Buffer& out) const;
     std::uint64_t load(wire::Reader& in);
-    // Of two copies of one key it keeps the first, unless `is_truer` says so.
-    using IsTruer = std::function<bool(const Use& loaded, const Use& known)>;
+    // Of two copies of one key it keeps the first, unless `is_truer` says so. That may first add to the second.
+    using IsTruer = std::function<bool(Use& loaded, const Use& known)>;
     void load_key(wire::Reader& in, Duration postponement = {}, const IsTruer& is_truer = {});
     void load_format_2(wire::Reader& in);
 

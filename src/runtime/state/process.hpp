@@ -99,6 +99,7 @@ struct Process {
         const std::optional<TimerKey> earliest = timers ? timers->earliest() : std::nullopt;
         return earliest && earliest->due <= now && !pressed && !is_behind();
     }
+    [[nodiscard]] bool has_slow_inputs() const { return ties && ties->slow_inputs != 0; }
     [[nodiscard]] bool has_holds() const { return ties && !ties->holds.empty(); }
     [[nodiscard]] bool has_log() const { return ties && !ties->log.lines.empty(); }
     [[nodiscard]] bool has_deadlines() const { return timers && timers->has_deadlines(); }

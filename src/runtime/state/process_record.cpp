@@ -33,6 +33,13 @@ struct TiesOfFormat3 {
     LogLines log;
 };
 
+struct TiesOfProtocol10 {
+    UnsentAge unsent_age;
+    bool awaits_broadcasts = false;
+    std::uint32_t slow_inputs = 0;
+    friend bool operator==(const TiesOfProtocol10&, const TiesOfProtocol10&) = default;
+};
+
 // What protocol 8 added.
 struct TiesOfProtocol8 {
     struct Told {
@@ -45,7 +52,7 @@ struct TiesOfProtocol8 {
     bool on_trial = false;
     std::uint32_t inputs_since_tick = 0;
     WallTime holds_queried;
-    wire::Tail<UnsentAge> unsent_age;  // From protocol 10 on.
+    wire::Tail<TiesOfProtocol10> since_10;
     friend bool operator==(const TiesOfProtocol8&, const TiesOfProtocol8&) = default;
 };
 
@@ -100,7 +107,7 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
                                         ties.on_trial,
                                         ties.inputs_since_tick,
                                         ties.holds_queried,
-                                        {ties.unsent_age}}};
+                                        {{ties.unsent_age, ties.awaits_broadcasts, ties.slow_inputs}}}};
     for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
     wire::put(out, latest);
 }
@@ -108,7 +115,8 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
 template <class Record>
 void load_spool(Spool<Record>& spool, wire::Reader& in, Spill* spill) {
     if (spill != nullptr) return spool.load(*spill, in);
-    if (in.varint() != 0) in.fail();
+    for (const auto few = in.get<std::vector<Record>>(); const Record& record : std::views::reverse(few))
+        spool.push_front(record);
 }
 
 void load_ties(Process& process, wire::Reader& in, std::uint32_t format, Spill* spill) {
@@ -136,7 +144,10 @@ void load_ties(Process& process, wire::Reader& in, std::uint32_t format, Spill* 
     ties.on_trial = latest.on_trial;
     ties.inputs_since_tick = latest.inputs_since_tick;
     ties.holds_queried = latest.holds_queried;
-    ties.unsent_age = latest.unsent_age;
+    ties.unsent_age = latest.since_10.unsent_age;
+    ties.awaits_broadcasts = latest.since_10.awaits_broadcasts;
+    ties.slow_inputs = latest.since_10.slow_inputs;
+    ties.mail.for_each([&](const Event& mail) { ties.broadcasts_in_mail += mail.cause == Cause::broadcast ? 1 : 0; });
     ties.unsent.for_each([&](const Unsent& unsent) {
         ties.unsent_leaving +=
             std::visit([](const auto& letter) { return leaves_group(letter); }, unsent.letter()) ? 1 : 0;

@@ -19,7 +19,7 @@ std::size_t write_body(const Process& process, std::uint32_t module, Buffer& out
 
 // Null if the number names no module that has the process's type.
 using TypeInModule = std::function<const ProcessType*(std::uint32_t module)>;
-// The process's state then stands for bytes of the body. Without `spill`, the body must have no mail and no letters.
+// The process's state then stands for bytes of the body. Without `spill`, all its mail is held in memory.
 void read_body(Process& process, wire::Reader& in, std::uint32_t format, const TypeInModule& type_in, Spill* spill);
 
 // Writes what `write()` appends to `out` as a wire ByteView, without copying it. The length is a varint padded to a

@@ -84,6 +84,11 @@ public:
     [[nodiscard]] const Process* awake_at(std::size_t place) const {
         return rests(place) ? nullptr : homes_[place].process();
     }
+    // Such a process never rests.
+    [[nodiscard]] bool awaits_deploy(std::string_view name) const {
+        const Process* const process = awake_.find(name, hash64(name));
+        return process != nullptr && process->awaits_deploy();
+    }
     // Null unless it has a state.
     [[nodiscard]] const ProcessType* type_at(std::size_t place) const;
     // False only if `is_wanted(producer)` is known to hold for none of its producers.

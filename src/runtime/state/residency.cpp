@@ -32,7 +32,8 @@ std::size_t contents_of(const Process& process) {
                                                    ties->holds.size() + ties->feeders.size() + ties->told_of.size() +
                                                    ties->claims.size();
     return process.instance.last_saved_size() + (process.output ? process.output->log.bytes() : 0) +
-           process.producers.bytes() + each_further * (timers - std::min(timers, TimerSet::held_inline) + tied);
+           process.producers.bytes() + (ties == nullptr ? 0 : ties->mail_bytes) +
+           each_further * (timers - std::min(timers, TimerSet::held_inline) + tied);
 }
 
 std::uint32_t memory_of(const Process& process) {
@@ -48,6 +49,8 @@ std::uint32_t memory_of(const Process& process) {
 // Other tables point to the rest, or count on finding them awake.
 bool can_rest(const ShardState& shard, const Process& process) {
     if (process.cannot_rest || (process.ties && (!process.ties->is_still() || process.ties->empty()))) return false;
+    constexpr std::size_t most_mail = 4 * limits::kib;  // Longer mail lies in the spill.
+    if (process.ties && process.ties->mail_bytes > most_mail) return false;
     if (process.output && (!process.output->subscribers.empty() || process.latest_record() == 0)) return false;
     if (shard.in_format_2 && (process.timers || process.ties || process.output)) return false;
     if (!process.instance) return process.output || process.ties || !process.producers.empty();
@@ -74,8 +77,8 @@ bool Residency::rest(Process& process, RecordStore& store) {
     if (!packed) return false;
     const std::size_t place = process.place;
     const SweepMark mark(shard_.next_expiry_of(process), shard_.served());
-    // One that is pressed fires no timer, and `reconsider` puts it back.
-    process.pressed ? shard_.timers.remove(process) : shard_.timers.enqueue_exactly(process);
+    // One that is pressed or parked fires no timer, and `reconsider` puts it back.
+    process.pressed || process.is_parked() ? shard_.timers.remove(process) : shard_.timers.enqueue_exactly(process);
     shard_.digests.keep_name(process.name);
     table.free_awake(place);
     table.homes_[place] = {*packed, mark};

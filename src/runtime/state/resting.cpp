@@ -41,7 +41,8 @@ void RestingRecords::recount(RecordStore& store, std::uint64_t awake_bytes, std:
 HabitNumber RestingRecords::habit_of(const Process& process, const Program* program) {
     constexpr std::size_t most_with_producers = 200;  // Every process may have a producer of its own.
     const Habit vague{process.instance ? &process.instance.type() : nullptr, program,
-                      process.instance ? process.tally : std::uint16_t{0}, !process.producers.empty()};
+                      process.instance ? process.tally : std::uint16_t{0}, !process.producers.empty(),
+                      process.is_parked()};
     Habit habit = vague;
     if (process.producers.size() == 1) {
         process.producers.for_each([&](ProducerId producer, std::size_t bytes) {

@@ -15,6 +15,7 @@ struct Habit {
     const Program* program = nullptr;   // The shard's, when it came to rest.
     std::uint16_t tally = 0;
     bool has_other_producers = false;  // Only the record tells which.
+    bool is_parked = false;
     std::optional<ProducerId> only_producer;
     std::uint32_t producer_bytes = 0;  // The memory that this one takes in a process that is awake, rounded.
     friend bool operator==(const Habit&, const Habit&) = default;

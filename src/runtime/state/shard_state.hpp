@@ -47,6 +47,8 @@ struct StateOfProtocol10 {
     std::vector<Prompt> prompts;
     std::vector<wire::Fixed64> table_changes;  // The ids of the latest, oldest first.
     std::vector<Rehearsed> rehearsed;
+    EarlyBroadcasts early_broadcasts;
+    bool has_full_disks = false;
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 
@@ -137,6 +139,7 @@ struct ShardState {
     LatestDeploy latest_deploy;
     AllowedLosses losses;
     bool was_restored = false;
+    std::uint64_t killed_bytes = 0;  // Of states, since this copy last saved a base. Never affects execution.
     wire::Tail<StateOfProtocol8> later;
     std::unique_ptr<Tables> tables;
     std::unique_ptr<Cuts> cuts;  // After the tables that it watches.
@@ -154,6 +157,8 @@ struct ShardState {
         unserved += time - now;
         now = time;
     }
+    // They could fill what is left of the disks.
+    [[nodiscard]] bool holds_timers() const { return later.since_9.since_10.has_full_disks; }
     [[nodiscard]] IdOffset id_offset() const { return later.since_9.id_offset; }
     [[nodiscard]] bool expects_deploy() const { return !later.since_9.coming_deploys.empty(); }
     [[nodiscard]] bool awaits_sweep() const { return has_expiring || !keys.empty() || !endings.empty(); }

@@ -18,8 +18,8 @@
 namespace tandem::runtime {
 
 // Only mail is a `broadcast`. When its turn comes, it is handled as a message or dropped.
-// The last two are notes in the mail (execute/mail_notes.hpp).
-enum class Cause : std::uint8_t { input, message, timer, exit, broadcast, watch, call_count };
+// The last three are notes in the mail (execute/mail_notes.hpp).
+enum class Cause : std::uint8_t { input, message, timer, exit, broadcast, watch, call_count, skipped_timer };
 
 // Something for a process to handle. `Text` borrows its bytes on the hot path, and owns them when taken from the mail.
 template <class Text>
@@ -32,7 +32,7 @@ struct BasicEvent {
 
     [[nodiscard]] BasicEvent<ByteView> view() const { return {cause, sender, message, producer, seq}; }
     [[nodiscard]] ByteView sending_process() const { return cause == Cause::input ? ByteView() : ByteView(sender); }
-    [[nodiscard]] bool is_note() const { return cause == Cause::watch || cause == Cause::call_count; }
+    [[nodiscard]] bool is_note() const { return cause >= Cause::watch; }
     [[nodiscard]] bool is_from_process() const { return cause == Cause::message || cause == Cause::broadcast; }
 };
 using Event = BasicEvent<ByteView>;
@@ -80,16 +80,21 @@ struct Ties {
     Spool<Event> mail;  // Events that wait, because it is parked or has not yet worked off what gathered then.
     std::uint64_t mail_bytes = 0;
     std::uint64_t inputs_in_mail = 0;
-    bool draining = false;             // It is in ShardState::draining.
-    Spool<Unsent> unsent;              // Letters for which their run had no room, and all that it has sent since.
-    std::uint64_t unsent_leaving = 0;  // So many of those leave its group. It follows from them.
+    std::uint64_t broadcasts_in_mail = 0;  // It follows from the mail.
+    bool broadcasts_are_first = false;     // Spares moving them forward again. Never affects execution.
+    bool awaits_broadcasts = false;        // See all/broadcast_mail.hpp.
+    bool draining = false;                 // It is in ShardState::draining.
+    Spool<Unsent> unsent;                  // Letters for which their run had no room, and all that it has sent since.
+    std::uint64_t unsent_leaving = 0;      // So many of those leave its group. It follows from them.
     UnsentAge unsent_age;
 
     std::uint32_t slice = 0;  // How many messages it may handle before `slice_ends`. Zero: any number.
     std::uint32_t slice_used = 0;
     WallTime slice_ends;
     bool on_trial = false;
-    std::uint32_t inputs_since_tick = 0;  // Counted only while it is held back.
+    std::uint32_t slow_inputs =
+        0;  // How many it takes for each Tick, since they have overrun. The next Pace ends this.
+    std::uint32_t inputs_since_tick = 0;  // Counted only while they are limited.
 
     Debt debt;
     Holds holds;
@@ -123,10 +128,12 @@ struct Ties {
     }
     [[nodiscard]] bool has_used_slice() const { return slice != 0 && slice_used >= slice; }
     [[nodiscard]] bool is_held_back() const { return slice != 0 || on_trial; }
+    [[nodiscard]] bool limits_inputs() const { return is_held_back() || slow_inputs != 0; }
     [[nodiscard]] std::uint32_t inputs_per_tick() const {
+        if (slow_inputs != 0) return slow_inputs;
         return std::max(limits::least_inputs_per_tick, limits::input_slices_per_tick * slice);
     }
-    [[nodiscard]] bool has_had_its_inputs() const { return is_held_back() && inputs_since_tick >= inputs_per_tick(); }
+    [[nodiscard]] bool has_had_its_inputs() const { return limits_inputs() && inputs_since_tick >= inputs_per_tick(); }
     // It asks early, so that inputs which trickle in never have to wait.
     [[nodiscard]] bool needs_tick_at_once() const {
         return !unsent.empty() || (on_trial && !parked) || 2 * inputs_since_tick >= inputs_per_tick();
@@ -143,10 +150,13 @@ struct Ties {
     }
     [[nodiscard]] bool awaits_sweep() const { return !holds.empty() || !told_of.empty() || !claims.empty(); }
     // Nothing here changes until a letter, a request or a sweep looks the process up.
-    [[nodiscard]] bool is_still() const { return has_no_work() && !has_backlog(); }
+    [[nodiscard]] bool is_still() const {
+        if (has_backlog()) return false;
+        return has_no_work() || (parked && !parked->ends_by_itself() && !draining && debt == Debt{});
+    }
     [[nodiscard]] bool empty() const {
         return has_no_work() && !awaits_sweep() && feeders.empty() && slice == 0 && watchers.empty() &&
-               watching.empty() && log.lines.empty();
+               slow_inputs == 0 && watching.empty() && log.lines.empty();
     }
 };
 

@@ -58,6 +58,15 @@ public:
     void save_deadlines(Buffer& out) const;
     void load_deadlines(wire::Reader& in);
 
+    // The earliest for which `is_wanted(message)`.
+    [[nodiscard]] std::optional<TimerKey> find_if(const auto& is_wanted) const {
+        std::optional<TimerKey> found;
+        in_order([&](TimerKey key, ByteView message) {
+            if (!found && is_wanted(message)) found = key;
+        });
+        return found;
+    }
+
     // Calls `visit(message)` for each, in order of firing, and then for the deadlines.
     void for_each(const auto& visit) const {
         in_order([&](TimerKey /*key*/, ByteView message) { visit(message); });

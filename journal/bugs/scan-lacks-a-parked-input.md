@@ -1,0 +1,9 @@
+# A scan lacked an input that a parked process had acknowledged
+
+**Found by** a model testing backups, in one of 129 scans. It was put down to parking, and thought to show with `mail=true`.
+
+**Cause.** Such an input waits as mail, and is in no state. But `mail=true` listed only messages from processes, so no scan showed it at all. Backups had it. That one run cannot be repeated, but the test below shows the same every time.
+
+**Fix.** From protocol 10 on, a scan with `mail=true` lists it with an empty `from`.
+
+**Test.** `Images.AScanWithMailHasTheInputsThatAParkedProcessHasAcknowledged`.

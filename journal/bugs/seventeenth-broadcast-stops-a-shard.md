@@ -1,0 +1,14 @@
+# A seventeenth broadcast, or a backup, stopped a shard
+
+**Found by** a model reading the manual for broken promises. With 6,000 receivers of 1 ms, one entry took 6 s.
+
+**Cause.** A shard keeps 16 broadcasts pending, and a backup keeps none. So it handed the oldest out at once.
+
+**Fix.** That now has the time of one part of a Tick, counted from the start of the entry, and the transcript says where it ended. The other receivers keep the broadcast as mail, which a backup holds and Ticks work off.
+The last 16 of them press the sender, or a steady flood would grow every receiver's mail to 4 MiB first.
+
+To let more be pending would have made every event search them all, and cuts would have needed a new item.
+
+**What is left.** The mail may take 256 MiB, so a large message to very many slow receivers still runs at once until the rest fits.
+
+**Tests.** `Storms.ASeventeenthBroadcastHoldsUpItsShardForUnderFiveSeconds` and `Storms.ABackupAmidSlowBroadcastsLeavesTheRestAsMail`.
