@@ -17,7 +17,26 @@ A new primary goes on from the logged pieces if they are the start of its own tr
 
 **Cost.** One system call for a link every 2 ms, only during a burst. A burst on a fast link takes some turns to reach the full window.
 
-**What is left.** Four copies of 50 MB need 5.3 s on that link, and the shard's other processes wait behind them. In three runs on a crowded machine they waited 6.3 to 7.8 s, with 2 to 8 take-overs.
-Large answers and messages are not paced. In the simulator, 4 MB of inputs on links of 4 Mbit/s had not all been answered after a minute, which was not traced.
+## Two copies first
 
-**Test.** `NarrowLinks.CarryABurstInTheLogWithNoTakeOver` and `LoggedTranscripts.ASuccessorGoesOnFromPiecesOnlyIfAllAreTheStartOfItsOwn`. `KnownBugNarrowLinks.*` shows what is left.
+That ended the storm, but the shard's other processes still waited 5.6 to 7.8 s, with 2 to 8 take-overs.
+
+**What the links allow.** 300 Mbit/s is 37.5 MB/s. Four copies of 50 MB need 5.3 s, so no pace can keep the promise. A commit needs only two, which take 2.7 s.
+
+**Fix.** Once the links to two followers that keep up have been full for 100 ms, the others get nothing until that ends (`choose_who_gives_way` in `log/replicator.cpp`). The 100 ms are a race, which leaves a follower behind if its own link is the narrow place.
+All share the links again as soon as one of the two is missed or has a full window, or commits stall. Every copy keeps what the others are owed, or the primary's death would make acknowledgements wait for a snapshot.
+
+The take-overs were put down to the pace, which took 2 ms of a shaper's free megabyte for the link's rate. It now averages over two heartbeats. The two changes were not measured apart.
+
+| Option | Verdict |
+|---|---|
+| zstd for long transcripts | Reasoned. This text has 16 letters and would halve, but other data would not |
+| Followers pass entries on to each other | Reasoned. It would need 1.3 s, and new frames, and a slow follower would hold up those behind it |
+| Send only to the backups, and give the spares snapshots | Reasoned. A snapshot holds the same records, and is not paced |
+| **Two first, and the rest afterwards** | 3.9 and 4.2 s with no take-over, at a load average of 80 |
+
+**Cost.** During such a burst the entries are on three disks and not five, and each member may keep 128 MiB of the log in place of 16.
+
+**What is left.** A burst of which two copies need over 5 s still holds up its shard. Large answers and messages are not paced.
+
+**Test.** `NarrowLinks.*` and `LoggedTranscripts.ASuccessorGoesOnFromPiecesOnlyIfAllAreTheStartOfItsOwn`. `KnownBugNarrowLinks.*` shows what is left.

@@ -24,10 +24,13 @@ public:
     void look(std::size_t held, Duration horizon, Instant now) {
         const Duration since = now - std::exchange(looked_at_, now);
         const std::size_t delivered = held_ - std::min(held_, held);
-        // A link that has run dry has not shown its rate.
-        const bool may_be_faster = held < delivered / 4 && since < forgotten_after;
+        // A shaper lets the first megabyte through at once, so a short while shows no rate.
+        const Duration span = std::max(since, 2 * horizon);
+        per_horizon_ = static_cast<std::size_t>(((span - since) * per_horizon_ + horizon * delivered) / span);
+        // Nor does a link that has run dry between two looks that are far apart.
+        const bool may_be_faster = held < delivered / 4 && since >= horizon / 2 && since < forgotten_after;
         const std::size_t trial = may_be_faster ? 2 * std::min(delivered, budget_) : 0;
-        budget_ = std::max({unpaced_bytes, trial, static_cast<std::size_t>(horizon * delivered / since)});
+        budget_ = std::max({unpaced_bytes, trial, per_horizon_});
         held_ = held;
     }
 
@@ -35,7 +38,8 @@ private:
     static constexpr Duration look_interval{2'000};
     static constexpr Duration forgotten_after{1'000'000};
 
-    std::size_t held_ = 0;  // At the last look, with all that it was given since.
+    std::size_t held_ = 0;         // At the last look, with all that it was given since.
+    std::size_t per_horizon_ = 0;  // What it has delivered in a horizon, of late.
     std::size_t budget_ = unpaced_bytes;
     Instant looked_at_;
 };

@@ -57,6 +57,9 @@ struct Tuning {
     // host turns it off, since a busy machine then answered a quarter fewer HTTP callers. It is worth turning on only
     // where cores matter more than waits, and in the simulator, which keeps no beat (journal/the-wait.md).
     bool batches_every_spare_off_the_beat = true;
+
+    // In place of `kept_bytes`, for members that have given way to others on full links.
+    [[nodiscard]] std::size_t most_kept_bytes() const { return 8 * kept_bytes; }
 };
 
 }  // namespace tandem

@@ -32,6 +32,27 @@ TEST(NarrowLinks, CarryABurstInTheLogWithNoTakeOver) {
     EXPECT_THAT(story.boxes_ever_down(), testing::IsEmpty());
 }
 
+// Four copies need 6 s, and the two that a commit waits for need 3.
+TEST(NarrowLinks, CarryABurstFirstToThoseThatCommitItAndThenToTheRest) {
+    for (const bool primary_dies : {false, true}) {
+        Options options = one_shard_on_narrow_links(2);
+        options.lane_tuning.entry_bytes = 1;
+        options.lane_tuning.kept_bytes = 1U << 20U;
+        options.entries_per_snapshot = 100'000;
+        Story story(options);
+        const ExpectRarePath rare_path("a follower gives way on full links");
+        const Instant began = story.cluster.world().now();
+        log_a_burst(story, 3);
+        EXPECT_LT(story.cluster.world().now() - began, 4s);
+        const std::uint64_t copied = story.cluster.bytes_copied();
+        if (primary_dies) story.cluster.power_off(story.member(0));
+        story.workload.start();
+        story.cluster.run_for(5s);
+        EXPECT_EQ(story.cluster.bytes_copied(), copied) << "the rest are to get the log, and no snapshot";
+        EXPECT_LT(story.finish(), 5s);
+    }
+}
+
 TEST(KnownBugNarrowLinks, ABurstInTheLogHoldsUpNoOtherProcessForFiveSeconds) {
     Options options = one_shard_on_narrow_links(2);
     options.link_bytes_per_second /= 4;

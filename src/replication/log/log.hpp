@@ -38,9 +38,9 @@ public:
         while (index > base_.index && term_at(index) > position.term) index = index - 1;
         return index;
     }
-    // The earliest entry after which no more than so many bytes follow.
-    [[nodiscard]] LogIndex first_within(std::size_t bytes) const {
-        LogIndex index = base_.index;
+    // The earliest entry, from `least` on, after which no more than so many bytes follow.
+    [[nodiscard]] LogIndex first_within(std::size_t bytes, LogIndex least = {}) const {
+        LogIndex index = std::max(base_.index, least);
         while (bytes_.size() - end_of(index) > bytes) index = index + 1;
         return index;
     }

@@ -184,7 +184,8 @@ void Replica::catch_up() {
 void Replica::trim(LogIndex unwanted_through) {
     if (state_ == State::reading && !awaits_turn_to_read()) return;
     const Tuning& tuning = lane_.tuning;
-    const LogIndex for_members = std::max({kept_after_, log_.first_within(tuning.kept_bytes), unwanted_through});
+    const std::size_t most = kept_after_ == LogIndex{} ? tuning.kept_bytes : tuning.most_kept_bytes();
+    const LogIndex for_members = std::max({kept_after_, log_.first_within(most), unwanted_through});
     const LogIndex bound = log_.first_within(tuning.kept_bytes + tuning.tail_that_stops);
     LogIndex for_node = state_ == State::live && bound <= due_ ? supplied() : bound;
     if (state_ == State::logging || awaits_turn_to_read()) for_node = log_.last();

@@ -98,7 +98,7 @@ public:
     void allow_replay_through(LogIndex index) { replayable_ = std::max(replayable_, index); }
     void catch_up();
     void catch_up_at_once();
-    // Committed entries after this one stay in memory, as far as `kept_bytes` allows.
+    // Committed entries after this one stay in memory, as far as `most_kept_bytes` allows.
     void keep_after(LogIndex index) { kept_after_ = index; }
     [[nodiscard]] LogIndex kept_after() const { return std::clamp(kept_after_, log_.base().index, log_.committed()); }
 

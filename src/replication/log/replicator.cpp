@@ -12,6 +12,9 @@ namespace {
 // A member that is still reading its disk is spared a copy, unless commits have waited for it this long.
 constexpr std::chrono::seconds wait_for_opening{1};
 constexpr std::chrono::milliseconds spare_stands_in_for{250};
+// For so long all followers share a jam, which shows whether one's own link is the narrow place.
+constexpr std::chrono::milliseconds race_in_a_jam{100};
+constexpr std::chrono::milliseconds link_counts_as_full_for{250};
 
 LogIndex third_highest(std::array<LogIndex, most_members> indexes) {
     std::ranges::sort(indexes, std::greater<>{});
@@ -37,11 +40,13 @@ Replicator::Replicator(LaneContext& lane, Replica& replica, Term term, std::span
     const Log& log = replica.log();
     // A wrong guess costs a round trip, since the first probe goes with the first entry.
     const LogIndex guess = log.unsettled_bytes() < lane.tuning.window_bytes ? log.committed() : log.last();
+    const bool has_kept_a_burst = log.between(replica.kept_after(), log.committed()).size() > lane.tuning.kept_bytes;
     for (const Member& member : lane.plan_of(replica.shard()).members()) {
         if (member.box == lane.self.box) continue;
         const auto vote = std::ranges::find(votes, member.box, &Vote::box);
         const LogIndex start = vote == votes.end() ? guess : log.last_that_may_lead_to(vote->reach);
         followers_.push_back({.box = member.box, .sent = start, .window_start = start, .steady_since = lane.now});
+        followers_.back().is_owed_a_burst = has_kept_a_burst;
     }
 }
 
@@ -109,6 +114,39 @@ void Replicator::choose_batched() {
     }
 }
 
+void Replicator::choose_who_gives_way() {
+    const Log& log = replica_.log();
+    const Tuning& tuning = lane_.tuning;
+    const auto bytes_after = [&](LogIndex index) {
+        return log.between(std::max(index, log.base().index), log.last()).size();
+    };
+    // In the members' order, so that those which execute are the ones that stay fit to take over.
+    boost::container::static_vector<const Follower*, copies_per_shard - 1> first;
+    for (const Follower& follower : followers_) {
+        const bool keeps_up = bytes_after(follower.sent) <= bytes_after(log.committed()) + full_batch_bytes(tuning) &&
+                              bytes_after(follower.window_start) - bytes_after(follower.sent) < tuning.window_bytes;
+        if (first.size() < first.capacity() && keeps_up && follower.unbroken &&
+            !lane_.peers.misses(follower.box, lane_.now))
+            first.push_back(&follower);
+    }
+    const auto has_full_link = [&](const Follower* one) {
+        return one->link_full_at > lane_.now - link_counts_as_full_for;
+    };
+    const auto waits = [&](const Follower* one) { return one->sent < log.last(); };
+    const bool is_jammed = first.size() == first.capacity() && std::ranges::all_of(first, has_full_link) &&
+                           std::ranges::any_of(first, waits) && replica_.is_unbroken() &&
+                           stuck_since_ > lane_.now - tuning.commit_patience;
+    jammed_since_ = is_jammed ? std::min(jammed_since_, lane_.now) : Instant::max();
+    for (Follower& follower : followers_) {
+        const std::size_t lacks = bytes_after(follower.held);
+        follower.gives_way = jammed_since_ <= lane_.now - race_in_a_jam && std::ranges::count(first, &follower) == 0 &&
+                             lacks < tuning.most_kept_bytes() / 4 * 3;
+        const bool catches_up =
+            lacks > tuning.kept_bytes / 2 && !lane_.peers.misses(follower.box, lane_.now, tuning.settle);
+        follower.is_owed_a_burst = follower.gives_way || (follower.is_owed_a_burst && catches_up);
+    }
+}
+
 void Replicator::ship(Follower& follower) {
     if (!waits_for_its_batch(follower)) ship_through(follower, replica_.log().last());
 }
@@ -116,11 +154,14 @@ void Replicator::ship(Follower& follower) {
 void Replicator::ship_through(Follower& follower, LogIndex last) {
     const Log& log = replica_.log();
     if (follower.window_start < log.base().index) return;  // It must first say where it stands.
+    if (follower.gives_way) return TANDEM_RARE("a follower gives way on full links");
     LogIndex through = follower.sent;
     const auto has_room = [&] {
         const std::size_t unanswered = log.between(follower.window_start, through).size();
-        return unanswered < lane_.tuning.window_bytes &&
-               (unanswered < LinkPace::unpaced_bytes || lane_.has_room_on_link_to(follower.box));
+        if (unanswered >= lane_.tuning.window_bytes) return false;
+        if (unanswered < LinkPace::unpaced_bytes || lane_.has_room_on_link_to(follower.box)) return true;
+        follower.link_full_at = lane_.now;
+        return false;
     };
     if (through >= last || !has_room()) return;
     // After a blackout every shard has a full window to send. What waits now goes with the next sweep.
@@ -195,6 +236,17 @@ void Replicator::rewind(Follower& follower, const peer::Status& status) {
     if (is_out_of_reach) probe(follower, true);
 }
 
+void Replicator::keep_what_members_lack(LogIndex held_by_all) {
+    const Log& log = replica_.log();
+    LogIndex after = replica_.kept_after();
+    // What a dropped member lacks is not known, so all is kept from when it left until a term has it again.
+    if (const ShardPlan& plan = lane_.plan_of(replica_.shard()); plan.former.empty() && plan.epoch == epoch_of(term_))
+        after = std::max(after, held_by_all);
+    if (std::ranges::none_of(followers_, &Follower::is_owed_a_burst))
+        after = log.first_within(lane_.tuning.kept_bytes, after);
+    replica_.keep_after(after);
+}
+
 // Older entries count only behind one of this term. A claim trusts the latest term that it finds, and without this an
 // abandoned branch on some disk could outrank them.
 void Replicator::advance_commit() {
@@ -208,11 +260,7 @@ void Replicator::advance_commit() {
     if (const LogIndex saved = third_highest(unbroken); saved >= first_of_term_ && saved > saved_) {
         lane_.new_petition |= std::exchange(saved_, saved) == LogIndex{};
     }
-    // What a dropped member lacks is not known, so all is kept from when it left until a term has it again.
-    if (const ShardPlan& plan = lane_.plan_of(replica_.shard()); plan.former.empty() && plan.epoch == epoch_of(term_)) {
-        const auto members = std::span(held).first(followers_.size() + 1);
-        replica_.keep_after(std::max(replica_.kept_after(), std::ranges::min(members)));
-    }
+    keep_what_members_lack(std::ranges::min(std::span(held).first(followers_.size() + 1)));
     const LogIndex committed = third_highest(held);
     if (committed < first_of_term_ || committed <= log.committed()) return;
     if (stuck_since_ != Instant::max())
@@ -302,6 +350,7 @@ void Replicator::sweep() {
     const bool one_differs = std::ranges::any_of(followers_, &Follower::differs);
     choose_vanguard();
     choose_batched();
+    choose_who_gives_way();
     for (Follower& follower : followers_) {
         const bool is_missed = lane_.peers.misses(follower.box, lane_.now);
         const LogIndex due = waits_for_its_batch(follower) ? follower.sent : log.last();

@@ -4,6 +4,9 @@
 //
 // While no member is late, only three are given each entry at once. The spares get what is committed in *batches*,
 // which cost fewer packets and syncs, and keep out of the commits' way on the disk (journal/the-wait.md).
+//
+// While the box's links cannot carry a burst to all, two followers get it first, since a commit needs no more. The
+// others *give way*, and every copy keeps what they are owed (journal/bugs/large-output-storm.md).
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -24,11 +27,14 @@ public:
         bool unbroken = false;
         bool appended_since_sweep = false;
         bool is_batched = false;
+        bool gives_way = false;
+        bool is_owed_a_burst = false;           // It has given way, and has yet to catch up.
         std::int64_t batch = 0;                 // The number of its latest.
         Instant waiting_since;                  // For `held` to move, while it is behind `sent`.
         Instant behind_since = Instant::max();  // The commit point, as the sweeps have seen it.
         Instant probed_at;
         Instant resent_at;
+        Instant link_full_at;
         Instant steady_since;  // It has been ready, in touch and prompt from then on.
         // As of its last Status.
         peer::Readiness readiness = peer::Readiness::opening;
@@ -79,6 +85,8 @@ private:
     void probe(Follower& follower, bool skips = false, bool repairs = false);
     void choose_vanguard();
     void choose_batched();
+    void choose_who_gives_way();
+    void keep_what_members_lack(LogIndex held_by_all);
     [[nodiscard]] bool waits_for_its_batch(const Follower& follower) const;
     [[nodiscard]] LogIndex replayable_by(const Follower& follower) const;
     std::uint64_t hold_back(Follower& follower) const;
@@ -89,7 +97,8 @@ private:
     Term term_;
     LogIndex first_of_term_;
     LogIndex saved_{};
-    Instant stuck_since_ = Instant::max();  // An entry has waited for its commit from then on.
+    Instant stuck_since_ = Instant::max();   // An entry has waited for its commit from then on.
+    Instant jammed_since_ = Instant::max();  // Commits have waited for full links from then on.
     bool every_backup_is_behind_ = false;
     // The one backup that replays what no copy has survived yet. So a handler that fails spoils two copies, which is
     // enough for a verdict, and the others go on with no reload.
