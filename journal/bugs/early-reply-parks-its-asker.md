@@ -1,4 +1,4 @@
-# Open: a reply from a shard that has not switched can park its asker
+# A reply from a shard that had not switched parked its asker
 
 **Found by** a model testing the fixes to deploys.
 
@@ -6,6 +6,11 @@
 
 **Cause.** Such a reply leaves in its old form, and the check compares only the messages that the earlier type accepted.
 
-**Fix.** None yet. The check must also compare what a type newly accepts with the running module's message of that name.
+**Fix.** A gateway also compares what a type newly accepts, and all that a new type accepts, with the running module's message of that name. A loss needs a hook or `--drop`.
+The same mistake was in the replying shard, which knew a reply only by its name. From protocol 10 on it also lets one go that the prepared module's asker has a hook for.
 
-**Test.** `KnownBugEarlyReply.*`.
+Holding every such question until its shard has switched was not tried, since one stopped shard would then stop processes on all others.
+
+**What is left.** A deploy that gives such a reply a new name and no hook still parks the process that replies early. No description says which question gets which reply.
+
+**Test.** `Precautions.AReplyThatOnlyClientsGotMustFitAProcessThatNowTakesIt` and `RepliesAcrossASwitch.OneForWhichAnAskerThatHasSwitchedFirstHasAHookArrives`. `KnownBugEarlyReply.*` shows what is left.

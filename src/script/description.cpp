@@ -4,6 +4,7 @@
 #include <charconv>
 #include <set>
 
+#include "module/schema/comparison.hpp"
 #include "module/schema/numbered_members.hpp"
 #include "module/schema/skip_remark.hpp"
 #include "module/slow_vetting.hpp"
@@ -86,6 +87,7 @@ public:
     std::vector<Conversion> run() {
         add_types();
         message(plan_.own.exited);
+        note(schema::tells_number_choices_remark, plan_.own.exited);
         if (plan_.reads_caller) note(remark::reads_caller, plan_.own.exited);
         for (const TypeId type : plan_.emitted) message(type);
         for (const TypeId type : plan_.sendable) module_.sendable.push_back(message(type).fingerprint);

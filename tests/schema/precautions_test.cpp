@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "module/schema/comparison.hpp"
 #include "schema/samples.hpp"
 
 namespace samples::precautions {
@@ -152,7 +153,14 @@ TANDEM_FIELDS(Trips, last, all)
 
 TEST(Precautions, AnEnumMayChangeInAnOptionalAListOrASpentHook) {
     EXPECT_EQ(refusal(module_of<Counts, before::Trips>(), module_of<Counts, Trips>()), "");
-    EXPECT_EQ(refusal(module_of<Counts>(hook_from<before::Trips>), module_of<Counts>(hook_from<Trips>)), "");
+    EXPECT_EQ(
+        refusal(module_of<Counts, before::Trips>(hook_from<before::Trips>), module_of<Counts, Trips>(hook_from<Trips>)),
+        "");
+}
+
+TEST(Precautions, AHookWhoseOwnEnumHasChangedIsNew) {
+    EXPECT_THAT(refusal(module_of<Counts>(hook_from<before::Trips>), module_of<Counts>(hook_from<Trips>)),
+                HasSubstr("the hook would not run"));
 }
 
 namespace spent {
@@ -165,6 +173,11 @@ struct Previous {
     std::vector<Day> days;
 };
 TANDEM_FIELDS(Previous, days)
+
+struct Today {
+    Day day;
+};
+TANDEM_FIELDS(Today, day)
 }  // namespace spent
 
 struct Day {
@@ -189,7 +202,26 @@ TEST(Precautions, AHookWithASpentOnesNamesAndOtherTypesIsNew) {
                 HasSubstr("would not run"));
     const Schema running = module_of<Counts>(hook_from<spent::Previous>);
     EXPECT_THAT(refusal(running, module_of<Totals>(hook_from<Previous>)), HasSubstr("the hook would not run"));
-    EXPECT_EQ(refusal(running, module_of<Today>(hook_from<Previous>)), "") << "the state's own struct may change";
+    EXPECT_EQ(refusal(module_of<spent::Today>(hook_from<spent::Previous>), module_of<Today>(hook_from<Previous>)), "")
+        << "the state's own struct may change";
+}
+
+namespace before {
+struct Day {
+    std::uint32_t total = 0;
+};
+TANDEM_FIELDS(Day, total)
+
+struct Today {
+    Day day;
+};
+TANDEM_FIELDS(Today, day)
+}  // namespace before
+
+// Its author has named the module's own struct, where a copy of the running one was needed.
+TEST(Precautions, AHookThatHasComeToShareAStructIsNew) {
+    EXPECT_THAT(refusal(module_of<before::Today>(hook_from<spent::Today>), module_of<Today>(hook_from<Today>)),
+                HasSubstr("the hook would not run"));
 }
 
 TEST(Precautions, SuchADefaultInAStateWaitsForTheUpgrade) {
@@ -227,12 +259,37 @@ TEST(Precautions, AMessageThatMayBeSentNeitherGainsAUnionNorLosesAChoice) {
     EXPECT_THAT(refusal(module_of<Counts, Usage>(), two), HasSubstr("can no longer be any string"));
 }
 
-TEST(KnownBugPrecautions, ANumberThatMayBeSentDoesNotBecomeAUnion) {
+TEST(Precautions, ANumberThatMayBeSentDoesNotBecomeAUnion) {
     const Schema next = module_of<Counts, Usage>([](Describer& describer, Process& /*process*/) {
         for (const char* const choice : {"1", "2"})
             describer.remark(description::remark::number_choice, describer.type<int>(), choice);
     });
     EXPECT_THAT(refusal(module_of<Counts, Usage>(), next), HasSubstr("Usage.watts"));
+    const auto in_typescript = [](bool is_of_0_6_0) {
+        return module_of<Counts, Usage>([=](Describer& describer, Process& process) {
+            describer.remark(description::remark::vetted, describer.type<Usage>());
+            if (!is_of_0_6_0) describer.remark(tells_number_choices_remark, process.state);
+        });
+    };
+    EXPECT_THAT(refusal(in_typescript(false), next), HasSubstr("can no longer be any number"));
+    EXPECT_EQ(refusal(in_typescript(true), next), "") << "its source may be the same";
+}
+
+template <class Reply>
+void replies_with(Describer& describer, Process& /*process*/) {
+    describer.module().sendable.push_back(describer.message<Reply>().fingerprint);
+}
+
+TEST(Precautions, AReplyThatOnlyClientsGotMustFitAProcessThatNowTakesIt) {
+    const Schema running = module_of<Counts>(replies_with<old::Alarm>);
+    const Schema new_type =
+        module_of<Counts, Alarm>([](Describer& /*describer*/, Process& process) { process.name = "q"; });
+    EXPECT_THAT(refusal(running, module_of<Counts, Alarm>()), HasSubstr("--drop Alarm.degrees"));
+    EXPECT_THAT(refusal(running, new_type), HasSubstr("--drop Alarm.degrees"));
+    EXPECT_EQ(refusal(running, module_of<Counts, Alarm>(), {"Alarm.degrees"}), "");
+    EXPECT_EQ(refusal(running, module_of<Counts, Alarm>(alarm_from<old::Alarm>)), "");
+    EXPECT_EQ(refusal(running, module_of<Counts, old::Alarm>()), "");
+    EXPECT_EQ(refusal(running, module_of<Counts>(replies_with<Alarm>)), "");
 }
 
 TEST(Precautions, ANewTableMustBeReadableBeforeItIsSet) {

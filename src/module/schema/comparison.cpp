@@ -19,6 +19,14 @@ std::set<ByteView> choices_of(const Schema& schema, TypeId id) {
     return choices;
 }
 
+// A message that holds a union is always vetted.
+bool may_hide_number_choices(const Schema& schema) {
+    const auto bears = [&](std::string_view remark) {
+        return std::ranges::count(schema.remarks(), remark, &description::Part::name) != 0;
+    };
+    return bears(description::remark::vetted) && !bears(tells_number_choices_remark);
+}
+
 // Each pair of types is visited once, since a type may hold itself.
 class Comparison {
 public:
@@ -87,9 +95,10 @@ private:
         const std::set<ByteView> later = choices_of(to_, to_id);
         if (later.empty()) return;
         const std::set<ByteView> earlier = choices_of(from_, from_id);
-        // Not so for a number, since a module of 0.6.0 does not tell its choices.
-        if (earlier.empty() && to_.type(to_id).kind == Kind::text)
-            note_unwritten(Effect::loss, {place.path}, "can no longer be any string");
+        const bool is_text = to_.type(to_id).kind == Kind::text;
+        if (earlier.empty() && (is_text || !may_hide_number_choices(from_)))
+            note_unwritten(Effect::loss, {place.path},
+                           is_text ? "can no longer be any string" : "can no longer be any number");
         for (const ByteView choice : earlier) {
             if (!later.contains(choice))
                 note_unwritten(Effect::loss, {place.path}, "can no longer be " + in_quotes(choice));

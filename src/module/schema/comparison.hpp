@@ -7,6 +7,9 @@
 
 namespace tandem::schema {
 
+// A module with TypeScript bears this if it has a `number_choice` for every union of numbers. Those of 0.6.0 have none.
+inline constexpr std::string_view tells_number_choices_remark = "tells number choices";
+
 // The same fields, units and enumerators, in the same order. Structs may have other names.
 bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Edition edition);
 // Whether they differ only in the enumerators of enums that have kept their names.

@@ -1,9 +1,8 @@
 #include "module/schema/precautions.hpp"
 
-#include <set>
-
 #include "module/schema/comparison.hpp"
 #include "module/schema/pairing.hpp"
+#include "module/schema/spent_hooks.hpp"
 #include "module/schema/walk.hpp"
 
 namespace tandem::schema {
@@ -11,44 +10,14 @@ namespace {
 
 constexpr auto edition = Edition::current;
 
-std::set<TypeId> types_within(const Schema& schema, TypeId root) {
-    std::set<TypeId> found;
-    for (std::vector<TypeId> waiting{root}; !waiting.empty();) {
-        const Type& type = schema.type(waiting.back());
-        waiting.pop_back();
-        for (const auto& part : type.parts) {
-            if (found.insert(part.type).second) waiting.push_back(part.type);
-        }
-    }
-    return found;
-}
-
-// A spent hook's struct may hold enums, and share structs and variants with its `result`. Those go on changing.
-bool is_written_alike(const DeployPlan& plan, TypeId known, TypeId hook, TypeId result) {
-    const std::set<TypeId> shared = types_within(plan.next, result);
-    std::set<std::pair<TypeId, TypeId>> seen;
-    for (std::vector<std::pair<TypeId, TypeId>> waiting{{known, hook}}; !waiting.empty();) {
-        const auto [was_id, now_id] = waiting.back();
-        waiting.pop_back();
-        if (!seen.emplace(was_id, now_id).second) continue;
-        const Type& was = plan.running.type(was_id);
-        const Type& now = plan.next.type(now_id);
-        if (was.kind != now.kind || was.size != now.size || was.name != now.name) return false;
-        if ((now.kind == Kind::structure || now.kind == Kind::variant) && shared.contains(now_id)) continue;
-        if (was.parts.size() != now.parts.size() || names_in(was.parts) != names_in(now.parts)) return false;
-        for (std::size_t place = 0; place < now.parts.size(); ++place)
-            waiting.emplace_back(was.parts[place].type, now.parts[place].type);
-    }
-    return true;
-}
-
 // A hook that the running module has too has had its turn. TypeScript describes each hook in two forms, of one name.
 bool is_new_hook(const DeployPlan& plan, const Process& earlier, const Process& process, TypeId hook) {
     return std::ranges::none_of(process.upgrades_from, [&](TypeId form) {
-        const auto is_alike = [&](TypeId known) { return is_written_alike(plan, known, form, process.state); };
+        const auto is_alike = [&](TypeId known) {
+            return is_same_hook({plan.running, known, earlier.state}, {plan.next, form, process.state});
+        };
         return plan.next.type(form).name == plan.next.type(hook).name &&
-               (std::ranges::any_of(earlier.upgrades_from, is_alike) ||
-                find_upgrade_hook(plan.next, form, plan.running, earlier, edition));
+               std::ranges::any_of(earlier.upgrades_from, is_alike);
     });
 }
 
@@ -66,9 +35,8 @@ void find_idle_state_hooks(const DeployPlan& plan, const Process& earlier, const
 
 bool is_new_hook(const DeployPlan& plan, const MessageHook& hook) {
     return std::ranges::none_of(plan.running.message_hooks(), [&](const MessageHook& known) {
-        return known.later.name == hook.later.name &&
-               (is_written_alike(plan, known.earlier, hook.earlier, hook.later.type) ||
-                identical(plan.running, known.earlier, plan.next, hook.earlier, edition));
+        return known.later.name == hook.later.name && is_same_hook({plan.running, known.earlier, known.later.type},
+                                                                   {plan.next, hook.earlier, hook.later.type});
     });
 }
 
@@ -129,6 +97,28 @@ void check_unwritten_messages(const DeployPlan& plan, const Process& earlier, co
     for_each_unhooked_message(plan.running, earlier, plan.next, process, plan.drops, edition, check);
 }
 
+// A process that has switched may ask one that has not, and so get a reply that only clients have had so far.
+void check_early_replies(const DeployPlan& plan, const Process& process, Lines& lines) {
+    const Process* const earlier = plan.running.find_process(process.name);
+    for (const Message& sent : plan.running.messages()) {
+        const Message* const later = find_accepted(process, sent.name);
+        if (later == nullptr || !plan.running.may_send(sent) || is_dropped(plan.drops, sent.name) ||
+            (earlier != nullptr && find_accepted(*earlier, sent.name) != nullptr) ||
+            find_message_hook(plan.running, sent, plan.next, process, edition))
+            continue;
+        std::vector<Difference> found =
+            differences(plan.running, sent.type, plan.next, later->type, plan.drops, edition);
+        std::ranges::copy(unwritten_differences(plan.running, sent.type, plan.next, later->type, plan.drops),
+                          std::back_inserter(found));
+        for (const Difference& one : found) {
+            if (one.effect < Difference::Effect::loss) continue;
+            add_once(lines, fmt::format("{}, and \"{}\" may get the running module's {} as a reply during the deploy. "
+                                        "Carry it over with a hook, or allow the loss with --drop {}",
+                                        one.text, process.name, sent.name, one.field.empty() ? sent.name : one.field));
+        }
+    }
+}
+
 // A table has its defaults until it is set, and cannot be set until it is deployed.
 void check_unset_tables(const DeployPlan& plan, Lines& lines) {
     for (const Table& table : plan.next.tables()) {
@@ -170,6 +160,7 @@ Problem check_precautions(const DeployPlan& plan) {
         check_unwritten_messages(plan, earlier, process, lines);
         check_open_calls(plan, earlier, lines);
     });
+    for (const Process& process : plan.next.processes()) check_early_replies(plan, process, lines);
     if (!is_rollback) find_idle_message_hooks(plan, lines);
     check_unset_tables(plan, lines);
     return problem_of(lines);
