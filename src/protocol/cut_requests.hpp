@@ -27,8 +27,9 @@ struct CutContents {
     [[nodiscard]] bool has_letters() const { return kind != Kind::states; }
 };
 
-// The last two are for the primary's lane, from `protocol_of_0_6_1` on, and no log has them. For `place` it logs a
-// `take`, and answers once that is committed. `placed` says that every shard has answered so.
+// The last two are for the primary's lane, once every box runs 0.6.1. For `place` it logs a `take`, and answers once
+// that is committed. `placed` says that every shard has answered so. A box that has just gone back to 0.6.0 logs them.
+// Every node takes them for `keep`, which is answered Done only if the cut is taken.
 enum class CutStep : std::uint8_t { take, seal, keep, drop, place, placed };
 
 // A place in one shard's stream of items (cut_items.hpp). Reading begins at {0, 0}.

@@ -37,8 +37,12 @@ TEST(LateCut, HasTheMailThatItsReceiverTookAndConfirmedAfterItsOwnCut) {
     EXPECT_GT(books.mail.size(), 10 * accounts);
 }
 
-TEST(LateCut, OfAShardWhoseNodeLagsHoldsUpNoOther) {
-    Bank bank(bank_options(5, 2, 1));
+void expect_no_wait_beside_a_lagging_node(Protocol of_cluster, Protocol of_programs) {
+    SCOPED_TRACE(fmt::format("protocol {}, programs of {}", of_cluster, of_programs));
+    Options options = bank_options(5, 2, 1);
+    options.protocol = of_cluster;
+    options.program = of_programs;
+    Bank bank(options);
     Cluster& cluster = bank.cluster;
     const std::string bystander = bank::account_name(0);
     const BoxId slow = cluster.map().shards[1 - cluster.shard_of(bystander)].primary().value_or(0);
@@ -56,6 +60,15 @@ TEST(LateCut, OfAShardWhoseNodeLagsHoldsUpNoOther) {
     for (int cut = 0; cut < 3; ++cut) EXPECT_TRUE(bank.take(Kind::backup));
     cluster.run_for(3s);
     EXPECT_LT(longest, 80ms);
+}
+
+TEST(LateCut, OfAShardWhoseNodeLagsHoldsUpNoOther) {
+    expect_no_wait_beside_a_lagging_node(newest_protocol, newest_protocol);
+}
+
+TEST(LateCut, OfAShardWhoseNodeLagsHoldsUpNoOtherBeforeTheUpgrade) {
+    for (const Protocol of_programs : {protocol_of_0_6, protocol_of_0_6_1})
+        expect_no_wait_beside_a_lagging_node(protocol_of_0_6, of_programs);
 }
 
 TEST_P(Cuts, UnderAnyFaultsOneAddsUpOrIsReportedLost) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/rare.hpp"
+#include "cluster/health.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 
 namespace tandem::gateway {
@@ -86,7 +87,7 @@ private:
     }
 
     void take() {
-        if (calls_.speaks(protocol_of_0_6_1)) place();
+        if (dispatcher_.map() && all_programs_know(*dispatcher_.map(), protocol_of_0_6_1)) place();
         ask_each([&](ShardId /*shard*/) { return request::AdvanceCut{cut_.id, CutStep::take}; }, &CutTaker::seal);
     }
 

@@ -4,6 +4,7 @@
 
 #include "base/planted.hpp"
 #include "base/rare.hpp"
+#include "cluster/health.hpp"
 #include "protocol/parcel.hpp"
 #include "protocol/requests.hpp"
 
@@ -386,8 +387,10 @@ void Primary::log_held_notes(Service& service) {
 
 void Primary::on(const from_node::UnsealedCuts& unsealed) {
     Service* const serving = service();
-    if (serving != nullptr && unsealed.generation == lead_generation_)
-        serving->cut_wait.follow(unsealed.index, unsealed.cuts, lane_.now);
+    if (serving == nullptr || unsealed.generation != lead_generation_) return;
+    serving->cut_wait.follow(unsealed.index, unsealed.cuts, lane_.now);
+    // A box of 0.6.0 holds nothing and ends no hold early, so beside one a hold would cost much and ensure nothing.
+    if (!all_programs_know(*lane_.map, protocol_of_0_6_1)) serving->cut_wait.let_go(unsealed.cuts);
 }
 
 void Primary::log_cut_step(CutId cut, CutStep step) {
