@@ -196,39 +196,50 @@ TEST_F(RepliesAcrossASwitch, OneForWhichItsAskerHasAHookArrives) {
 
 namespace renamed {
 
-struct Total {
-    std::int64_t other_name = 0;
-};
-TANDEM_FIELDS(Total, other_name)
-
 struct Desk {
     std::int64_t totals = 0;
     static void on(Context& context, const Ask& ask) { context.send(ask.whom, Question{}); }
-    void on(Context& /*context*/, const Total& /*total*/) { ++totals; }
+    void on(Context& /*context*/, const Sum& sum) { totals += sum.count; }
 };
 TANDEM_FIELDS(Desk, totals)
 
 struct Meter {
-    static void on(Context& context, const Question& /*question*/) { context.reply(Total{1}); }
+    static void on(Context& context, const Question& /*question*/) { context.reply(Sum{1}); }
 };
 TANDEM_FIELDS(Meter)
 
 void with_meters(Types& types) {
-    types.process<Desk, Ask, Total>("p");
+    types.process<Desk, Ask, Sum>("p");
     types.process<Meter, Question>("meter");
+}
+
+void with_hook(Types& types) {
+    with_meters(types);
+    types.message<Sum>().upgrade_from<Total>();
 }
 
 }  // namespace renamed
 
+TEST_F(RepliesAcrossASwitch, OneForWhichAnAskerThatHasSwitchedFirstHasAHookArrives) {
+    const ModuleHash next = version<renamed::with_hook>();
+    deploy(idle);
+    prepare(next);
+    rig.ask(0, request::Switch{next, deploys});
+    rig.input(p, Ask{meter});
+    EXPECT_FALSE(rig.summary(meter).parked);
+    EXPECT_EQ(rig.state<Desk>(p).totals, 7);
+}
+
 using KnownBugEarlyReply = RepliesAcrossASwitch;
 
-TEST_F(KnownBugEarlyReply, WhoseFieldIsRenamedParksNoAsker) {
+TEST_F(KnownBugEarlyReply, ThatIsRenamedWithNoHookParksNobody) {
     const ModuleHash next = version<renamed::with_meters>();
     deploy(idle);
     prepare(next);
     rig.ask(0, request::Switch{next, deploys});
     rig.input(p, Ask{meter});
     EXPECT_FALSE(rig.summary(p).parked);
+    EXPECT_FALSE(rig.summary(meter).parked);
 }
 
 template <class Cents>

@@ -95,14 +95,17 @@ StrayReply judge_stray_reply(Turn& turn, ByteView asker, ByteView reply) {
         const ProcessType* const type = program.type_of(asker);
         return type != nullptr && schema::find_accepted(*type->description, sent->name) != nullptr;
     };
-    if (shard.prepared != nullptr && is_accepted_in(*shard.prepared) && turn.shard_of(asker) != shard.id)
+    const auto is_converted_in = [&](const Program& program) {
+        const ProcessType* const type = program.type_of(asker);
+        return type != nullptr && type->has_sound_key(asker) && has_hook(turn, *type, reply);
+    };
+    if (shard.prepared != nullptr && turn.shard_of(asker) != shard.id &&
+        (is_accepted_in(*shard.prepared) || is_converted_in(*shard.prepared)))
         return StrayReply::can_arrive;
     const auto was_accepted_in = [&](ModuleHash hash) { return is_accepted_in(turn.workspace.programs.get(hash)); };
     // Newest first, since a module may have to be loaded for this.
     if (std::ranges::none_of(shard.ran | std::views::reverse, was_accepted_in)) return StrayReply::is_a_mistake;
-    const ProcessType* const type = shard.program->type_of(asker);
-    const bool is_converted = type != nullptr && type->has_sound_key(asker) && has_hook(turn, *type, reply);
-    return is_converted ? StrayReply::can_arrive : StrayReply::is_late;
+    return is_converted_in(*shard.program) ? StrayReply::can_arrive : StrayReply::is_late;
 }
 
 schema::Problem check_decodable(Turn& turn, const ProcessType& type, ByteView message,
