@@ -102,6 +102,19 @@ TEST_F(Halves, AChildRunsItsParentsOwnObjects) {
     }
 }
 
+TEST_F(Halves, AParentOpensACutThoughItsChildHasYetToSave) {
+    const auto both = family();
+    both->divide();
+    both->inherit();
+    both->log(both->parent,
+              event::Confirmed{both->parent.splitting->bequest.value_or(runtime::Splitting::Bequest{}).through});
+    Buffer open;
+    wire::put_frame<request::Any>(open, request::OpenCut{CutId{7}, {}, 1});
+    both->log(both->parent, event::Request{{}, 1, open.view()});
+    EXPECT_TRUE(both->parent.has_cuts);
+    EXPECT_FALSE(runtime::may_take_snapshot(both->parent));
+}
+
 TEST_F(Halves, EachChangesOnlyItsOwnKeys) {
     const auto both = family();
     const KeyId key{wire::Fixed64{1}};

@@ -134,7 +134,9 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::OpenCut& open) {
     ShardState& shard = turn.shard;
     const std::size_t splits = turn.layout().splits().size();
     if (splits > open.splits) return turn.answer(client, answer::NotFound{});
-    if (splits < open.splits || is_in_a_split(shard, turn.workspace)) return turn.answer(client, answer::Busy{});
+    const bool awaits_split = shard.protocol >= protocol_of_0_6_1 ? is_handing_over(shard, turn.workspace)
+                                                                  : is_in_a_split(shard, turn.workspace);
+    if (splits < open.splits || awaits_split) return turn.answer(client, answer::Busy{});
     // A backup waits for a deploy to end. A recovery can put a shard back into one that no gateway is finishing.
     if (open.contents.is_backup() && !convert_more_states(turn)) return turn.answer(client, answer::Unfinished{});
     if (open.contents.is_backup() && is_amid_one_broadcast(shard)) return turn.answer(client, answer::Unfinished{});

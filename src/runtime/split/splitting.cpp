@@ -169,9 +169,12 @@ Ownership ownership_of(const ShardState& shard, const Workspace& workspace) {
             shard.splitting && shard.splitting->is_child_dependent};
 }
 
+bool is_handing_over(const ShardState& shard, const Workspace& workspace) {
+    return !ownership_of(shard, workspace).is_whole() || (shard.splitting && shard.splitting->bequest);
+}
+
 bool is_in_a_split(const ShardState& shard, const Workspace& workspace) {
-    const Ownership ownership = ownership_of(shard, workspace);
-    return !ownership.is_whole() || ownership.is_child_dependent || (shard.splitting && shard.splitting->bequest);
+    return is_handing_over(shard, workspace) || (shard.splitting && shard.splitting->is_child_dependent);
 }
 
 void save_splitting(const ShardState& shard, Buffer& out) {

@@ -64,6 +64,9 @@ void hand_over(Turn& turn, const event::Confirmed& confirmed);
 
 [[nodiscard]] const Layout& layout_of(const ShardState& shard, const Workspace& workspace);
 [[nodiscard]] Ownership ownership_of(const ShardState& shard, const Workspace& workspace);
+// Processes or their sends are still changing hands.
+[[nodiscard]] bool is_handing_over(const ShardState& shard, const Workspace& workspace);
+// That, or the child has yet to save.
 [[nodiscard]] bool is_in_a_split(const ShardState& shard, const Workspace& workspace);
 // A child that has yet to get its parent's half.
 [[nodiscard]] bool is_unborn(const ShardState& shard, const Workspace& workspace);
