@@ -16,10 +16,16 @@ struct Deployers : testing::Test, Rig {
 
     const std::string next = name_of_module(ModuleHash{2});
     Map agreed;  // The gateway's own map lags behind it.
-    Deployer deployer{dispatcher, [this](const change::Any& change, const auto& done, const auto& /*is_wanted*/) {
+    Duration pause_before_change{};
+    Duration paused_for{};
+    Deployer deployer{dispatcher,
+                      [this](const change::Any& change, const auto& done, const Consent& consent) {
+                          paused_for = std::exchange(pause_before_change, {});
+                          if (!consent.is_wanted()) return done(ChangeResult{ChangeResult::Kind::unknown});
                           const std::optional<std::string> refusal = apply_change(agreed, change);
                           done(ChangeResult::of(refusal, std::make_shared<const Map>(agreed)));
-                      }};
+                      },
+                      [this] { return dispatcher.calls().now() + paused_for; }};
     std::vector<DeployResult::Kind> results;
 };
 
@@ -33,6 +39,17 @@ TEST_F(Deployers, JoinADeployThatHasBegunThoughItsCheckNowFails) {
     deploy();
     EXPECT_EQ(results.size(), 1);
     EXPECT_TRUE(sent().at(0).is<request::Prepare>());
+}
+
+TEST_F(Deployers, BeginNoDeployWhoseCheckLapsesOnTheWayToTheMap) {
+    Map map = *dispatcher.map();
+    map.protocol = protocol_of_0_6;
+    dispatcher.set_map(std::make_shared<const Map>(map));
+    pause_before_change = check_lease;
+    deployer.deploy({.module = next}, [this](const DeployResult& ended) { results.push_back(ended.kind); });
+    for (int pass = 0; pass < 2; ++pass) answer(sent().at(0).id, answer::Modules{ModuleHash{}});
+    EXPECT_THAT(results, testing::ElementsAre(DeployResult::Kind::unknown));
+    EXPECT_EQ(agreed.modules.deploying, "");
 }
 
 TEST_F(Deployers, BeginNoDeployWhoseCheckHasLapsed) {

@@ -16,9 +16,10 @@ public:
           host_(*cluster.host(box)),
           gateway_(host_.lane(0).gateway()),
           box_(box),
-          deployer_(gateway_.dispatcher(), [this](const auto& change, const auto& done, const auto& /*is_wanted*/) {
-              request(change, done);
-          }) {
+          deployer_(
+              gateway_.dispatcher(),
+              [this](const auto& change, const auto& done, const auto& /*is_wanted*/) { request(change, done); },
+              [this] { return gateway_.dispatcher().calls().now(); }) {
         tend();
     }
 

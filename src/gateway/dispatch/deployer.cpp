@@ -17,6 +17,8 @@ using Kind = DeployResult::Kind;
 constexpr Duration abandoned_after = std::chrono::seconds(3);
 // One shard's check can take a call's whole patience, and the leases of the others must outlast that.
 constexpr Duration renew_checks_after = std::chrono::seconds(2);
+// What is left of the leases then lets another gateway take the deploy over in time.
+constexpr Duration must_begin_within = check_lease - abandoned_after - std::chrono::seconds(1);
 
 }  // namespace
 
@@ -153,12 +155,28 @@ private:
         if (has_leases_ && !is_binding_) return check_again();
         // Shards that differ are in the middle of a deploy, which this one may only join.
         const std::string replaces = running_.size() == 1 ? name_of_module(*running_.begin()) : order_.module;
-        change_map(change::BeginDeploy{order_.module, order_.drops, replaces}, &Rollout::on_begun, order_.consent);
+        change_map(change::BeginDeploy{order_.module, order_.drops, replaces}, &Rollout::on_begun,
+                   consent_while_checks_stand());
+    }
+
+    // A pause of this box, a slow client or a slow map can each outlast the leases.
+    [[nodiscard]] Consent consent_while_checks_stand() const {
+        Consent consent = order_.consent;
+        if (!is_binding_) return consent;
+        consent.is_wanted = [by_client = consent.is_wanted, clock = deployer_.clock_,
+                             until = renewed_ + must_begin_within] { return by_client() && clock() < until; };
+        return consent;
     }
 
     void on_begun(const ChangeResult& begun) {
         if (begun.kind == ChangeResult::Kind::refused) return call_off({Kind::conflict, begun.detail});
-        if (begun.kind != ChangeResult::Kind::made) return done_({Kind::unknown, begun.detail});
+        if (begun.kind != ChangeResult::Kind::made) {
+            const bool is_late = is_binding_ && deployer_.clock_() >= renewed_ + must_begin_within;
+            return done_(
+                {Kind::unknown,
+                 is_late ? "the map did not answer while the check stood, so the deploy may not have begun. Try again"
+                         : begun.detail});
+        }
         // A deploy leaves the map only once it is done.
         if (begun.map->modules.deploying != order_.module) return done_({});
         prepare(*begun.map);

@@ -43,8 +43,9 @@ public:
     using Done = std::function<void(const DeployResult&)>;
 
     // It must outlive its deploys' calls and changes, or those must never end.
-    Deployer(Dispatcher& dispatcher, ChangeMap change_map)
-        : dispatcher_(dispatcher), change_map_(std::move(change_map)) {}
+    // Any thread may call `clock`.
+    Deployer(Dispatcher& dispatcher, ChangeMap change_map, std::function<Instant()> clock = steady_now)
+        : dispatcher_(dispatcher), change_map_(std::move(change_map)), clock_(std::move(clock)) {}
 
     void deploy(DeployOrder order, Done done);
 
@@ -57,6 +58,7 @@ private:
 
     Dispatcher& dispatcher_;
     ChangeMap change_map_;
+    std::function<Instant()> clock_;
     std::uint64_t watched_ = 0;  // The version of the map that began it.
     Instant due_;
     bool finishing_ = false;
