@@ -1,6 +1,7 @@
 """The historian's two tables. Each step is one statement that relies on nothing in its session, as a pooler needs."""
 import json
 import re
+from collections import Counter
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -48,6 +49,7 @@ WRITE = """
 PROGRESS = """
     WITH senders AS (
         SELECT flush_lsn, restart_lsn, coalesce(NOT temporary, false) AS has_lasting_slot, pid,
+               concat(application_name, '@', client_addr) AS name,
                pid IS NULL OR state IS NULL OR replay_lsn IS NOT NULL AS has_shown,
                coalesce(pid IN (SELECT pid FROM pg_stat_activity WHERE datid IS NOT NULL) OR replay_lsn IS NULL AND (
                    state = 'backup' OR write_lsn IS NOT NULL OR application_name = ANY(%(copiers)s)), false) AS copies
@@ -56,9 +58,9 @@ PROGRESS = """
         WHERE NOT (pid IS NULL AND temporary))
     SELECT (SELECT id FROM {positions} WHERE consumer = %(consumer)s), pg_current_wal_flush_lsn() - '0/0',
            ARRAY(SELECT coalesce(flush_lsn, restart_lsn, '0/0') - '0/0' FROM senders WHERE NOT copies),
-           (SELECT ARRAY[count(*) FILTER (WHERE has_shown AND NOT copies OR has_lasting_slot),
-                         count(*) FILTER (WHERE has_shown AND NOT copies AND pid IS NOT NULL),
-                         count(*) FILTER (WHERE has_shown AND NOT copies AND NOT has_lasting_slot)] FROM senders)"""
+           ARRAY(SELECT 'any' FROM senders WHERE has_shown AND NOT copies OR has_lasting_slot
+                 UNION ALL SELECT 'connected' FROM senders WHERE has_shown AND NOT copies AND pid IS NOT NULL
+                 UNION ALL SELECT name FROM senders WHERE has_shown AND NOT copies AND NOT has_lasting_slot)"""
 # The names that such programs give themselves, which every role sees.
 COPIERS = ["pg_basebackup", "pg_receivewal", "barman_streaming_backup", "barman_receive_wal"]
 
@@ -71,9 +73,9 @@ class Progress(NamedTuple):
     position: str | None
     written: int  # A place in the database's log, at or past the commit that stored the position.
     standbys: list[int]  # How much of that log each has on disk, or 0 if that is unknown.
-    # Of standbys and slots, of connected standbys, and of standbys with no slot. If any falls, a standby may be away.
-    # With the first alone, an archiver's new slot would stand in for it.
-    counts: list[int]
+    # Of standbys and slots, of connected standbys, and of those with no slot for each name and address. If any falls, a
+    # standby may be away. With the first alone, an archiver's new slot or a new standby would stand in for it.
+    counts: Counter[str]
 
 
 def connect(conninfo: str, encoding: str) -> psycopg.Connection[Any]:
@@ -115,8 +117,8 @@ class Database:
         try:
             [(position, written, standbys, counts)] = self._run(PROGRESS, copiers=COPIERS)
         except (errors.InsufficientPrivilege, psycopg.NotSupportedError):
-            return Progress(self.position(), 1, [0], [1, 0, 0])  # There may be a standby.
-        return Progress(position, int(written), [int(each) for each in standbys], counts)
+            return Progress(self.position(), 1, [0], Counter(any=1))  # There may be a standby.
+        return Progress(position, int(written), [int(each) for each in standbys], Counter(counts))
 
     def write(self, after: str | None, records: list[tandem.ConsumedRecord], last: str) -> bool:
         """Adds the records, and moves the position to `last`. False, with no change, if that was not at `after`."""

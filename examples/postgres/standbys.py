@@ -27,7 +27,7 @@ class Standbys:
         self.can_wait_longer = has_room if longest_wait is None else lambda: False
         self.awaited: deque[Commit] = deque()
         # When there last were so many of a kind. One with no slot leaves no other trace.
-        self.counted_at: dict[tuple[int, int], float] = {}
+        self.counted_at: dict[tuple[str, int], float] = {}
         self.is_overdue = False
 
     def safe_position(self, progress: Progress) -> str | None:
@@ -45,7 +45,7 @@ class Standbys:
         self.counted_at = {(kind, count): at for (kind, count), at in self.counted_at.items()
                            if at > given_up_by and count > progress.counts[kind]}
         is_one_away = bool(self.counted_at)
-        self.counted_at.update(dict.fromkeys(enumerate(progress.counts), now))
+        self.counted_at.update(dict.fromkeys(progress.counts.items(), now))
         replicated = 0 if is_one_away else min(progress.standbys, default=progress.written)
 
         safe = None

@@ -6,5 +6,6 @@
 - **Fix.** It also counts the connected standbys, and those with no slot, and waits if any of the three counts falls.
   To leave an archiver's slot out of the one count would not do: while it is idle, it looks like a standby's.
 - **Cost.** A standby that is given a slot is waited for like a retired one, unless the historian is restarted.
-- **Still open.** A new standby with no slot stands in for an absent one with none. Nothing identifies either.
-- **Test.** `test_an_archivers_slot_does_not_stand_in_for_a_standby` in `tests/python/test_postgres_sites.py`.
+- **A new standby with no slot stood in too.** Those are now counted for each name and address, so one that returns at another address is waited for like a retired one.
+- **Still open.** Two with no slot, one name and one address cannot be told apart: the database shows nothing else that outlasts a connection. To count each connection would hold records back after every restart of a standby.
+- **Test.** `test_an_archivers_slot_does_not_stand_in_for_a_standby` and `test_a_standby_of_another_name...` in `tests/python/test_postgres_sites.py`.
