@@ -207,6 +207,7 @@ TEST(EveryDiskGoesBack, ClientsThatSawMoreAreToldSoAndAfterABlackoutAreNot) {
         for (const BoxId box : cluster.boxes()) cluster.freeze(box);
         for (const BoxId box : cluster.boxes()) cluster.kill(box);
     };
+    cluster.client().ask({"PUT", "/v1/consumers/books", R"({"prefix":"tally/"})"});
     const std::uint64_t before_copy = history_in(add_at(cluster, 0, "first"));
     const ClusterFile& file = cluster.client().cluster();
     Client client(Access{file.endpoints, file.token, file.ca});
@@ -221,6 +222,8 @@ TEST(EveryDiskGoesBack, ClientsThatSawMoreAreToldSoAndAfterABlackoutAreNot) {
     const std::uint64_t after_copy = history_in(add_at(cluster, 0, "second"));
     EXPECT_EQ(client.read<SeenTally>("tally/a").value_or(SeenTally{}).total, 2);
     EXPECT_THAT(cluster.status().at("alerts").as_array(), testing::IsEmpty());
+    rest::OutputReader of_bridge(file, {.target = "/v1/consumers/books/output?", .keeps_to_history = true});
+    ASSERT_TRUE(of_bridge.next(patience));
 
     black_out();
     for (const BoxId box : cluster.boxes()) {
@@ -238,6 +241,10 @@ TEST(EveryDiskGoesBack, ClientsThatSawMoreAreToldSoAndAfterABlackoutAreNot) {
     }
     EXPECT_THAT([&] { client.read<SeenTally>("tally/a"); },
                 testing::ThrowsMessage<ClientError>(HasSubstr("the cluster went back")));
+    const auto read_on = [&] {
+        while (of_bridge.next(patience)) continue;
+    };
+    EXPECT_THAT(read_on, testing::ThrowsMessage<std::runtime_error>(HasSubstr("the cluster went back")));
     EXPECT_THAT(serialize(cluster.status().at("alerts")), HasSubstr("the cluster has gone back in time"));
 }
 

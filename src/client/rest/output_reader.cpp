@@ -21,6 +21,7 @@ void read_field(std::string_view line, Event& event) {
     if (value.starts_with(' ')) value.remove_prefix(1);
     if (field == "event") event.name = value;
     if (field == "data") event.data.append(event.data.empty() ? "" : "\n").append(value);
+    if (field == "history") std::from_chars(value.begin(), value.end(), event.history);
     if (field != "id") return;
     event.whole_id = value;
     if (std::uint64_t id = 0; std::from_chars(value.begin(), value.end(), id).ec == std::errc{}) event.id = id;
@@ -56,7 +57,8 @@ OutputReader::OutputReader(ClusterFile cluster, std::string_view process, std::o
 OutputReader::OutputReader(ClusterFile cluster, Stream stream)
     : cluster_(std::move(cluster)),
       target_(fmt::format("{}keepalive={}", stream.target, keepalive.count())),
-      last_id_(std::move(stream.last_id)) {}
+      last_id_(std::move(stream.last_id)),
+      history_(stream.keeps_to_history ? std::optional<std::uint64_t>(0) : std::nullopt) {}
 
 std::optional<Event> OutputReader::next(Duration timeout) {
     const Instant deadline = steady_now() + timeout;
@@ -65,6 +67,7 @@ std::optional<Event> OutputReader::next(Duration timeout) {
         while (auto event = read_event(rest)) {
             taken_ = unread_.size() - rest.size();
             trouble_.clear();
+            note_history(event->history);
             if (event->id) position_ = event->id;
             if (!event->whole_id.empty()) last_id_ = event->whole_id;
             if (event->name == "refused") throw std::runtime_error(Response{.body = event->data}.problem());
@@ -89,8 +92,13 @@ void OutputReader::receive() {
     }
 }
 
+void OutputReader::note_history(std::uint64_t seen) {
+    if (history_) history_ = std::max(*history_, seen);
+}
+
 void OutputReader::connect() {
     Request request{.target = target_};
+    if (history_) request.headers["Tandem-History"] = std::to_string(*history_);
     if (!last_id_.empty()) request.headers["Last-Event-ID"] = last_id_;
     auto connection = std::make_unique<Connection>(cluster_, cluster_.endpoints[endpoint_], longest_silence);
     Response response = connection->open(request, longest_silence);

@@ -16,6 +16,7 @@ struct Event {
     std::optional<std::uint64_t> id;
     std::string whole_id;  // With its era. A consumer's events have only this.
     std::string data;
+    std::uint64_t history = 0;
 };
 
 // Removes the first whole event from `text`, if it holds one.
@@ -30,6 +31,8 @@ public:
     struct Stream {
         std::string target;
         std::string last_id;
+        // It is refused by a cluster that lacks what it has seen, and leaves boxes that a recovery has removed.
+        bool keeps_to_history = false;
     };
     OutputReader(ClusterFile cluster, Stream stream);
 
@@ -46,11 +49,13 @@ public:
 private:
     void connect();
     void receive();
+    void note_history(std::uint64_t seen);
 
     ClusterFile cluster_;
     std::string target_;
     std::optional<std::uint64_t> position_;
     std::string last_id_;
+    std::optional<std::uint64_t> history_;  // The highest that it has seen, if it keeps to that.
     std::size_t endpoint_ = 0;
     std::uint64_t openings_ = 0;
     std::unique_ptr<Connection> connection_;

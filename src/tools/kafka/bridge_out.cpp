@@ -30,7 +30,7 @@ public:
     void run() {
         PatientClient(options_.cluster, 0, is_interrupted).ask({.target = path_});
         rest::OutputReader reader(starting_at(options_.cluster, std::strtoul(options_.part.c_str(), nullptr, 10)),
-                                  {fmt::format("{}/output?{}", path_, query_)});
+                                  {.target = fmt::format("{}/output?{}", path_, query_), .keeps_to_history = true});
         log("Writing the records of {} to {}.", options_.consumer, options_.topic);
         for (std::string trouble; !must_end();) {
             const std::optional<rest::Event> event = reader.next(10ms);
