@@ -82,7 +82,9 @@ struct Clock {
     WallTime now;
 };
 
-// From `protocol_of_true_answers` on, it follows shard 0's Consumer.
+// From `protocol_of_true_answers` on, it follows shard 0's Consumer. Whoever stores it adds the cluster's
+// `Issuer::recoveries` to the birth, so that a reader from before a recovery is not taken for one of the backup's
+// history.
 struct ConsumerBirth {
     ByteView consumer;
     Stamp birth = 0;

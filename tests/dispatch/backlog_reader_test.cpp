@@ -22,6 +22,9 @@ TEST(Bookmarks, AreGoodOnlyInTheirOwnLineOfHistory) {
     EXPECT_EQ(judge(restored + 500, std::nullopt), "go on") << "an id of 0.5.0";
     EXPECT_EQ(judge(100, Issuer{1, 10}), "go on") << "within the backup";
     EXPECT_EQ(judge(101, Issuer{1, 10}), "go on, reset") << "past the backup";
+    EXPECT_EQ(judge(50, Issuer{1, 7, 3}), "go on") << "from after the recovery that the backup has";
+    EXPECT_EQ(judge(50, Issuer{1, 7}), "go on, reset") << "from before that recovery";
+    EXPECT_EQ(judge(50, Issuer{1, 10, 3}), "go on, reset") << "from after a recovery that the backup lacks";
     EXPECT_EQ(judge(50, Issuer{1, 11}), "go on, reset") << "of a consumer that the backup lacks";
     EXPECT_EQ(judge(restored + 500, Issuer{3, 30}), "start, reset") << "of another restore";
     EXPECT_EQ(judge(restored + 50, Issuer{3, 30}, 2), "start, reset") << "of a restore beside the one backed up";

@@ -28,5 +28,43 @@ TEST(Reviver, CopiesNothingFromAShardThatWasEmptiedWhileItWasBeingAsked) {
     EXPECT_FALSE(dispatcher.outbox().empty());
 }
 
+TEST(Reviver, GivesAConsumerItsStampsBeforeTheShardRunsAgain) {
+    Dispatcher dispatcher(2, 1000);
+    std::array<Stamp, 2> latest{stamps_per_restore + 5, 0};
+    std::optional<Stamp> when_caught_up;
+    Reviver reviver(dispatcher, [&](const auto&... /*change*/) { when_caught_up = latest[1]; });
+    Map map{.boxes = {{.state = BoxState::up}}, .shards = std::vector<ShardPlan>(2)};
+    map.protocol = newest_protocol;
+    map.later.set_back = {{1, 7}};
+    dispatcher.set_map(std::make_shared<Map>(map));
+    for (const ShardId shard : {0, 1}) dispatcher.deliver(Rig::frame_of(to_gateway::Led{shard, 0}));
+
+    const std::function<answer::Any(ShardId, ByteView)> serve = [&](ShardId shard, ByteView frame) {
+        answer::Any answer = answer::Done{};
+        const auto on_read = [&](const request::ReadBacklog& read) {
+            answer = answer::Backlog{.latest = latest.at(shard) = std::max(latest.at(shard), read.latest)};
+        };
+        const auto on_fenced = [&](const request::Fenced& fenced) {
+            if (fenced.command.empty()) answer = Fence{};
+        };
+        wire::for_each_frame<request::Any>(
+            frame, wire::Overloaded{
+                       [&](const request::Revive& revive) { answer = serve(shard, revive.command); },
+                       [&](const request::WhichModules&) { answer = answer::Modules{}; },
+                       [&](const request::ListTables&) { answer = answer::TableList{}; },
+                       [&](const request::ListConsumers&) { answer = answer::Backlogs{{{.spec = {.name = "audit"}}}}; },
+                       on_read, on_fenced, [](const auto&) {}});
+        return answer;
+    };
+    for (reviver.tend(0); !dispatcher.outbox().empty();) {
+        const Buffer sent = std::exchange(dispatcher.outbox(), {});
+        wire::for_each_frame<from_gateway::Any>(sent.view(), [&](const from_gateway::Request& request) {
+            std::visit([&](const auto& answer) { dispatcher.deliver(Rig::answer_frame(request.id, answer)); },
+                       serve(request.shard, request.payload));
+        });
+    }
+    EXPECT_EQ(when_caught_up, stamps_per_restore + 5);
+}
+
 }  // namespace
 }  // namespace tandem

@@ -23,7 +23,8 @@ Standing standing_of(const Bookmark& bookmark, const ConsumerHistory& here) {
     bool is_of_parent = bookmark.restores + 1 == here.restores;  // The cluster that was backed up.
     const bool is_past_cut = bookmark.position.stamp > here.restored_from;
     if (!issuer || !here.issuer) return {true, bookmark.restores != here.restores && (!is_of_parent || is_past_cut)};
-    is_of_parent = is_of_parent && issuer->birth == static_cast<std::uint32_t>(here.restored_birth);
+    is_of_parent =
+        is_of_parent && issuer->birth + issuer->recoveries == static_cast<std::uint32_t>(here.restored_birth);
     if (is_of_parent) return {true, is_past_cut};
     // Every restored cluster descends from the first, but any other may be a branch beside this one's line.
     return {bookmark.restores == 0 && here.restores > 0, true};

@@ -25,7 +25,7 @@ struct Bookmark {
 struct ConsumerHistory {
     std::uint64_t restores = 0;
     std::optional<Issuer> issuer;
-    Stamp restored_birth = 0;
+    Stamp restored_birth = 0;  // As in item::ConsumerBirth.
     Stamp restored_from = 0;
     Stamp reached = 0;  // By every shard.
 };

@@ -175,7 +175,10 @@ private:
     void gather_consumers(std::size_t source) {
         if (source == sources_.size()) return find_deleted_consumers();
         expect<answer::Backlogs>(sources_[source], request::ListConsumers{}, [=, this](const answer::Backlogs& listed) {
-            for (const BacklogSummary& backlog : listed.backlogs) wanted_.try_emplace(backlog.spec.name, backlog.spec);
+            for (const BacklogSummary& backlog : listed.backlogs) {
+                wanted_.try_emplace(backlog.spec.name, backlog.spec);
+                stamps_to_copy_.emplace_back(sources_[source], backlog.spec.name);
+            }
             gather_consumers(source + 1);
         });
     }
@@ -204,10 +207,23 @@ private:
             name = wanted_.begin()->first;
             wire::put_frame<request::Any>(command, request::PutConsumer{wanted_.extract(name).mapped()});
         } else {
-            return repeat_erasures();
+            return copy_stamps(0);
         }
         expect<answer::Done>(set_back_.shard, request::Fenced{fence_, wire::Fixed64{hash64(name)}, command.view()},
                              [this](const auto&) { mend_consumers(); });
+    }
+
+    // Stamps count the restores behind them, and the shard may have lost that count. Its next records would then lie
+    // before every reader's position.
+    void copy_stamps(std::size_t place) {
+        if (place == stamps_to_copy_.size()) return repeat_erasures();
+        const auto read_with = [=, this](Stamp latest) {
+            return request::ReadBacklog{.consumer = stamps_to_copy_[place].second, .latest = latest, .page_bytes = 1};
+        };
+        expect<answer::Backlog>(stamps_to_copy_[place].first, read_with(0), [=, this](const answer::Backlog& read) {
+            expect<answer::Backlog>(set_back_.shard, read_with(read.latest),
+                                    [=, this](const auto&) { copy_stamps(place + 1); });
+        });
     }
 
     void repeat_erasures() {
@@ -242,6 +258,7 @@ private:
     Fence fence_;
     std::map<std::string, ConsumerSpec> wanted_;
     std::vector<std::string> deleted_;
+    std::vector<std::pair<ShardId, std::string>> stamps_to_copy_;  // From which shard, and of which consumer.
 };
 
 void Reviver::Round::revive_each() {

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "client/rest/layout_json.hpp"
+#include "gateway/dispatch/bookmark.hpp"
 #include "gateway/dispatch/cut_taker.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/routes.hpp"
@@ -109,6 +110,7 @@ void post_cut(Exchange& exchange) {
                  reply.json(json::serialize(json::object{{"cut", static_cast<std::uint64_t>(cut.id)},
                                                          {"splits", rest::splits_json(cut.layout)},
                                                          {"origin", origin},
+                                                         {"recoveries", issuer_of(services.map(), {}).recoveries},
                                                          {"taken_ms", rounded_up_ms(cut.time)},
                                                          {"box_clock_ms", rounded_up_ms(services.control.now())},
                                                          {"erasures", json::value_from(erasures)},
