@@ -22,7 +22,12 @@ protected:
             : world(test),
               self(id),
               incarnation(++world.incarnations),
-              seats({.self = id, .incarnation = incarnation, .first_map = world.first, .site_etcd = true}, *this) {}
+              seats({.self = id,
+                     .incarnation = incarnation,
+                     .first_map = world.first,
+                     .site_etcd = true,
+                     .is_in_other_folder = world.disks.at(id) == nullptr},
+                    *this) {}
 
         void send_frame(BoxId to, ByteView frame) override { world.packets.emplace_back(self, to, frame); }
         void start_seat(const SeatStart& start) override { founding = decode_map(*start.first_map); }
@@ -112,6 +117,7 @@ protected:
         for (const BoxId box : box_ids(box_count)) {
             const bool runs = hosts.contains(box) && is_linked(host.self, box);
             next.boxes[box].state = runs ? BoxState::up : BoxState::down;
+            next.boxes[box].equipment.protocol = newest_protocol;
             if (runs) next.boxes[box].incarnation = hosts.at(box).incarnation;
         }
         next.since_10().tokens_revoked += wanted_revocations;
@@ -196,9 +202,29 @@ TEST_F(RestorableEtcd, IsFoundedAfterABlackoutThoughOneBoxCannotReachIt) {
     EXPECT_EQ(stored->founding, 2);
 }
 
-using KnownBugOperatorsEtcd = RestorableEtcd;
+// The box that was down returns behind a cut, and makes a later map with two others. Those two then forget it.
+TEST_F(RestorableEtcd, RestartedBoxesWithEmptyDisksDoNotVouchForItsBackup) {
+    kill({4});
+    backup = stored;
+    without_etcd = cut_off = {0, 1};
+    wanted_revocations = 1;
+    start({4});
+    run_for(3s);
+    ASSERT_EQ(stored->since_10().tokens_revoked, 1);
+    kill({2, 3, 4});
+    stored = backup;
+    disks[2] = nullptr;
+    disks[3] = backup;
+    without_etcd = cut_off = {};
+    start({2, 3});
+    run_for(10s);
+    EXPECT_EQ(stored, backup);
+    start({4});
+    EXPECT_TRUE(records_all());
+    EXPECT_EQ(stored->since_10().tokens_revoked, 1);
+}
 
-TEST_F(KnownBugOperatorsEtcd, TwoRestartsInItsOutageNeedNoDeadBox) {
+TEST_F(RestorableEtcd, TwoRestartsInItsOutageNeedNoDeadBox) {
     kill({4});
     without_etcd = {0, 1, 2, 3};
     kill({2, 3});

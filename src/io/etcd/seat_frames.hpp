@@ -128,8 +128,14 @@ struct VoteFromOtherFolder {
     Vote vote;
 };
 
-using Any =
-    std::variant<Announce, Present, Hello, News, MapCopy, Poll, Vote, Gone, Deputize, Stopping, VoteFromOtherFolder>;
+// Follows a Vote beside an operator's etcd, from a box that has started with the folder that it last ran in. It is
+// needed before the upgrade too, and goes to any box whose program runs `protocol_of_0_6_1`.
+struct KeptItsDisk {
+    Vote vote;
+};
+
+using Any = std::variant<Announce, Present, Hello, News, MapCopy, Poll, Vote, Gone, Deputize, Stopping,
+                         VoteFromOtherFolder, KeptItsDisk>;
 
 }  // namespace frame
 }  // namespace tandem::etcd
