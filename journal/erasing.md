@@ -91,4 +91,4 @@ A box that is down gets no entries, so it cannot save a state from after the era
 | It drops its copy | That may be the copy from which `tandem recover` would go on, and on its return it would count as a bad disk |
 | The command counts it as away | The promise is about running boxes, and this one runs |
 
-So the wait stays. The manual and the command's error now explain it.
+So the wait stayed in 0.6.0. Such a box now [fetches a clean copy](bugs/erasure-waits-for-a-box-that-is-down.md).

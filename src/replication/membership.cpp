@@ -358,7 +358,20 @@ void Membership::start_fetching() {
     download_.emplace(lane_, replica.shard(), sources[place % sources.size()], replica.snapshot_needed_from());
 }
 
+void Membership::replace_copy(const ShardSnapshot& snapshot) {
+    TANDEM_RARE("a box that is down replaces its copy for an erasure");
+    end_claim();
+    step_down();
+    backup_.reset();
+    // An earlier primary must not take this log for a copy of its own.
+    if (snapshot.position.term > voter_.promised()) voter_.on_claim(snapshot.position.term);
+    replica.skip_to(snapshot.position);
+    replica.wake();
+    replica.install(snapshot);
+}
+
 void Membership::on(BoxId from, const peer::Chunk& chunk) {
+    if (const auto snapshot = clean_copy_.on(from, chunk)) return replace_copy(*snapshot);
     checkpoints().on(from, chunk);
     if (claim_) {
         claim_->on(from, chunk);
@@ -383,6 +396,7 @@ void Membership::sweep() {
     if (primary) primary->sweep();
     if (duties_) duties_->sweep();
     checkpoints().sweep();
+    clean_copy_.sweep();
     wake_if_named();
     if (download_ && (download_->is_abandoned() || !is_member() || plan().find(download_->source()) == nullptr)) {
         TANDEM_RARE("a copy is fetched from another box");

@@ -8,6 +8,7 @@
 #include "replication/election/voter.hpp"
 #include "replication/log/backup.hpp"
 #include "replication/log/primary.hpp"
+#include "replication/repair/clean_copy.hpp"
 #include "replication/spares/checkpoints.hpp"
 #include "replication/spares/duties.hpp"
 
@@ -75,6 +76,7 @@ private:
     Backup* follow(BoxId from, Term term);
     Checkpoints& checkpoints();
     void wake_if_named();
+    void replace_copy(const ShardSnapshot& snapshot);
     void ask_to_try_loading();
     void tend_primary();
     void start_claim();
@@ -89,6 +91,7 @@ private:
     std::optional<Backup> backup_;
     std::optional<Duties> duties_;  // While it leads.
     Checkpoints checkpoints_{lane_, replica};
+    CleanCopy clean_copy_{lane_, replica};
     std::optional<Claim> claim_;
     std::optional<Download> download_;
     std::optional<Instant> missing_since_;

@@ -145,20 +145,29 @@ TEST(Erasures, ReachAProcessThatASplitIsMoving) {
     }
 }
 
-TEST(KnownBugErasures, EndOnABoxThatIsDownButRuns) {
-    Options options = with_spares(2, with_boxes(5));
-    options.shards = 1;
+struct ErasingBesideALaggard : testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(ErasingBesideALaggard, EndsOnABoxThatIsDownButRuns) {
+    const std::uint64_t seed = GetParam();
+    Options options = with_spares(2, with_boxes(5, seed));
+    options.shards = seed % 2 == 1 ? 1 : 3;
     Story story(options);
     Cluster& cluster = story.cluster;
     ASSERT_NO_FATAL_FAILURE(start_with_customers(story));
     Operator eraser(cluster);
     for (int stall = 0; stall < 40 && !eraser.is_done(); ++stall) {
+        if (stall == 15 && seed % 3 == 0) {
+            EXPECT_EQ(cluster.change(change::SplitShards{4}), std::nullopt);
+        }
         if (stall == 20) eraser.act();
         cluster.pause(4, 500ms);
         cluster.run_for(900ms);
     }
     EXPECT_TRUE(eraser.is_done());
+    story.finish();
 }
+
+INSTANTIATE_TEST_SUITE_P(Fixed, ErasingBesideALaggard, testing::Range<std::uint64_t>(1, 41));
 
 TEST(Erasures, ReachACopyThatCameAndWentWhileAnotherErasureWasUnderWay) {
     Options options = with_spares(0, with_boxes(7));

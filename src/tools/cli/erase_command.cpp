@@ -37,11 +37,11 @@ std::vector<std::string> await_boxes(Session& session, std::uint64_t erasure) {
         const Unfinished boxes = unfinished_in(session.status(), erasure);
         if (boxes.running.empty()) return boxes.away;
         if (steady_now() < deadline) continue;
-        throw std::runtime_error(
-            fmt::format("the process has ended, but these boxes are still erasing it: {}. They go on by themselves. To "
-                        "see them finish, run this again with a longer --timeout. One that is down must first return, "
-                        "so stop it if it cannot",
-                        fmt::join(boxes.running, ", ")));
+        throw std::runtime_error(fmt::format(
+            "the process has ended, but these boxes are still erasing it: {}. They go on by themselves. To "
+            "see them finish, run this again with a longer --timeout. One that is down needs a working disk and links, "
+            "so stop it if it lacks them",
+            fmt::join(boxes.running, ", ")));
     }
 }
 
