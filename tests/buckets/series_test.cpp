@@ -145,6 +145,17 @@ TEST_F(SeriesOfCuts, HasOnlyWholeCutsAndEveryConfirmedOneWhicheverRequestFails) 
     }
 }
 
+TEST_F(SeriesOfCuts, ThatClaimsTerabytesIsRefusedBeforeItsCopiesArePlanned) {
+    SeriesWriter writer(store, following);
+    const AddedCut added = add(writer);
+    const std::string key = added.series.cut_key(added.taken);
+    StoredCut cut = wire::decode<StoredCut>(get_sealed(store, key).value()).value();
+    cut.packs = 1'000'000;
+    cut.shards[0] = {{{Piece::this_cut, 0, cut.packs * pack_bytes}}, cut.packs * pack_bytes};
+    put_sealed(store, key, wire::encode(cut));
+    EXPECT_THAT([&] { restored(); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr(key)));
+}
+
 TEST_F(SeriesOfCuts, IsRefusedIfAnObjectThatItNeedsIsMissingDamagedOrMisplaced) {
     state[0][0] = noise(2'000'000);
     SeriesWriter writer(store, following);

@@ -39,8 +39,6 @@ struct SampleSeries {
 // The input is the second cut, before it is compressed and sealed.
 bool series_cut(ByteView input) try {
     static SampleSeries sample;
-    // A restore plans its copies before it fetches a pack, which takes too long for a cut that claims petabytes.
-    if (wire::Reader(input).get<cli::StoredCut>().packs > 1000) return false;
     cli::put_sealed(sample.store, sample.last_key(), input);
     const cli::Cut cut = cli::fetch_cut(sample.store, sample.last);
     for (ShardId shard = 0; shard < cut.ranges.size(); ++shard)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bounded_time.hpp"
 #include "protocol/node_frames.hpp"
 
 namespace tandem::runtime {
@@ -62,7 +63,7 @@ answer::Renewed Subscriptions::renew(Endpoint gateway, WallTime now) {
 }
 
 void Subscriptions::extend_leases(Duration by) {
-    for (auto& [gateway, lease] : leases_) lease.renewed += by;
+    for (auto& [gateway, lease] : leases_) postpone_time(lease.renewed, by);
 }
 
 void Subscriptions::expire(WallTime now, ProcessTable& processes) {

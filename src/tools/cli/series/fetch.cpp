@@ -97,6 +97,14 @@ private:
         return std::move(*cut);
     }
 
+    // The copies are planned before any pack is fetched, which would never end for a cut that claims petabytes.
+    void require_packs_of(const Link& link) const {
+        constexpr std::uint64_t quickly_planned = 1000;
+        if (link.packs <= quickly_planned) return;
+        const std::size_t listed = store_.list(data_folder_of(series_.name()), "pack-").size();
+        if (link.packs > listed + quickly_planned) fail(series_.cut_key(link.taken));
+    }
+
     // Back to the series' first cut. Those that are listed before the wanted one are fetched ahead.
     std::vector<RecipeComposer> follow_chain(std::size_t shards) {
         std::vector<RecipeComposer> composers(shards);
@@ -117,6 +125,7 @@ private:
                 for (std::size_t shard = 0; shard < shards; ++shard)
                     composers[shard].add_earlier(std::move(cut.shards[shard].pieces));
                 chain_.back().packs = cut.packs;
+                require_packs_of(chain_.back());
                 if (!cut.earlier) return composers;
                 chain_.push_back({*cut.earlier});
             }
