@@ -7,7 +7,10 @@
 **Fix.** From protocol 10 on, a shard that meets a repeat for a lately erased name says so with its answer, and the gateway has the boxes purge again. [A service's late answer](answer-after-erasure.md) takes the same way.
 Any sender can cause this, so a gateway's pause between such purges doubles from 1 s to 10 minutes.
 
-**Cost, and what is left.** A repeat to a new life of that name causes a purge too, which shortens the past that `replay` has of its shard. A shard remembers an erasure for 12 to 24 hours.
-A later repeat, or one whose gateway dies before it has asked, stays until the journal is trimmed.
+A first cure remembered the erasure for 12 to 24 hours, and took any repeat to that name for an erased one. Now each producer keeps the last number that was erased, for good.
+For keys the shard remembers the erasure for 23 to 24 hours, and a key itself lasts 24.
 
-**Test.** `LateRepeats.NeedAPurgeOnlyAfterAnErasure` and `LatePurges.*`.
+**Cost, and what is left.** An erased process's producer takes about 200 bytes. A keyed repeat to a new life of that name causes a purge too, which shortens the past that `replay` has of its shard.
+A repeat whose gateway dies before it has asked for the purge stays until the journal is trimmed. The shard would have to keep that debt until the map shows it paid, and no request tells a shard of the map's erasures yet. That was not tried.
+
+**Test.** `LateRepeats.*` and `LatePurges.*`.

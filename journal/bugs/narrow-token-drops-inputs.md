@@ -9,7 +9,7 @@
 - **Rejected.** The token's name in the producer's id would apply every repeat again after a new token. One owner for a whole shard would set tenants with different prefixes against each other.
 - **Nearly wrong.** At first an input without limits counted as unlimited. But a gateway may hear of the upgrade after a shard does, and its narrow clients would have been shut out of their own producers. So "no limits" is a note too.
 - **Wrong at first.** The exception was the other way round, for inputs with `after`. A model testing tokens then had one blank drop a bridge's payments, and had 96,499 true repeats refused after a token was widened.
-- **Still so.** Tokens with equal limits count as one owner, since a token that is made anew must go on where the last one was. `KnownBugOwners` shows it.
+- **Not enough.** Tokens with equal limits counted as one owner, and a foreseen first input vouched for any gap. See [the sequel](repeats-after-a-lesser-token.md).
 - **Cost.** One byte for each input in the log, and 8 bytes for each process that is awake. A narrow token's producer takes about 200 bytes in each such process.
   A producer cannot move to a token with fewer rights under its old name, nor to one with more if it numbers with `after`. A producer of 0.6.0 has no owner until its next input, and nothing is checked before `tandem upgrade`.
 - **Tests.** `Owners.*`, and `Rights.*`, which tries every kind of token on every route and frame.

@@ -29,6 +29,9 @@ public:
 
     [[nodiscard]] bool allows(std::string_view message) const { return bytes_.empty() || has(mark_of(message)); }
 
+    // Equal for two tokens that may send the same.
+    [[nodiscard]] ByteView messages() const { return bytes_.substr(consumer().size()); }
+
     // Whether these allow all that the others do.
     [[nodiscard]] bool covers(SenderLimits other) const {
         if (bytes_.empty() || bytes_ == other.bytes_) return true;
@@ -41,7 +44,7 @@ public:
 
     // For the positions that its token raises, given the reach of its prefix (position_requests.hpp).
     [[nodiscard]] std::uint64_t own_reach(std::uint64_t of_prefix) const {
-        return bytes_.empty() ? of_prefix : hash64(bytes_.substr(consumer().size()), of_prefix);
+        return bytes_.empty() ? of_prefix : hash64(messages(), of_prefix);
     }
 
 private:

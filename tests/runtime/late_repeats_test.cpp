@@ -24,16 +24,35 @@ TEST_F(LateRepeats, NeedAPurgeOnlyAfterAnErasure) {
     EXPECT_EQ(rig.state(a).total, 1);
 }
 
-using KnownBugLateRepeats = LateRepeats;
-
-TEST_F(KnownBugLateRepeats, AnErasedInputIsPurgedHoweverLateItsRepeatIs) {
+TEST_F(LateRepeats, AnErasedInputIsPurgedHoweverLateItsRepeatIs) {
     const std::string message = encode_message(Script{{{add, 1}}});
     const request::Input numbered{a, producer_id("p"), 1, message};
     rig.ask(numbered);
     rig.ask(0, request::Erase{a, rig.fresh_key()});
     rig.serve(26h);
+    restart_from_snapshots();
     EXPECT_TRUE(needs_purge(numbered));
 }
+
+TEST_F(LateRepeats, OfANewLifeNeedNoPurge) {
+    const std::string message = encode_message(Script{{{add, 1}}});
+    rig.ask(request::Input{a, producer_id("p"), 1, message});
+    rig.ask(0, request::Erase{a, rig.fresh_key()});
+    for (int copy = 0; copy < 2; ++copy) EXPECT_FALSE(needs_purge({a, producer_id("p"), 2, message}));
+}
+
+TEST_F(LateRepeats, AnErasureIsRememberedForAsLongAsItsKeys) {
+    const std::string message = encode_message(Script{{{add, 1}}});
+    for (int life = 0; life < 3; ++life) {
+        const request::Input keyed{a, rig.fresh_key(), 0, message};
+        rig.ask(keyed);
+        rig.ask(0, request::Erase{a, rig.fresh_key()});
+        rig.serve(21h);
+        EXPECT_TRUE(needs_purge(keyed)) << life;
+    }
+}
+
+using KnownBugLateRepeats = LateRepeats;
 
 TEST_F(KnownBugLateRepeats, AKeyIsAppliedOnceHoweverLateItsRepeatIs) {
     const std::string message = encode_message(Script{{{add, 1}}});

@@ -21,6 +21,15 @@ protected:
         return rig.ask(request::Input{a, producer_id("p"), seq, message}, notes);
     }
     answer::Any skip_far(const Sender& sender) { return submit(sender, 1'000'000, {}, /*skips=*/true); }
+    void send_through(const Sender& sender, std::uint64_t first, std::uint64_t last, bool skips = false) {
+        for (std::uint64_t seq = first; seq <= last; seq += skips ? 2 : 1)
+            ASSERT_TRUE(is<answer::Saved>(submit(sender, seq, {{add, 1}}, skips)));
+    }
+    void push_out_digests() {
+        for (std::uint64_t seq = 1; seq <= 4200; ++seq)
+            rig.ask(request::Input{beside_a, producer_id("flood"), seq}, {.digest = 1});
+        restart_from_snapshots();
+    }
 
     const Sender plain{"plain", ""};
     const Sender boss{"boss", SenderLimits::encode("", {"Script"})};
@@ -71,34 +80,55 @@ TEST_F(Owners, ATokenForTheSameMessageThatCameFirstMakesNoneOfThemPassForARepeat
     EXPECT_TRUE(is<answer::Reused>(submit(plain, 7, {{add, 1}}, /*skips=*/true)));
 }
 
-// After the skip nothing is known of number 7, as if its digest had long been dropped.
-TEST_F(Owners, ATokenWithMoreRightsMayRepeatWhatCanNoLongerBeCompared) {
+TEST_F(Owners, ASuccessorMayRepeatWhatCanNoLongerBeCompared) {
+    send_through(boss, 1, 9);
+    push_out_digests();
+    for (const Sender& sender : {plain, boss, Sender{"successor", boss.limits}}) {
+        EXPECT_TRUE(is<answer::Duplicate>(submit(sender, 1)));
+        EXPECT_TRUE(is<answer::Uncompared>(submit(sender, 7)));
+    }
+}
+
+TEST_F(Owners, ATokenThatLostOnlyItsConsumerMayRepeatWhatCanNoLongerBeCompared) {
+    send_through({"reader", SenderLimits::encode("out", {"Script"})}, 3, 9, /*skips=*/true);
+    push_out_digests();
+    EXPECT_TRUE(is<answer::Uncompared>(submit(boss, 7, {{add, 1}}, /*skips=*/true)));
+}
+
+TEST_F(Owners, NumbersThatATwinHasSkippedPassForNoRepeats) {
+    skip_far({"twin", boss.limits});
+    restart_from_snapshots();
+    for (const bool skips : {false, true}) EXPECT_TRUE(is<answer::Reused>(submit(boss, 2, {{add, 1}}, skips)));
+}
+
+TEST_F(Owners, NumbersThatATwinHasUsedSincePassForNoRepeats) {
+    send_through(boss, 1, 3);
+    send_through({"twin", boss.limits}, 4, 9);
+    push_out_digests();
+    EXPECT_TRUE(is<answer::Uncompared>(submit(boss, 3)));
+    EXPECT_TRUE(is<answer::Reused>(submit(boss, 4, {{add, 2}})));
+}
+
+TEST_F(Owners, ATokenWithTheSameLimitsUsesUpNoNumbers) {
     submit(boss, 1);
-    submit(boss, 100, {{add, 1}}, /*skips=*/true);
-    EXPECT_TRUE(is<answer::Duplicate>(submit(plain, 1)));
-    EXPECT_TRUE(is<answer::Uncompared>(submit(plain, 7)));
+    skip_far({"twin", boss.limits});
+    EXPECT_TRUE(is<answer::Reused>(submit(boss, 2)));
+}
+
+TEST_F(Owners, ALesserTokenThatForesawTheFirstInputUsesUpNoNumbers) {
+    submit(boss, 1);
+    skip_far(boss);
+    submit(plain, 1);
+    EXPECT_TRUE(is<answer::Reused>(submit(plain, 2)));
 }
 
 using KnownBugOwners = Owners;
 
-TEST_F(KnownBugOwners, ATokenWithTheSameLimitsUsesUpNoNumbers) {
-    submit(boss, 1);
-    skip_far({"twin", boss.limits});
-    EXPECT_FALSE(is<answer::Uncompared>(submit(boss, 2)));
-}
-
-TEST_F(KnownBugOwners, ALesserTokenThatForesawTheFirstInputUsesUpNoNumbers) {
-    submit(boss, 1);
-    skip_far(boss);
+TEST_F(KnownBugOwners, ATokenThatCameFirstAndSentAnInputForEachNumberUsesUpNone) {
+    send_through(boss, 1, 9);
+    push_out_digests();
     submit(plain, 1);
-    EXPECT_FALSE(is<answer::Uncompared>(submit(plain, 2)));
-}
-
-TEST_F(KnownBugOwners, ATokenThatLostOnlyItsConsumerMayRepeatWhatCanNoLongerBeCompared) {
-    const Sender reader{"reader", SenderLimits::encode("out", {"Script"})};
-    submit(reader, 1);
-    submit(reader, 100, {{add, 1}}, /*skips=*/true);
-    EXPECT_FALSE(is<answer::Reused>(submit(boss, 7, {{add, 1}}, /*skips=*/true)));
+    EXPECT_FALSE(is<answer::Uncompared>(submit(plain, 2, {{add, 2}})));
 }
 
 TEST_F(Owners, AReplyGoesOnlyToItsCaller) {

@@ -253,16 +253,21 @@ private:
         return owner && !SenderLimits(limits_).covers(SenderLimits(*owner));
     }
 
-    // A token with fewer rights may have used the producer's name first, so that this input would pass for a repeat.
-    // It may be one only if that token could have sent it. A sender that counts from 1 has had its first input
-    // compared, unless that number was skipped. Nothing vouches for a sender that skips numbers itself.
-    [[nodiscard]] bool follows_lesser_token() const {
+    [[nodiscard]] Tenure::Sender sender() const {
+        return Tenure::Sender{hash64(notes_.caller, hash64(SenderLimits(limits_).messages()))};
+    }
+
+    // Another token may have used the number up, so that this input would pass for a repeat. If that token had other
+    // messages, only a comparison of the first inputs vouches for it, which a sender that skips numbers never gets.
+    [[nodiscard]] bool is_anothers_number() const {
+        const Tenure* const tenure = process_->producers.find_tenure(input_.producer);
+        if (tenure == nullptr || !notes_.limits) return false;
+        if (tenure->is_anothers(input_.seq, sender(), notes_.skips.has_value())) return true;
         const ByteView owner = process_->producers.owner(input_.producer).value_or(ByteView());
-        if (owner.empty() || owner == notes_.limits.value_or(owner)) return false;
+        if (SenderLimits(owner).messages() == SenderLimits(limits_).messages()) return false;
         const ProcessType* const type = shard_.type_of(input_.process);
         const ProcessType::Accepted* const accepted = type == nullptr ? nullptr : type->find_accepted(input_.message);
-        return notes_.skips || process_->producers.digest_of(input_.producer, 1) == 0 ||
-               (accepted != nullptr && !SenderLimits(owner).allows(accepted->name));
+        return notes_.skips || (accepted != nullptr && !SenderLimits(owner).allows(accepted->name));
     }
 
     [[nodiscard]] std::uint64_t position_reached(const input_note::Skips& skips) const {
@@ -291,7 +296,11 @@ private:
     }
 
     // It is not applied, but it is in the log all the same, and its first copy may have been erased.
-    void note_repeat() { needs_purge_ = !input_.message.empty() && lately_erased_at(shard_, input_.process); }
+    void note_repeat() {
+        if (input_.message.empty()) return;
+        needs_purge_ = input_.seq == 0 ? lately_erased_at(shard_, input_.process).has_value()
+                                       : process_->producers.was_erased(input_.producer, input_.seq);
+    }
 
     void answer_for_used_number(std::uint64_t next) {
         note_repeat();
@@ -318,7 +327,7 @@ private:
         if (shard_.protocol < protocol_of_0_6) return false;
         if (shard_.later.since_9.blanks.has_number_of(input_)) return !is_blank();
         // Nobody waits for the answer to a stray copy of such an input, so whoever does has lost count.
-        if (input_.seq <= producers.acknowledged(input_.producer) || follows_lesser_token()) return true;
+        if (input_.seq <= producers.acknowledged(input_.producer) || is_anothers_number()) return true;
         return std::nullopt;
     }
 
@@ -346,10 +355,13 @@ private:
     }
 
     void use_up_number() {
+        const std::uint64_t next = skips_ ? process_->producers.numbering(input_.producer).seq + 1 : input_.seq;
         if (skips_) process_->producers.skip_through(input_.producer, input_.seq - 1);
         process_->producers.advance(input_.producer, digest_);
-        if (notes_.limits && shard_.protocol >= protocol_of_0_6_1)
+        if (notes_.limits && shard_.protocol >= protocol_of_0_6_1) {
             process_->producers.set_owner(input_.producer, limits_);
+            if (!limits_.empty()) process_->producers.tenure(input_.producer).note_input(sender(), next, input_.seq);
+        }
         if (shard_.protocol >= protocol_of_0_6)
             process_->producers.note_acknowledged(input_.producer, notes_.acknowledged);
         if (input_.seq != 1 && digest_ != 0) shard_.recent_inputs.add(input_, digest_, shard_.protocol);

@@ -34,6 +34,7 @@ bool erase_record(Turn& turn, std::string_view name) {
     const bool was_running = process->is_alive();
     if (was_running) kill_process(turn, *process);
     process->producers.forget_replies(turn.shard.protocol);
+    if (turn.shard.protocol >= protocol_of_0_6_1) process->producers.note_erasure();
     if (process->ties) process->ties->log = {};
     if (process->output) process->output->log.drop_records(turn.shard.protocol);
     turn.shard.has_expiring = true;
@@ -61,11 +62,11 @@ bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes) {
     return was_running;
 }
 
-// The time of a name's erasure is kept as one of its keys. A key lasts a day from its first use, so each half day has
-// its own.
+// The time of a name's erasure is kept as one of its keys. A key lasts a day from its first use, so each hour has its
+// own.
 KeyId key_of_erasure_time(WallTime served) {
-    const auto half_day = static_cast<std::uint64_t>(served.time_since_epoch() / (limits::key_age / 2));
-    return KeyId{wire::Fixed64{hash64("erased at", half_day)}};
+    const auto hour = static_cast<std::uint64_t>(served.time_since_epoch() / std::chrono::hours(1));
+    return KeyId{wire::Fixed64{hash64("erased at", hour)}};
 }
 
 void note_erasure_time(ShardState& shard, std::string_view name) {
@@ -77,9 +78,10 @@ void note_erasure_time(ShardState& shard, std::string_view name) {
 }  // namespace
 
 std::optional<WallTime> lately_erased_at(const ShardState& shard, std::string_view name) {
-    for (const WallTime served : {shard.served(), shard.served() - limits::key_age / 2}) {
-        if (const auto time = wire::decode<WallTime>(shard.keys.reply(name, key_of_erasure_time(served).low)))
-            return time;
+    if (!shard.keys.has_any_of(name)) return std::nullopt;
+    for (Duration ago{}; ago <= limits::key_age; ago += std::chrono::hours(1)) {
+        const KeyId key = key_of_erasure_time(shard.served() - ago);
+        if (const auto time = wire::decode<WallTime>(shard.keys.reply(name, key.low))) return time;
     }
     return std::nullopt;
 }

@@ -11,7 +11,7 @@ void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& r
 
 // As `tandem kill` does. The caller tidies the process afterwards.
 void kill_process(Turn& turn, Process& process);
-// The latest erasure of that name, which is remembered for at least half a day. From protocol 10 on.
+// The latest erasure of that name, which is remembered for at least 23 hours. From protocol 10 on.
 std::optional<WallTime> lately_erased_at(const ShardState& shard, std::string_view name);
 
 }  // namespace tandem::runtime

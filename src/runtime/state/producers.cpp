@@ -17,6 +17,8 @@ constexpr unsigned saved_with_refusals = 2;
 constexpr unsigned saved_with_open_inputs = 4;
 constexpr unsigned saved_with_owner = 8;
 constexpr unsigned saved_with_caller = 16;
+constexpr unsigned saved_with_tenure = 32;
+constexpr unsigned saved_with_erasure = 64;
 // The first producer has no flags. This lies above its first digest, where it takes no further byte.
 constexpr std::uint64_t first_saved_with_owner = std::uint64_t{1} << 32U;
 
@@ -101,7 +103,8 @@ void Producers::make_room(ProducerId producer, Protocol protocol) {
 
 std::size_t Producers::bytes_of(const Other& other) {
     constexpr std::size_t bookkeeping = 144;
-    return bookkeeping + other.owners_limits.size() + other.all_bytes() + (other.open ? other.open->bytes() : 0);
+    return bookkeeping + other.owners_limits.size() + other.all_bytes() + (other.open ? other.open->bytes() : 0) +
+           (other.tenure ? sizeof(Tenure) : 0);
 }
 
 Producers::Other& Producers::move_to_others(ProducerId producer) {
@@ -156,7 +159,7 @@ bool Producers::fits_usual_case() const {
     if (!others_ || size() != 1) return false;
     const Other& other = others_->begin()->second;
     return !other.disputed && other.replies.empty() && other.forgotten_through == 0 && !other.open &&
-           other.owners_limits.empty();
+           other.owners_limits.empty() && other.erased_through == 0;
 }
 
 void Producers::return_to_usual_case() {
@@ -169,6 +172,12 @@ void Producers::return_to_usual_case() {
 void Producers::forget_all(std::span<const ProducerId> producers) {
     for (const ProducerId producer : producers) forget(producer);
     return_to_usual_case();
+}
+
+void Producers::note_erasure() {
+    if (is_first(first_)) move_to_others(first_);
+    if (!others_) return;
+    for (auto& [producer, other] : *others_) other.erased_through = other.numbering.seq;
 }
 
 void Producers::forget(ProducerId producer) {
@@ -189,6 +198,18 @@ void Producers::set_other_owner(ProducerId producer, ByteView limits) {
     Other& other = move_to_others(producer);
     other.has_owner = true;
     if (other.owners_limits != limits) other.owners_limits = limits;
+    if (limits.empty()) other.tenure.reset();
+}
+
+const Tenure* Producers::find_tenure(ProducerId producer) const {
+    const Other* const other = find(producer);
+    return other == nullptr ? nullptr : other->tenure.get();
+}
+
+Tenure& Producers::tenure(ProducerId producer) {
+    std::unique_ptr<Tenure>& tenure = move_to_others(producer).tenure;
+    if (!tenure) tenure = std::make_unique<Tenure>();
+    return *tenure;
 }
 
 void Producers::note_replied_to(ProducerId producer, ByteView caller) {
@@ -318,15 +339,18 @@ void Producers::save(Buffer& out) const {
     wire::put(out, others_ ? others_->size() : 0);
     if (!others_) return;
     for (const auto& [producer, other] : *others_) {
-        const unsigned flags = (other.disputed ? saved_as_disputed : 0U) |
-                               (other.refused_through != 0 ? saved_with_refusals : 0U) |
-                               (other.open ? saved_with_open_inputs : 0U) | (other.has_owner ? saved_with_owner : 0U) |
-                               (other.replies_for != 0 ? saved_with_caller : 0U);
+        const unsigned flags =
+            (other.disputed ? saved_as_disputed : 0U) | (other.refused_through != 0 ? saved_with_refusals : 0U) |
+            (other.open ? saved_with_open_inputs : 0U) | (other.has_owner ? saved_with_owner : 0U) |
+            (other.replies_for != 0 ? saved_with_caller : 0U) | (other.tenure ? saved_with_tenure : 0U) |
+            (other.erased_through != 0 ? saved_with_erasure : 0U);
         wire::put(out, producer, other.numbering, flags);
         if (other.refused_through != 0) wire::put(out, other.refused_through);
         if (other.open) other.open->save(out);
         if (other.has_owner) wire::put(out, other.owners_limits);
         if (other.replies_for != 0) wire::put(out, wire::Fixed64{other.replies_for}, other.replies_for_since);
+        if (other.tenure) wire::put(out, *other.tenure);
+        if (other.erased_through != 0) wire::put(out, other.erased_through);
         wire::put(out, other.replies.size() + (other.forgotten_through != 0 ? 1 : 0));
         if (other.forgotten_through != 0)
             wire::put(out, other.forgotten_through, other.forgotten_made, forgotten_notice());
@@ -354,6 +378,8 @@ void Producers::load(wire::Reader& in) {
             other.replies_for = static_cast<std::uint64_t>(in.get<wire::Fixed64>());
             in.read(other.replies_for_since);
         }
+        if ((flags & saved_with_tenure) != 0) other.tenure = std::make_unique<Tenure>(in.get<Tenure>());
+        if ((flags & saved_with_erasure) != 0) in.read(other.erased_through);
         for (Reply& reply : in.get<std::vector<Reply>>()) {
             if (reply.message == forgotten_notice()) {
                 other.forgotten_through = reply.seq;

@@ -13,6 +13,7 @@
 #include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
 #include "runtime/state/open_inputs.hpp"
+#include "runtime/state/tenure.hpp"
 
 namespace tandem::runtime {
 
@@ -60,6 +61,12 @@ public:
     [[nodiscard]] InputDigest digest_of(ProducerId producer, std::uint64_t seq) const;
     void forget(ProducerId producer);
     void forget_all(std::span<const ProducerId> producers);
+    // From protocol 10 on, each producer remembers through which number its inputs have been erased.
+    void note_erasure();
+    [[nodiscard]] bool was_erased(ProducerId producer, std::uint64_t seq) const {
+        const Other* const other = find(producer);
+        return other != nullptr && seq <= other->erased_through;
+    }
 
     // From protocol 10 on, a producer belongs to the limits of the token that used its latest number.
     // Empty for one that has had no input since.
@@ -69,6 +76,9 @@ public:
         if (!is_first(producer) || !limits.empty()) return set_other_owner(producer, limits);
         first_has_owner_ = true;
     }
+    // Null unless its owner has limits. The second is for after `set_owner`, with some.
+    [[nodiscard]] const Tenure* find_tenure(ProducerId producer) const;
+    Tenure& tenure(ProducerId producer);
     // After `advance`, with the name of the token that sent that input, if it has a reply or may get one.
     void note_replied_to(ProducerId producer, ByteView caller);
     // As `reply`, but one that was made for another caller counts as forgotten.
@@ -143,9 +153,11 @@ private:
         // The highest numbers among the replies, and among the refusals, that have gone although a client may yet ask.
         std::uint64_t forgotten_through = 0;
         std::uint64_t refused_through = 0;
+        std::uint64_t erased_through = 0;
         WallTime forgotten_made;  // Before protocol 9, the first mark expired by this time. Zero if it stays.
         std::unique_ptr<OpenInputs> open;
         std::string owners_limits;
+        std::unique_ptr<Tenure> tenure;
         // The replies from that number on are for the caller with this hash. Zero if they are for anybody.
         std::uint64_t replies_for = 0;
         std::uint64_t replies_for_since = 0;
