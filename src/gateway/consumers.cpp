@@ -106,7 +106,7 @@ std::string checked_consumer_name(std::string_view name) {
     return std::string(name);
 }
 
-ConsumerPart checked_part(const Services& services, std::string consumer, const std::optional<std::string>& part) {
+ConsumerPart checked_part(std::string consumer, const std::optional<std::string>& part) {
     constexpr std::uint64_t most_parts = 1024;
     if (!part) return {consumer, std::nullopt, consumer};
     const std::string expected =
@@ -116,8 +116,6 @@ ConsumerPart checked_part(const Services& services, std::string consumer, const 
     const std::uint64_t place = parse_count(take_until(text, '/'), "part");
     const std::uint64_t count = parse_count(text, "part");
     if (place >= count || count > most_parts) throw Refusal(expected);
-    if (services.is_serving() && services.map().protocol < protocol_of_0_6)
-        throw Refusal("a consumer can be read in parts only after `tandem upgrade`", Status::conflict);
     std::string scope = fmt::format("{} {}/{}", consumer, place, count);
     return {std::move(consumer), Range{all_points.to * place / count, all_points.to * (place + 1) / count},
             std::move(scope)};

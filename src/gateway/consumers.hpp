@@ -17,7 +17,7 @@ struct ConsumerPart {
     std::string scope;  // In place of the consumer's name in its ids, since they say nothing of the other parts.
 };
 // `part` is such as "0/4".
-ConsumerPart checked_part(const Services& services, std::string consumer, const std::optional<std::string>& part);
+ConsumerPart checked_part(std::string consumer, const std::optional<std::string>& part);
 
 // An id ends in a checksum with the consumer's name, since acknowledging a wrong one would drop unseen records.
 void append_id(std::string_view consumer, Bookmark bookmark, Buffer& out);

@@ -62,8 +62,6 @@ void take_step(Calls& calls, const Reply& reply, const request::Restore& step,
 
 // Calls `then` with a map that has reached the stage. Otherwise it replies.
 void advance_in_map(Services& services, const Reply& reply, RestoreStage stage, std::function<void(const Map&)> then) {
-    const Map& map = services.map();
-    if (map.protocol < protocol_of_0_6) return then(map);
     const auto on_result = [reply, then = std::move(then)](const ChangeResult& result) {
         if (result.kind == ChangeResult::Kind::made) return then(*result.map);
         reply.problem(Status::service_unavailable, result.detail);

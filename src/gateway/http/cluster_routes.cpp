@@ -83,7 +83,6 @@ void put_spares(Exchange& exchange) {
     read_json_fields(exchange.body, {{"spares", &spares}, {"backups", &backups, false}});
     if (spares > most_spares) throw Refusal(fmt::format("spares: expected 0 to {}", most_spares));
     if (backups != 1 && backups != 2) throw Refusal("backups: expected 1 or 2");
-    if (map.protocol < protocol_of_0_6) throw Refusal(change::SetSpares::needs_upgrade, Status::conflict);
     make_change(exchange, change::SetSpares{static_cast<std::uint8_t>(spares), backups == 1}, "set");
 }
 

@@ -64,7 +64,7 @@ void create_consumer(Exchange& exchange) {
 void post_acknowledgement(Exchange& exchange) {
     std::string id;
     read_json_fields(exchange.body, {{"id", &id}});
-    const ConsumerPart part = checked_part(exchange.services, name_in(exchange), exchange.target.text("part"));
+    const ConsumerPart part = checked_part(name_in(exchange), exchange.target.text("part"));
     acknowledge(exchange.services, exchange.token, part.consumer, required_bookmark(part.scope, id),
                 replying(exchange, "acknowledged"), part.range);
 }

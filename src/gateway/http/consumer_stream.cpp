@@ -119,8 +119,8 @@ private:
 }  // namespace
 
 void get_consumer_output(Exchange& exchange) {
-    ConsumerPart part = checked_part(exchange.services, checked_consumer_name(exchange.target.segments().at(2)),
-                                     exchange.target.text("part"));
+    ConsumerPart part =
+        checked_part(checked_consumer_name(exchange.target.segments().at(2)), exchange.target.text("part"));
     std::string id(exchange.header("Last-Event-ID").value_or(""));
     if (id.empty()) id = exchange.target.text("after").value_or("");
     const std::optional<Bookmark> after = bookmark_of(part.scope, id);

@@ -77,8 +77,6 @@ schema::Problem check_call_names(Services& services, const StoredModule& running
 
 void deploy(Services& services, const Reply& reply, DeployOrder order, const StoredModulePtr& next,
             ModuleOrigin origin = ModuleOrigin::user) {
-    if (!services.calls().speaks(protocol_of_0_6) && schema::Schema(next->description).reads_caller())
-        return reply.problem(Status::conflict, "a module can use ctx.caller() only after `tandem upgrade`");
     order.module = next->name;
     const Modules& modules = services.map().modules;
     // Deploying the current module again assumes nothing, and is how shards that run another are mended.

@@ -40,14 +40,13 @@ struct JsonInput {
         if (seq == 1 || expiry != WallTime::max()) notes.producer = producer;
     }
 
-    void set_acknowledged(const Calls& calls, std::string_view number, std::string_view field) {
+    void set_acknowledged(std::string_view number, std::string_view field) {
         const std::uint64_t through = parse_count(number, field);
         if (through >= input.seq) throw Refusal(fmt::format("{}: must be below the input's own number", field));
-        if (calls.speaks(protocol_of_0_6)) notes.acknowledged = through;
+        notes.acknowledged = through;
     }
 
-    void set_skips(const Calls& calls, const Token& token, std::string_view after, std::uint64_t position) {
-        if (!calls.speaks(protocol_of_0_6)) throw Refusal("after: it can be used only after `tandem upgrade`");
+    void set_skips(const Token& token, std::string_view after, std::uint64_t position) {
         if (notes.acknowledged) throw Refusal("give either after or acknowledged, not both");
         notes.skips = {parse_count(after, "after"), position, reach_of(token)};
         if (std::max(notes.skips->after, position) >= input.seq)
@@ -93,7 +92,7 @@ void identify(const Exchange& exchange, JsonInput& into) {
     }
     if (const auto acknowledged = exchange.header("Tandem-Acknowledged")) {
         if (key) throw Refusal("Tandem-Acknowledged goes with Tandem-Seq, and not with Idempotency-Key");
-        into.set_acknowledged(exchange.services.calls(), *acknowledged, "Tandem-Acknowledged");
+        into.set_acknowledged(*acknowledged, "Tandem-Acknowledged");
     }
 }
 
@@ -331,8 +330,8 @@ struct BatchLine {
         require_reach(token, to);
         into.input.process = to;
         into.set_number(producer, "producer", seq, "seq");
-        if (!acknowledged.text.empty()) into.set_acknowledged(services.calls(), acknowledged.text, "acknowledged");
-        if (!after.text.empty()) into.set_skips(services.calls(), token, after.text, position);
+        if (!acknowledged.text.empty()) into.set_acknowledged(acknowledged.text, "acknowledged");
+        if (!after.text.empty()) into.set_skips(token, after.text, position);
         if (after.text.empty() && position != 0) throw Refusal("position goes with after");
         checked_type_of(to);
         services.note_sender(token, into.notes);

@@ -48,8 +48,6 @@ void ask_for_position(Calls& calls, const Reply& reply, const request::Any& requ
 void with_shared_position(const Exchange& exchange, ProducerId producer,
                           const std::function<void(std::uint64_t own_reach, std::uint64_t shared)>& go_on) {
     Calls& calls = exchange.services.calls();
-    if (!calls.speaks(protocol_of_0_6))
-        throw Refusal("positions can be used only after `tandem upgrade`", Status::conflict);
     const std::uint64_t reach = reach_of(exchange.token);
     if (exchange.token.sender_limits.empty() || !calls.speaks(protocol_of_0_6_1)) return go_on(reach, 0);
     ask_for_position(calls, exchange.reply, request::ReadPosition{producer, reach},

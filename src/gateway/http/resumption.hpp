@@ -11,8 +11,6 @@ public:
     explicit Resumption(const Exchange& exchange) : once_(once_for(exchange)) {
         read_json_fields(exchange.body, {{"skip", &skip_, false}, {"again", &again_, false}});
         if (skip_ && again_) throw Refusal("an event cannot be both skipped and run again");
-        // Before that protocol, every resume runs the event with all its effects.
-        again_ = again_ && exchange.services.calls().speaks(protocol_of_0_6);
     }
 
     [[nodiscard]] request::Any request_for(ByteView process) const {

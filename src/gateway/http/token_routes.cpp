@@ -34,11 +34,8 @@ WallTime expiry_in(std::string_view seconds_text, WallTime now) {
     return now + std::chrono::seconds(seconds);
 }
 
-void check_token_limits(const Map& map, const Token& token, const TokenLimits& limits) {
+void check_token_limits(const Token& token, const TokenLimits& limits) {
     constexpr std::size_t most_message_bytes = 1024;  // Every box holds the map.
-    if (map.protocol < protocol_of_0_6)
-        throw Refusal("a token can expire, or name messages or a consumer, only after `tandem upgrade`",
-                      Status::conflict);
     if (!limits.consumer.empty()) checked_consumer_name(limits.consumer);
     if (std::ranges::count(limits.messages, "") != 0 || wire::encode(limits.messages).size() > most_message_bytes)
         throw Refusal(fmt::format("messages: expected names of up to {} bytes together", most_message_bytes));
@@ -110,7 +107,7 @@ void add_token(Exchange& exchange) {
     token.hash = hash_of_token(secret.text);
     change::Any addition = change::AddToken{token};
     if (narrowing != TokenLimits{}) {
-        check_token_limits(*newest, token, narrowing);
+        check_token_limits(token, narrowing);
         narrowing.token_hash = token.hash;
         addition = change::AddLimitedToken{{token}, narrowing};
     }
