@@ -3,7 +3,7 @@
 - **Found by** a model that checked the limits which the manual admits.
 - **How it showed.** The host ended with "cannot listen for other boxes".
 - **Cause.** It looks up its own name to know where to listen.
-- **Fix.** It keeps that address in the file `address` of its data folder, and uses it if the look-up fails. It already learnt the other boxes' addresses from their calls.
+- **Fix.** It keeps that address in its data folder, and uses it if the look-up fails.
 - **Rejected.** Listening on every address would open the ports on networks that the operator has not chosen.
-- **Still so.** After a blackout no box knows another's address until the name server answers.
-- **Test.** `NameServerAway.ABoxRestarts`.
+- **Not enough at first.** It learnt the other boxes' addresses from their calls, so after a blackout nobody could call. Now it keeps theirs too, and uses them until a look-up succeeds.
+- **Tests.** `NameServerAway.*`.

@@ -7,6 +7,6 @@
   Headers that were set earlier are sealed just after the upgrade.
 - **Rejected.** The admin token was the only secret that all boxes share, but the manual has operators change it, which would stop their services. So a new cluster gets a key of its own.
   Boxes' private keys differ, and `rotate` replaces them. Writing the new key into an earlier cluster's files would keep 0.6.0 from reading them.
-- **Cost.** A cluster from before has no `sealing_key`, and uses its admin token. If that is changed, calls fail with a clear reason until the service is set again, or the former token is given as `sealing_key`.
+- **Cost.** A cluster from before has no `sealing_key`, and uses its admin token. That [went wrong at first](sealing-with-unequal-tokens.md) where tokens differed or changed.
 - **Still so.** A secret that was set before the upgrade may stay in etcd's files and on removed boxes. Replace it at the service.
 - **Tests.** `ServiceSecrets.*` and `SealedHeaders.*`.

@@ -98,8 +98,8 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
                now >= agent_.current_until()) {
         recovery.done(refused(
             "this box does not hear most boxes, so it cannot tell whether they have revoked that token. Show the "
-            "admin_token of this box's configuration. If that has been revoked, write a new one there and restart the "
-            "box"));
+            "first admin token. If that is lost or has been revoked, write a new admin_token into this box's "
+            "configuration and restart the box"));
     } else if (now >= recovery.began + recovery_limit) {
         recovery.done(unknown("recovery needs an answer from every box that is not named, and a map on one of them"));
     } else if (now >= recovery.began + search_time && !recovery.founding && seats_.has_quorum(now) &&

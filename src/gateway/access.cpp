@@ -28,12 +28,6 @@ const unsigned char* bytes_of(std::string_view text) {
     return reinterpret_cast<const unsigned char*>(text.data());
 }
 
-std::string in_hex(const Digest& digest) {
-    std::string hex(2 * digest.size(), '\0');
-    boost::algorithm::hex_lower(digest, hex.begin());
-    return hex;
-}
-
 std::string signature(std::string_view key, std::string_view text) {
     return boost::algorithm::hex_lower(raw_signature(key, text));
 }
@@ -79,12 +73,6 @@ void require_reading(const TokenLimits& limits) {
 }
 
 }  // namespace
-
-std::string hash_of_token(std::string_view secret) {
-    Digest digest{};
-    SHA256(bytes_of(secret), secret.size(), digest.data());
-    return in_hex(digest);
-}
 
 std::string raw_signature(std::string_view key, std::string_view text) {
     Digest digest{};
@@ -167,9 +155,9 @@ bool is_listed_in(const Map* map, const Grant& grant) {
            !(grant.session && revocations.has_ended(grant.hash, *grant.session));
 }
 
-Access::Access(std::string_view admin_secret, std::function<MapPtr()> newest_map, std::function<Currency()> currency)
-    : admin_secret_(admin_secret),
-      admin_{{"admin", hash_of_token(admin_secret), TokenRole::admin, {}}, {}, {}, true},
+Access::Access(const FirstToken& first, std::function<MapPtr()> newest_map, std::function<Currency()> currency)
+    : signing_secret_(first.signing_secret),
+      admin_{{"admin", first.hash, TokenRole::admin, {}}, {}, {}, true},
       newest_map_(std::move(newest_map)),
       currency_(std::move(currency)) {}
 
@@ -291,11 +279,11 @@ std::optional<Grant> Access::session_in(const Map* map, std::string_view key) co
     return Grant{{token->name, token->hash, TokenRole::read, token->prefix}, session};
 }
 
-// Every box has the admin token, so each accepts the passes of the others. The data folder, with the hashes, lacks it.
-// Whoever knew that token before its revocation lacks the salt.
+// Every box has the same secret, so each accepts the passes of the others. The data folder, with the hashes, lacks it.
+// Whoever knew it before the first token was revoked lacks the salt.
 std::string Access::signing_key(const Map* map) const {
     const bool is_salted = map != nullptr && !map->since_10().pass_salt.empty();
-    return is_salted ? signature(admin_secret_, "key " + map->since_10().pass_salt) : admin_secret_;
+    return is_salted ? signature(signing_secret_, "key " + map->since_10().pass_salt) : signing_secret_;
 }
 
 // All of a token's sessions have the same cookie, because a browser's tabs share one.

@@ -1,4 +1,4 @@
-// Who may do what. The first admin token is in the box's configuration; the others are in the map, as hashes.
+// Who may do what. The box's configuration names the first admin token; the others are in the map, as hashes.
 #pragma once
 
 #include <functional>
@@ -7,10 +7,10 @@
 
 #include "cluster/map/map.hpp"
 #include "gateway/refusal.hpp"
+#include "io/config/first_token.hpp"
 
 namespace tandem::gateway {
 
-std::string hash_of_token(std::string_view secret);
 // The 32 bytes of HMAC-SHA256.
 std::string raw_signature(std::string_view key, std::string_view text);
 // What a token's holder is given. It names a map that lists the token, so a box can tell that its own is too old.
@@ -85,7 +85,7 @@ enum class Currency : std::uint8_t { current, starting, out_of_touch };
 class Access {
 public:
     // `newest_map` may give null.
-    Access(std::string_view admin_secret, std::function<MapPtr()> newest_map, std::function<Currency()> currency);
+    Access(const FirstToken& first, std::function<MapPtr()> newest_map, std::function<Currency()> currency);
 
     // The cluster's, by which tokens expire.
     void set_clock(std::function<WallTime()> clock) { clock_ = std::move(clock); }
@@ -127,7 +127,7 @@ private:
     [[nodiscard]] SessionPass signed_pass(const Map* map, const Token& token, const SessionId& session) const;
     [[nodiscard]] std::string signed_bearer(const Map* map, std::string_view key) const;
 
-    std::string admin_secret_;
+    std::string signing_secret_;
     Grant admin_;
     std::function<MapPtr()> newest_map_;
     std::function<Currency()> currency_;

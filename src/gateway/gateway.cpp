@@ -37,15 +37,15 @@ public:
     Thread(const BoxConfig& config, LaneId lane, Control& control, std::function<void()> wake_lane)
         : wake_lane_(std::move(wake_lane)),
           tends_deploys_(lane == 0),
-          services_{
-              config,
-              control,
-              Dispatcher(config.shards, random_first_id()),
-              gateway::Access(
-                  config.admin_token, [&control] { return control.last_known_map(); }, [this] { return currency(); }),
-              [this](std::function<void()> work) { post(std::move(work)); },
-              [this](std::function<void()> work) { asio::post(helper_, std::move(work)); },
-              gateway::register_figures()},
+          services_{config,
+                    control,
+                    Dispatcher(config.shards, random_first_id()),
+                    gateway::Access(
+                        first_token_of(config), [&control] { return control.last_known_map(); },
+                        [this] { return currency(); }),
+                    [this](std::function<void()> work) { post(std::move(work)); },
+                    [this](std::function<void()> work) { asio::post(helper_, std::move(work)); },
+                    gateway::register_figures()},
           port_(io_, services_),
           wait_watch_(std::make_shared<gateway::WaitWatch>(
               services_.calls(), Endpoint{config.self, lane},
@@ -177,7 +177,7 @@ private:
         services_.dispatcher.set_map(std::move(map));
         if (!tends_deploys_) return;
         services_.deployer.tend(services_.config.self);
-        services_.seal_earlier_headers();
+        services_.tend_sealing();
     }
 
     void pass_on_requests() {

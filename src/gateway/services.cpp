@@ -23,17 +23,18 @@ void Services::change_with_consent(const change::Any& change, const std::functio
     });
 }
 
-// Each request is good only for the version that was read, so it cannot undo an operator's. The next map brings
-// another.
-void Services::seal_earlier_headers() {
-    const auto first = std::ranges::find_if(map().boxes, &Box::serves);
-    if (map().protocol < protocol_of_0_6_1 || first - map().boxes.begin() != config.self) return;
-    for (const ServicePlace& place : map().later.since_9.services) {
-        if (std::ranges::all_of(place.headers, ServicePlace::is_sealed)) continue;
-        const change::SetService sealing{with_sealed_headers(place, config)};
-        control.change(sealing, [](const ChangeResult& /*result*/) {},
-                       {.version = tandem::version_for(map(), sealing)});
-    }
+// Each request is good only for the version that was read, so it cannot undo an operator's.
+void Services::tend_sealing() {
+    if (is_sealing) return;
+    const MapPtr newest = control.last_known_map();
+    const std::optional<change::Any> step = next_sealing_step(*newest, config);
+    if (!step) return;
+    is_sealing = true;
+    const auto go_on = [this](const ChangeResult& result) {
+        is_sealing = false;
+        if (result.kind != ChangeResult::Kind::refused) tend_sealing();
+    };
+    control.change(*step, back_here<ChangeResult>(go_on), {.version = tandem::version_for(*newest, *step)});
 }
 
 }  // namespace tandem::gateway

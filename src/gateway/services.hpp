@@ -44,6 +44,7 @@ struct Services {
     std::size_t arriving_body_bytes = 0;
     std::size_t large_answer_bytes = 0;  // Of answers over limits::unsent_bytes that their clients have yet to read.
     std::size_t listings = 0;
+    bool is_sealing = false;
     std::set<std::string> witnesses_of_loss;  // The tokens whose clients have been turned away for what they had seen.
 
     Calls& calls() { return dispatcher.calls(); }
@@ -60,7 +61,7 @@ struct Services {
 
     // Every input has its caller, since the module that will handle one may be deployed only after it was taken.
     void note_sender(const Grant& grant, InputNotes& notes) {
-        if (calls().speaks(protocol_of_0_6)) notes.caller = grant.name;
+        notes.caller = grant.name;
         if (calls().speaks(protocol_of_0_6_1)) notes.limits = grant.sender_limits;
     }
 
@@ -69,8 +70,8 @@ struct Services {
     void change_with_consent(const change::Any& change, const std::function<void(const ChangeResult&)>& done,
                              const Consent& consent, bool needs_majority = false);
 
-    // Seals the headers of services that were set before the upgrade. The first serving box does it.
-    void seal_earlier_headers();
+    // Takes the steps of gateway/service_secrets.hpp, one at a time. Call it for each new map.
+    void tend_sealing();
 
     // Turns a continuation into a callback for Control, which calls back on a thread of its own.
     template <class Result, class Continuation>

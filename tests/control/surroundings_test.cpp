@@ -174,12 +174,10 @@ TEST_F(NameServerAway, ABoxRestarts) {
     EXPECT_THAT(await_health(patience), prints("is healthy"));
 }
 
-using KnownBugHostNames = NameServerAway;
-
-TEST_F(KnownBugHostNames, AllBoxesRestart) {
+TEST_F(NameServerAway, AllBoxesRestart) {
     cluster.stop_all();
     cluster.start_all();
-    EXPECT_THAT(await_health(std::chrono::seconds(5)), prints("is healthy"));
+    EXPECT_THAT(await_health(patience), prints("is healthy"));
 }
 
 class EightBoxes : public testing::Test {

@@ -116,7 +116,7 @@ TEST(Tokens, APrefixHidesTheMessageFromOutsideItThatParkedAProcess) {
 }
 
 TEST(Tokens, ASessionThatIsNewerThanTheMapIsNotCalledUnknownBeforeTheUpgrade) {
-    const Token token{"new", gateway::hash_of_token("abc"), TokenRole::read, ""};
+    const Token token{"new", hash_of_token("abc"), TokenRole::read, ""};
     const auto box_with = [](const Map& map) { return access_by([map = std::make_shared<Map>(map)] { return map; }); };
     const gateway::SessionPass pass = box_with({.version = 8, .tokens = {token}}).pass_for(token);
     const auto status_with = [&](const Map& map) {
@@ -206,7 +206,7 @@ TEST(Tokens, OneThatIsNewerThanTheMapIsNotCalledUnknownBeforeTheUpgrade) {
     map->version = 7;
     EXPECT_EQ(status_of(secret), 503);
     map->version = 8;
-    map->tokens.push_back({"new", gateway::hash_of_token("abc"), TokenRole::read, ""});
+    map->tokens.push_back({"new", hash_of_token("abc"), TokenRole::read, ""});
     EXPECT_EQ(status_of(secret), 200);
     map->version = 9;
     map->tokens.clear();

@@ -20,7 +20,8 @@ using Headers = std::map<std::string, std::string>;
 
 // That of a box which is in touch, and whose first token is "admin's".
 inline gateway::Access access_by(std::function<MapPtr()> newest_map) {
-    return {"admin's", std::move(newest_map), [] { return gateway::Currency::current; }};
+    return {first_token_of({.admin_token = "admin's"}), std::move(newest_map),
+            [] { return gateway::Currency::current; }};
 }
 
 class Socket {

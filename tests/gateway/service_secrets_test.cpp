@@ -15,9 +15,8 @@ const ServicePlace market{"market", "https://market.example", {"Authorization: B
 
 TEST(SealedHeaders, OpenOnlyWithTheirKeyAndForTheirUrl) {
     BoxConfig config{.admin_token = "the first", .sealing_key = "the key"};
-    ServicePlace sealed = with_sealed_headers(market, config);
+    ServicePlace sealed = with_sealed_headers(market, config, {});
     EXPECT_THAT(wire::encode(sealed), Not(HasSubstr("hush")));
-    EXPECT_EQ(with_sealed_headers(sealed, config), sealed);
     config.admin_token = "a new one";
     EXPECT_EQ(with_open_headers(sealed, config), market);
     EXPECT_EQ(with_open_headers(sealed, {.sealing_key = "another"}), std::nullopt);
@@ -26,15 +25,75 @@ TEST(SealedHeaders, OpenOnlyWithTheirKeyAndForTheirUrl) {
 }
 
 TEST(SealedHeaders, OfAnEarlierClusterUseItsAdminTokenWhichCanBecomeTheKey) {
-    const ServicePlace sealed = with_sealed_headers(market, {.admin_token = "the first"});
+    const ServicePlace sealed = with_sealed_headers(market, {.admin_token = "the first"}, {});
     EXPECT_EQ(with_open_headers(sealed, {.admin_token = "a new one"}), std::nullopt);
     EXPECT_EQ(with_open_headers(sealed, {.admin_token = "a new one", .sealing_key = "the first"}), market);
     EXPECT_EQ(with_open_headers(market, {}), market);
 }
 
-TEST(KnownBugSealedHeaders, OpenOnEveryBoxOfAnEarlierClusterWhoseAdminTokensDiffer) {
-    const ServicePlace sealed = with_sealed_headers(market, {.admin_token = "a new one"});
-    EXPECT_EQ(with_open_headers(sealed, {.admin_token = "the first"}), market);
+// Five boxes with no `sealing_key`, just upgraded, which take their steps in turn.
+struct KeyHolders : testing::Test {
+    KeyHolders() {
+        map.later.since_9.services.push_back(market);
+        for (BoxId box = 0; box < 5; ++box) {
+            map.boxes.push_back({.state = BoxState::up, .enlisted = true});
+            configs[box] = {.self = box, .admin_token = "the first", .keys = {.private_key = std::to_string(box)}};
+        }
+    }
+
+    bool step(BoxId box) {
+        const auto change = next_sealing_step(map, configs.at(box));
+        return change && !apply_change(map, *change);
+    }
+    void expect_that_all_come_to_open_them() {
+        for (int round = 0; round < 3; ++round) {
+            for (const auto& [box, config] : configs) step(box);
+        }
+        EXPECT_THAT(wire::encode(map), Not(HasSubstr("hush")));
+        for (const auto& [box, config] : configs) {
+            EXPECT_EQ(with_open_headers(place(), config), market) << box;
+            EXPECT_FALSE(step(box)) << box;
+        }
+    }
+    ServicePlace& place() { return map.later.since_9.services.front(); }
+
+    Map map;
+    std::map<BoxId, BoxConfig> configs;  // Of those that run.
+};
+
+TEST_F(KeyHolders, OpenHeadersThoughTheirAdminTokensDiffer) {
+    configs[0].admin_token = "a new one";
+    configs[4].admin_token = "a third";
+    expect_that_all_come_to_open_them();
+    EXPECT_EQ(place().header_count(), market.headers.size());
+    place().url = "https://elsewhere.example";
+    for (const auto& [box, config] : configs) EXPECT_EQ(with_open_headers(place(), config), std::nullopt);
+}
+
+TEST_F(KeyHolders, DoNotNeedTheBoxThatWasQuickest) {
+    configs[0].admin_token = "a new one";
+    for (int count = 0; count < 3; ++count) step(0);
+    configs.erase(0);
+    map.boxes[0].state = BoxState::down;
+    expect_that_all_come_to_open_them();
+}
+
+TEST_F(KeyHolders, OutlastAChangeOfEveryTokenAtOnceAndThenOfEveryKey) {
+    expect_that_all_come_to_open_them();
+    const BoxConfig before = configs[0];
+    for (auto& [box, config] : configs) config.admin_token = "a new one";
+    expect_that_all_come_to_open_them();
+    for (auto& [box, config] : configs) config.keys.private_key += " rotated";
+    expect_that_all_come_to_open_them();
+    EXPECT_EQ(with_open_headers(place(), before), std::nullopt);
+}
+
+TEST_F(KeyHolders, GetNoCopyFromBoxesWithASealingKey) {
+    ASSERT_TRUE(step(0));
+    const BoxConfig listed = configs[0];
+    for (auto& [box, config] : configs) config.sealing_key = "the key";
+    expect_that_all_come_to_open_them();
+    EXPECT_EQ(with_open_headers(place(), listed), std::nullopt);
 }
 
 struct ServiceSecrets : GatewayTest {

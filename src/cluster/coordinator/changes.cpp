@@ -230,6 +230,17 @@ Refusal make(Map& map, const change::SetService& set) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const change::ListKeyHolder& list) {
+    if (list.holder.box >= map.boxes.size()) return "there is no such box";
+    if (list.holder.of_admin_token.size() != KeyHolder::key_bytes ||
+        list.holder.of_private_key.size() != KeyHolder::key_bytes)
+        return "those are no public keys";
+    std::vector<KeyHolder>& holders = map.since_10().key_holders;
+    std::erase_if(holders, [&](const KeyHolder& holder) { return holder.box == list.holder.box; });
+    holders.push_back(list.holder);
+    return std::nullopt;
+}
+
 Refusal make(Map& map, const change::RemoveService& remove) {
     const auto is_it = [&](const ServicePlace& place) { return place.name == remove.name; };
     if (std::erase_if(map.later.since_9.services, is_it) != 0) return std::nullopt;
@@ -404,7 +415,8 @@ std::optional<std::string> check_limits(const ServicePlace& place) {
     constexpr std::uint64_t most_at_once = 4096;
     // A seal may also make its line's length take another byte.
     const auto seals = static_cast<std::size_t>(std::ranges::count_if(place.headers, ServicePlace::is_sealed));
-    if (wire::encode(place).size() > most_bytes + seals * (ServicePlace::bytes_of_seal + 1))
+    const std::size_t key_bytes = place.key_copies().empty() ? 0 : wire::encode(place.key_copies()).size() + 1;
+    if (wire::encode(place).size() > most_bytes + seals * (ServicePlace::bytes_of_seal + 1) + key_bytes)
         return fmt::format("a service's URL, headers and authorities may have {} bytes together", most_bytes);
     if (place.at_once == 0 || place.at_once > most_at_once)
         return fmt::format("at_once: expected a number from 1 to {}", most_at_once);

@@ -145,10 +145,15 @@ struct RevokeFirstToken {
     std::string pass_salt;
 };
 
+// Adds it, or replaces what was listed for its box. From `protocol_of_0_6_1` on.
+struct ListKeyHolder {
+    KeyHolder holder;
+};
+
 using Any =
     std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy, SplitShards,
                  Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession, SetSpares, SetService,
-                 RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken, RevokeFirstToken>;
+                 RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken, RevokeFirstToken, ListKeyHolder>;
 
 }  // namespace change
 

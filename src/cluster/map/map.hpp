@@ -135,6 +135,7 @@ struct MapOfProtocol10 {
     std::string pass_salt;
     // By shard: its first epoch after the latest founding in which no box had the folder that it last ran in.
     std::vector<Epoch> epochs_on_copies;
+    std::vector<KeyHolder> key_holders;
     friend bool operator==(const MapOfProtocol10&, const MapOfProtocol10&) = default;
 };
 

@@ -45,6 +45,8 @@ bool well_formed(const Map& map) {
         return child.parent < map.shards.size() && child.lane < map.lanes;
     };
     if (children.size() > map.standbys + map.splits.size() || !std::ranges::all_of(children, is_known)) return false;
+    const auto is_of_box = [&](const KeyHolder& holder) { return holder.box < map.boxes.size(); };
+    if (!std::ranges::all_of(map.since_10().key_holders, is_of_box)) return false;
     return has_layout && map.lanes > 0 && map.spares <= most_spares && std::ranges::all_of(map.boxes, known) &&
            std::ranges::all_of(map.shards,
                                [&](const ShardPlan& plan) { return well_formed(plan, map.boxes.size()); }) &&

@@ -50,7 +50,7 @@ boost::json::object service_json(const Map& map, const std::string& name, const 
     if (!total.trouble.empty()) shown["last_failure"] = total.trouble;
     if (place == places.end()) return shown;
     shown["url"] = place->url;
-    shown["headers"] = place->headers.size();
+    shown["headers"] = place->header_count();
     shown["at_once"] = place->at_once;
     shown["quota_bytes"] = place->quota_bytes;
     return shown;
@@ -85,20 +85,16 @@ void set_service(Exchange& exchange) {
     if (!place.ca.empty() && place.ca.find("-----BEGIN CERTIFICATE-----") == std::string::npos)
         throw Refusal("ca: expected one or more certificates in PEM");
     if (const std::optional<std::string> problem = check_limits(place)) throw Refusal(*problem);
-    if (exchange.services.map().protocol < protocol_of_0_6)
-        throw Refusal("services can be used only after `tandem upgrade`", Status::conflict);
     const schema::Schema* const schema = exchange.services.catalog.current();
     const bool is_declared = schema != nullptr && schema->has_service(place.name);
-    if (exchange.services.control.last_known_map()->protocol >= protocol_of_0_6_1)
-        place = with_sealed_headers(std::move(place), exchange.services.config);
+    if (const MapPtr newest = exchange.services.control.last_known_map(); newest->protocol >= protocol_of_0_6_1)
+        place = with_sealed_headers(std::move(place), exchange.services.config, *newest);
     make_change(exchange, change::SetService{place}, [is_declared](const Map& /*map*/) {
         return boost::json::object{{"status", "set"}, {"declared", is_declared}};
     });
 }
 
 void remove_service(Exchange& exchange) {
-    if (exchange.services.map().protocol < protocol_of_0_6)
-        throw Refusal("there is no service of that name", Status::not_found);
     make_change(exchange, change::RemoveService{exchange.target.segments().at(2)}, "removed");
 }
 
@@ -118,7 +114,7 @@ void list_services(Exchange& exchange) {
     };
     Calls& calls = services.calls();
     ask_shards(
-        calls, calls.speaks(protocol_of_0_6) ? every_shard(calls) : std::vector<ShardId>(), request::ListCalls{},
+        calls, every_shard(calls), request::ListCalls{},
         [totals](ShardId /*shard*/, const answer::Any& answer) { add_calls(*totals, answer); }, report);
 }
 

@@ -10,6 +10,7 @@
 #include <set>
 #include <sstream>
 
+#include "io/config/first_token.hpp"
 #include "io/config/keys.hpp"
 #include "io/config/text_file.hpp"
 
@@ -116,6 +117,8 @@ void read_secrets(const Section& secrets, BoxConfig& config) {
                fmt::format("'admin_token' must have at least {} characters", shortest_token));
     }
     if (secrets.has("sealing_key")) config.sealing_key = secrets.text("sealing_key");
+    if (config.admin_token.starts_with(hashed_token_mark) && config.sealing_key.empty())
+        refuse(secrets.at("admin_token").source(), "'admin_token' can be a hash only beside a 'sealing_key'");
     config.keys = {secrets.text("ca"), secrets.text("certificate"), secrets.text("private_key")};
     secrets.check("certificate", [&] { check_keys(config.keys, config.boxes[config.self]); });
 }

@@ -75,7 +75,8 @@ struct BoxConfig {
     std::filesystem::path client_key;
     std::vector<std::string> names;  // More host names or IP addresses for each certificate that is made for this box.
     SiteEtcdConfig etcd;
-    std::filesystem::path folder;  // Where a running host's file lies. Not itself a setting.
+    std::filesystem::path folder;          // Where a running host's file lies. Not itself a setting.
+    std::filesystem::path kept_addresses;  // Nor is this: see kept_addresses.hpp. May be empty.
     friend bool operator==(const BoxConfig&, const BoxConfig&) = default;
 };
 

@@ -10,6 +10,7 @@
 #include "base/hash.hpp"
 #include "base/os/file.hpp"
 #include "cluster/placement/split_planner.hpp"
+#include "io/config/first_token.hpp"
 
 namespace tandem {
 namespace {
@@ -89,6 +90,7 @@ NewCluster found_cluster(const ClusterSpec& spec) {
     BoxConfig config = shared_settings(spec);
     NewCluster cluster{.authority = make_authority()};
     cluster.cluster_file = {.token = config.admin_token, .ca = cluster.authority.certificate};
+    if (spec.has_sealing_key) config.admin_token = std::string(hashed_token_mark) + hash_of_token(config.admin_token);
     for (const BoxAddress& box : spec.boxes) {
         config.self = static_cast<BoxId>(cluster.configs.size());
         config.keys = issue_keys(cluster.authority, box, config.self, config.names);

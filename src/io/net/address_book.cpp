@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "io/config/kept_addresses.hpp"
 #include "io/net/call.hpp"
 
 namespace tandem::net {
@@ -16,7 +17,22 @@ void AddressBook::set(BoxId box, const BoxAddress& address) {
     entry.given = address;
     if (is_known) return;
     if (is_ip_address(address.address)) entry.found = {asio::ip::make_address(address.address)};
+    if (entry.found.empty()) recall(entry);
     look_up(entry);
+}
+
+void AddressBook::recall(Entry& entry) const {
+    if (kept_.empty()) return;
+    for (const std::string& address : recall_addresses(kept_, entry.given.address))
+        entry.found.push_back(asio::ip::make_address(address));
+}
+
+void AddressBook::keep(const Entry& entry) {
+    if (kept_.empty()) return;
+    std::vector<std::string> addresses(entry.found.size());
+    std::ranges::transform(entry.found, addresses.begin(), [](const Address& address) { return address.to_string(); });
+    if (!keeper_) keeper_.emplace("addresses");
+    keeper_->post([this, name = entry.given.address, addresses] { keep_addresses(kept_, name, addresses); });
 }
 
 void AddressBook::on_call_from(BoxId box, const Address& source) {
@@ -41,7 +57,7 @@ void AddressBook::look_up(Entry& entry) {
     const std::string& name = entry.given.address;
     if (name.empty() || is_ip_address(name) || entry.looking || steady_now() < entry.next_lookup) return;
     entry.looking = true;
-    const auto take = [&entry](boost::system::error_code error, const tcp::resolver::results_type& results) {
+    const auto take = [this, &entry](boost::system::error_code error, const tcp::resolver::results_type& results) {
         entry.looking = false;
         entry.next_lookup = steady_now() + lookup_gap;
         entry.lookup_error = error.message();
@@ -49,6 +65,7 @@ void AddressBook::look_up(Entry& entry) {
         entry.found.clear();
         for (const auto& result : results) entry.found.push_back(result.endpoint().address());
         std::ranges::sort(entry.found, std::less());  // Name servers shuffle them.
+        keep(entry);
     };
     if (protocol_) return resolver_.async_resolve(*protocol_, name, "", take);
     resolver_.async_resolve(name, "", take);

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "base/os/worker.hpp"
 #include "io/config/box_config.hpp"
 
 namespace tandem::net {
@@ -20,9 +21,11 @@ class AddressBook {
 public:
     using Address = boost::asio::ip::address;
 
-    // Names are looked up for that version of IP, or for both.
-    AddressBook(boost::asio::io_context& io, std::optional<boost::asio::ip::tcp> protocol)
-        : resolver_(io), protocol_(protocol) {}
+    // Names are looked up for that version of IP, or for both. The answers outlast the program in `kept`, unless that
+    // is empty.
+    AddressBook(boost::asio::io_context& io, std::optional<boost::asio::ip::tcp> protocol,
+                std::filesystem::path kept = {})
+        : resolver_(io), protocol_(protocol), kept_(std::move(kept)) {}
 
     void set(BoxId box, const BoxAddress& address);
     // A box calls from the address that it listens on, so this serves until its name has been looked up.
@@ -45,10 +48,14 @@ private:
     };
 
     void look_up(Entry& entry);
+    void recall(Entry& entry) const;
+    void keep(const Entry& entry);
 
     boost::asio::ip::tcp::resolver resolver_;
     std::optional<boost::asio::ip::tcp> protocol_;
     std::map<BoxId, Entry> entries_;
+    std::filesystem::path kept_;
+    std::optional<os::Worker> keeper_;  // So that no call waits for the disk.
 };
 
 }  // namespace tandem::net

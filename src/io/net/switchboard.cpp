@@ -77,7 +77,7 @@ public:
           acceptor_(listen_at(io_, listening_address(config))),
           is_misplaced_(acceptor_.local_endpoint().address().is_loopback() &&
                         !is_loopback(config.boxes[self_].address)),
-          addresses_(io_, acceptor_.local_endpoint().protocol()) {
+          addresses_(io_, acceptor_.local_endpoint().protocol(), config.kept_addresses) {
         for (std::size_t box = 0; box < config.boxes.size(); ++box) {
             addresses_.set(static_cast<BoxId>(box), config.boxes[box]);
         }

@@ -1,6 +1,6 @@
 // The options of the commands that run a cluster or a box.
 #include "host/host.hpp"
-#include "io/config/own_address.hpp"
+#include "io/config/kept_addresses.hpp"
 #include "io/config/text_file.hpp"
 #include "io/storage/file_system.hpp"
 #include "tools/cli/local_commands.hpp"
