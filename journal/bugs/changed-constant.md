@@ -1,12 +1,24 @@
-# Partly open: a deploy changed a constant that a waiting handler had used
+# A deploy changed a constant that a waiting handler had used
 
-**Found by** a model testing [the fix for a changed past](changed-past.md). A handler held a deposit of 100, and after a deploy gave back 900.
+**Found by** two models testing [the fix for a changed past](changed-past.md). A handler held a deposit of 100, and after a deploy gave back 900.
+The deposit came from a call, a condition, a JSON file, a default export or a `Map` that the top level filled. Or it reached `ctx.state` through a wrapper or a parameter.
 
-**Cause.** Of `TERMS.deposit` only that property's own text was hashed, though `TERMS` came from `termsOf(1)` or from a condition.
+**Cause.** The compiler hashed the text that it could follow from the function, and the engine's digest stopped at whatever the module had made as it loaded.
 
-**Fix.** A property stands for itself only in a plain literal. Otherwise the whole constant counts. So does an object of the module from which a handler's variable is made, as in `PLANS[plan]`.
+**What failed.** The first fix followed more text. The next tester found four more ways for a value to arise.
 
-**Still open.** A constant or method that is used by a function which is passed to a wrapper, and an object of the module that reaches a handler through a parameter or a function. The compiler does not follow those, and the engine's digest stops at whatever the module made as it loaded.
-A journal of 0.6.0 also has no forms of its messages, so it passes a message's hook. Refusing by the hook's name alone would refuse unchanged source that still has an old hook.
+**Fix.** Values count as well as text.
 
-**Test.** `tests/typescript/pasts.test.ts`: "changes how a constant that was used is computed". `KnownBugWaitingHandlers.KeepAConstantThatAWrappedFunctionHasUsed`.
+| A value that reaches the function as | Is hashed |
+|---|---|
+| A module's variable | Whole, once the module has loaded. Of `prices.fee` only that property counts |
+| A handler's variable | By its nearest parts, now also if the module made it |
+| Something that a callback uses | As in the first row. The compiler puts a number into each function that can be passed as a value, and the engine's hash of code takes that function's hash for it |
+
+Hashing every callback that a wrapper is ever given would refuse changes after the `await`. Following a function's variables in the engine would take all of `prices`, and the insides of packages.
+
+**Not caught.** The argument of a factory that the top level has called, as in `const hold = holdOf(100)`, if its result reaches `ctx.state` only as a value. A change inside a package.
+
+**Cost.** Loading a module hashes those variables once. A marked function reads one more property in each call.
+
+**Tests.** `tests/typescript/constants.test.ts`, and in `pasts.test.ts` "changes how a constant that was used is computed".

@@ -9,6 +9,10 @@ the fingerprints of waiting messages.
 
 **Fix.** The module has a remark for each member that a type knows only by number, and `check_numbered_members` refuses a deploy that moves one. It also covers unions
 of two enums, computed keys, and enums such as `1 << 2`, which TypeScript 4.8 gives as plain numbers. A running module of 0.6.0 has no remarks, so its enum of the same
-name stands in, if any field has that type. If none has, rebuild first and renumber afterwards. Boxes of 0.6.0 pass over the remark.
+name stands in, if any field has that type. Boxes of 0.6.0 pass over the remark.
 
-**Test.** `tests/typescript/deploys.test.ts`, "a deploy cannot move members that are stored by number".
+Two later testers found gaps. Emitted records were not compared, and now every message is. And if no field of a module of 0.6.0 has the enum's type, nothing stood in. Such a deploy is now refused if the record's keys change.
+
+**Not caught.** Over such a module, members that only swap their numbers, or move within a union. Its description has just the numbers, so that deploy looks like one of unchanged source.
+
+**Test.** `tests/typescript/deploys.test.ts`, "a deploy cannot move members that are stored by number" and "cannot move the keys of a record that is emitted".

@@ -14,7 +14,7 @@ the process's copy still has the earlier value of what changed, the event fails,
 The first version took its snapshots in JavaScript and followed every object. The largest batch of rows that one call could put into a Store fell from 52,000 to 6,700, which would
 have parked code that works. The engine now copies and compares, and a handler's first 2,000 objects are followed. That batch is 47,000 again.
 
-**Not caught.** A lost change to an array's item that other code has changed too, objects after those 2,000, and objects that a module of 0.6.0 took.
+**Not caught.** [Some lost changes](alias-after-another-change.md) to a copy that other code has changed too, objects after those 2,000, and objects that a module of 0.6.0 took.
 
 **Cost.** Each event of such a handler copies its taken objects, and compares them. Finding them in a large array costs too: 200 calls that each store one row of an array ran
 with 9,300 rows in it, and now run with 4,900.

@@ -14,6 +14,8 @@ struct Director {
     bool (*wants)(Director* director, std::uint64_t place, Bytes saved);
     // The handler that it last wanted fits. The fuel is the same on every copy, and a unit takes about 10 ns.
     void (*has_passed)(Director* director, std::uint64_t fuel);
+    // Whether that one of the module's `message_hooks` converts a message of the version that saved the state.
+    bool (*uses_hook)(Director* director, std::size_t hook);
 };
 
 // Only for types that are vetted slowly (slow_vetting.hpp).

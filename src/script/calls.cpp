@@ -59,6 +59,8 @@ public:
             {"copy", &Calls::copy},
             {"digestMessage", &Calls::digest_message},
             {"digest", &Calls::digest},
+            {"hashOfWhole", &Calls::hash_of_whole},
+            {"setHashOfCallback", &Calls::set_hash_of_callback},
             {"partsOf", &Calls::parts_of},
             {"snapshot", &Calls::snapshot},
             {"areAlike", &Calls::are_alike},
@@ -398,12 +400,20 @@ private:
         return digest.to_value();
     }
 
+    Value hash_of_whole() { return tagged(engine_tag_int, Digest(shapes(), engine_).hash_of_whole(next())); }
+
+    Value set_hash_of_callback() {
+        const auto place = static_cast<std::uint32_t>(next());
+        engine_(tandem_engine_set_hash_of_callback, place, static_cast<std::uint32_t>(next()));
+        return undefined;
+    }
+
     Value parts_of() {
         const Value holder = next();
         const Value only = next();
         const bool is_one = has_tag(only, engine_tag_int);
         return engine_(tandem_engine_parts_of, holder, is_one ? static_cast<std::uint32_t>(only) : 0,
-                       is_one ? 1 : INT32_MAX);
+                       is_one ? 1 : INT32_MAX, /*opens_image=*/0);
     }
 
     Value snapshot() { return engine_(tandem_engine_copy_of, next()); }

@@ -203,7 +203,9 @@ private:
             offer(Job::reload, type);
             offer_vetting(type);
         };
-        for (const Method& handler : plan.handlers) accept(handler.takes);
+        for (std::set<TypeId> handled; const Method& handler : plan.handlers) {
+            if (handled.insert(handler.takes).second) accept(handler.takes);
+        }
         for (const TypeId type : plan.parts_of_asks) {
             if (std::ranges::count(plan.handlers, type, &Method::takes) != 0) continue;
             accept(type);

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <set>
 
 namespace tandem::script {
 
@@ -61,13 +62,45 @@ void Digest::add_nearest_parts(Value root) {
         // The compiler has a better hash of the function that a handler gives to ctx.state.
         if (next > 0 || engine_.kind_of(root) != engine_other) add_glance(value, hashes_[path]);
         if (found.size() == most_parts) continue;
-        const Value parts = engine_(tandem_engine_parts_of, value, 0, most_parts - found.size());
+        const Value parts = engine_(tandem_engine_parts_of, value, 0, most_parts - found.size(), /*opens_image=*/1);
         const std::size_t count = engine_(tandem_engine_length_of, parts);
         for (std::size_t place = 0; place < count; place += 2)
             found.emplace_back(path + "." + engine_.text_of(engine_.item(parts, place)),
                                engine_.item(parts, place + 1));
         engine_.release(parts);
     }
+}
+
+std::uint32_t Digest::hash_of_whole(Value root) const {
+    constexpr std::uint32_t parts_at_once = 1U << 16U;  // A large table must not need as much memory again.
+    detail::ShapeHash hash;
+    std::set<Value> seen;
+    std::vector<Value> unopened;
+    const auto add = [&](Value value) {
+        // A package's functions have no marks, so it may be upgraded.
+        const std::uint32_t marks = engine_(tandem_engine_hash_of_code, value, /*has_only_marks=*/1);
+        marks != 0 ? hash.add(marks) : add_surface(value, hash);
+        const std::uint32_t kind = engine_.kind_of(value);
+        const bool has_parts =
+            marks != 0 || kind == engine_object || kind == engine_array || kind == engine_map || kind == engine_set;
+        if (has_parts && seen.insert(value).second) unopened.push_back(value);
+    };
+    for (add(root); !unopened.empty();) {
+        const Value holder = unopened.back();
+        unopened.pop_back();
+        for (std::uint32_t first = 0, count = parts_at_once; count == parts_at_once; first += count) {
+            const Value parts = engine_(tandem_engine_parts_of, holder, first, parts_at_once, /*opens_image=*/1);
+            count = engine_(tandem_engine_length_of, parts) / 2;
+            hash.add(count);
+            for (std::uint32_t place = 0; place < 2 * count; ++place) {
+                const Value part = engine_.item(parts, place);
+                add(part);
+                engine_.release(part);
+            }
+            engine_.release(parts);
+        }
+    }
+    return (hash.value() ^ (hash.value() >> 32U)) & INT32_MAX;
 }
 
 void Digest::add_glance(Value value, detail::ShapeHash& hash) const {
@@ -110,9 +143,11 @@ void Digest::add_surface(Value value, detail::ShapeHash& hash) const {
         engine_.with_text(value, [&](std::string_view text) { add_bytes(text, hash); });
     } else if (kind >= engine_typed_array) {
         add_bytes(engine_.bytes_at(engine_(tandem_engine_bytes_of, value)), hash);
+    } else if (kind == engine_map || kind == engine_set) {
+        add_surface(engine_.get(value, "size"), hash);
     } else {
         hash.add(kind == engine_array ? engine_(tandem_engine_length_of, value)
-                                      : engine_(tandem_engine_hash_of_code, value));
+                                      : engine_(tandem_engine_hash_of_code, value, /*has_only_marks=*/0));
     }
 }
 

@@ -19,8 +19,9 @@ public:
     // A value with no type, such as a function with the variables that it uses. It looks at only the nearest parts.
     void add_nearest_parts(Value root);
 
-    // As runtime/host.ts declares it.
+    // As runtime/host.ts declares these.
     [[nodiscard]] Value to_value() const;
+    [[nodiscard]] std::uint32_t hash_of_whole(Value root) const;
 
 private:
     void add_encoded(ValueReader& reader, TypeId type, const std::string& path, std::size_t depth, Width width);

@@ -152,7 +152,7 @@ void Event::take_state(State& state, Value object) {
         const OpenStore& open = stores_.at(given);
         if (open.store == &own) continue;
         const bool is_of_earlier_state = given >= state.stores.size() && !open.is_of_table;
-        if (!is_of_earlier_state || open.store->type != own.type) {
+        if (!is_of_earlier_state || !shapes.are_alike(open.store->type, own.type)) {
             throw Trap(type.name + "." + type.parts[fields + place].name +
                        " was given another Store. Only a hook may do that, with an earlier Store of the same type");
         }
@@ -168,13 +168,16 @@ abi::Status Event::handle(const Class& its_class, State& state, std::string_view
     if (fingerprint == program_.fingerprints[program_.plan.own.undelivered]) body = mended = with_sound_text(body);
     const auto is_this = [&, wanted = fingerprint](TypeId type) { return program_.fingerprints[type] == wanted; };
     const ProcessPlan& plan = *its_class.plan;
-    const auto handler = std::ranges::find_if(plan.handlers, is_this, &Method::takes);
+    const abi::Ending* const ending = node_->ending;
+    const bool is_late = ending != nullptr && ending->kind == Ending::late;
+    auto handler = std::ranges::find_if(
+        plan.handlers, [&](const Method& each) { return is_this(each.takes) && each.takes_late_replies == is_late; });
+    if (handler == plan.handlers.end()) handler = std::ranges::find_if(plan.handlers, is_this, &Method::takes);
     const auto part = std::ranges::find_if(plan.parts_of_asks, is_this);
     if (handler == plan.handlers.end() && part == plan.parts_of_asks.end()) return abi::Status::unknown_message;
     const TypeId type = handler != plan.handlers.end() ? handler->takes : *part;
 
-    const abi::Ending* const ending = node_->ending;
-    if (ending != nullptr && ending->kind == Ending::late) {
+    if (is_late && (handler == plan.handlers.end() || !handler->takes_late_replies)) {
         if (type == program_.plan.own.awaited) abandon_flow(body);
         return abi::Status::ok;
     }
@@ -235,13 +238,17 @@ void Event::abandon_flow(std::string_view awaited) {
     });
 }
 
-void Event::rehearse(const Class& its_class, State& state, std::int64_t flow, const Method* hook) {
+void Event::rehearse(const Class& its_class, State& state, std::int64_t flow, const Method* hook,
+                     std::span<const TypeId> hooked) {
     attend(its_class, state);
     run("an async handler", [&] {
         const Value process = tagged(engine_tag_int, class_ - program_.classes.data());
+        const Value hooks = engine_(tandem_engine_new_collection, engine_array);
+        engine_(tandem_engine_add, hooks, hook == nullptr ? undefined : engine_.string(hook->name), undefined);
+        for (const TypeId type : hooked)
+            engine_(tandem_engine_add, hooks, engine_.string(program_.shapes[type].type.name), undefined);
         engine_.call(engine_.get(program_.runtime, "rehearseFlow"), undefined, process,
-                     engine_.number(static_cast<double>(flow)),
-                     hook == nullptr ? undefined : engine_.string(hook->name));
+                     engine_.number(static_cast<double>(flow)), hooks);
     });
 }
 

@@ -23,8 +23,9 @@ public:
     void upgrade(const Class& its_class, const Method& hook, State& earlier, State& state);
     void upgrade_message(std::size_t hook, std::string_view earlier, abi::Output& later);
     // Runs a waiting async handler up to its `await`, with no effect, to see that this code still gets there.
-    // `hook` is the one that has just made the state, or null.
-    void rehearse(const Class& its_class, State& state, std::int64_t flow, const Method* hook);
+    // `hook` is the one that has just made the state, or null. The deploy converts the messages `hooked`.
+    void rehearse(const Class& its_class, State& state, std::int64_t flow, const Method* hook,
+                  std::span<const TypeId> hooked);
     // As an event does with a handler that does nothing.
     void copy_in_and_out(const Class& its_class, State& state);
 

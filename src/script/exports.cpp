@@ -100,11 +100,15 @@ void rehearse(const Class& its_class, State& state, const Method* hook, abi::Dir
         return false;
     };
     if (!find_next()) return;
+    std::vector<TypeId> hooked;
+    for (std::size_t number = 0; const MessageHookPlan& each : the_program().plan.message_hooks) {
+        if (director != nullptr && director->uses_hook(director, number++)) hooked.push_back(each.later);
+    }
     // If this runs twice, it goes on with the handler that needed more memory.
     Machine::borrow(the_program().image.bytes.size(), [&](Machine& machine) {
         for (bool is_found = true; is_found; is_found = find_next()) {
             // Each gets the fuel and the memory that its next event will have.
-            Event(the_program(), machine, nullptr).rehearse(its_class, state, flow->first.number, hook);
+            Event(the_program(), machine, nullptr).rehearse(its_class, state, flow->first.number, hook, hooked);
             if (director != nullptr) director->has_passed(director, machine.burnt_fuel());
         }
     });

@@ -46,8 +46,9 @@ struct Method {
     TypeId takes = 0;
     std::optional<TypeId> reply;
     bool is_async = false;
+    bool takes_late_replies = false;
 };
-TANDEM_FIELDS(Method, name, place, takes, reply, is_async)
+TANDEM_FIELDS(Method, name, place, takes, reply, is_async, takes_late_replies)
 
 struct ProcessPlan {
     std::string name;

@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <cmath>
+#include <set>
 
 #include "module/schema/utf8.hpp"
 
@@ -32,6 +33,26 @@ std::string describe_integer(const Shape& shape) {
 }
 
 }  // namespace
+
+bool Shapes::are_alike(TypeId one, TypeId other) const {
+    const auto outside_of = [&](TypeId type) {
+        Shape shape = list[type];
+        if (shape.type.kind == Kind::structure) shape.type.name.clear();
+        shape.enum_name.clear();
+        for (description::Part& part : shape.type.parts) part.type = 0;
+        return encode_value(shape);
+    };
+    std::set<std::pair<TypeId, TypeId>> seen;
+    for (std::vector<std::pair<TypeId, TypeId>> left{{one, other}}; !left.empty();) {
+        const auto [first, second] = left.back();
+        left.pop_back();
+        if (first == second || !seen.emplace(first, second).second) continue;
+        if (outside_of(first) != outside_of(second)) return false;
+        for (std::size_t place = 0; const description::Part& part : list[first].type.parts)
+            left.emplace_back(part.type, list[second].type.parts[place++].type);
+    }
+    return true;
+}
 
 Misfit::Misfit(std::string_view wanted, std::string_view found)
     : text_(std::string(" must be ").append(wanted).append(", but is ").append(found)) {}

@@ -15,6 +15,8 @@ struct Shapes {
     std::vector<EngineName> tags;                      // For each variant that has one.
 
     const Shape& operator[](TypeId type) const { return list[type]; }
+    // Whether the bytes of each are a value of the other, and mean the same.
+    [[nodiscard]] bool are_alike(TypeId one, TypeId other) const;
 };
 
 // A value that its type cannot hold.

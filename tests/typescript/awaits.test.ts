@@ -154,3 +154,31 @@ test("a deploy that would strand a waiting handler is refused, and changes nothi
     for (const [edit, why] of cases) await assert.rejects(cluster.deploy(await buildEdited("awaits.ts", edit)), why);
     await expectPrice(cluster, 222);
 });
+
+test("a reply that comes after its timeout goes to the handler for late ones, and to no other", async () => {
+    const late = await TestCluster.start(
+        await buildText(`import type { Context, Flow } from "tandem";
+            interface Go {}
+            interface Ping { text: string }
+            interface Pong { text: string }
+            export class Echo {
+                static async onPing(ctx: Flow<Echo>, { text }: Ping): Promise<Pong> { await ctx.sleep(500); return { text }; }
+            }
+            export class Deaf {
+                heard: string[] = [];
+                static async onGo(ctx: Flow<Deaf>, _: Go): Promise<void> {
+                    await ctx.ask<Ping, Pong>("echo/1", { text: "asked" }, 1).catch(() => undefined);
+                    ctx.send<Ping>("echo/1", { text: "sent" });
+                }
+                onPong(ctx: Context, { text }: Pong) { this.heard.push(text); }
+            }
+            export class Keen extends Deaf {
+                onLatePong(ctx: Context, { text }: Pong) { this.heard.push("late: " + text); }
+            }`),
+    );
+    for (const name of ["deaf/1", "keen/1"]) await late.submit(name, "Go");
+    await late.runFor(3000);
+    assert.deepEqual(await late.state("deaf/1"), { heard: ["sent"], flows: {} });
+    assert.deepEqual(await late.state("keen/1"), { heard: ["late: asked", "sent"], flows: {} });
+    await late.close();
+});

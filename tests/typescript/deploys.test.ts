@@ -131,3 +131,47 @@ test("a deploy is refused if a Store would become a Map that is too large for th
     await assert.rejects(cluster.deploy(mapped), /Keep a large collection in a Store/);
     await cluster.close();
 });
+
+test("a deploy cannot move the keys of a record that is emitted, or keys whose members were not described", async () => {
+    const program = (members: string, stored: string): Promise<string> =>
+        buildText(`import type { Context, Int } from "tandem";
+            enum Band { ${members} }
+            interface Go {}
+            interface Used { bands: Partial<Record<Band, Int>> }
+            export class Meter {
+                used: Partial<Record<${stored}, Int>> = {};
+                onGo(ctx: Context, _: Go) { ctx.emit<Used>({ bands: {} }); }
+            }`);
+    const [first, emitted, stored, described] = await Promise.all([
+        program("Day, Night", "0 | 1"), // As 0.6.0 describes a Record of Band.
+        program("Night, Day", "0 | 1"),
+        program("Peak, Day, Night", "Band"),
+        program("Day, Night", "Band"),
+    ]);
+    const cluster = await TestCluster.start(first, { boxes: 3 });
+    await assert.rejects(cluster.deploy(stored), /the keys of Meter\.used change/);
+    await assert.rejects(cluster.deploy(emitted), /Used\.bands holds Band\.Day/);
+    await cluster.deploy(described);
+    await cluster.close();
+});
+
+test("a hook can hand over a Store whose type it has spelled out again", async () => {
+    const program = (members: string, cents = "Int"): Promise<string> =>
+        buildText(`import { Store, type Context, type Int } from "tandem";
+            interface Use {}
+            interface Old { days: Store<Int, { cents: Int }> }
+            export class History {
+                ${members}
+                days = new Store<Int, { cents: ${cents} }>();
+                onUse(ctx: Context, _: Use) { this.days.set(1, { cents: 5 }); }
+            }`);
+    const hook = "kwh = 0; upgrade(old: Old) { this.days = old.days; }";
+    const [first, same, other] = await Promise.all([program(""), program(hook), program(hook, "number")]);
+    const cluster = await TestCluster.start(first, { boxes: 3 });
+    await cluster.submit("history/1", "Use");
+    await cluster.runUntilSaved();
+    await assert.rejects(cluster.deploy(other), /was given another Store/);
+    await cluster.deploy(same);
+    assert.deepEqual(await cluster.state("history/1"), { kwh: 0, days: { 1: { cents: 5 } } });
+    await cluster.close();
+});

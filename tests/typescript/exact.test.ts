@@ -11,10 +11,18 @@ async function attempt(what: string): Promise<string> {
 }
 
 const fields = { "in a Store": "orders", "at once": "last", "in an array": "queue", "in a Map": "notes" };
-const inOrders = ["beside another change", "before a wait", "after a move", "in one of two places"];
+const inOrders = [
+    "beside another change",
+    "before a wait",
+    "after a move",
+    "in a field that has changed",
+    "in one of two places",
+];
 for (const [how, field] of Object.entries({
     ...fields,
     "in a date": "marks",
+    "in an item that has changed": "queue",
+    "in a list that has grown": "settings",
     ...Object.fromEntries(inOrders.map((how) => [how, "orders"])),
 })) {
     test(`a change to an object that the process has taken is an error if it is lost ${how}`, () =>
@@ -28,6 +36,7 @@ for (const what of [
     "stored again",
     "stored again after waits",
     "changed in both, a wait apart",
+    "added to both lists, of which one has grown",
     "many items stored again",
     "filled afresh for each place",
     "stored in bulk",

@@ -147,6 +147,37 @@ test("a deploy is refused if it changes how a constant that was used is computed
     await cluster.close();
 });
 
+test("a deploy is refused if a hook converts what a handler has caught, or has held through an earlier deploy", async () => {
+    const program = (declarations: string, members = "debt: Int = 150;"): Promise<string> =>
+        buildText(`import { upgradeMessage, type Flow, type Int } from "tandem";
+            ${declarations}
+            export class Account {
+                ${members}
+                static async onBill(ctx: Flow<Account>, _: Bill): Promise<void> {
+                    try { ctx.state((account) => { throw account.debt; }); } catch { await ctx.sleep(3_600_000); }
+                }
+            }`);
+    const wider = "interface Bill { energy: Int; note?: string }";
+    const [first, second, ofMessage, ofState] = await Promise.all([
+        program("interface Bill { energy: Int }"),
+        program(wider),
+        program(
+            `${wider.replace("Bill", "Old")} ${wider.replace("Int", "number")} upgradeMessage((old: Old): Bill => old);`,
+        ),
+        program(
+            `${wider} interface Old { debt: Int }`,
+            "debt = 1.5; upgrade(old: Old) { this.debt = old.debt / 100; }",
+        ),
+    ]);
+    const cluster = await TestCluster.start(first);
+    await cluster.submit("account/1", "Bill", { energy: 5000 });
+    await cluster.runUntilSaved();
+    await cluster.deploy(second);
+    await assert.rejects(cluster.deploy(ofMessage), /it holds a Bill, which would miss its hook/);
+    await assert.rejects(cluster.deploy(ofState), /the hook may change what debt means/);
+    await cluster.close();
+});
+
 test("a handler may store one list after each step, and leave a later order in its place", async () => {
     const cluster = await TestCluster.start(
         await buildText(`import type { Flow } from "tandem";
@@ -223,7 +254,7 @@ test("a journal has the hashes that earlier releases gave it, or no rebuild coul
     };
     assert.deepEqual(
         [...calls.map(({ given }) => given[1]), ...forms].join(" "),
-        "DpbUsP 3aSx2T hF7EkGnrbZkimtkT8i _WV9G2A7kq7g t1-C7gFJ2a5gmtkT8i10f-BGt1-C7gCsgD9StBKUpT BDEU23 TopUp vOx_VX Receipt --N7Zm",
+        "DpbUsP 3aSx2T w3omt2nrbZkimtkT8i _WV9G2E5H4Ld t1-C7gFJ2a5gmtkT8i10f-BGt1-C7gCsgD9StBKUpT BDEU23 TopUp vOx_VX Receipt --N7Zm",
     );
     await cluster.close();
 });

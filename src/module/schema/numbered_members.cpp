@@ -54,6 +54,18 @@ Problem find_moved_member(const Members& earlier, const Members& later) {
     return std::nullopt;
 }
 
+// All that a module of 0.6.0 shows of an enum that only keys a Record is how many members it had.
+bool has_other_keys(const Type& from, const Type& to) {
+    const auto numbers_in = [](const Type& type) {
+        std::set<std::string_view> keys;
+        for (const description::Part& field : type.parts) {
+            if (field.name.find_first_not_of("-0123456789") == std::string::npos) keys.insert(field.name);
+        }
+        return keys;
+    };
+    return from.kind == Kind::structure && !numbers_in(from).empty() && numbers_in(from) != numbers_in(to);
+}
+
 class MemberCheck {
 public:
     MemberCheck(const Schema& from, const Schema& to, Drops drops) : from_(from), to_(to), drops_(drops) {}
@@ -89,6 +101,11 @@ private:
         if (const Problem moved = find_moved_member(earlier, later)) {
             problem = fmt::format("{} holds {}. Keep the members' numbers, or move the values to a new field in a hook",
                                   path, *moved);
+        } else if (earlier.empty() && has_other_keys(from_.type(from_id), to_.type(to_id))) {
+            problem = fmt::format(
+                "the keys of {} change, and the running module does not say which members its keys stand for. Rebuild "
+                "and deploy it with the enum unchanged first",
+                path);
         }
     }
 
@@ -115,6 +132,15 @@ Problem check_numbered_members(const Schema& running, const Schema& next, Drops 
                 check.compare(sent.type, accepted->type);
             }
         }
+    }
+    // Records are kept in outputs and consumers, and converted as they are read.
+    for (const Message& earlier : running.messages()) {
+        const auto accepts_it = [&](const Process& process) {
+            return find_accepted(process, earlier.fingerprint) != nullptr;
+        };
+        const auto later = std::ranges::find(next.messages(), earlier.name, &Message::name);
+        if (later != next.messages().end() && std::ranges::none_of(running.processes(), accepts_it))
+            check.compare(earlier.type, later->type);
     }
     for (const Table& earlier : running.tables()) {
         if (const Table* const later = next.find_table(earlier.name))

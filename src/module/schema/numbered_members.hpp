@@ -9,7 +9,7 @@ namespace tandem::schema {
 // On the struct or the number. Its detail is an encoded Enumerator, whose name is such as "Band.Day".
 inline constexpr std::string_view numbered_member_remark = "numbered member";
 
-// It looks at states, tables, accepted messages, and what hooks take.
+// It looks at states, tables, messages, records, and what hooks take.
 [[nodiscard]] Problem check_numbered_members(const Schema& running, const Schema& next, Drops drops);
 
 }  // namespace tandem::schema

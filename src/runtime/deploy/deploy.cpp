@@ -101,7 +101,7 @@ schema::Problem convert_state(Turn& turn, const Process& process, const Program&
     schema::Conversion rules = loss.conversion(edition_of(turn.shard));
     rules.vets = turn.shard.protocol >= protocol_of_0_6;
     std::optional<Rehearsal> rehearsal;
-    if (type->is_vetted_slowly) rules.director = &rehearsal.emplace(turn, process, program.hash(), state.size(), slice);
+    if (type->is_vetted_slowly) rules.director = &rehearsal.emplace(turn, process, *type, state.size(), slice);
     const bool is_same = turn.shard.protocol >= protocol_of_0_6 && program.has_same_state_as(process.instance.type());
     const schema::Problem problem = is_same ? converted.load({type, state.view()})
                                             : converted.migrate(*type, state.view(), process.instance.type(), rules);

@@ -24,22 +24,25 @@ bool has_passed_before(const ShardState& shard, ModuleHash module, wire::Fixed64
 
 }  // namespace
 
-Rehearsal::Rehearsal(Turn& turn, const Process& process, ModuleHash next, std::size_t state_bytes,
+Rehearsal::Rehearsal(Turn& turn, const Process& process, const ProcessType& next, std::size_t state_bytes,
                      RehearsalSlice* slice)
-    : abi::Director{[](abi::Director* self, std::uint64_t place, abi::Bytes saved) {
-                        return static_cast<Rehearsal*>(self)->admit(place, from_abi(saved));
-                    },
-                    [](abi::Director* self, std::uint64_t fuel) { static_cast<Rehearsal*>(self)->note_passed(fuel); }},
+    : abi::Director{
+          [](abi::Director* self, std::uint64_t place, abi::Bytes saved) {
+              return static_cast<Rehearsal*>(self)->admit(place, from_abi(saved));
+          },
+          [](abi::Director* self, std::uint64_t fuel) { static_cast<Rehearsal*>(self)->note_passed(fuel); },
+          [](abi::Director* self, std::size_t hook) { return static_cast<Rehearsal*>(self)->converts_by(hook); }},
       turn_(turn),
+      earlier_(process.instance.type()),
       next_(next),
       slice_(turn.shard.protocol >= protocol_of_0_6_1 ? slice : nullptr),
       budget_(budget_beside(state_bytes)),
-      seed_(hash64(process.name, static_cast<std::uint64_t>(process.instance.type().module))) {}
+      seed_(hash64(process.name, static_cast<std::uint64_t>(earlier_.module))) {}
 
 bool Rehearsal::admit(std::uint64_t place, ByteView saved) {
     if (slice_ != nullptr && (slice_->is_unfinished || place >= slice_->left)) return false;
     admitted_ = wire::Fixed64{hash64(saved, seed_)};
-    if (has_passed_before(turn_.shard, next_, admitted_)) return false;
+    if (has_passed_before(turn_.shard, next_.module, admitted_)) return false;
     if (slice_ != nullptr && slice_->work >= budget_) {
         slice_->left = place + 1;
         slice_->is_unfinished = true;
@@ -52,8 +55,17 @@ bool Rehearsal::admit(std::uint64_t place, ByteView saved) {
 void Rehearsal::note_passed(std::uint64_t fuel) {
     if (slice_ == nullptr) return;
     slice_->work += static_cast<std::int64_t>(fuel) / fuel_for_a_unit_of_work;
-    std::vector<wire::Fixed64>& passed = rehearsed_for(turn_.shard, next_).passed;
+    std::vector<wire::Fixed64>& passed = rehearsed_for(turn_.shard, next_.module).passed;
     passed.insert(std::ranges::lower_bound(passed, admitted_), admitted_);
+}
+
+bool Rehearsal::converts_by(std::size_t hook) const {
+    const auto is_converted = [&](const schema::Message& sent) {
+        return schema::find_message_hook(earlier_.program->schema(), sent, next_.program->schema(), *next_.description,
+                                         schema::Edition::current) == hook;
+    };
+    return turn_.shard.protocol >= protocol_of_0_6_1 &&
+           std::ranges::any_of(earlier_.description->accepts, is_converted);
 }
 
 Rehearsed& rehearsed_for(ShardState& shard, ModuleHash module) {

@@ -18,14 +18,17 @@ struct RehearsalSlice {
 // Directs one conversion, within its step. Without a slice, and before protocol 10, it leaves no handler for later.
 class Rehearsal : public abi::Director {
 public:
-    Rehearsal(Turn& turn, const Process& process, ModuleHash next, std::size_t state_bytes, RehearsalSlice* slice);
+    Rehearsal(Turn& turn, const Process& process, const ProcessType& next, std::size_t state_bytes,
+              RehearsalSlice* slice);
 
 private:
     bool admit(std::uint64_t place, ByteView saved);
     void note_passed(std::uint64_t fuel);
+    [[nodiscard]] bool converts_by(std::size_t hook) const;
 
     Turn& turn_;
-    ModuleHash next_;
+    const ProcessType& earlier_;
+    const ProcessType& next_;
     RehearsalSlice* slice_;
     std::int64_t budget_;
     std::uint64_t seed_;

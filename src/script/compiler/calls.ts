@@ -1,6 +1,7 @@
 // Finds the program's calls of "tandem". Types are gone at run time, so each call gets its types as further arguments.
 import type TS from "typescript";
 import type { StateUse } from "../runtime/host.js";
+import type { Constants } from "./constants.js";
 import { noteLaterFields } from "./later.js";
 import type { Lookalikes } from "./lookalikes.js";
 import { typeMark, type Plan, type TypeId } from "./plan.js";
@@ -28,6 +29,7 @@ export class Calls {
         private readonly source: Source,
         private readonly shapes: Shapes,
         private readonly lookalikes: Lookalikes,
+        private readonly constants: Constants,
     ) {
         for (const file of source.files) {
             forEachNode(file, (node) => {
@@ -101,8 +103,16 @@ export class Calls {
     }
 
     private addStateUse(call: TS.CallExpression, result: TS.Type): number {
-        const { code, reads } = new Use(this.source, requireNothingLeavesState(this.source, call));
-        const use = { result: this.resultOfState(call, result), isOnlyRead: this.isOnlyRead(call), code, reads };
+        const { code, constants, reads, enumerators, mayEnumerate } = new Use(
+            this.source,
+            this.constants,
+            requireNothingLeavesState(this.source, call),
+        );
+        const use = {
+            result: this.resultOfState(call, result),
+            isOnlyRead: this.isOnlyRead(call),
+            ...{ code, constants, reads, enumerators: [...enumerators], mayEnumerate },
+        };
         return this.stateUses.set(call, use).size - 1;
     }
 

@@ -3,7 +3,9 @@
 import { existsSync, realpathSync } from "node:fs";
 import type { Outline } from "../runtime/host.js";
 import { bundle } from "./bundle.js";
+import { markCallbacks } from "./callbacks.js";
 import { Calls } from "./calls.js";
+import { Constants } from "./constants.js";
 import { link } from "./link.js";
 import { Lookalikes } from "./lookalikes.js";
 import { encodePlan, typeMark, type OwnTypes, type Plan, type ProcessPlan, type TypeId } from "./plan.js";
@@ -44,7 +46,7 @@ function makePlan(shapes: Shapes, calls: Calls, own: OwnTypes, processes: Proces
     };
 }
 
-function makeOutline(plan: Plan, shapes: Shapes, calls: Calls): Outline {
+function makeOutline(plan: Plan, shapes: Shapes, calls: Calls, callbacks: Outline["callbacks"]): Outline {
     const mark = (type: TypeId | undefined): number | undefined => (type === undefined ? type : typeMark + type);
     const handled = plan.processes.flatMap((process) => process.handlers.map((handler) => handler.takes));
     const received = new Set([...handled, ...calls.replies]);
@@ -75,6 +77,7 @@ function makeOutline(plan: Plan, shapes: Shapes, calls: Calls): Outline {
         recorded: Object.fromEntries(recorded.map((type) => [typeMark + type, describe(type)])),
         hookedForms: hookedForms.filter((form) => ![...received].some((type) => formOf(type, type) === form)),
         stateUses: Object.fromEntries([...calls.stateUses.values()].map((use, place) => [typeMark + place, use])),
+        callbacks,
         awaited: typeMark + plan.own.awaited,
         undelivered: typeMark + plan.own.undelivered,
     };
@@ -90,10 +93,13 @@ async function build([file = "", output = "", ...cppFiles]: string[]): Promise<v
     const shapes = new Shapes(source);
     const own = findOwnTypes(source, shapes);
     const lookalikes = new Lookalikes(source, shapes);
-    const calls = new Calls(source, shapes, lookalikes);
+    const constants = new Constants(source);
+    const calls = new Calls(source, shapes, lookalikes, constants);
     const plan = makePlan(shapes, calls, own, new Processes(source, shapes, own, lookalikes).findAll());
+    const callbacks = calls.stateUses.size > 0 ? markCallbacks(source, constants) : [];
+    constants.offerToRuntime();
     protectModuleVariables(source);
-    const code = await bundle(source, makeOutline(plan, shapes, calls), calls.scratchPackages);
+    const code = await bundle(source, makeOutline(plan, shapes, calls, callbacks), calls.scratchPackages);
     link(encodePlan(plan, code), cppFiles, calls.used.has("zone"), output);
 }
 

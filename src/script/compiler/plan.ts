@@ -55,6 +55,7 @@ export interface Method {
     takes: TypeId;
     reply?: TypeId;
     isAsync?: boolean;
+    takesLateReplies?: boolean;
     /** Of a hook: the fields whose meaning it may change. Only the outline has it. */
     rewrittenFields?: string[];
 }
@@ -200,6 +201,7 @@ class Writer {
         this.unsigned(method.takes);
         this.optional(method.reply);
         this.flag(method.isAsync);
+        this.flag(method.takesLateReplies);
     };
 
     process = (process: ProcessPlan): void => {

@@ -48,8 +48,10 @@ export class Processes {
                 .map((member) => this.handler(member, true)),
         ];
         if (handlers.length === 0) return;
-        for (const { name, takes } of handlers) {
-            const first = handlers.find((each) => each.takes === takes)?.name ?? name;
+        for (const { name, takes, takesLateReplies } of handlers) {
+            const first =
+                handlers.find((each) => each.takes === takes && each.takesLateReplies === takesLateReplies)?.name ??
+                name;
             if (first !== name)
                 this.source.fail(node, `${first} and ${name} both handle ${this.shapes.at(takes).name ?? ""}`);
         }
@@ -113,9 +115,10 @@ export class Processes {
         const replies = (returned.isUnion() ? returned.types : [returned]).filter((type) => !(type.flags & nothing));
         if (replies[0] && ts.isMethodDeclaration(node) && !node.type)
             this.lookalikes.requireCertain(returned, resultsOf(node), node, "write the handler's return type");
+        const takes = this.shapes.message(message, node);
         return {
             ...{ name: method.name, place: `${method.name} at ${this.source.placeOf(node)}`, isAsync },
-            takes: this.shapes.message(message, node),
+            ...{ takes, takesLateReplies: method.name === `onLate${this.shapes.at(takes).name ?? ""}` },
             reply: replies[0] && this.shapes.message(replies.length === 1 ? replies[0] : returned, node),
         };
     }

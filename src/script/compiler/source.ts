@@ -99,7 +99,7 @@ export class Source {
     }
 
     textWithInsertions(file: TS.SourceFile): string {
-        const lastFirst = [...(this.insertions.get(file) ?? [])].sort(([one], [other]) => other - one);
+        const lastFirst = [...(this.insertions.get(file) ?? [])].reverse().sort(([one], [other]) => other - one);
         return lastFirst.reduce((text, [at, added]) => text.slice(0, at) + added + text.slice(at), file.text);
     }
 }

@@ -1,8 +1,12 @@
 // What the function of a `ctx.state` does, so that a deploy can tell whether a waiting handler's past has changed.
 import type TS from "typescript";
-import { forEachNode, withoutWrappers, type Source } from "./source.js";
+import type { Constant } from "../runtime/host.js";
+import type { Constants } from "./constants.js";
+import { membersOf } from "./enums.js";
+import { forEachNode, isOfLanguage, withoutWrappers, type Source } from "./source.js";
 import { shortHash, ts } from "./tools.js";
 
+const overrides = new WeakMap<TS.Node, TS.Node[]>();
 let kindNames: Map<unknown, string> | undefined;
 
 /** The numbers of kinds differ between TypeScript's releases, and so do the names that only mark a range. */
@@ -22,7 +26,7 @@ function isOnlyForTypes(node: TS.Node): boolean {
     return isModifier || isType || isDeclared;
 }
 
-function isInFunction(node: TS.Node): boolean {
+export function isInFunction(node: TS.Node): boolean {
     return ts.findAncestor(node.parent, ts.isFunctionLike) !== undefined;
 }
 
@@ -45,6 +49,11 @@ export class Use {
     readonly code: string;
     /** All the properties that it names, or undefined if it can read a field of the process without naming it. */
     readonly reads: string[] | undefined;
+    readonly constants: Constant[] = [];
+    /** The members of the numeric enums that it names, such as "Mode.off = 0". */
+    readonly enumerators = new Set<string>();
+    /** Whether it may look at an object's fields without naming them. */
+    mayEnumerate = false;
     private readonly words: string[] = [];
     private readonly numbers = new Map<TS.Node, number>();
     private readonly followed: Set<TS.Node>;
@@ -52,7 +61,8 @@ export class Use {
 
     constructor(
         private readonly source: Source,
-        use: TS.ArrowFunction | TS.FunctionExpression,
+        private readonly ofModule: Constants,
+        use: TS.FunctionLikeDeclaration,
     ) {
         this.followed = new Set([use]);
         for (const node of this.followed) this.spell(node);
@@ -85,6 +95,11 @@ export class Use {
         if (ts.isPrefixUnaryExpression(node) || ts.isPostfixUnaryExpression(node))
             this.words.push(nameOfKind(node.operator));
         if (ts.isCallExpression(node)) this.spellMessageTypes(node);
+        this.mayEnumerate ||=
+            ts.isForInStatement(node) ||
+            ts.isElementAccessExpression(node) ||
+            ts.isComputedPropertyName(node) ||
+            node.kind === ts.SyntaxKind.InKeyword;
         this.spellChildren(node);
         this.words.push(")");
     }
@@ -122,6 +137,8 @@ export class Use {
         // Of a module's constant, only the part that is used counts.
         const isOfConstant = declaration && isPartOfPlainLiteral(declaration) && this.isConstant(access.expression);
         if (isOfConstant) {
+            const root = access.getFirstToken() as TS.Identifier;
+            this.noteValue(root, this.source.checker.getSymbolAtLocation(root));
             this.follow(declaration);
             return;
         }
@@ -138,6 +155,8 @@ export class Use {
     /** The program's other methods that a call of this one may reach. */
     private overridesOf(method: TS.Declaration): TS.Node[] {
         const { checker, files } = this.source;
+        const known = overrides.get(method);
+        if (known) return known;
         const [name, found] = [ts.getNameOfDeclaration(method)?.getText(), [] as TS.Node[]];
         const visit = (node: TS.Node): void => {
             if (
@@ -156,7 +175,21 @@ export class Use {
         };
         const isMethod = ts.isMethodSignature(method) || (ts.isClassElement(method) && "body" in method);
         if (isMethod) for (const file of files) forEachNode(file, visit);
+        overrides.set(method, found);
         return found;
+    }
+
+    private noteValue(name: TS.Identifier, symbol: TS.Symbol | undefined): void {
+        const constant = symbol && this.ofModule.find(name, symbol);
+        if (constant) this.constants.push(constant);
+        const declaration = symbol && this.source.resolve(symbol).valueDeclaration;
+        if (!declaration) return;
+        if (ts.isEnumDeclaration(declaration)) {
+            for (const [member, number] of membersOf(this.source.checker, declaration))
+                this.enumerators.add(`${declaration.name.text}.${member} = ${number}`);
+        }
+        const isOwn = this.source.files.includes(declaration.getSourceFile());
+        this.mayEnumerate ||= isOfLanguage(declaration) ? /^(Object|JSON|Reflect)$/.test(name.text) : !isOwn;
     }
 
     private isConstant(node: TS.Node): boolean {
@@ -167,13 +200,15 @@ export class Use {
 
     /** The value of a handler's variable is compared when it runs, so what gave it that value is not followed. */
     private spellName(name: TS.Identifier, symbol: TS.Symbol | undefined): void {
+        this.noteValue(name, symbol);
         const declaration = this.declarationOf(symbol);
         if (!declaration) return void this.words.push("global", symbol ? this.source.resolve(symbol).name : name.text);
         this.words.push(this.numberOf(declaration));
         const variable = ts.isBindingElement(declaration)
             ? ts.walkUpBindingElementsAndPatterns(declaration)
             : declaration;
-        if (ts.isFunctionDeclaration(variable)) this.follow(variable);
+        if (ts.isFunctionDeclaration(variable) || (ts.isExportAssignment(variable) && isFunction(variable.expression)))
+            this.follow(variable);
         if (ts.isVariableDeclaration(variable) && (!isInFunction(variable) || isFunction(variable.initializer)))
             this.follow(variable);
         else if (ts.isVariableDeclaration(variable) && this.isObject(name)) this.followObjectsOfModule(variable);
@@ -187,7 +222,7 @@ export class Use {
         return (type.isUnion() ? type.types : [type]).some((each) => each.flags & ts.TypeFlags.Object);
     }
 
-    /** As for `const terms = plans[name]`. The comparison of values stops at an object that the module has made. */
+    /** As for `const terms = plans[name]`. The comparison of a variable covers only its nearest parts. */
     private followObjectsOfModule({ initializer }: TS.VariableDeclaration): void {
         const visit = (wrapped: TS.Node): void => {
             const node = withoutWrappers(wrapped);
@@ -209,7 +244,7 @@ export class Use {
         this.followed.add(declaration);
     }
 
-    private passesProcessOn(use: TS.ArrowFunction | TS.FunctionExpression): boolean {
+    private passesProcessOn(use: TS.FunctionLikeDeclaration): boolean {
         const [process] = use.parameters;
         if (process && !ts.isIdentifier(process.name)) return process.name.getText().includes("...");
         let isPassedOn = false;

@@ -126,10 +126,11 @@ EXPORT(void, mark_as_scratch, EngineValue value);
 EXPORT(uint32_t, line_of_maker, EngineAddress part);
 
 // An array of a label and then a value, for a range of the things that the value holds directly. See parts.h.
-EXPORT(EngineValue, parts_of, EngineValue value, uint32_t first, uint32_t most);
+EXPORT(EngineValue, parts_of, EngineValue value, uint32_t first, uint32_t most, uint32_t opens_image);
 EXPORT(EngineValue, head_of, EngineValue string, uint32_t most);
 // Of a function's own code, without its variables' names. Zero for any other value.
-EXPORT(uint32_t, hash_of_code, EngineValue value);
+EXPORT(uint32_t, hash_of_code, EngineValue value, uint32_t has_only_marks);
+EXPORT(void, set_hash_of_callback, uint32_t place, uint32_t hash);  // The first time, in the order of their places.
 
 // Deep ones, of data. The order of an object's fields does not count, nor does a field that is undefined.
 EXPORT(EngineValue, copy_of, EngineValue value);

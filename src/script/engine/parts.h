@@ -44,17 +44,18 @@ static void add_entries(Parts* parts, JSObject* collection) {
 
 // A function holds the handler's variables that it uses, in the order of their first use.
 static void add_variables(Parts* parts, const JSObject* function) {
+    if (!is_of_image(js)) return;  // The program is loading, so they are all the module's.
     for (int place = 0; place < function->u.func.function_bytecode->closure_var_count; ++place) {
         const JSVarRef* const variable = function->u.func.var_refs[place];
         if (!is_of_image(variable)) add_part(parts, JS_ATOM_NULL, *variable->pvalue);
     }
 }
 
-// What was there once the program had loaded has no parts, and nor has what is marked as scratch.
-EngineValue engine_parts_of(EngineValue value, uint32_t first, uint32_t most) {
+// What was there once the program had loaded has no parts unless `opens_image`. Nor has what is marked as scratch.
+EngineValue engine_parts_of(EngineValue value, uint32_t first, uint32_t most, uint32_t opens_image) {
     Parts parts = {JS_NewArray(js), 0, first, first + most};
     JSObject* const object = JS_IsObject(value) ? JS_VALUE_GET_OBJ(value) : NULL;
-    if (object == NULL || is_of_image(object) || *note_of(object) == scratch_note) return parts.found;
+    if (object == NULL || (is_of_image(object) && !opens_image) || *note_of(object) == scratch_note) return parts.found;
     if (object->class_id == JS_CLASS_ARRAY) add_items(&parts, object);
     if (object->class_id == JS_CLASS_MAP || object->class_id == JS_CLASS_SET) add_entries(&parts, object);
     if (js_class_has_bytecode(object->class_id)) add_variables(&parts, object);
@@ -80,6 +81,16 @@ static uint32_t hash_text(JSValueConst value, uint32_t hash) {
     return hash;
 }
 
+// What each mark of compiler/callbacks.ts stands for.
+enum { engine_callback_mark = engine_type_mark + 0x800000 };
+static uint32_t* hashes_of_callbacks;
+static uint32_t callback_count;
+
+void engine_set_hash_of_callback(uint32_t place, uint32_t hash) {
+    if (place == callback_count) hashes_of_callbacks = realloc(hashes_of_callbacks, ++callback_count * sizeof hash);
+    hashes_of_callbacks[place] = hash;
+}
+
 // The numbers of atoms and of types differ from build to build, so an atom counts by its text and a type not at all.
 static uint32_t hash_instruction(const uint8_t* at, uint32_t hash) {
     const JSOpCode* const info = &short_opcode_info(*at);
@@ -94,21 +105,24 @@ static uint32_t hash_instruction(const uint8_t* at, uint32_t hash) {
     return hash_string8(at + skipped, info->size - skipped, hash_string8(at, 1, hash));
 }
 
-static uint32_t hash_code(const JSFunctionBytecode* code, uint32_t hash) {
+static uint32_t hash_code(const JSFunctionBytecode* code, uint32_t hash, int has_only_marks) {
     const uint8_t* const end = code->byte_code_buf + code->byte_code_len;
-    for (const uint8_t* at = code->byte_code_buf; at < end; at += short_opcode_info(*at).size)
-        hash = hash_instruction(at, hash);
+    for (const uint8_t* at = code->byte_code_buf; at < end; at += short_opcode_info(*at).size) {
+        const uint32_t mark = *at == OP_push_i32 ? get_u32(at + 1) - engine_callback_mark : UINT32_MAX;
+        if (mark < callback_count) hash = hash_string8((uint8_t*)&hashes_of_callbacks[mark], sizeof hash, hash);
+        if (!has_only_marks) hash = hash_instruction(at, hash);
+    }
     for (int place = 0; place < code->cpool_count; ++place) {
         const JSValue constant = code->cpool[place];
         if (JS_VALUE_GET_TAG(constant) == JS_TAG_FUNCTION_BYTECODE)
-            hash = hash_code(JS_VALUE_GET_PTR(constant), hash);
-        else if (!JS_IsObject(constant))
+            hash = hash_code(JS_VALUE_GET_PTR(constant), hash, has_only_marks);
+        else if (!has_only_marks && !JS_IsObject(constant))
             hash = hash_text(constant, hash);
     }
     return hash;
 }
 
-uint32_t engine_hash_of_code(EngineValue value) {
+uint32_t engine_hash_of_code(EngineValue value, uint32_t has_only_marks) {
     const JSFunctionBytecode* const code = JS_GetFunctionBytecode(value);
-    return code == NULL ? 0 : hash_code(code, 1) | 1;
+    return code == NULL ? 0 : hash_code(code, 1, has_only_marks) | 1;
 }

@@ -1,6 +1,7 @@
 // The process gets a copy of an object that a handler puts into it. In JavaScript it would have the object itself, so a
 // later change to the handler's object is lost unless the handler brings the process up to date. That is an error as soon
 // as the handler has no way left to do so.
+import { isAnother, isAnyStale } from "./copies.js";
 import { host, type StateUse, type TakenObject } from "./host.js";
 import { pack, unpack, type Packed } from "./packed.js";
 import { Store } from "./store.js";
@@ -57,27 +58,8 @@ function follow(holder: unknown, [key, ...rest]: unknown[]): unknown[] {
     return values.length === 1 ? follow(values[0], rest) : values.flatMap((value) => follow(value, rest));
 }
 
-function isStruct(value: unknown): value is Record<string, unknown> {
-    return Object.prototype.toString.call(value) === "[object Object]";
-}
-
-/** Whether the copy still has the earlier value of something that has changed. */
-function hasMissedChange(copy: unknown, before: unknown, now: unknown): boolean {
-    if (host.areAlike(before, now)) return false;
-    if (!isStruct(copy) || !isStruct(before) || !isStruct(now)) return host.areAlike(before, copy);
-    return Object.keys({ ...before, ...now }).some((field) => hasMissedChange(copy[field], before[field], now[field]));
-}
-
 /** Each costs every later event of its handler some work, and one that stores a large batch must still get through. */
 const mostAliases = 2000;
-
-/** Whether the copy differs even in what the handler has not changed. */
-function isAnother(copy: unknown, before: unknown, now: unknown): boolean {
-    if (!isStruct(copy) || !isStruct(before) || !isStruct(now)) return false;
-    return Object.keys(now).some(
-        (field) => host.areAlike(before[field], now[field]) && !host.areAlike(copy[field], now[field]),
-    );
-}
 
 interface Watched {
     object: unknown;
@@ -87,10 +69,6 @@ interface Watched {
     /** The object as it was when the handler had `since` results. */
     before?: unknown;
     since?: number;
-}
-
-function isStale(copy: unknown, { alias, before }: Watched, now: unknown): boolean {
-    return alias.to.includes(null) ? host.areAlike(copy, before) : hasMissedChange(copy, before, now);
 }
 
 export class Aliases {
@@ -139,7 +117,7 @@ export class Aliases {
             const [{ object, before }, { to }] = [earlier, earlier.alias];
             const isReplaced = !to.includes(null) && host.areAlike(to, alias.to);
             if (isReplaced || this.#reused.has(object) || host.areAlike(before, object)) continue;
-            if (follow(host.loadState(), to.map(unpack)).some((copy) => isStale(copy, earlier, object)))
+            if (follow(host.loadState(), to.map(unpack)).some((copy) => host.areAlike(copy, before)))
                 alias.isReused = true;
         }
     }
@@ -173,7 +151,7 @@ export class Aliases {
                 const now = host.snapshot(object);
                 // An array's items were mostly stored in their order.
                 if (!host.areAlike(copies[++found], now)) found = copies.findIndex((copy) => host.areAlike(copy, now));
-                if (found >= 0 || !copies.some((copy) => isStale(copy, watched, now))) continue;
+                if (found >= 0 || !isAnyStale(copies, before, now, isItem)) continue;
                 // The handler has seen that another object has taken the place, and has left that there.
                 const wasOffered = !isItem && host.areAlike(this.#offered.get(object), now);
                 if (wasOffered && copies.every((copy) => isAnother(copy, before, now))) continue;

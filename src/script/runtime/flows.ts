@@ -69,9 +69,9 @@ export class Flows {
     };
 
     /** `hook` is the one that has just made the state. */
-    rehearse = (process: number, id: number, hook?: string): void => {
+    rehearse = (process: number, id: number, [hook, ...hookedMessages]: [string | undefined, ...string[]]): void => {
         const rewrittenFields = hook === undefined ? hook : this.outline.processes[process]?.rewrittenFields[hook];
-        this.#load(process, id, { rewrittenFields })?.run();
+        this.#load(process, id, { rewrittenFields, hookedMessages })?.run();
     };
 
     #handler(process: number, name: string): Handler {

@@ -62,6 +62,10 @@ export interface Host {
     digestMessage: (type: TypeMark, message: unknown) => Digest;
     /** Of any value's nearest parts. Those of a function are the handler's variables that it uses. */
     digest: (value: unknown) => Digest;
+    /** Of all its data, and the marks of its functions. It is below 2^31. */
+    hashOfWhole: (value: unknown) => number;
+    /** Sets what the mark of this number stands for in a hash of code. */
+    setHashOfCallback: (place: number, hash: number) => void;
     /** A label and then a value, for each thing that it holds directly, or only that of this number. No getter runs. */
     partsOf: (value: unknown, only?: number) => unknown[];
     /** A deep copy of any data. */
@@ -90,14 +94,24 @@ export interface Host {
 declare const __tandemHost: Host;
 export const host: Host = __tandemHost;
 
+/** A module's variable, by the key under which its file offers it, and then the properties that are read. */
+export type Constant = [key: string, ...path: string[]];
+
+export interface Code {
+    /** A hash of a function, and of all that this calls. It is as long as those of a digest. */
+    code: string;
+    constants: Constant[];
+}
+
 /** What the compiler knows of one `ctx.state`. */
-export interface StateUse {
+export interface StateUse extends Code {
     /** Undefined if nothing uses the result. */
     result?: TypeMark;
     /** The handler only reads plain values out of the result. */
     isOnlyRead: boolean;
-    /** A hash of its function, and of all that this calls. It is as long as those of a digest. */
-    code: string;
+    /** These two are as in compiler/uses.ts. */
+    enumerators: string[];
+    mayEnumerate: boolean;
     /** The properties that it names. Undefined if it may read any field of the process. */
     reads?: string[];
     /** Likewise for all that its handler can run after it. Undefined for a call in a helper. */
@@ -122,6 +136,8 @@ export interface Outline {
     hookedForms: string[];
     /** The compiler gives each call its place here, as if that were a type. */
     stateUses: Record<TypeMark, StateUse>;
+    /** The functions that may reach a `ctx.state` as values. */
+    callbacks: Code[];
     awaited: TypeMark;
     undelivered: TypeMark;
 }

@@ -27,6 +27,8 @@ export interface Call {
     /** It had such fields, but the handler could do nothing with them. */
     isNarrowed?: true;
     thrown?: Thrown;
+    /** Those that its function names, if it threw. What is thrown has no type that could tell which it holds. */
+    enumerators?: string[];
     aliases?: Alias[];
 }
 
@@ -77,15 +79,16 @@ function hashesByPath([paths, hashes]: Digest): Map<string, string> {
     return new Map(each.map((path, place) => [path, hashes.slice(place * length, (place + 1) * length)]));
 }
 
-/** The path of a field that the call was given with another value. */
+/** The path of a field that the call was given with another value, or that only one side has and that `counts`. */
 export function findChangedField(
     journal: Journal,
     [layout, hashes]: [number, string],
     now: Digest,
+    counts: (path: string) => boolean = () => false,
 ): string | undefined {
     const earlier: Digest = [journal.layouts?.[layout] ?? "", hashes];
     if (earlier[0] === now[0] && hashes === now[1]) return undefined;
-    const later = hashesByPath(now);
-    for (const [path, hash] of hashesByPath(earlier)) if ((later.get(path) ?? hash) !== hash) return path;
-    return undefined;
+    const [past, later] = [hashesByPath(earlier), hashesByPath(now)];
+    for (const [path, hash] of past) if (later.has(path) ? later.get(path) !== hash : counts(path)) return path;
+    return [...later.keys()].find((path) => !past.has(path) && counts(path));
 }

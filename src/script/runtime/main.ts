@@ -1,4 +1,5 @@
 // What a program gets when it imports "tandem". This runs in the engine, before the program's own files.
+import { hashConstants, offerConstants } from "./constants.js";
 import { context, type TableHandle } from "./context.js";
 import { flow, isInFlow, isUnseenField } from "./flow.js";
 import { Flows } from "./flows.js";
@@ -16,7 +17,9 @@ const messageHooks: unknown[] = [];
 // The compiler has read these declarations, and gives each call a first argument.
 
 export function table(type: TypeMark): TableHandle {
-    return { type };
+    const handle = Object.freeze({ type });
+    host.markAsScratch(handle); // No digest may have its number, which differs from build to build.
+    return handle;
 }
 
 export function service(): void {
@@ -35,15 +38,19 @@ const log = (...parts: unknown[]): void => (isInFlow ? flow : context).log(...pa
 // The engine's own generator would begin again in every event.
 Math.random = (): number => (isInFlow ? flow : context).random();
 refuseLocales();
+// A digest must not depend on the code of this release.
+for (const own of [flow, context]) host.markAsScratch(own);
 Object.assign(globalThis, {
     console: { log, info: log, warn: log, error: log, debug: log },
     __tandemKeep: keepVariables,
+    __tandemConstants: offerConstants,
 });
 
 /** The bundle ends by calling this. program.cpp takes the result apart. */
 export function start(exported: Record<string, unknown>, outline: Outline): object {
     host.runJobs();
     freezeVariables();
+    hashConstants(outline);
     const classes = outline.processes.map((process) => exported[process.exportName]);
     const flows = new Flows(outline, classes);
     return {

@@ -39,6 +39,8 @@ export interface Handler {
 export interface Rehearsal {
     /** If a hook has just made the state: the fields whose meaning it may have changed. */
     rewrittenFields?: string[];
+    /** The names of the messages that this deploy converts by a hook, as far as the node tells. */
+    hookedMessages: string[];
 }
 
 /** Each result replays all the calls before it, so a handler's cost grows with the square of their number. */
@@ -119,9 +121,9 @@ export class Replay {
 
     /**
      * Calls `act`, unless an earlier event has. Either way it returns what `act` has noted, or throws the host's refusal.
-     * `given` describes the call's arguments, which a deploy must not change.
+     * `given` describes the call's arguments, which a deploy must not change. Nor may it add or remove a part that `counts`.
      */
-    once(what: string, act: (call: Call) => void, given?: () => Digest): Call {
+    once(what: string, act: (call: Call) => void, given?: () => Digest, counts?: (path: string) => boolean): Call {
         const { calls } = this.journal;
         const number = this.#made++;
         let call = calls[number];
@@ -137,7 +139,7 @@ export class Replay {
         }
         if (call?.what !== what) this.stray(`it now calls "${what}" where it ${describePast(call)}`);
         if (call.refusal !== undefined) throw new TypeError(call.refusal);
-        if (this.rehearsal && given) this.#requireSameArguments(call, given);
+        if (this.rehearsal && given) this.#requireSameArguments(call, given, counts);
         return call;
     }
 
@@ -251,10 +253,10 @@ export class Replay {
         this.stray(this.#outcome ? "it now returns where it is waiting" : "it now waits where it had returned");
     }
 
-    #requireSameArguments({ what, given }: Call, now: () => Digest): void {
+    #requireSameArguments({ what, given }: Call, now: () => Digest, counts?: (path: string) => boolean): void {
         let field: string | undefined;
         try {
-            field = given && findChangedField(this.journal, given, now());
+            field = given && findChangedField(this.journal, given, now(), counts);
         } catch (error) {
             this.stray(`"${what}" no longer fits: ${(error as Error).message.trim()}`);
         }
@@ -265,7 +267,14 @@ export class Replay {
     }
 
     #requireSameTypes(): void {
-        const hooked = this.journal.forms?.find((form) => this.outline.hookedForms.includes(form));
+        const { forms, calls, results } = this.journal;
+        // The text of an ask ends with the name of its reply.
+        const isHeld = (name: string): boolean =>
+            name === this.nameOf(this.handler.takes) ||
+            results.some(({ call, value }) => value !== undefined && calls[call]?.what.endsWith(` for ${name}`));
+        const hooked =
+            forms?.find((form) => this.outline.hookedForms.includes(form)) ??
+            this.rehearsal?.hookedMessages.find(isHeld);
         if (hooked !== undefined) this.stray(`it holds a ${hooked.replace(/ .*/, "")}, which would miss its hook`);
         const now = new Set(Object.values(this.outline.recorded).flatMap((type) => type.enumerators)).add(
             needsLaterModule,

@@ -29,11 +29,18 @@ function run(replay: Replay, use: UseFunction, context: object, call: Call): Out
     return outcome;
 }
 
-function keepOutcome(replay: Replay, { result: type, isOnlyRead }: StateUse, call: Call, outcome: Outcome): void {
+function keepOutcome(
+    replay: Replay,
+    { result: type, isOnlyRead, enumerators }: StateUse,
+    call: Call,
+    outcome: Outcome,
+): void {
     if ("error" in outcome) {
         call.thrown = packThrown(outcome.error);
         if (!call.thrown) throw outcome.error;
         addOnce(replay.journal.enumerators, needsLaterModule);
+        if (enumerators.length > 0) call.enumerators = enumerators;
+        replay.noteType(replay.handler.state);
     } else if (type !== undefined) {
         const copy = host.copy(type, outcome.result);
         call.value = replay.record(type, copy);
@@ -52,11 +59,18 @@ function digestOf({ code }: StateUse, use: UseFunction): Digest {
     return [`code\n${paths}`, code + hashes];
 }
 
+/** Whether the function can tell that this part of a variable has come or gone. One that only stores it cannot. */
+function canSee({ reads, mayEnumerate }: StateUse, path: string): boolean {
+    return !reads || mayEnumerate || reads.includes(path.slice(path.lastIndexOf(".") + 1));
+}
+
 function requireSameMeaning(replay: Replay, use: StateUse, call: Call): void {
+    const moved = call.enumerators?.find((enumerator) => !use.enumerators.includes(enumerator));
+    if (moved !== undefined) replay.stray(`what it has caught needs ${moved}`);
     if (call.isNarrowed && use.result !== undefined && !use.isOnlyRead)
         replay.stray("it now passes on a result of ctx.state of which only a part was recorded");
     const rewritten = replay.rehearsal?.rewrittenFields;
-    if (!rewritten || use.result === undefined) return;
+    if (!rewritten || (use.result === undefined && !call.thrown)) return;
     // Without the hash of the function that was run, nothing tells which fields its result came from.
     const read = rewritten.find((field) => call.given === undefined || (use.reads?.includes(field) ?? true));
     if (read !== undefined) replay.stray(`it holds a result of ctx.state, and the hook may change what ${read} means`);
@@ -78,7 +92,12 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
             replay.isInState = false;
         }
     };
-    const call = replay.once("state", act, () => digestOf(use, itsFunction));
+    const call = replay.once(
+        "state",
+        act,
+        () => digestOf(use, itsFunction),
+        (path) => canSee(use, path),
+    );
     if (replay.rehearsal) requireSameMeaning(replay, use, call);
     replay.later = use.later ?? replay.later;
     if (call.aliases) replay.addAliases(use, itsFunction, call.aliases);

@@ -29,59 +29,6 @@ TEST(WaitingHandlers, OfOneProcessAreRehearsedInSlices) {
     EXPECT_THAT(cluster.tandem({"deploy", build_planner(folder, "second"), "--timeout", "120"}), prints());
 }
 
-// The hash of a function that is passed to a wrapper covers its code, but not the constants that it reads.
-TEST(KnownBugWaitingHandlers, KeepAConstantThatAWrappedFunctionHasUsed) {
-    const TempFolder folder;
-    const auto build_with = [&](const std::string& deposit) {
-        return build(folder, deposit, "const deposit = " + deposit + R"(;
-            import type { Flow } from "tandem";
-            interface Hold {}
-            function update(ctx: Flow<Account>, change: (it: Account) => void) { ctx.state((it) => change(it)); }
-            export class Account {
-                balance = 1000;
-                static async onHold(ctx: Flow<Account>, _: Hold): Promise<void> {
-                    update(ctx, (account) => { account.balance -= deposit; });
-                    await ctx.sleep(86_400_000);
-                    update(ctx, (account) => { account.balance += deposit; });
-                }
-            })");
-    };
-    TestCluster cluster({.module = build_with("100"), .boxes = 3});
-    cluster.send("account/1", "Hold", "{}");
-    EXPECT_THAT(cluster.tandem({"deploy", build_with("900")}), fails_with("stranded"));
-}
-
-// TypeScript has nothing like tandem::Late.
-TEST(KnownBugLateReply, ReachesAProcessInTypeScript) {
-    const TempFolder folder;
-    const std::string source = R"(
-        import type { Context, Flow } from "tandem";
-        interface Go {}
-        interface Ping {}
-        interface Pong { text: string }
-        interface Done {}
-        export class Echo {
-            static async onPing(ctx: Flow<Echo>, _: Ping): Promise<Pong> {
-                await ctx.sleep(500);
-                void ctx.sleep(1).then(() => ctx.send<Done>("asker/1", {}));
-                return { text: "late" };
-            }
-        }
-        export class Asker {
-            heard = "";
-            isDone = false;
-            static async onGo(ctx: Flow<Asker>, _: Go): Promise<void> {
-                await ctx.ask<Ping, Pong>("echo/1", {}, 1).catch(() => undefined);
-            }
-            onPong(ctx: Context, pong: Pong) { this.heard = pong.text; }
-            onDone(ctx: Context, _: Done) { this.isDone = true; }
-        })";
-    TestCluster cluster({.module = build(folder, "late", source), .boxes = 3});
-    cluster.send("asker/1", "Go", "{}");
-    ASSERT_TRUE(eventually([&] { return cluster.state("asker/1").at("isDone").as_bool(); }));
-    EXPECT_EQ(cluster.state("asker/1").at("heard"), "late");
-}
-
 // A cache, which may be forgotten, looks like a counter, which may not.
 TEST(KnownBugPackage, ThatFillsACacheWorksUndeclared) {
     const TempFolder folder;

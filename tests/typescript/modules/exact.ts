@@ -18,6 +18,14 @@ type Attempt = (ctx: Flow<Shop>, order: Order) => Promise<unknown>;
 
 const keep = (ctx: Flow<Shop>, order: Order) => { ctx.state((shop) => shop.orders.set(order.id, order)); };
 
+async function withContacts(ctx: Flow<Shop>) {
+    const settings = { floor: 1, contacts: [{ name: "a" }] };
+    ctx.state((shop) => { shop.settings = settings; });
+    ctx.state((shop) => shop.settings.contacts!.push({ name: "b" }));
+    await ctx.sleep(1);
+    return settings.contacts;
+}
+
 const attempts: Record<string, Attempt> = {
     "lost in a Store": async (ctx, order) => { keep(ctx, order); await ctx.sleep(1); await ctx.sleep(1); order.status = "paid"; },
     "lost at once": async (ctx, order) => { ctx.state((shop) => (shop.last = order)); order.status = "paid"; },
@@ -48,6 +56,17 @@ const attempts: Record<string, Attempt> = {
         marks.at.setTime(1);
     },
     "lost before a wait": async (ctx, order) => { keep(ctx, order); order.status = "paid"; await ctx.sleep(1); await ctx.sleep(1); },
+    "lost in an item that has changed": async (ctx, order) => {
+        ctx.state((shop) => shop.queue.push(order));
+        ctx.state((shop) => shop.queue[0]!.tries++);
+        order.status = "paid";
+    },
+    "lost in a field that has changed": async (ctx, order) => {
+        keep(ctx, order);
+        ctx.state((shop) => (shop.orders.get("a")!.status = "held"));
+        order.status = "paid";
+    },
+    "lost in a list that has grown": async (ctx) => { (await withContacts(ctx)).push({ name: "c" }); },
     "lost after a move": async (ctx, order) => {
         for (const id of ["a", "b"]) { order.id = id; ctx.state((shop) => { shop.orders.clear(); shop.orders.set(id, order); }); }
         order.status = "paid";
@@ -72,6 +91,11 @@ const attempts: Record<string, Attempt> = {
         order.status = "sent";
         await ctx.sleep(1);
         return ctx.state((shop) => (shop.orders.get("a")!.status = "sent"));
+    },
+    "added to both lists, of which one has grown": async (ctx) => {
+        (await withContacts(ctx)).push({ name: "c" });
+        ctx.state((shop) => shop.settings.contacts!.push({ name: "c" }));
+        return "sent";
     },
     "many items stored again": async (ctx, order) => {
         const all = Array.from({ length: 1900 }, (_, id) => ({ ...order, id: String(id) }));

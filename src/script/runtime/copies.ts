@@ -1,0 +1,63 @@
+// How the process's copy of an object stands to the handler's own, which was `before` and is `now` (aliases.ts). A stored
+// object has no identity, so only its fields can tell a copy that others have changed from another object.
+import { host } from "./host.js";
+
+function isStruct(value: unknown): value is Record<string, unknown> {
+    return Object.prototype.toString.call(value) === "[object Object]";
+}
+
+/** Whether the copy still has the earlier value of something that has changed. */
+function hasMissedChange(copy: unknown, before: unknown, now: unknown): boolean {
+    if (host.areAlike(before, now)) return false;
+    if (!isStruct(copy) || !isStruct(before) || !isStruct(now)) return host.areAlike(before, copy);
+    return Object.keys({ ...before, ...now }).some((field) => hasMissedChange(copy[field], before[field], now[field]));
+}
+
+/** Whether the copy differs even in what the handler has not changed. */
+export function isAnother(copy: unknown, before: unknown, now: unknown): boolean {
+    if (!isStruct(copy) || !isStruct(before) || !isStruct(now)) return false;
+    return Object.keys(now).some(
+        (field) => host.areAlike(before[field], now[field]) && !host.areAlike(copy[field], now[field]),
+    );
+}
+
+/** Its id, or else all the plain values that the handler has not changed. */
+function tellingFields(before: unknown, now: unknown): [string, unknown][] {
+    if (!isStruct(before) || !isStruct(now)) return [];
+    const plain = Object.entries(now).filter(
+        ([field, value]) => typeof value !== "object" && value !== undefined && value === before[field],
+    );
+    const id = plain.find(([field]) => field === "id");
+    return id ? [id] : plain;
+}
+
+function itemsOf(value: unknown): unknown[] | undefined {
+    return Array.isArray(value) || value instanceof Set || value instanceof Map ? [...(value as unknown[])] : undefined;
+}
+
+/** Whether the copy shows nothing of some change, whatever else has happened to it. */
+function lacksChange(copy: unknown, before: unknown, now: unknown): boolean {
+    if (host.areAlike(before, now) || host.areAlike(copy, now)) return false;
+    if (isStruct(copy) && isStruct(before) && isStruct(now))
+        return Object.keys({ ...before, ...now }).some((field) => lacksChange(copy[field], before[field], now[field]));
+    const [stored, earlier, later] = [copy, before, now].map(itemsOf);
+    if (!stored || !earlier || !later) return true;
+    const has = (items: unknown[], item: unknown): boolean => items.some((each) => host.areAlike(each, item));
+    const onlyIn = (items: unknown[], others: unknown[]): unknown[] =>
+        items.filter((item, place) => !host.areAlike(item, others[place]) && !has(others, item));
+    return (
+        onlyIn(later, earlier).some((item) => !has(stored, item)) ||
+        onlyIn(earlier, later).some((item) => has(stored, item))
+    );
+}
+
+/** `areItems` says that they are all of an array's items, and so mostly other objects. */
+export function isAnyStale(copies: unknown[], before: unknown, now: unknown, areItems: boolean): boolean {
+    const telling = tellingFields(before, now);
+    return copies.some((copy) => {
+        if (areItems ? host.areAlike(copy, before) : hasMissedChange(copy, before, now)) return true;
+        const fields = copy as Record<string, unknown> | undefined;
+        const isSame = telling.length > 0 && telling.every((field) => fields?.[field[0]] === field[1]);
+        return isSame && lacksChange(copy, before, now);
+    });
+}

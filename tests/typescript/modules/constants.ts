@@ -1,0 +1,64 @@
+import { table, type Flow } from "tandem";
+// Imports.
+declare const rates: Terms, settings: Terms, named: { all: Set<number> };
+
+interface Hold { way: string }
+interface Terms { fee: number }
+type Change = (account: Account) => void;
+
+enum Deposit { usual = 101 }
+enum Reason { debt, fraud }
+const prices = { fee: 101, unused: 1 };
+const plans = [{ fee: 101 }];
+const filled = new Map<string, number>();
+filled.set("fee", 101);
+const steps: Change[] = [];
+steps.push((account) => (account.balance -= prices.fee));
+const limits = table<Terms>("limits");
+
+const update = (ctx: Flow<Account>, change: Change) => { ctx.state((account) => change(account)); };
+const take = (ctx: Flow<Account>, terms: Terms, handle = limits) => {
+    ctx.state((account, plain) => (account.balance -= terms.fee + plain.table(handle).fee));
+};
+function charge(account: Account) { account.balance -= prices.fee; }
+const sum = (all: Iterable<number>) => [...all].reduce((one, other) => one + other, 0);
+const levies = (): [string, number][] => (prices.fee % 2 ? [] : [["levy", 5]]);
+
+const ways: Record<string, (ctx: Flow<Account>) => unknown> = {
+    "a constant behind a wrapper": (ctx) => update(ctx, (account) => { account.balance -= prices.fee; }),
+    "a method behind a wrapper": (ctx) => update(ctx, (account) => (account.balance -= account.fee())),
+    "an enumerator behind a wrapper": (ctx) => update(ctx, (account) => (account.balance -= Deposit.usual)),
+    "a JSON file behind a wrapper": (ctx) => update(ctx, (account) => (account.balance -= rates.fee)),
+    "a constant of a function that was passed by name": (ctx) => update(ctx, charge),
+    "a constant of a function in a list": (ctx) => ctx.state((account) => steps.forEach((step) => step(account))),
+    "an object that was passed to a helper": (ctx) => plans.forEach((plan) => take(ctx, plan)),
+    "a JSON file": (ctx) => ctx.state((account) => (account.balance -= rates.fee)),
+    "a default export": (ctx) => ctx.state((account) => (account.balance -= settings.fee)),
+    "a Map that the top level fills": (ctx) => ctx.state((account) => (account.balance -= filled.get("fee")!)),
+    "a Set of another file": (ctx) => ctx.state((account) => (account.balance -= sum(named.all))),
+    "the entries of a Record": (ctx) => {
+        const entries = levies(), charges = Object.fromEntries(entries);
+        ctx.state((account) => (account.balance -= sum(Object.values(charges))));
+    },
+    "the entries of a Map": (ctx) => {
+        const entries = levies(), charges = new Map(entries);
+        ctx.state((account) => (account.balance -= sum(charges.values())));
+    },
+    "whether a field is defined": (ctx) => {
+        const price = { discount: levies().length > 0 ? undefined : 5 };
+        ctx.state((account) => (account.balance += price.discount ?? 0));
+    },
+    "the number of an enumerator that was thrown": (ctx) => {
+        try { ctx.state(() => { throw { reason: Reason.debt }; }); } catch {}
+    },
+};
+
+export class Account {
+    balance = 0;
+    fee() { return 101; }
+
+    static async onHold(ctx: Flow<Account>, { way }: Hold): Promise<void> {
+        ways[way]!(ctx);
+        await ctx.sleep(3_600_000);
+    }
+}
