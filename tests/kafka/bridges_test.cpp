@@ -96,6 +96,33 @@ TEST(KafkaIn, ReadsAgainWhenTheClusterGoesBackUnderIt) {
     EXPECT_EQ(sum_over_homes(cluster, "readings"), 4);
 }
 
+TEST(KafkaIn, StoresNoPositionForInputsThatWereUndoneSinceItsLast) {
+    namespace fs = std::filesystem;
+    const MockKafka kafka({{"readings", 1}, {"bad", 1}});
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    const auto while_stopped = [&](const auto& change_folder) {
+        cluster.stop_all();
+        for (const BoxId box : cluster.boxes()) change_folder(cluster.data(box), cluster.data(box).concat(".older"));
+        cluster.start_all();
+        cluster.wait_healthy();
+    };
+    while_stopped(
+        [](const fs::path& data, const fs::path& older) { fs::copy(data, older, fs::copy_options::recursive); });
+    // The bridge stands between its inputs and its position for as long as it cannot copy the refused record.
+    rd_kafka_mock_partition_set_leader(kafka.mock(), "bad", 0, -1);
+    kafka.write("readings", {{"b", R"({"watt_hours":"many"})"}, reading("a", 1)});
+    const auto bridge = bridge_readings(cluster, kafka, {"--name", "meters", "--refused-to", "bad"});
+    ASSERT_TRUE(eventually([&] { return sum_over_homes(cluster, "readings") == 1; }));
+    while_stopped([](const fs::path& data, const fs::path& older) {
+        fs::remove_all(data);
+        fs::rename(older, data);
+    });
+    rd_kafka_mock_partition_set_leader(kafka.mock(), "bad", 0, 1);
+    EXPECT_TRUE(
+        eventually([&] { return cluster.client().get("/v1/producers/meters:0/position").at("position") == 2; }));
+    EXPECT_EQ(sum_over_homes(cluster, "readings"), 1);
+}
+
 TEST(KafkaOut, AcknowledgesOnlyWhatKafkaHasAndWritesNothingTwiceAfterAStop) {
     const MockKafka kafka({{"orders", 2}}, 1);
     TestCluster cluster({.module = PLANT, .boxes = 3});

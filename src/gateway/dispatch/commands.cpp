@@ -75,6 +75,7 @@ private:
     }
 
     void give_command() {
+        if (command_.is_outdated && command_.is_outdated()) return finish();
         // A shard may have split while the client was asked.
         if (std::ranges::any_of(fences_, [&](const auto& each) { return heirs_of(each.first).size() > 1; }))
             return renew_fences();

@@ -14,7 +14,8 @@ struct Command {
     Consent consent;
     std::string owner_of;                                 // If this names a process, only its shard gets the command.
     std::function<void(ShardId, const Fence&)> on_given;  // May be empty.
-    Protocol fenced_from{};  // Shards before this protocol are given it with consent, but without its fence.
+    Protocol fenced_from{};             // Shards before this protocol are given it with consent, but without its fence.
+    std::function<bool()> is_outdated;  // May be empty. If it says so, no further shard is given the command.
 };
 
 using OnShardsAnswer = std::function<void(ShardId, const answer::Any&)>;

@@ -13,9 +13,19 @@ namespace {
 
 using OnPosition = std::function<void(std::uint64_t)>;
 
+// Changes whenever acknowledged inputs may have been undone: by a restore, a recovery or a start from copied folders.
+std::string timeline_of(const Map& map) {
+    std::uint64_t timeline = map.latest_origin();
+    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
+        if (const Epoch since = map.numbers_again_from(shard); since != Epoch{})
+            timeline = hash64(wire::encode(since), timeline + shard);
+    }
+    return fmt::format("{:016x}", timeline);
+}
+
 // Finds the lowest position of any shard, or answers the client with why it cannot.
 void ask_for_position(Calls& calls, const Reply& reply, const request::Any& request, OnPosition on_lowest,
-                      const Consent& consent = {}) {
+                      const Consent& consent = {}, const std::function<bool()>& is_outdated = {}) {
     struct Findings {
         std::uint64_t lowest = UINT64_MAX;
         std::optional<Refusal> refusal;
@@ -37,10 +47,13 @@ void ask_for_position(Calls& calls, const Reply& reply, const request::Any& requ
     };
     const auto* const raise = std::get_if<request::RaisePosition>(&request);
     if (raise == nullptr) return ask_shards(calls, every_shard(calls), request, on_answer, on_end);
-    command_shards(
-        calls,
-        {.request = request, .subject = raise->to.producer, .consent = consent, .fenced_from = protocol_of_0_6_1},
-        on_answer, on_end);
+    command_shards(calls,
+                   {.request = request,
+                    .subject = raise->to.producer,
+                    .consent = consent,
+                    .fenced_from = protocol_of_0_6_1,
+                    .is_outdated = is_outdated},
+                   on_answer, on_end);
 }
 
 // A token that names its messages speaks only for those, so it raises a position of its own. It may also rely on the
@@ -55,10 +68,11 @@ void with_shared_position(const Exchange& exchange, ProducerId producer,
 }
 
 // Answers with the higher of the token's two positions, or with 409 if that is below `wanted`.
-OnPosition reporting(const Reply& reply, std::uint64_t shared, std::uint64_t wanted) {
-    return [reply, shared, wanted](std::uint64_t own) {
+OnPosition reporting(const Reply& reply, std::uint64_t shared, std::uint64_t wanted, const std::string& headers = {}) {
+    return [reply, shared, wanted, headers](std::uint64_t own) {
         const std::uint64_t position = std::max(own, shared);
-        if (position >= wanted) return reply.json(fmt::format(R"({{"position":{}}})", position));
+        if (position >= wanted)
+            return reply.send({.body = fmt::format("{{\"position\":{}}}\n", position), .headers = headers});
         reply.problem(Status::conflict, "the position is below `from`: send again from where it is",
                       fmt::format(R"(,"position":{})", position));
     };
@@ -70,9 +84,10 @@ std::uint64_t reach_of_claims(const Grant& token) {
 }
 
 // Zero would make a reader whose token has been changed take its name for new. Another token's position may be a lie.
-void report_zero_unless_claimed(Calls& calls, const Reply& reply, const request::ReadPosition& claim) {
-    ask_for_position(calls, reply, claim, [reply](std::uint64_t claimed) {
-        if (claimed == 0) return reporting(reply, 0, 0)(0);
+void report_zero_unless_claimed(Calls& calls, const Reply& reply, const request::ReadPosition& claim,
+                                const std::string& headers) {
+    ask_for_position(calls, reply, claim, [reply, headers](std::uint64_t claimed) {
+        if (claimed == 0) return reporting(reply, 0, 0, headers)(0);
         reply.problem(Status::conflict,
                       "this producer's position belongs to a token that names other messages. Use a token with the "
                       "same messages as that one, or raise this token's position to where that one is");
@@ -84,11 +99,12 @@ void report_zero_unless_claimed(Calls& calls, const Reply& reply, const request:
 void get_position(Exchange& exchange) {
     const ProducerId producer = producer_id(exchange.target.segments().at(2));
     const request::ReadPosition claim{producer, reach_of_claims(exchange.token)};
-    const auto read = [&calls = exchange.services.calls(), reply = exchange.reply, producer, claim](
+    const std::string headers = fmt::format("Tandem-Timeline: {}\r\n", timeline_of(exchange.services.map()));
+    const auto read = [&calls = exchange.services.calls(), reply = exchange.reply, producer, claim, headers](
                           std::uint64_t reach, std::uint64_t shared) {
         ask_for_position(calls, reply, request::ReadPosition{producer, reach}, [=, &calls](std::uint64_t own) {
-            if (own != 0 || shared != 0) return reporting(reply, shared, 0)(own);
-            report_zero_unless_claimed(calls, reply, claim);
+            if (own != 0 || shared != 0) return reporting(reply, shared, 0, headers)(own);
+            report_zero_unless_claimed(calls, reply, claim, headers);
         });
     };
     with_shared_position(exchange, producer, read);
@@ -104,8 +120,17 @@ void raise_position(Exchange& exchange) {
     std::uint64_t to = 0;
     read_json_fields(exchange.body, {{"from", &from}, {"to", &to}});
     if (to < from) throw Refusal("to: a position only rises");
+    // `from` may have outlasted a loss of the inputs that followed it.
+    const auto is_outdated = [&services = exchange.services,
+                              theirs = std::string(exchange.header("Tandem-Timeline").value_or(""))] {
+        return !theirs.empty() && theirs != timeline_of(services.map());
+    };
+    if (is_outdated())
+        throw Refusal("the cluster has been restored or recovered: read the position, and send again from there",
+                      Status::conflict);
     const auto raise = [&calls = exchange.services.calls(), reply = exchange.reply, consent = exchange.reply.consent(),
-                        name, from, to, token = exchange.token](std::uint64_t reach, std::uint64_t shared) {
+                        name, from, to, is_outdated,
+                        token = exchange.token](std::uint64_t reach, std::uint64_t shared) {
         const request::RaisePosition request{{producer_id(name), reach, to}, from <= shared ? 0 : from, name};
         const OnPosition report = reporting(reply, shared, to);
         const auto claim_and_report = [=, &calls](std::uint64_t own) {
@@ -113,7 +138,7 @@ void raise_position(Exchange& exchange) {
             const request::RaisePosition claim{{producer_id(name), reach_of_claims(token), 1}, 0, name};
             ask_for_position(calls, reply, claim, [=](std::uint64_t /*one*/) { report(own); });
         };
-        ask_for_position(calls, reply, request, claim_and_report, consent);
+        ask_for_position(calls, reply, request, claim_and_report, consent, is_outdated);
     };
     with_shared_position(exchange, producer_id(name), raise);
 }

@@ -177,19 +177,19 @@ private:
         if (!partitions.empty()) begin_name(options_, client, [&] { return offsets_of_all(client); });
         for (rd_kafka_topic_partition_t& given : partitions) {
             client.pause({});
-            const std::uint64_t position = read_position(client, producer_of(options_, given.partition));
+            const PositionRead start = read_position_and_timeline(client, producer_of(options_, given.partition));
             const Landmark landmark(options_, given.partition, client);
             const Offsets offsets = offsets_of(given.partition, client);
             given.offset =
-                landmark.offset_to_read_from(first_offset(given.partition, position, offsets), offsets.oldest);
+                landmark.offset_to_read_from(first_offset(given.partition, start.position, offsets), offsets.oldest);
             Reader& reader = readers_.emplace_back(
                 given.partition, Queue(rd_kafka_queue_get_partition(handle_.get(), given.topic, given.partition)),
                 landmark);
             rd_kafka_queue_forward(reader.queue.get(), nullptr);
-            reader.thread = std::jthread([this, &reader, position](const std::stop_token& stop) {
-                guarded([&] { read_partition(reader, position, stop); });
+            reader.thread = std::jthread([this, &reader, start](const std::stop_token& stop) {
+                guarded([&] { read_partition(reader, start, stop); });
             });
-            log("Reading partition {} of {} from offset {}.", given.partition, options_.topic, position);
+            log("Reading partition {} of {} from offset {}.", given.partition, options_.topic, start.position);
         }
     }
 
@@ -218,12 +218,13 @@ private:
     }
 
     // It ends between two batches, with its position stored, unless the cluster takes too long over that.
-    void read_partition(Reader& reader, std::uint64_t position, const std::stop_token& stop) {
+    void read_partition(Reader& reader, const PositionRead& start, const std::stop_token& stop) {
+        std::uint64_t position = start.position;
         const auto must_end = [&] { return stop.stop_requested() || is_interrupted() || has_ended_; };
         PatientClient client(options_.cluster, static_cast<std::size_t>(reader.partition),
                              after_grace(time_to_finish_a_batch, must_end));
         PartitionClaim claim(options_, reader.partition, position, client);
-        PartitionFeeder feeder(options_, reader.partition, position, client, refused_);
+        PartitionFeeder feeder(options_, reader.partition, start, client, refused_);
         const auto store_position = [&] {
             feeder.store_position();
             if (std::exchange(position, feeder.position()) != feeder.position()) show_position(reader, position);

@@ -111,15 +111,16 @@ std::size_t RefusedTopic::write(std::span<const Refusal> refusals, bool is_bare,
     return writer_->confirmed() - before;
 }
 
-PartitionFeeder::PartitionFeeder(const InOptions& options, std::int32_t partition, std::uint64_t position,
+PartitionFeeder::PartitionFeeder(const InOptions& options, std::int32_t partition, const PositionRead& from,
                                  PatientClient& client, RefusedTopic& refused)
     : options_(options),
       partition_(partition),
       producer_(producer_of(options, partition)),
       client_(client),
       refused_(refused),
-      position_(position),
-      fed_through_(position) {
+      timeline_(from.timeline),
+      position_(from.position),
+      fed_through_(from.position) {
     Buffer start;
     start.append(R"({"type":)");
     schema::append_json_string(options.message, start);
@@ -226,7 +227,7 @@ bool PartitionFeeder::settle(const Input& input, std::string_view answer) {
 
 void PartitionFeeder::store_position() {
     if (fed_through_ == position_) return;
-    raise_position(client_, producer_, position_, fed_through_);
+    raise_position(client_, producer_, position_, fed_through_, timeline_);
     position_ = fed_through_;
     applied_.clear();
 }

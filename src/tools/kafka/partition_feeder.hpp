@@ -34,7 +34,7 @@ private:
 
 class PartitionFeeder {
 public:
-    PartitionFeeder(const InOptions& options, std::int32_t partition, std::uint64_t position, PatientClient& client,
+    PartitionFeeder(const InOptions& options, std::int32_t partition, const PositionRead& from, PatientClient& client,
                     RefusedTopic& refused);
 
     // Returns once each is applied, or is in the topic for bad records. They must follow those of the last call.
@@ -63,6 +63,7 @@ private:
     std::string line_start_;
     PatientClient& client_;
     RefusedTopic& refused_;
+    std::string timeline_;
     std::uint64_t position_;  // As it is stored.
     std::uint64_t fed_through_;
     std::vector<Input> open_;

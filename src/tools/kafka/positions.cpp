@@ -42,13 +42,22 @@ std::string producer_of(const InOptions& options, std::int32_t partition) {
     return fmt::format("{}:{}", options.name, partition);
 }
 
-std::uint64_t read_position(PatientClient& client, std::string_view producer) {
-    return client.ask({.target = position_path(producer)}).at("position").to_number<std::uint64_t>();
+PositionRead read_position_and_timeline(PatientClient& client, std::string_view producer) {
+    rest::Response response = client.call({.target = position_path(producer)});
+    if (!response.ok()) throw std::runtime_error(response.problem());
+    return {response.json().at("position").to_number<std::uint64_t>(), response.headers["tandem-timeline"]};
 }
 
-void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to) {
-    const rest::Response response =
-        client.call({"PUT", position_path(producer), fmt::format(R"({{"from":{},"to":{}}})", from, to)});
+std::uint64_t read_position(PatientClient& client, std::string_view producer) {
+    return read_position_and_timeline(client, producer).position;
+}
+
+void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,
+                    const std::string& timeline) {
+    const rest::Response response = client.call({"PUT",
+                                                 position_path(producer),
+                                                 fmt::format(R"({{"from":{},"to":{}}})", from, to),
+                                                 {{"Tandem-Timeline", timeline}}});
     if (response.status == 409) throw WentBack();
     if (!response.ok()) throw std::runtime_error(fmt::format("the position of {}: {}", producer, response.problem()));
 }

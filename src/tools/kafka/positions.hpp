@@ -12,9 +12,15 @@ struct WentBack {};
 
 std::string producer_of(const InOptions& options, std::int32_t partition);
 
+struct PositionRead {
+    std::uint64_t position = 0;
+    std::string timeline;  // The inputs that are sent from there on count only while the cluster keeps this.
+};
+PositionRead read_position_and_timeline(PatientClient& client, std::string_view producer);
 std::uint64_t read_position(PatientClient& client, std::string_view producer);
-// Throws WentBack if it is below `from`.
-void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to);
+// Throws WentBack if it is below `from`, or the cluster has left the timeline.
+void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,
+                    const std::string& timeline = {});
 
 // The offsets that Kafka has of a partition.
 struct Offsets {
