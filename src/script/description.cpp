@@ -103,6 +103,7 @@ public:
             module_.message_hooks.push_back({first_ + hook.earlier, message(hook.later)});
             conversions_.push_back({Job::upgrade, place});
         }
+        note_initial_values();
         module_.types.push_back({Kind::structure, 0, std::string(description::remarks_name), std::move(remarks_)});
         return std::move(conversions_);
     }
@@ -180,15 +181,34 @@ private:
         return added;
     }
 
-    // A deploy gives an added field the value that the class's constructor gave it.
-    void note_initial_values(const State& initial) {
-        ValueReader reader(program_.shapes, initial.fields, ValueReader::Purpose::skipping);
-        for (std::size_t place = 0; place < initial.field_count(program_.shapes); ++place) {
+    void count_uses(TypeId type, std::map<TypeId, int>& uses) const {
+        if (++uses[type] > 1) return;
+        for (const description::Part& part : program_.shapes[type].type.parts) count_uses(part.type, uses);
+    }
+
+    // A deploy gives an added field the value that the class's constructor gave it. That goes for a field's own fields
+    // too, unless their struct is also used elsewhere.
+    void note_initial_values() {
+        std::map<TypeId, int> uses;
+        for (const Class& each : program_.classes) count_uses(each.initial.type, uses);
+        for (TypeId type = 0; type < program_.fingerprints.size(); ++type) {
+            if (program_.fingerprints[type] != 0) count_uses(type, uses);
+        }
+        for (const Class& each : program_.classes)
+            note_values(each.initial.type, each.initial.field_count(program_.shapes), each.initial.fields, uses);
+    }
+
+    void note_values(TypeId type, std::size_t fields, std::string_view bytes, const std::map<TypeId, int>& uses) {
+        ValueReader reader(program_.shapes, bytes, ValueReader::Purpose::skipping);
+        for (std::size_t place = 0; place < fields; ++place) {
+            const TypeId field = program_.shapes[type].type.parts[place].type;
             const char* const start = reader.input().position();
-            reader.read(program_.shapes[initial.type].type.parts[place].type);
+            reader.read(field);
             std::string value(start, reader.input().position());
+            if (const auto& inner = program_.shapes[field].type; inner.kind == Kind::structure && uses.at(field) == 1)
+                note_values(field, inner.parts.size(), value, uses);
             if (value.find_first_not_of('\0') == std::string::npos) value.clear();
-            module_.types[first_ + initial.type].parts[place].initial = std::move(value);
+            module_.types[first_ + type].parts[place].initial = std::move(value);
         }
     }
 
@@ -222,7 +242,6 @@ private:
         for (const Method& hook : plan.hooks) process.upgrades_from.push_back(first_ + hook.takes);
         note(offer_vetting(plan.state, /*is_state=*/true) ? remark::always_vetted : remark::always_loads, plan.state,
              program_.has_flows(its_class.initial) ? slow_vetting : "");
-        note_initial_values(its_class.initial);
         module_.processes.push_back(std::move(process));
         module_.rules.push_back(std::move(rules));
     }

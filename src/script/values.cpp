@@ -39,7 +39,7 @@ bool Shapes::are_alike(TypeId one, TypeId other) const {
         Shape shape = list[type];
         if (shape.type.kind == Kind::structure) shape.type.name.clear();
         shape.enum_name.clear();
-        for (description::Part& part : shape.type.parts) part.type = 0;
+        for (description::Part& part : shape.type.parts) part = {part.name};
         return encode_value(shape);
     };
     std::set<std::pair<TypeId, TypeId>> seen;

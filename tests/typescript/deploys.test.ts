@@ -175,3 +175,24 @@ test("a hook can hand over a Store whose type it has spelled out again", async (
     assert.deepEqual(await cluster.state("history/1"), { kwh: 0, days: { 1: { cents: 5 } } });
     await cluster.close();
 });
+
+test("a field that is added within a field takes the value of its initialiser, unless others share its type", async () => {
+    const program = (type: string, value: string): Promise<string> =>
+        buildText(`import type { Context } from "tandem";
+            interface Buy { cents: number; ${type} }
+            export class Card {
+                limits = { abroad: { daily: 100, ${value} } };
+                latest: Buy = { cents: 1, ${value} };
+                onBuy(ctx: Context, buy: Buy) { this.latest = buy; }
+            }`);
+    const [first, second] = await Promise.all([program("", ""), program("monthly: number", "monthly: 3000")]);
+    const cluster = await TestCluster.start(first, { boxes: 3 });
+    await cluster.submit("card/1", "Buy", { cents: 5 });
+    await cluster.runUntilSaved();
+    await cluster.deploy(second);
+    assert.deepEqual(await cluster.state("card/1"), {
+        limits: { abroad: { daily: 100, monthly: 3000 } },
+        latest: { cents: 5, monthly: 0 },
+    });
+    await cluster.close();
+});

@@ -245,6 +245,31 @@ test("a narrowed result can be stored as its type, and costs no more than what i
     await cluster.close();
 });
 
+test("a result need not fit the type that was inferred for it, which a deploy must then keep", async () => {
+    const program = (more: string): Promise<string> =>
+        buildText(`import type { Flow, Int } from "tandem";
+            interface Find {}
+            export class Shop {
+                orders: Record<string, { cents: Int }> = {};
+                usual = { cents: 3 as Int, ${more} };
+                static async onFind(ctx: Flow<Shop>, _: Find): Promise<void> {
+                    const order = ctx.state((shop) => shop.orders.none);
+                    const gross = ctx.state((shop) => { const price = { ...shop.usual }; price.cents *= 1.5; return price; });
+                    await ctx.sleep(3_600_000);
+                    ctx.log(order, gross);
+                }
+            }`);
+    const [first, same, wider] = await Promise.all([program(""), program("/* The same. */"), program("tax: 1")]);
+    const cluster = await TestCluster.start(first);
+    await cluster.submit("shop/1", "Find");
+    await cluster.runUntilSaved();
+    await assert.rejects(cluster.deploy(wider), /that type has changed/);
+    await cluster.deploy(same);
+    await cluster.skip(3_700_000);
+    assert.deepEqual(await cluster.logs("shop/1"), ['undefined {"cents":4.5}']);
+    await cluster.close();
+});
+
 test("a journal has the hashes that earlier releases gave it, or no rebuild could be deployed over them", async () => {
     const cluster = await startWaiting();
     const { flows } = await cluster.state<{ flows: Record<string, { journal: string }> }>("account/1");

@@ -108,8 +108,10 @@ export class Calls {
             this.constants,
             requireNothingLeavesState(this.source, call),
         );
+        const type = this.resultOfState(call, result);
         const use = {
-            result: this.resultOfState(call, result),
+            result: type,
+            form: type === undefined ? type : this.shapes.storedForm(type - typeMark),
             isOnlyRead: this.isOnlyRead(call),
             ...{ code, constants, reads, enumerators: [...enumerators], mayEnumerate },
         };

@@ -107,6 +107,8 @@ export interface Code {
 export interface StateUse extends Code {
     /** Undefined if nothing uses the result. */
     result?: TypeMark;
+    /** A hash of how that type is stored. */
+    form?: string;
     /** The handler only reads plain values out of the result. */
     isOnlyRead: boolean;
     /** These two are as in compiler/uses.ts. */

@@ -26,8 +26,10 @@ export interface Call {
     whole?: Packed;
     /** It had such fields, but the handler could do nothing with them. */
     isNarrowed?: true;
+    /** The result did not fit its type, of which this is the form. Only `whole` has it then. */
+    missed?: string;
     thrown?: Thrown;
-    /** Those that its function names, if it threw. What is thrown has no type that could tell which it holds. */
+    /** Those that its function names, if it threw or missed its type. No type then tells which the value holds. */
     enumerators?: string[];
     aliases?: Alias[];
 }

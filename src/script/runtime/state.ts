@@ -1,6 +1,6 @@
 // `ctx.state`: the one call of an async handler that runs its author's code, and only once.
 import { describeAliases } from "./aliases.js";
-import { host, type Digest, type StateUse } from "./host.js";
+import { host, type Digest, type StateUse, type TypeMark } from "./host.js";
 import { addOnce, needsLaterModule, type Call } from "./journal.js";
 import { addUndeclared, isData, pack, unpack } from "./packed.js";
 import type { Replay } from "./replay.js";
@@ -29,28 +29,42 @@ function run(replay: Replay, use: UseFunction, context: object, call: Call): Out
     return outcome;
 }
 
-function keepOutcome(
-    replay: Replay,
-    { result: type, isOnlyRead, enumerators }: StateUse,
-    call: Call,
-    outcome: Outcome,
-): void {
+/** For a value that the journal holds with no type. */
+function noteUntyped(replay: Replay, { enumerators }: StateUse, call: Call): void {
+    addOnce(replay.journal.enumerators, needsLaterModule);
+    if (enumerators.length > 0) call.enumerators = enumerators;
+    replay.noteType(replay.handler.state);
+}
+
+function keepResult(replay: Replay, use: StateUse, type: TypeMark, call: Call, result: unknown): void {
+    let copy: unknown;
+    try {
+        copy = host.copy(type, result);
+    } catch (misfit) {
+        // An inferred type can be wrong, as for `orders[id]`. The process stores no result, so that is no error.
+        if (!isData(result)) throw misfit;
+        [call.whole, call.missed] = [pack(result), use.form];
+        replay.noteType(type);
+        noteUntyped(replay, use, call);
+        return;
+    }
+    call.value = replay.record(type, copy);
+    const isWanted = (value: unknown): boolean => {
+        if (use.isOnlyRead) call.isNarrowed = true;
+        return !use.isOnlyRead && isData(value);
+    };
+    if (!addUndeclared(copy, result, isWanted)) return;
+    call.whole = pack(copy);
+    replay.noteType(replay.handler.state);
+}
+
+function keepOutcome(replay: Replay, use: StateUse, call: Call, outcome: Outcome): void {
     if ("error" in outcome) {
         call.thrown = packThrown(outcome.error);
         if (!call.thrown) throw outcome.error;
-        addOnce(replay.journal.enumerators, needsLaterModule);
-        if (enumerators.length > 0) call.enumerators = enumerators;
-        replay.noteType(replay.handler.state);
-    } else if (type !== undefined) {
-        const copy = host.copy(type, outcome.result);
-        call.value = replay.record(type, copy);
-        const isWanted = (value: unknown): boolean => {
-            if (isOnlyRead) call.isNarrowed = true;
-            return !isOnlyRead && isData(value);
-        };
-        if (!addUndeclared(copy, outcome.result, isWanted)) return;
-        call.whole = pack(copy);
-        replay.noteType(replay.handler.state);
+        noteUntyped(replay, use, call);
+    } else if (use.result !== undefined) {
+        keepResult(replay, use, use.result, call, outcome.result);
     }
 }
 
@@ -66,9 +80,15 @@ function canSee({ reads, mayEnumerate }: StateUse, path: string): boolean {
 
 function requireSameMeaning(replay: Replay, use: StateUse, call: Call): void {
     const moved = call.enumerators?.find((enumerator) => !use.enumerators.includes(enumerator));
-    if (moved !== undefined) replay.stray(`what it has caught needs ${moved}`);
+    if (moved !== undefined) replay.stray(`what it got from ctx.state needs ${moved}`);
     if (call.isNarrowed && use.result !== undefined && !use.isOnlyRead)
         replay.stray("it now passes on a result of ctx.state of which only a part was recorded");
+    if (
+        call.missed !== undefined &&
+        call.missed !== (use.form ?? call.missed) &&
+        unpack(call.whole ?? null) !== undefined
+    )
+        replay.stray("it holds a result of ctx.state that did not fit its type, and that type has changed");
     const rewritten = replay.rehearsal?.rewrittenFields;
     if (!rewritten || (use.result === undefined && !call.thrown)) return;
     // Without the hash of the function that was run, nothing tells which fields its result came from.
@@ -107,7 +127,7 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
         throw error;
     }
     if (use.result === undefined) return undefined;
-    const declared = replay.recall(use.result, call.value);
+    const declared = call.missed === undefined ? replay.recall(use.result, call.value) : undefined;
     const copy = call.whole === undefined ? declared : unpack(call.whole);
     if (call.whole !== undefined) replay.unseenFields.add(declared, copy);
     if (typeof copy === "object") host.watchResult(copy);
