@@ -7,3 +7,10 @@ The model that wrote [the check](../reused-numbers.md) recorded it. A client tha
 
 **No fix exists for older numbers.** To tell any old number's input from another, a shard must keep some bits for every input ever taken, without bound. Refusing every repeat that it cannot check would tell an honest
 client that an applied input was not applied, which is worse. From protocol 9 the answer says that nothing was compared, and a client can ask for [an exact check](../what-is-forgotten.md).
+
+Both ways were later built, passed `KnownBugOldNumbers.*`, and were taken out again.
+
+| Attempt | What was wrong with it |
+|---|---|
+| Answer `reused` to whatever cannot be compared | An honest repeat was refused once 4,200 other inputs had come between, as they do within one failover of a busy shard |
+| Keep every producer's digests, as for one that says what it has had acknowledged | It only moves the limit to 100,000 inputs. By the layout it takes 4 bytes for each input, which is 16 GB a day in each copy for 41 million meters that report every 15 minutes |

@@ -1,0 +1,10 @@
+# Open: an input is applied twice once its identity is gone
+
+- **Found by** a model that listed the limits which the manual admits.
+- **How it showed.** An `Idempotency-Key` is repeated after 24 hours. Or a program restarts, and its client library sends an input again under a new producer.
+- **Cause.** The shard has dropped the key, or never knew the producer.
+- **What was built, and taken out.** With keys that never expire, the test passed. But at one key a second, a shard's table closed for good after 1,048,576 keys, which is 12 days. With expiry it was still open after five million.
+  Any bounded table must either forget a used key or refuse an unused one.
+- **The restart.** Nothing was built. A program that sends "add 1" again and one that means a second "add 1" make the same calls, so neither the library nor the cluster can tell them apart.
+  The program must name the input. Over HTTP it can. To let `send` take a name would be a new feature of three libraries.
+- **Test.** `KnownBugLateRepeats.AKey*`.
