@@ -14,10 +14,11 @@ The deposit came from a call, a condition, a JSON file, a default export or a `M
 | A module's variable | Whole, once the module has loaded. Of `prices.fee` only that property counts |
 | A handler's variable | By its nearest parts, now also if the module made it |
 | Something that a callback uses | As in the first row. The compiler puts a number into each function that can be passed as a value, and the engine's hash of code takes that function's hash for it |
+| The argument of a factory that the top level has called | As a part of the function that the factory made |
 
-Hashing every callback that a wrapper is ever given would refuse changes after the `await`. Following a function's variables in the engine would take all of `prices`, and the insides of packages.
+Hashing every callback that a wrapper is ever given would refuse changes after the `await`. Following every function's variables in the engine would take all of `prices`, and the insides of packages.
 
-**Not caught.** The argument of a factory that the top level has called, as in `const hold = holdOf(100)`, if its result reaches `ctx.state` only as a value. A change inside a package.
+**Not caught.** A change inside a package.
 
 **Cost.** Loading a module hashes those variables once. A marked function reads one more property in each call.
 

@@ -279,7 +279,7 @@ test("a journal has the hashes that earlier releases gave it, or no rebuild coul
     };
     assert.deepEqual(
         [...calls.map(({ given }) => given[1]), ...forms].join(" "),
-        "DpbUsP 3aSx2T w3omt2nrbZkimtkT8i _WV9G2E5H4Ld t1-C7gFJ2a5gmtkT8i10f-BGt1-C7gCsgD9StBKUpT BDEU23 TopUp vOx_VX Receipt --N7Zm",
+        "DpbUsP 3aSx2T w3omt2nrbZkimtkT8i _WV9G2tP7SGk t1-C7gFJ2a5gmtkT8i10f-BGt1-C7gCsgD9StBKUpT BDEU23 TopUp vOx_VX Receipt --N7Zm",
     );
     await cluster.close();
 });

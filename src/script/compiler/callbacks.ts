@@ -1,7 +1,7 @@
 // A function can reach `ctx.state` as a value, as through `update(ctx, change)`. The engine then hashes its bytecode,
 // which does not show the constants and methods that it uses. So each such function gets a mark, which stands for those.
 import type TS from "typescript";
-import type { Code } from "../runtime/host.js";
+import type { Outline } from "../runtime/host.js";
 import type { Constants } from "./constants.js";
 import { forEachNode, isOfLanguage, type Source } from "./source.js";
 import { ts } from "./tools.js";
@@ -42,7 +42,7 @@ function isFunctionWithBody(node: TS.Node): boolean {
 }
 
 /** Returns them in the order of their marks. */
-export function markCallbacks(source: Source, constants: Constants): Code[] {
+export function markCallbacks(source: Source, constants: Constants): Outline["callbacks"] {
     const callbacks = new Set<TS.Node | undefined>();
     const visit = (node: TS.Node): void => {
         if (ts.isIdentifier(node)) {
@@ -66,6 +66,6 @@ export function markCallbacks(source: Source, constants: Constants): Code[] {
             source.insert(file, body.end, ")");
         }
         const use = new Use(source, constants, callback);
-        return { code: use.code, constants: use.constants };
+        return { code: use.code, constants: use.constants, isInner: isInFunction(callback) };
     });
 }

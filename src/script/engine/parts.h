@@ -42,12 +42,45 @@ static void add_entries(Parts* parts, JSObject* collection) {
     }
 }
 
-// A function holds the handler's variables that it uses, in the order of their first use.
+// What each mark of compiler/callbacks.ts stands for. It is odd for a function that lies within another.
+enum { engine_callback_mark = engine_type_mark + 0x800000 };
+static uint32_t* hashes_of_callbacks;
+static uint32_t callback_count;
+
+void engine_set_hash_of_callback(uint32_t place, uint32_t hash) {
+    if (place == callback_count) hashes_of_callbacks = realloc(hashes_of_callbacks, ++callback_count * sizeof hash);
+    hashes_of_callbacks[place] = hash;
+}
+
+// Null unless the instruction is a mark.
+static const uint32_t* hash_of_mark(const uint8_t* at) {
+    const uint32_t mark = *at == OP_push_i32 ? get_u32(at + 1) - engine_callback_mark : UINT32_MAX;
+    return mark < callback_count ? &hashes_of_callbacks[mark] : NULL;
+}
+
+// Such as those of packages and of Tandem's runtime.
+static int is_unmarked_function(JSValueConst value) {
+    return engine_hash_of_code(value, /*has_only_marks=*/1) == 1;
+}
+
+static int is_inner_callback(const JSFunctionBytecode* code) {
+    const uint8_t* const end = code->byte_code_buf + code->byte_code_len;
+    for (const uint8_t* at = code->byte_code_buf; at < end; at += short_opcode_info(*at).size) {
+        if (hash_of_mark(at) != NULL) return *hash_of_mark(at) & 1;
+    }
+    return 0;
+}
+
+// A function holds the handler's variables that it uses, in the order of their first use. One that a factory made as
+// the program loaded holds its arguments, which cannot be told from the module's variables.
 static void add_variables(Parts* parts, const JSObject* function) {
-    if (!is_of_image(js)) return;  // The program is loading, so they are all the module's.
-    for (int place = 0; place < function->u.func.function_bytecode->closure_var_count; ++place) {
+    const JSFunctionBytecode* const code = function->u.func.function_bytecode;
+    const int is_of_module = is_of_image(function) || !is_of_image(js);
+    if (is_of_module && !is_inner_callback(code)) return;
+    for (int place = 0; place < code->closure_var_count; ++place) {
         const JSVarRef* const variable = function->u.func.var_refs[place];
-        if (!is_of_image(variable)) add_part(parts, JS_ATOM_NULL, *variable->pvalue);
+        if (is_of_module ? !is_unmarked_function(*variable->pvalue) : !is_of_image(variable))
+            add_part(parts, JS_ATOM_NULL, *variable->pvalue);
     }
 }
 
@@ -81,16 +114,6 @@ static uint32_t hash_text(JSValueConst value, uint32_t hash) {
     return hash;
 }
 
-// What each mark of compiler/callbacks.ts stands for.
-enum { engine_callback_mark = engine_type_mark + 0x800000 };
-static uint32_t* hashes_of_callbacks;
-static uint32_t callback_count;
-
-void engine_set_hash_of_callback(uint32_t place, uint32_t hash) {
-    if (place == callback_count) hashes_of_callbacks = realloc(hashes_of_callbacks, ++callback_count * sizeof hash);
-    hashes_of_callbacks[place] = hash;
-}
-
 // The numbers of atoms and of types differ from build to build, so an atom counts by its text and a type not at all.
 static uint32_t hash_instruction(const uint8_t* at, uint32_t hash) {
     const JSOpCode* const info = &short_opcode_info(*at);
@@ -108,8 +131,7 @@ static uint32_t hash_instruction(const uint8_t* at, uint32_t hash) {
 static uint32_t hash_code(const JSFunctionBytecode* code, uint32_t hash, int has_only_marks) {
     const uint8_t* const end = code->byte_code_buf + code->byte_code_len;
     for (const uint8_t* at = code->byte_code_buf; at < end; at += short_opcode_info(*at).size) {
-        const uint32_t mark = *at == OP_push_i32 ? get_u32(at + 1) - engine_callback_mark : UINT32_MAX;
-        if (mark < callback_count) hash = hash_string8((uint8_t*)&hashes_of_callbacks[mark], sizeof hash, hash);
+        if (hash_of_mark(at) != NULL) hash = hash_string8((const uint8_t*)hash_of_mark(at), sizeof hash, hash);
         if (!has_only_marks) hash = hash_instruction(at, hash);
     }
     for (int place = 0; place < code->cpool_count; ++place) {

@@ -31,9 +31,11 @@ export function hashConstants({ callbacks, stateUses }: Outline): void {
         known.get(value) ?? known.set(value, host.hashOfWhole(value)).get(value);
     const hashOf = ({ code, constants }: Code): number =>
         host.hashOfWhole([code, ...constants.map(valueOf).map(hashOfValue)]);
+    const setHash = (hash: number, place: number): void =>
+        host.setHashOfCallback(place, (hash & ~1) | Number(callbacks[place]?.isInner));
     // A constant may hold such a function in turn, which then counts by its text.
-    callbacks.forEach(({ code }, place) => host.setHashOfCallback(place, host.hashOfWhole(code)));
-    callbacks.map(hashOf).forEach((hash, place) => host.setHashOfCallback(place, hash));
+    callbacks.map(({ code }) => host.hashOfWhole(code)).forEach(setHash);
+    callbacks.map(hashOf).forEach(setHash);
     for (const use of Object.values(stateUses))
         if (use.constants.length > 0) use.code = hashOf(use).toString(36).padStart(6, "0");
 }

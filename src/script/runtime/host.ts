@@ -138,8 +138,8 @@ export interface Outline {
     hookedForms: string[];
     /** The compiler gives each call its place here, as if that were a type. */
     stateUses: Record<TypeMark, StateUse>;
-    /** The functions that may reach a `ctx.state` as values. */
-    callbacks: Code[];
+    /** The functions that may reach a `ctx.state` as values. An inner one lies within another function. */
+    callbacks: (Code & { isInner: boolean })[];
     awaited: TypeMark;
     undelivered: TypeMark;
 }

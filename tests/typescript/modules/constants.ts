@@ -21,6 +21,8 @@ const take = (ctx: Flow<Account>, terms: Terms, handle = limits) => {
     ctx.state((account, plain) => (account.balance -= terms.fee + plain.table(handle).fee));
 };
 function charge(account: Account) { account.balance -= prices.fee; }
+const chargeOf = (terms: Terms): Change => (account) => { account.balance -= terms.fee; };
+const made = chargeOf({ fee: 101 });
 const sum = (all: Iterable<number>) => [...all].reduce((one, other) => one + other, 0);
 const levies = (): [string, number][] => (prices.fee % 2 ? [] : [["levy", 5]]);
 
@@ -32,6 +34,7 @@ const ways: Record<string, (ctx: Flow<Account>) => unknown> = {
     "a constant of a function that was passed by name": (ctx) => update(ctx, charge),
     "a constant of a function in a list": (ctx) => ctx.state((account) => steps.forEach((step) => step(account))),
     "an object that was passed to a helper": (ctx) => plans.forEach((plan) => take(ctx, plan)),
+    "the argument of a factory": (ctx) => update(ctx, made),
     "a JSON file": (ctx) => ctx.state((account) => (account.balance -= rates.fee)),
     "a default export": (ctx) => ctx.state((account) => (account.balance -= settings.fee)),
     "a Map that the top level fills": (ctx) => ctx.state((account) => (account.balance -= filled.get("fee")!)),
