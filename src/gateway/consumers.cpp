@@ -67,7 +67,12 @@ void change_everywhere(const auto& ask, OnChanged done, bool some_suffice = fals
 void command_everywhere(Services& services, const request::Any& request, std::string_view consumer,
                         const Consent& consent, OnChanged done, bool some_suffice = false) {
     const auto ask = [&](const auto&... callbacks) {
-        command_shards(services.calls(), {request, wire::Fixed64{hash64(consumer)}, consent}, callbacks...);
+        command_shards(services.calls(),
+                       {.request = request,
+                        .subject = wire::Fixed64{hash64(consumer)},
+                        .consent = consent,
+                        .shard_0_decides = !some_suffice},
+                       callbacks...);
     };
     change_everywhere(ask, std::move(done), some_suffice);
 }

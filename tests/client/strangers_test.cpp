@@ -1,7 +1,12 @@
-// Commands, backups, scans and the bridges to Kafka all judge an answer by this.
+// How commands, backups, scans and the bridges to Kafka judge an answer, and a silence.
 #include <gtest/gtest.h>
 
-#include "client/rest/connection.hpp"
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+#include <thread>
+
+#include "client/rest/client.hpp"
 
 namespace tandem::rest {
 namespace {
@@ -15,6 +20,29 @@ TEST(Connection, TakesAnErrorThatIsNoBoxsForALostOneUnlessItIsAboutTheSize) {
     }
     for (const unsigned status : {200U, 204U, 413U, 414U, 431U})
         EXPECT_FALSE(Response{status}.asks_to_retry()) << status;
+}
+
+TEST(Connection, ToASilentBoxIsGivenUpLongBeforeASlowAnswerWouldBe) {
+    namespace asio = boost::asio;
+    using asio::ip::tcp;
+    asio::io_context context;
+    tcp::acceptor silent(context, {asio::ip::address_v4::loopback(), 0});
+    tcp::acceptor living(context, {asio::ip::address_v4::loopback(), 0});
+    silent.listen(0);
+    tcp::socket filler(context);  // Behind this one, the kernel ignores further connections.
+    filler.connect(silent.local_endpoint());
+    living.async_accept([](const auto& /*error*/, tcp::socket socket) {
+        std::string request;
+        asio::read_until(socket, asio::dynamic_buffer(request), "\r\n\r\n");
+        asio::write(socket, asio::buffer(std::string("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")));
+    });
+    const auto url_of = [](const tcp::acceptor& box) {
+        return "http://127.0.0.1:" + std::to_string(box.local_endpoint().port());
+    };
+    constexpr std::chrono::seconds slow(30);
+    Client client({.endpoints = {url_of(silent), url_of(living)}}, slow);
+    const std::jthread server([&] { context.run_for(slow); });
+    EXPECT_EQ(client.call({.target = "/"}, slow).status, 200);
 }
 
 }  // namespace

@@ -32,6 +32,13 @@ TEST(Bookmarks, AreGoodOnlyInTheirOwnLineOfHistory) {
     EXPECT_EQ(judge(restored + 500, Issuer{2, 20, 1}), "go on, reset") << "across a recovery";
 }
 
+TEST(KnownBugPartedBookmarks, StayGoodThroughARecoveryWithoutAMajority) {
+    Map map{.shards = std::vector<ShardPlan>(1)};
+    const Bookmark stored{{500}, 0, issuer_of(map, 10)};
+    map.later.since_9.parting = {.recovery = 1, .origin = 7};
+    EXPECT_TRUE(standing_of(stored, {.issuer = issuer_of(map, 10), .reached = 900}).is_position_good);
+}
+
 struct BacklogReaderTest : testing::Test, BacklogSink {
     BacklogReaderTest() {
         rig.dispatcher.add(std::make_shared<BacklogReader>(rig.dispatcher.calls(), *this, "c", "", std::nullopt));

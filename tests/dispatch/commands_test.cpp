@@ -34,6 +34,27 @@ TEST_F(Commands, AreGivenUnderEachNewFenceUntilTheyAreDone) {
     EXPECT_EQ(outcome, "done");
 }
 
+TEST_F(Commands, ThatShard0DecidesReachNoOtherShardIfItRefuses) {
+    Rig three({}, 3);
+    const auto given_after = [&](const auto& verdict) {
+        gateway::command_shards(
+            three.dispatcher.calls(), {.request = request::PutConsumer{}, .consent = consent, .shard_0_decides = true},
+            [](ShardId, const auto&) {},
+            [this](const auto& silent) { outcome += silent.empty() ? "done" : "unknown"; });
+        for (const SentRequest& each : three.sent()) three.answer(each.id, Fence{3});
+        three.answer(three.sent().at(0).id, Fence{4});  // Another command has overtaken it there.
+        const std::vector<SentRequest> first = three.sent();
+        EXPECT_EQ(first.size(), 1);
+        three.answer(first.at(0).id, verdict);
+        const std::vector<SentRequest> rest = three.sent();
+        for (const SentRequest& each : rest) three.answer(each.id, answer::Done{});
+        return rest.size();
+    };
+    EXPECT_EQ(given_after(answer::Refused{"too many"}), 0);
+    EXPECT_EQ(given_after(answer::Done{}), 2);
+    EXPECT_EQ(outcome, "donedone");
+}
+
 TEST_F(Commands, AreNotGivenOnceTheirCallerHasLeft) {
     caller_waits = false;
     forget();

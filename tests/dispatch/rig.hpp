@@ -28,15 +28,17 @@ struct SentRequest {
 
 class Rig {
 public:
-    explicit Rig(CallLimits limits = {}) : dispatcher(1, 1000, limits) { fail_over(); }
+    explicit Rig(CallLimits limits = {}, std::uint32_t shards = 1) : dispatcher(shards, 1000, limits), shards_(shards) {
+        fail_over();
+    }
 
-    // Gives the shard a new primary.
+    // Gives each shard a new primary.
     void fail_over(bool repaired = true) {
         primary = static_cast<BoxId>((primary + 1) % 3);
         Map map;
-        map.shards.push_back({.line_ups = {{Epoch{}, {{primary, true}, {3, true}, {4, repaired}}}}});
+        map.shards.assign(shards_, {.line_ups = {{Epoch{}, {{primary, true}, {3, true}, {4, repaired}}}}});
         dispatcher.set_map(std::make_shared<const Map>(std::move(map)));
-        dispatcher.deliver(frame_of(to_gateway::Led{0, primary}));
+        for (ShardId shard = 0; shard < shards_; ++shard) dispatcher.deliver(frame_of(to_gateway::Led{shard, primary}));
     }
 
     void pass(Duration time) {
@@ -82,6 +84,7 @@ public:
     BoxId primary = 0;
 
 private:
+    std::uint32_t shards_;
     Instant now_;
     std::deque<std::string> kept_;  // Requests point into these.
 };

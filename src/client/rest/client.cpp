@@ -11,6 +11,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration pause_between_rounds = 100ms;
+// However long an answer may take, a box that lives takes a connection at once. This grows with each round in which
+// none does.
+constexpr Duration first_time_to_connect = 2s;
 
 }  // namespace
 
@@ -28,12 +31,15 @@ Response Client::call(const Request& request, Duration expected) {
     repeated_ = false;
     std::string trouble;
     std::size_t refusals_in_a_row = 0;
+    std::size_t unconnected = 0;
     for (std::size_t tries = 1;; ++tries) {
         const Instant start = steady_now();
         const Duration timeout = std::min(expected, deadline - start);
         try {
+            const Duration to_connect = first_time_to_connect * static_cast<int>(1 + unconnected++ / endpoints);
             if (!connection_)
-                connection_ = std::make_unique<Connection>(cluster_, cluster_.endpoints[endpoint_], timeout);
+                connection_ = std::make_unique<Connection>(cluster_, endpoint(), std::min(to_connect, timeout));
+            unconnected = 0;
             Response response = connection_->call(request, timeout);
             if (response.headers.contains("connection") && response.headers["connection"] == "close")
                 connection_.reset();

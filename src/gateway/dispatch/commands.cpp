@@ -32,6 +32,7 @@ public:
         if (const auto* const fence = std::get_if<Fence>(&answer)) {
             fences_.emplace_back(tag, *fence);
         } else {
+            if (is_deciding_ && std::holds_alternative<answer::Refused>(answer)) fences_.clear();
             take_(static_cast<ShardId>(tag), answer);
         }
         end_call();
@@ -48,6 +49,10 @@ public:
     }
 
 private:
+    static bool is_of_shard_0(const std::pair<std::uint64_t, Fence>& tagged) {
+        return static_cast<ShardId>(tagged.first) == 0;
+    }
+
     void call(ShardId shard, const request::Any& request) {
         ++waiting_;
         calls_.call(shard, request, shared_from_this(), std::uint64_t{calls_.shard_count()} << 32U | shard);
@@ -60,7 +65,9 @@ private:
     void end_call() {
         if (--waiting_ != 0) return;
         if (fences_.empty() || calls_.now() >= gives_up_at_) return finish();
+        const bool is_decided = std::exchange(is_deciding_, false) && !std::ranges::any_of(fences_, is_of_shard_0);
         if (std::exchange(has_old_fences_, false)) return renew_fences();
+        if (is_decided) return give_command();
         if (std::exchange(was_given_, false) && command_.consent.give_way)
             return command_.consent.after_overtaken([self = shared_from_this()] { self->renew_fences(); });
         CommandVersion version = 0;
@@ -80,8 +87,13 @@ private:
         if (std::ranges::any_of(fences_, [&](const auto& each) { return heirs_of(each.first).size() > 1; }))
             return renew_fences();
         was_given_ = true;
+        is_deciding_ = command_.shard_0_decides && std::ranges::any_of(fences_, is_of_shard_0);
         for (const auto& [tag, fence] : std::exchange(fences_, {})) {
             const auto shard = static_cast<ShardId>(tag);
+            if (is_deciding_ && shard != 0) {
+                fences_.emplace_back(tag, fence);
+                continue;
+            }
             if (command_.on_given) command_.on_given(shard, fence);
             call(shard, is_fenced_ ? request::Fenced{fence, command_.subject, encoded_} : command_.request);
         }
@@ -103,6 +115,7 @@ private:
     std::vector<std::pair<std::uint64_t, Fence>> fences_;  // By tag, of the shards that have yet to take the command.
     bool has_old_fences_ = false;                          // They have waited for a silent shard, and may have lapsed.
     bool was_given_ = false;                               // In this round, so a fence means that it was overtaken.
+    bool is_deciding_ = false;                             // Only shard 0 has been given it in this round.
     std::vector<ShardId> silent_;
 };
 

@@ -16,6 +16,9 @@ struct Command {
     std::function<void(ShardId, const Fence&)> on_given;  // May be empty.
     Protocol fenced_from{};             // Shards before this protocol are given it with consent, but without its fence.
     std::function<bool()> is_outdated;  // May be empty. If it says so, no further shard is given the command.
+    // The others get it only after shard 0, and not if that refuses. Racing commands could else each win on some
+    // shards.
+    bool shard_0_decides = false;
 };
 
 using OnShardsAnswer = std::function<void(ShardId, const answer::Any&)>;
