@@ -1,7 +1,7 @@
 // A reply that its asker cannot decode runs no handler, and so ends no ask, on any copy.
 #include "runtime/versions.hpp"
 
-namespace tandem::rig {
+namespace tandem::rig::undecodable {
 namespace {
 
 struct Begin {
@@ -44,4 +44,4 @@ INSTANTIATE_TEST_SUITE_P(BeforeAndAfterAnUpgrade, UndecodableReply,
                          testing::Values(protocol_of_0_6, protocol_of_0_6_1));
 
 }  // namespace
-}  // namespace tandem::rig
+}  // namespace tandem::rig::undecodable
