@@ -234,8 +234,7 @@ void define_start_counter(Types& types) {
     types.process<StartCounter, Start>("cell");
 }
 
-// The map forgets what a deploy may drop once that has ended.
-TEST(KnownBugRecovering, AShardThatIsSetBackPastADroppedFieldParksNothing) {
+TEST(Recovering, AShardThatIsSetBackPastADroppedFieldParksNothing) {
     Disaster disaster(5);
     disaster.deploy(disaster.cluster.add_module(Module::linked(&module_entry<&define_start_counter>)), 1);
     ASSERT_TRUE(disaster.starts("cell/a"));

@@ -267,6 +267,10 @@ Refusal make(Map& map, const change::EndDeploy& end) {
     if (end.module.empty() || modules.deploying != end.module || end.version.value_or(modules.began) < modules.began) {
         return "that module is not being deployed";
     }
+    std::vector<PastDrops>& past = map.later.since_9.since_10.past_drops;
+    const PastDrops ended{end.module, modules.drops};
+    if (map.protocol >= protocol_of_0_6_1 && !ended.drops.empty() && std::ranges::count(past, ended) == 0)
+        past.push_back(ended);
     if (modules.current != end.module) modules.previous = std::exchange(modules.current, end.module);
     modules.deploying.clear();
     modules.drops.clear();

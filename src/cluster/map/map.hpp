@@ -127,6 +127,13 @@ struct SeededToken {
     friend bool operator==(const SeededToken&, const SeededToken&) = default;
 };
 
+// What an ended deploy was allowed to lose, for a shard that is set back past it.
+struct PastDrops {
+    std::string module;
+    std::vector<std::string> drops;
+    friend bool operator==(const PastDrops&, const PastDrops&) = default;
+};
+
 // A coordinator of 0.6.0 would drop this, so it keeps its defaults until the upgrade.
 struct MapOfProtocol10 {
     std::uint64_t tokens_revoked = 0;
@@ -136,6 +143,7 @@ struct MapOfProtocol10 {
     // By shard: its first epoch after the latest founding in which no box had the folder that it last ran in.
     std::vector<Epoch> epochs_on_copies;
     std::vector<KeyHolder> key_holders;
+    std::vector<PastDrops> past_drops;
     friend bool operator==(const MapOfProtocol10&, const MapOfProtocol10&) = default;
 };
 

@@ -1,5 +1,7 @@
 #include "gateway/dispatch/revival_survey.hpp"
 
+#include <set>
+
 #include "gateway/dispatch/deployer.hpp"
 
 namespace tandem {
@@ -9,6 +11,16 @@ namespace {
 bool is_news_to_shard(const Map& map, const answer::Modules& own, ModuleHash module) {
     const auto first_deployed = [&](ModuleHash of) { return std::ranges::find(map.modules.known, name_of_module(of)); };
     return std::ranges::count(own.known, module) == 0 && first_deployed(module) > first_deployed(own.current);
+}
+
+// A rollback puts a module behind later ones, which may then be the first to lack what its deploy has dropped.
+std::vector<std::string> drops_on_the_way(const Map& map, std::span<const ModuleHash> ahead) {
+    std::set<std::string> drops;
+    for (const PastDrops& past : map.later.since_9.since_10.past_drops) {
+        if (std::ranges::count(ahead, hash_of_module(past.module)) != 0)
+            drops.insert(past.drops.begin(), past.drops.end());
+    }
+    return {drops.begin(), drops.end()};
 }
 
 }  // namespace
@@ -72,7 +84,7 @@ std::vector<request::Any> RevivalSurvey::missed_steps(ShardId shard) const {
         const std::uint64_t since = std::ranges::find(map->later.set_back, shard, &SetBack::shard)->since;
         for (; next != ran.end(); ++next) {
             const std::uint64_t of_step = since - static_cast<std::uint64_t>(ran.end() - next);
-            prepare({*next, of_step});
+            prepare({*next, of_step, drops_on_the_way(*map, {next, ran.end()})});
             steps.emplace_back(request::Switch{*next, of_step});
         }
         if (steps.empty() && own.current == deploying()) return {};
