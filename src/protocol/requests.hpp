@@ -172,6 +172,11 @@ struct FindNumbers {
 // For every shard. Answered by Producers.
 struct ListProducers {};
 
+// The same, but answered Unfinished until the shard has read its processes at rest. From `protocol_of_0_6_1` on.
+struct ListProducersInSlices {
+    std::uint64_t id = 0;  // The same in each repeat, and new to the gateway.
+};
+
 // Answered by Saved, with what a repeat of that input would get, or by Withheld.
 struct FindReply {
     ByteView process;
@@ -233,7 +238,7 @@ using Any =
                  ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
                  FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded, RunAgain, DryCheck,
                  KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition, FollowPart,
-                 AcknowledgePart, KeyResumeAll, SetTableOnce>;
+                 AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {

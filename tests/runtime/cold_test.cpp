@@ -49,6 +49,14 @@ protected:
         wire::put_frame<request::Any>(payload, request);
         log(event::Request{{}, id, payload.view()});
     }
+    // The cold copy's answer, which lasts until the next.
+    answer::Any ask(const auto& request) {
+        Buffer payload;
+        wire::put_frame<request::Any>(payload, request);
+        warm.log(warm.parent, event::Request{{}, 1, payload.view()});
+        outputs = cold.log(cold.parent, event::Request{{}, 1, payload.view()});
+        return last_answer_in(outputs);
+    }
     void run(const std::string& name, std::vector<Action> actions) {
         request(request::Input{name, producer_id("p"), ++seqs[name], encode_message(Script{std::move(actions)})});
     }
@@ -80,6 +88,7 @@ protected:
     Family warm{{}, {}, start};
     Family cold{{}, {}, start, {file, budget, 16 * runtime::limits::kib}};
     std::vector<std::string> names;
+    std::string outputs;
     std::map<std::string, std::uint64_t> seqs;
     SendNumber parcels = 0;
 };
@@ -140,14 +149,36 @@ TEST_F(ColdShard, LetsProcessesRestThatAreHeldAndFiresTheirTimersAfterwards) {
     expect_copies_alike();
 }
 
-using KnownBugColdShard = ColdShard;
-
 // The shard waits for all that one entry reads, so that must not grow with its size.
-TEST_F(KnownBugColdShard, ForgetsAProducerWithoutReadingAllItsProcessesInOneEntry) {
+TEST_F(ColdShard, ForgetsAProducerWithoutReadingAllItsProcessesInOneEntry) {
     for (const std::string& name : names) run(name, {{grow, ballast}});
     file->reads = 0;
     request(request::ForgetProducer{producer_id("p")});
     EXPECT_LT(file->reads, count / 4);
+    const std::string message = encode_message(Script{{{emit, 1}}});
+    const request::Input anew{names.front(), producer_id("p"), 1, message};
+    EXPECT_TRUE(is<answer::Busy>(ask(anew)));
+    EXPECT_TRUE(is<answer::Unfinished>(ask(request::OpenCut{.cut = CutId{1}})));
+    EXPECT_TRUE(std::get<answer::Producers>(ask(request::ListProducers{})).producers.empty());
+    pass(10ms, 1ms);
+    EXPECT_EQ(count_of([](const runtime::Process& each) { return each.producers.empty(); }), count);
+    EXPECT_TRUE(is<answer::Saved>(ask(anew)));
+    expect_copies_alike();
+}
+
+TEST_F(ColdShard, ListsItsProducersWithoutReadingAllItsProcessesInOneEntry) {
+    for (const std::string& name : names) {
+        run(name, {{grow, ballast}});
+        request(request::Input{name, producer_id("q"), 1, encode_message(Script{})});
+    }
+    answer::Any listed = answer::Unfinished{};
+    for (int slice = 0; slice < 10 && is<answer::Unfinished>(listed); ++slice) {
+        file->reads = 0;
+        listed = ask(request::ListProducersInSlices{7});
+        EXPECT_LT(file->reads, count / 4);
+    }
+    ASSERT_EQ(std::get<answer::Producers>(listed).producers.size(), 2);
+    for (const ProducerSummary& each : std::get<answer::Producers>(listed).producers) EXPECT_EQ(each.processes, count);
 }
 
 TEST_F(ColdShard, LetsParkedProcessesRest) {
@@ -159,7 +190,7 @@ TEST_F(ColdShard, LetsParkedProcessesRest) {
     }
     pass(40s, 200ms);
     EXPECT_LT(memory().resident(), 2 * budget);
-    request(request::List{.parked_only = true, .limit = 10});
+    EXPECT_EQ(std::get<answer::Processes>(ask(request::List{.parked_only = true, .limit = 10})).matching, count);
     for (const std::string& name : names) request(request::Resume{name, false, producer_id("once")});
     pass(2s, 100ms);
     EXPECT_EQ(count_of([](const runtime::Process& each) { return each.latest_record() == 1; }), count);

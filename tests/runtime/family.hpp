@@ -53,4 +53,13 @@ struct Family {
     runtime::ShardState child;
 };
 
+inline answer::Any last_answer_in(ByteView outputs) {
+    answer::Any last;
+    const auto on_answer = [&](const output::Answer& answer) {
+        wire::for_each_frame<answer::Any>(answer.payload, [&](auto kind) { last = kind; });
+    };
+    wire::for_each_frame<output::Any>(outputs, wire::Overloaded{on_answer, [](const auto& /*other*/) {}});
+    return last;
+}
+
 }  // namespace tandem::rig

@@ -31,12 +31,7 @@ protected:
         Buffer payload;
         wire::put_frame<request::Any>(payload, request);
         outputs_ = copy->log(copy->parent, event::Request{{}, 1, payload.view()});
-        answer::Any last;
-        const auto on_answer = [&](const output::Answer& answer) {
-            wire::for_each_frame<answer::Any>(answer.payload, [&](auto kind) { last = kind; });
-        };
-        wire::for_each_frame<output::Any>(outputs_, wire::Overloaded{on_answer, [](const auto& /*other*/) {}});
-        return last;
+        return last_answer_in(outputs_);
     }
     void run(const std::string& name, std::vector<Action> actions) {
         ask(request::Input{name, producer_id("p"), ++seqs_[name], encode_message(Script{std::move(actions)})});

@@ -1,6 +1,7 @@
 #include "runtime/execute/agenda.hpp"
 
 #include "base/planted.hpp"
+#include "runtime/execute/producer_deletion.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/tick_part.hpp"
 
@@ -123,6 +124,7 @@ void run_agenda(Turn& turn, ByteView encoded) {
     if (turn.shard.roll_call) spread_table(turn);
     if (agenda->calls_roll) begin_roll_call_if_allowed(turn);
     run_backlogs(turn, *agenda);
+    go_on_deleting_producers(turn);
 }
 
 void Planner::learn(const TimedBacklog& timed) {

@@ -20,6 +20,7 @@ public:
     // When the shard next has work for a Tick.
     [[nodiscard]] static WallTime next_work(ShardState& shard) {
         if (shard.hold) return WallTime::max();
+        if (shard.is_deleting_producers()) return shard.now;
         WallTime next = shard.holds_timers() ? WallTime::max() : shard.timers.next_due();
         if (shard.broadcasts) next = std::min(next, next_broadcast_step(shard));
         if (shard.roll_call) next = std::min(next, is_spreading_a_table(shard) ? shard.now : next_roll_call(shard));

@@ -11,6 +11,7 @@
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/batch_line.hpp"
 #include "runtime/execute/delivery.hpp"
+#include "runtime/execute/producer_deletion.hpp"
 #include "runtime/execute/producer_expiry.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
@@ -82,6 +83,8 @@ public:
     }
 
     void take() {
+        if (shard_.is_deleting_producers() && waits_for_deletion()) [[unlikely]]
+            return turn_away(answer::Busy{}, /*was_tried=*/false);
         if (!(input_.seq == 0 ? has_new_key() : has_next_number())) return;
         const std::optional<Objection> objection = judge();
         if (transcriber_.settles_inputs(shard_.protocol)) return obey_log(objection);
@@ -93,6 +96,14 @@ private:
     void answer(const auto& answer) {
         line_.on_answer(answer);
         turn_.answer(client_, answer, needs_purge_);
+    }
+
+    bool waits_for_deletion() {
+        if (input_.seq == 0 || !is_being_deleted(shard_, input_.producer)) return false;
+        if (!transcriber_.settles_inputs(shard_.protocol) || transcriber_.find_turned_away() != nullptr) return true;
+        finish_deleting_producers(turn_);  // This copy has more processes than the primary had.
+        process_ = shard_.processes.find(input_.process);
+        return false;
     }
 
     // For an input that is no repeat. If there is no objection, its process has a record afterwards.

@@ -4,7 +4,6 @@
 #include <tandem/encoding.hpp>
 
 #include "runtime/deploy/versions.hpp"
-#include "runtime/deploy/walk.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/state/envelope.hpp"
 
@@ -69,34 +68,6 @@ bool owes(const Process& process, Claim claim) {
     return is_bare_number(claim.ticket) || (process.ties && process.ties->claims.contains(claim));
 }
 
-void disown_mail(Turn& turn, Process& process, ProducerId producer) {
-    if (!process.ties || process.ties->inputs_in_mail == 0 || turn.shard.protocol < protocol_of_true_answers) return;
-    Spool<Event>& mail = process.ties->mail;
-    std::exchange(mail, {}).for_each([&](Event event) {
-        if (event.seq != 0 && event.producer == producer) event.producer = {};
-        mail.push_back(turn.workspace.spill, event);
-    });
-}
-
-void forget_in_processes(Turn& turn, ProducerId producer) {
-    ProcessTable& processes = turn.shard.processes;
-    const auto may_know_it = [&](std::size_t place) {
-        return processes.may_have_producer(place, [&](ProducerId known) { return known == producer; });
-    };
-    const auto forget = [&](std::size_t place) {
-        if (!may_know_it(place)) return 0;
-        const bool rested = processes.rests(place);
-        if (processes.at_to_read(place).producers.numbering(producer).seq != 0) {
-            disown_mail(turn, processes.at(place), producer);
-            processes.at(place).producers.forget(producer);
-            processes.tidy(processes.at(place));
-        }
-        if (rested) turn.shard.residency.rest_if_idle(place, turn.workspace.records);
-        return 0;
-    };
-    for (Walk walk = begin_walk(turn); !walk_on(turn, walk, work::slice, forget, may_know_it);) continue;
-}
-
 }  // namespace
 
 void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply) {
@@ -119,13 +90,6 @@ void note_dropped(Turn& turn, Process& process, const Event& mail) {
     if (mail.cause != Cause::input || turn.shard.protocol < protocol_of_true_answers) return;
     keep_reply(turn, process, mail.producer, mail.seq,
                seal(Notice{Kind::refused, "the input waited at a parked process, and an operator dropped it"}));
-}
-
-void forget_producer(Turn& turn, ProducerId producer) {
-    ShardState& shard = turn.shard;
-    forget_in_processes(turn, producer);
-    shard.producer_names.forget(producer);
-    shard.later.since_9.blanks.forget(producer);
 }
 
 std::uint64_t make_ticket(const ShardState& shard, std::uint64_t seq, std::uint64_t random) {

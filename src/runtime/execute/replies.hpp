@@ -9,8 +9,6 @@ namespace tandem::runtime {
 void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply);
 // For mail that an operator drops, so that a repeat of an input is not told that it was applied.
 void note_dropped(Turn& turn, Process& process, const Event& mail);
-// The producer's numbers start again, so what its old inputs still answer must not reach the new ones.
-void forget_producer(Turn& turn, ProducerId producer);
 
 // A *ticket* stands for an input's number in an Asker, a Notice and a request::FindReply. It has random bits too, which
 // tell the input from a later one under the same number or key. Before protocol 8 it was the bare number.

@@ -10,6 +10,7 @@
 #include "runtime/flow/loops.hpp"
 #include "runtime/flow/pacing.hpp"
 #include "runtime/serve/held_state.hpp"
+#include "runtime/serve/producer_listing.hpp"
 
 namespace tandem::runtime {
 
@@ -63,6 +64,7 @@ struct Workspace {
     Spill spill;
     RecordStore records;
     HeldState held_state;
+    ProducerListings producer_listings;
     Loops loops;
     std::map<ShardId, std::shared_ptr<Half>> bequeathed;  // By child, until that runs its event::Inherit.
 };

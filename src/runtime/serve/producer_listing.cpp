@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/execute/producer_deletion.hpp"
+
 namespace tandem::runtime {
 namespace {
 
@@ -53,26 +55,65 @@ answer::Numbers find_numbers(ShardState& shard, const request::FindNumbers& quer
     return page;
 }
 
-answer::Producers list_producers(const ShardState& shard) {
-    std::map<ProducerId, ProducerSummary> by_id;
-    const auto count = [&](ProducerId producer, std::size_t bytes) {
-        ProducerSummary& summary = by_id[producer];
-        ++summary.processes;
-        summary.bytes += bytes;
-    };
-    const auto count_or_read = [&](std::size_t place) {
-        if (!shard.processes.rests(place)) return true;
-        const Habit& habit = shard.processes.habit_at(place);
-        if (habit.only_producer) count(*habit.only_producer, habit.producer_bytes);
-        return habit.has_other_producers;
-    };
-    shard.processes.peek_at_each(count_or_read, [&](const Process& process) { process.producers.for_each(count); });
+ProducerListing::ProducerListing(const ShardState& shard) {
+    const ProcessTable& processes = shard.processes;
+    for (std::size_t place = 0; place < processes.size(); ++place) {
+        if (const Process* const awake = processes.awake_at(place)) {
+            count(*awake);
+        } else if (const Habit& habit = processes.habit_at(place); habit.only_producer) {
+            count(*habit.only_producer, habit.producer_bytes);
+        } else if (habit.has_other_producers) {
+            unread_.push_back(hash64(processes.name_at(place)));
+        }
+    }
+}
+
+void ProducerListing::count(ProducerId producer, std::size_t bytes) {
+    ProducerSummary& summary = by_id_[producer];
+    ++summary.processes;
+    summary.bytes += bytes;
+}
+
+void ProducerListing::count(const Process& process) {
+    process.producers.for_each([&](ProducerId producer, std::size_t bytes) { count(producer, bytes); });
+}
+
+bool ProducerListing::read_slice(const ShardState& shard) {
+    constexpr std::size_t most = 2048;
+    const auto slice = std::span(unread_).last(std::min(most, unread_.size()));
+    shard.processes.prefetch_all(slice);
+    for (const std::uint64_t hash : slice) {
+        if (const auto place = shard.processes.place_with_hash(hash))
+            shard.processes.peek(*place, [&](const Process& process) { count(process); });
+    }
+    unread_.resize(unread_.size() - slice.size());
+    return unread_.empty();
+}
+
+answer::Producers ProducerListing::result(const ShardState& shard) const {
     answer::Producers list;
-    for (const auto& [id, summary] : by_id) {
+    for (const auto& [id, summary] : by_id_) {
+        if (is_being_deleted(shard, id)) continue;
         list.producers.push_back({id, std::string(shard.producer_names.of(id)), summary.processes, summary.bytes});
     }
     list.more = keep_first(list.producers, limits::listed_producers, std::greater(), &ProducerSummary::bytes);
     return list;
+}
+
+answer::Producers list_producers(const ShardState& shard) {
+    ProducerListing listing(shard);
+    while (!listing.read_slice(shard)) continue;
+    return listing.result(shard);
+}
+
+std::optional<answer::Producers> ProducerListings::go_on(const ShardState& shard, Subscriber lister) {
+    constexpr Duration patience = std::chrono::seconds(10);
+    std::erase_if(under_way_, [&](const auto& each) { return shard.now - each.second.asked_at > patience; });
+    auto found = under_way_.find({shard.id, lister});
+    if (found == under_way_.end()) found = under_way_.insert({{shard.id, lister}, {ProducerListing(shard)}}).first;
+    found->second.asked_at = shard.now;
+    if (!found->second.listing.read_slice(shard)) return std::nullopt;
+    return under_way_.extract(found).mapped().listing.result(shard);
 }
 
 }  // namespace tandem::runtime

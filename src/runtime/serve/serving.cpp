@@ -12,6 +12,7 @@
 #include "runtime/deploy/survey.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/inputs.hpp"
+#include "runtime/execute/producer_deletion.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/outside/call_queues.hpp"
@@ -68,7 +69,7 @@ public:
     void operator()(const request::ForgetProducer& forget) {
         if (const std::string_view service = service_counted_by(shard_, forget.producer); !service.empty())
             return refuse(fmt::format("that producer counts the calls to {}, whose keys would repeat", service));
-        forget_producer(turn_, forget.producer);
+        delete_producer(turn_, forget.producer);
         forget_positions(shard_, forget.producer);
         answer(answer::Done{});
     }
@@ -88,11 +89,20 @@ public:
     }
 
     void operator()(const request::FindNumbers& query) {
+        if (is_being_deleted(shard_, query.producer)) return answer(answer::Numbers{});
         if (has_room_to_answer()) answer(find_numbers(shard_, query));
     }
 
     void operator()(const request::ListProducers& /*list*/) {
         if (has_room_to_answer()) answer(list_producers(shard_));
+    }
+
+    void operator()(const request::ListProducersInSlices& list) {
+        if (!has_room_to_answer()) return;
+        // After a split it begins again, since the child lists its own half.
+        const std::uint64_t id = hash64(wire::encode(turn_.layout().edition_of(shard_.id)), list.id);
+        const auto whole = turn_.workspace.producer_listings.go_on(shard_, {client_.gateway, id});
+        whole ? answer(*whole) : answer(answer::Unfinished{});
     }
 
     void operator()(const request::List& list) {
@@ -147,7 +157,14 @@ public:
         turn_.tries_loading = true;
     }
 
-    void operator()(const request::OpenCut& open) { Cuts::serve(turn_, client_, open); }
+    void operator()(const request::OpenCut& open) {
+        if (open.contents.is_backup() && shard_.is_deleting_producers()) {
+            // Deletions may follow each other without end, so only a single one is waited for.
+            if (shard_.later.since_9.since_10.deletions.size() == 1) return answer(answer::Unfinished{});
+            finish_deleting_producers(turn_);
+        }
+        Cuts::serve(turn_, client_, open);
+    }
     void operator()(const request::AdvanceCut& advance) { Cuts::serve(turn_, client_, advance); }
     void operator()(const request::ReadCut& read) { Cuts::serve(turn_, client_, read); }
     void operator()(const request::Restore& restore) { serve_restore(turn_, client_, restore); }

@@ -79,6 +79,9 @@ public:
     void forget_idle_index();
     // Empty if there is none.
     [[nodiscard]] std::string_view name_with_hash(std::uint64_t hash) const;
+    [[nodiscard]] std::optional<std::size_t> place_with_hash(std::uint64_t hash) const {
+        return names_.find_by_hash(hash);
+    }
     [[nodiscard]] bool rests(std::size_t place) const { return homes_[place].rests(); }
     // Null if it rests.
     [[nodiscard]] const Process* awake_at(std::size_t place) const {

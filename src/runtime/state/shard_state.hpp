@@ -40,6 +40,13 @@ struct LocalLetters {
 
 using Tally = from_node::Census::OfType;
 
+// See execute/producer_deletion.hpp.
+struct ProducerDeletion {
+    ProducerId producer{};
+    Walk walk;
+    friend bool operator==(const ProducerDeletion&, const ProducerDeletion&) = default;
+};
+
 // It must keep its defaults until the shard runs that protocol, so that a box of 0.6.0 can load the snapshot.
 struct StateOfProtocol10 {
     CallKeyBasis call_keys;
@@ -49,6 +56,7 @@ struct StateOfProtocol10 {
     std::vector<Rehearsed> rehearsed;
     EarlyBroadcasts early_broadcasts;
     bool has_full_disks = false;
+    std::vector<ProducerDeletion> deletions;
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 
@@ -159,6 +167,7 @@ struct ShardState {
     }
     // They could fill what is left of the disks.
     [[nodiscard]] bool holds_timers() const { return later.since_9.since_10.has_full_disks; }
+    [[nodiscard]] bool is_deleting_producers() const { return !later.since_9.since_10.deletions.empty(); }
     [[nodiscard]] IdOffset id_offset() const { return later.since_9.id_offset; }
     [[nodiscard]] bool expects_deploy() const { return !later.since_9.coming_deploys.empty(); }
     [[nodiscard]] bool awaits_sweep() const { return has_expiring || !keys.empty() || !endings.empty(); }
