@@ -37,5 +37,5 @@ With four events of 100 MB for one process, the bystander's longest wait fell fr
 ## What is left
 
 - A transcript still crosses the pipe to or from a node as one frame, and the lane copies it whole once or twice. A box's memory peaked at 1.4 GiB in the third row, and at 3 GiB in the fourth.
-- Messages and timers cannot be turned away, so an entry of those can still have a transcript of any length.
+- Messages and timers could still make a transcript of any length, [until 0.6.1](bugs/messages-make-a-long-transcript.md).
 - Bystanders still wait for one long transcript, and for several if their inputs were logged in separate entries before the first had run.

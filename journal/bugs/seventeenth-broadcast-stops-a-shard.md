@@ -7,6 +7,8 @@
 **Fix.** That now has the time of one part of a Tick, counted from the start of the entry, and the transcript says where it ended. The other receivers keep the broadcast as mail, which a backup holds and Ticks work off.
 The last 16 of them press the sender, or a steady flood would grow every receiver's mail to 4 MiB first.
 
+On five real boxes, 24 broadcasts to 2,000 slow receivers met inputs, a backup, a split and a death. A bystander waited 1.7 s at most, and every receiver had all 24 in order, also after a restore. That is one run.
+
 To let more be pending would have made every event search them all, and cuts would have needed a new item.
 
 **What is left.** The mail may take 256 MiB, so a large message to very many slow receivers still runs at once until the rest fits.
