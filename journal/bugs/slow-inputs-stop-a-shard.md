@@ -14,9 +14,10 @@
 In both runs the copies' clocks disagree on which handlers are slow.
 
 **Fix.** Those rules went by the clock at every input, so a backup that had run ahead could differ again and again. Now the clock decides once. When a shard's inputs are a second in debt, the transcript marks each process
-that goes on taking time. It then takes 4 to 32 inputs for each Tick, about as many as it had run, and that count follows from the log. The primary's next pace for it lifts the mark. The 300 inputs now take 1.05 s in their first entry.
+that goes on taking time. The line says how many inputs it takes for each Tick: 1.25 s of them, and at most 32. A debt of 1.5 s halves that. The primary's next pace for it lifts the mark. The 300 inputs now take 1.05 s in their first entry.
 
 A fixed limit of four was tried first. Each round of repeats then did only 0.2 s of work, and 69 of the 300 had run after twelve rounds.
+The limit then came from the process's rate of events. A model testing that fix sent quick inputs first, and a bystander waited 8.2 s.
 
 **What is left.** One slow input for each of hundreds of processes is bounded only by the primary's admission.
 

@@ -42,9 +42,6 @@ inline constexpr std::uint32_t surge_events = 256;
 // Between two Ticks, a process that is paced or on trial takes this many slices of inputs, or else this many inputs.
 inline constexpr std::uint32_t input_slices_per_tick = 10;
 inline constexpr std::uint32_t least_inputs_per_tick = 64;
-// Once they have overrun (flow/overruns.hpp), it takes about as many as it had by then, within these bounds.
-inline constexpr std::uint32_t least_slow_inputs = 4;
-inline constexpr std::uint32_t most_slow_inputs = 32;
 // Between two Ticks, so many letters and so many inputs may run a large broadcast early, unless the Tick allows more.
 inline constexpr std::uint32_t least_early_broadcasts = 32;
 

@@ -49,6 +49,9 @@ TEST(Scan, GivesChosenFieldsWithinATokensReachAndTextThatStaysText) {
     EXPECT_THAT(get("?fields=balanse", admin).problem(), testing::HasSubstr("balanse"));
     EXPECT_THAT(get("?mail=true", admin).body,
                 testing::HasSubstr(R"({"from":"account/a3","to":"account/0","type":"Transfer")"));
+    const auto has_input = testing::HasSubstr(R"({"from":"","to":"account/0","type":"Throw")");
+    EXPECT_THAT(get("?mail=all", admin).body, has_input);
+    EXPECT_THAT(get("?mail=true", admin).body, testing::Not(has_input));
 
     const std::string token = lines_of(cluster.tandem({"token", "create", "a", "--prefix", "account/a"}).out).at(0);
     ASSERT_TRUE(eventually([&] { return get("", token).ok(); }));

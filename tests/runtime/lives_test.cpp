@@ -183,20 +183,24 @@ TEST_F(Lives, ThatInputWaitsOnlyForTheMailOfTheBroadcastsSender) {
                 ElementsAre(Report{0, "before"}, Report{0, "broadcast"}, Report{0, "input"}, Report{0, "after"}));
 }
 
-TEST_F(Lives, ASenderIsPressedIfItsBroadcastsKeepAnInputWaiting) {
-    rig.run(b, {{send_each, 1000, a}, {toil, 1000}});
-    rig.run(b, {{broadcast, 0, a}, {add, 1}});
-    EXPECT_TRUE(is<answer::Busy>(rig.run(a, {})));
+TEST_F(Lives, NeitherAnInputNorATimerWaitsForBroadcastsThatCameAfterIt) {
+    const std::string message = encode_message(Script{{{emit, 1, "input"}}});
+    const request::Input input{a, producer_id("p"), 1, message};
+    const auto flood = [&](std::int64_t count) {
+        rig.run(b, {{send_each, count, a}, {toil, 1000}});
+        ASSERT_TRUE(is<answer::Saved>(rig.run(b, {{broadcast, 0, a}, {add, 1}})));
+    };
+    rig.run(a, {{after, 500}, {emit, 1, "timer"}});
+    flood(1000);
+    EXPECT_TRUE(is<answer::Busy>(rig.ask(input)));
     restart_from_snapshots();
-    rig.run(c, {{send, 0, a}});
-    rig.run(b, {{broadcast, 0, a}, {add, 1}});
-    rig.pass(15ms);
-    EXPECT_TRUE(rig.summary(b).pressed);
-    EXPECT_FALSE(rig.summary(c).pressed);
-    rig.pass(3s, 15ms);
-    EXPECT_FALSE(rig.summary(b).pressed);
-    EXPECT_TRUE(is<answer::Saved>(rig.run(a, {{emit, 1}})));
-    EXPECT_THAT(rig.records(a), ElementsAre(Report{2, ""}));
+    for (int round = 0; round < 15; ++round) {
+        flood(200);
+        rig.pass(300ms, 15ms);
+    }
+    EXPECT_TRUE(is<answer::Busy>(rig.run(a, {})));
+    EXPECT_TRUE(is<answer::Saved>(rig.ask(input)));
+    EXPECT_THAT(rig.records(a), SizeIs(2));
 }
 
 TEST_F(Lives, ABusyProcessGetsABroadcastBeforeATimerThatIsLate) {

@@ -125,6 +125,18 @@ TEST_F(SlowProcesses, InputsThatTrickleInAreNeverTurnedAway) {
     }
 }
 
+TEST_F(SlowProcesses, VerySlowInputsAfterQuickOnesAreTakenFewAtATime) {
+    std::uint64_t seq = 1;
+    while (seq < 100 && takes(seq, 0)) ++seq;
+    for (int round = 0; round < 4; ++round) {
+        EXPECT_LT(time_of([&] {
+                      while (seq < 300 && takes(seq, 400'000)) ++seq;
+                  }),
+                  2s);
+        rig.pass(3s);
+    }
+}
+
 TEST_F(SlowProcesses, InputsThatTurnQuickAreSoonTakenFreelyAgain) {
     std::uint64_t seq = 1;
     while (seq < 100 && takes(seq, 50'000)) ++seq;

@@ -123,6 +123,7 @@ schema::Problem ScanLines::write(const item::Fields& fields, const schema::Schem
 }
 
 schema::Problem ScanLines::write(const item::Mail& mail, const schema::Schema* schema) {
+    if (mail.from.empty() && !keeps_inputs_) return std::nullopt;
     if (schema == nullptr) return std::string(unknown_module);
     text_.append(R"({"from":)");
     schema::append_json_string(mail.from, text_);

@@ -20,6 +20,9 @@ public:
     // reset.
     void encode_values(std::vector<std::string> fields) { encoded_fields_ = std::move(fields); }
 
+    // Those that wait at parked processes. A reader of messages does not expect them.
+    void keep_inputs() { keeps_inputs_ = true; }
+
     // On any thread.
     void write();
 
@@ -39,6 +42,7 @@ private:
     void end_with_encoded(ByteView value);
 
     std::optional<std::vector<std::string>> encoded_fields_;
+    bool keeps_inputs_ = false;
     std::string items_;
     const schema::Schema* current_;
     std::vector<Line> lines_;

@@ -18,13 +18,18 @@ constexpr std::size_t shards_at_once = 16;
 constexpr std::uint32_t page_bytes = 512U << 10U;
 constexpr Duration look_gap = std::chrono::seconds(1);  // Between looks at whether the client reads.
 
+bool wants_all_mail(const Exchange& exchange) {
+    return exchange.target.text("mail") == "all";
+}
+
 class Scan final : public Session, public Caller, public std::enable_shared_from_this<Scan> {
 public:
     Scan(const Takeover& takeover, const Exchange& exchange)
         : Session(takeover.connection),
           services_(exchange.services),
           token_(exchange.token),
-          chunked_(takeover.chunked) {
+          chunked_(takeover.chunked),
+          has_inputs_(wants_all_mail(exchange)) {
         connection().output().append(
             fmt::format("{}Content-Type: application/x-ndjson\r\nX-Accel-Buffering: no\r\nConnection: close\r\n{}\r\n",
                         takeover.head, chunked_ ? "Transfer-Encoding: chunked\r\n" : ""));
@@ -119,6 +124,7 @@ private:
     }
 
     void convert(ShardId shard, const std::shared_ptr<ScanLines>& lines) {
+        if (has_inputs_) lines->keep_inputs();
         if (encoded_fields_) lines->encode_values(*encoded_fields_);
         services_.offload([&services = services_, weak = weak_from_this(), shard, lines] {
             lines->write();
@@ -174,6 +180,7 @@ private:
     Services& services_;
     const Grant token_;
     const bool chunked_;
+    bool has_inputs_;
     const schema::Schema* numbering_ = nullptr;  // For the whole scan, whatever is deployed.
     const std::uint64_t latest_deploy_ = services_.map().modules.began;
     bool began_in_deploy_ = !services_.map().modules.deploying.empty();
@@ -208,7 +215,8 @@ void require_field(const schema::Schema* schema, std::string_view prefix, std::s
 
 void get_states(Exchange& exchange) {
     using Kind = CutContents::Kind;
-    const Kind kind = exchange.target.flag("mail").value_or(false) ? Kind::states_and_mail : Kind::states;
+    const bool has_mail = wants_all_mail(exchange) || exchange.target.flag("mail").value_or(false);
+    const Kind kind = has_mail ? Kind::states_and_mail : Kind::states;
     CutContents contents{kind, exchange.prefix()};
     if (const std::string listed = exchange.target.text("fields").value_or(""); !listed.empty()) {
         boost::split(contents.fields, listed, [](char letter) { return letter == ','; });

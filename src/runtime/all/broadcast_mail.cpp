@@ -37,8 +37,38 @@ void move_broadcasts_forward(Turn& turn, Process& process) {
     apply_first_notes(turn, process);
 }
 
-void await_broadcasts(Turn& turn, Process& process) {
-    if (!std::exchange(process.ties->awaits_broadcasts, true)) reconsider(turn, process);
+const Waiter* find_waiter(const Process& process, wire::Fixed64 id) {
+    const auto found = std::ranges::find(process.ties->waiters, id, &Waiter::id);
+    return found == process.ties->waiters.end() ? nullptr : &*found;
+}
+
+void add_waiter(ShardState& shard, Process& process, wire::Fixed64 id) {
+    constexpr std::size_t most_waiters = 256;
+    std::vector<Waiter>& waiters = process.ties->waiters;
+    if (waiters.size() == most_waiters && waiters.front().broadcasts_ahead == 0) waiters.erase(waiters.begin());
+    if (waiters.size() == most_waiters || !process.instance) return;
+    waiters.push_back({id, shard.now, process.ties->broadcasts_in_mail});
+    shard.has_expiring = true;
+}
+
+bool must_timer_wait(Turn& turn, Process& process) {
+    const Waiter* const waiter = find_waiter(process, {});
+    if (waiter != nullptr && process.timers->earliest().value_or(TimerKey{}).due <= waiter->since)
+        return waiter->broadcasts_ahead != 0;
+    forget_waiter(*process.ties, {});
+    move_broadcasts_forward(turn, process);
+    add_waiter(turn.shard, process, {});
+    return true;
+}
+
+void forget_waiter(Ties& ties, wire::Fixed64 id) {
+    std::erase_if(ties.waiters, [&](const Waiter& waiter) { return waiter.id == id; });
+}
+
+void expire_waiters(Ties& ties, WallTime now) {
+    std::erase_if(ties.waiters, [&](const Waiter& waiter) {
+        return waiter.broadcasts_ahead == 0 && now - waiter.since > limits::sweep_interval;
+    });
 }
 
 }  // namespace tandem::runtime

@@ -145,7 +145,9 @@ void keep_rest_as_mail(Turn& turn, Pending& broadcast) {
         hand_as_mail(turn, broadcast, broadcast.passed);
         if (broadcast.passed + pressing < broadcast.receivers.size()) continue;
         Process* const process = turn.shard.processes.find(broadcast.receivers.name_at(broadcast.passed));
-        if (process != nullptr && has_broadcast_to_handle(turn.shard, *process)) await_broadcasts(turn, *process);
+        if (process == nullptr || !has_broadcast_to_handle(turn.shard, *process)) continue;
+        process->ties->presses_broadcasters = true;
+        reconsider(turn, *process);
     }
 }
 

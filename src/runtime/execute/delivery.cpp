@@ -142,6 +142,7 @@ void forget_instance(Turn& turn, Process& process) {
     if (process.ties) {
         process.ties->slice = process.ties->slice_used = process.ties->slow_inputs = 0;
         process.ties->claims.clear();
+        process.ties->waiters.clear();
     }
     end_watches(turn, process);
 }

@@ -26,7 +26,8 @@ using Item = Worklist::Item;
     const ByteView process = addressee_of(payload);
     if (is_any_of<Input, AnswerCall>(payload) && turn.shard.broadcasts) catch_up_before_input(turn, process);
     if (is_any_of<Kill, Erase, Guarded>(payload) && turn.shard.broadcasts) catch_up_before_run(turn, process);
-    if (is_any_of<Input>(payload)) run_broadcasts_in_mail(turn, process);
+    if (wire::Reader reader(payload); reader.varint() == wire::tag_of<Any, Input>)
+        run_broadcasts_in_mail(turn, reader.get<Input>());
 }
 
 [[gnu::noinline]] void run_other_letter(Turn& turn, ByteView frame) {

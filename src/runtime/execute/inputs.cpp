@@ -172,7 +172,7 @@ private:
     [[nodiscard]] bool is_overloaded() const {
         if (transcriber_.bytes_so_far() > limits::transcript_bytes) return true;
         return process_ != nullptr &&
-               (process_->pressed || process_->awaits_deploy() || has_broadcast_to_handle(shard_, *process_) ||
+               (process_->pressed || process_->awaits_deploy() || must_input_wait(shard_, *process_, input_) ||
                 (process_->ties && process_->ties->has_had_its_inputs()));
     }
 
@@ -398,7 +398,7 @@ private:
 
     void apply_as_logged() {
         turn_.workspace.reply.clear();
-        const bool must_wait = has_inputs_ahead() || has_broadcast_to_handle(shard_, *process_);
+        const bool must_wait = has_inputs_ahead() || must_input_wait(shard_, *process_, input_);
         deliver_taken_input(turn_, *process_, as_event(), must_wait);
         count_as_taken();
     }
@@ -415,6 +415,7 @@ private:
         // An input that waits in the mail gets its reply later.
         if ((!reply.empty() || process_->is_behind()) && input_.seq != 0 && shard_.protocol >= protocol_of_0_6_1)
             process_->producers.note_replied_to(input_.producer, notes_.caller);
+        if (process_->ties && !process_->ties->waiters.empty()) forget_waiter(*process_->ties, waiter_id_of(input_));
         if (process_->ties) count_if_held_back(*process_->ties);
         acknowledge(answer::Saved{reply});
         shard_.processes.tidy(*process_);

@@ -49,11 +49,7 @@ bool fire_timer(Turn& turn, Process& process) {
     const WallTime now = turn.shard.now;
     if (turn.budget <= 0 || !(process.has_timer_to_fire(now) || has_starved_timer(process, now))) return false;
     if (turn.shard.holds_timers()) return false;
-    if (has_broadcast_to_handle(turn.shard, process)) {
-        move_broadcasts_forward(turn, process);
-        await_broadcasts(turn, process);
-        return false;
-    }
+    if (has_broadcast_to_handle(turn.shard, process) && must_timer_wait(turn, process)) return false;
     --turn.budget;
     fire_earliest_timer(turn, process);
     return true;
@@ -116,14 +112,17 @@ void finish_long_run(Turn& turn, std::string_view process) {
     keep_at(turn, process, [&](Process& found) { return work_off_backlog(turn, found, false); });
 }
 
-void run_broadcasts_in_mail(Turn& turn, std::string_view process) {
+void run_broadcasts_in_mail(Turn& turn, const request::Input& input) {
+    const ByteView process = input.process;
     const Process* const behind = turn.shard.processes.find_to_read(process);
     if (behind == nullptr || !has_broadcast_to_handle(turn.shard, *behind) || behind->pressed || turn.shard.hold)
         return;
+    const wire::Fixed64 id = waiter_id_of(input);
+    if (find_waiter(*behind, id) != nullptr) return;
     // There was no time for them when they became mail, or when an earlier input came.
     const Ties& ties = *behind->ties;
-    const bool is_left_to_ticks = ties.awaits_broadcasts ||
-                                  (ties.on_trial && ties.mail.front().cause == Cause::broadcast) ||
+    const bool is_left_to_ticks = (ties.on_trial && ties.mail.front().cause == Cause::broadcast) ||
+                                  (!ties.waiters.empty() && ties.waiters.back().broadcasts_ahead != 0) ||
                                   std::ranges::count(turn.held_back, process) != 0;
     begin_run(turn, hash64(process, ~std::uint64_t{turn.logged_runs}), is_left_to_ticks ? 0 : limits::steps_per_event,
               limits::send_bytes_per_timer_run);
@@ -131,7 +130,7 @@ void run_broadcasts_in_mail(Turn& turn, std::string_view process) {
         if (!has_broadcast_to_handle(turn.shard, found)) return false;
         move_broadcasts_forward(turn, found);
         const bool goes_on = turn.budget-- > 0;
-        goes_on ? handle_first_mail(turn, found) : await_broadcasts(turn, found);
+        goes_on ? handle_first_mail(turn, found) : add_waiter(turn.shard, found, id);
         return goes_on;
     });
 }

@@ -69,7 +69,7 @@ inline void finish_run(Turn& turn, std::string_view process) {
 }
 
 // A whole run, before that of an input (all/broadcast_mail.hpp). If any are left, the input must wait.
-void run_broadcasts_in_mail(Turn& turn, std::string_view process);
+void run_broadcasts_in_mail(Turn& turn, const request::Input& input);
 
 // These two are whole runs of a Tick. The second also sends the process's unsent letters and works off its mail.
 void run_timers(Turn& turn, std::string_view process);

@@ -1,5 +1,6 @@
 #include "runtime/execute/sweep.hpp"
 
+#include "runtime/all/broadcast_mail.hpp"
 #include "runtime/deploy/walk.hpp"
 #include "runtime/execute/agenda.hpp"
 #include "runtime/execute/producer_expiry.hpp"
@@ -43,6 +44,7 @@ void expire_ties(ShardState& shard, Process& process) {
     shard.has_expiring = true;
     expire_claims(shard, process);
     expire_told_of(*process.ties);
+    expire_waiters(*process.ties, shard.now);
     if (process.instance) shard.processes.tidy(process);
 }
 
@@ -51,7 +53,8 @@ void expire(ShardState& shard, const Process& process) {
     if (process.producers.next_expiry() <= shard.served())
         shard.processes.at(process.place).producers.expire_replies(shard.served(), shard.protocol);
     shard.has_expiring |= process.producers.has_replies();
-    if (process.ties && !(process.ties->claims.empty() && process.ties->told_of.empty())) {
+    if (process.ties &&
+        !(process.ties->claims.empty() && process.ties->told_of.empty() && process.ties->waiters.empty())) {
         expire_ties(shard, shard.processes.at(process.place));
     }
     if (process.has_log() && !process.is_alive()) return expire_ended_log(shard, process);

@@ -35,7 +35,7 @@ ByteView adopt_lines(Turn& turn, Process& process, ByteView lines, bool has_fail
             has_failed ? keep_note_second(turn, process, note) : apply_or_keep_note(turn, process, note);
         },
         [&](line::Overran /*overran*/) { hold_back(turn, process); },
-        [&](line::SlowInputs /*slow*/) { limit_slow_inputs(turn, process); },
+        [&](line::SlowInputs slow) { limit_slow_inputs(turn, process, slow.per_tick); },
         [&](line::FilledEntry /*filled*/) { fill_entry(turn); },
         [](const auto& /*other*/) {},
     };
@@ -184,10 +184,10 @@ void Transcriber::find_lines(Turn& turn, const Process& process) {
 void Transcriber::charge_for_time(Turn& turn, Process& process, Cause cause) {
     if (mode_ != Mode::writing || !process.instance || process.is_parked()) return overruns_.drop_sample();
     if (cause == Cause::input) {  // It cannot wait as mail.
-        const bool has_overrun = overruns_.charge_inputs(turn.shard.id, turn.shard.now);
-        if (!has_overrun || process.has_slow_inputs() || turn.shard.protocol < protocol_of_0_6_1) return;
-        pass(turn, process, line::SlowInputs{});
-        return limit_slow_inputs(turn, process);
+        const auto per_tick = overruns_.charge_inputs(turn.shard.id, turn.shard.now, process.has_slow_inputs());
+        if (!per_tick || turn.shard.protocol < protocol_of_0_6_1) return;
+        pass(turn, process, line::SlowInputs{*per_tick});
+        return limit_slow_inputs(turn, process, *per_tick);
     }
     if (!overruns_.charge(process.name, turn.shard.now)) return;
     pass(turn, process, line::Overran{});

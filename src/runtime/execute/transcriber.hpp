@@ -73,7 +73,9 @@ struct CallCount {
 };
 
 // After this input, those of its process were limited for the time that they had taken. From protocol 10 on.
-struct SlowInputs {};
+struct SlowInputs {
+    std::uint32_t per_tick = 0;
+};
 
 // This event made the transcript so long that the entry's further work was left to Ticks. From protocol 10 on.
 struct FilledEntry {};

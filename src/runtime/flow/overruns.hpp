@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
 
 #include "base/ids.hpp"
 
@@ -28,7 +29,8 @@ public:
     // True if the process must now wait. `now` is the logged time, which pays its debt off.
     bool charge(std::string_view process, WallTime now);
     // For an input. All of a shard's have one debt, since they are cut short only as a last resort.
-    bool charge_inputs(ShardId shard, WallTime now);
+    // If they have overrun, returns how many such inputs a process may take between two Ticks.
+    std::optional<std::uint32_t> charge_inputs(ShardId shard, WallTime now, bool is_limited_already);
 
 private:
     static constexpr std::atomic<Duration> no_time{};

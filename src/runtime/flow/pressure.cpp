@@ -20,7 +20,9 @@ std::uint64_t bytes_of(const Event& mail) {
 void uncount(Ties& ties, const Event& mail) {
     ties.mail_bytes -= bytes_of(mail);
     ties.inputs_in_mail -= mail.cause == Cause::input ? 1 : 0;
-    ties.broadcasts_in_mail -= mail.cause == Cause::broadcast ? 1 : 0;
+    if (mail.cause != Cause::broadcast) return;
+    --ties.broadcasts_in_mail;
+    for (Waiter& waiter : ties.waiters) waiter.broadcasts_ahead -= waiter.broadcasts_ahead != 0 ? 1 : 0;
 }
 
 bool is_congested(const Ties& ties) {
@@ -42,7 +44,7 @@ Halt halt_of(const Ties& ties, Protocol protocol) {
 // Hops only grow round a cycle, so once the congestion is gone its members soon stop pressing each other.
 Signal signal_of(const Ties& ties, Protocol protocol) {
     if (is_congested(ties)) return {1, halt_of(ties, protocol)};
-    if (ties.awaits_broadcasts) return {1};
+    if (ties.presses_broadcasters) return {1};
     const std::uint8_t nearest = ties.holds.fewest_hops();
     return nearest < limits::pressure_hops ? Signal{static_cast<std::uint8_t>(nearest + 1)} : Signal{};
 }
@@ -128,11 +130,10 @@ void hold_back(Turn& turn, Process& process) {
     reconsider(turn, process);
 }
 
-void limit_slow_inputs(Turn& turn, Process& process) {
+void limit_slow_inputs(Turn& turn, Process& process, std::uint32_t per_tick) {
     if (!process.instance) return;
     Ties& ties = ensure(process.ties);
-    const std::uint32_t lately = process.rate.per_second(turn.shard.now);
-    ties.slow_inputs = std::clamp(lately + lately / 4, limits::least_slow_inputs, limits::most_slow_inputs);
+    ties.slow_inputs = ties.slow_inputs == 0 ? per_tick : std::min(per_tick, (ties.slow_inputs + 1) / 2);
     ties.inputs_since_tick = ties.slow_inputs;
     reconsider(turn, process);
 }
@@ -170,6 +171,7 @@ Mail take_mail(Process& process) {
 
 void drop_mail(Ties& ties) {
     ties.mail.clear();
+    ties.waiters.clear();
     ties.mail_bytes = ties.inputs_in_mail = ties.broadcasts_in_mail = 0;
 }
 
@@ -187,7 +189,7 @@ void reconsider(Turn& turn, Process& process) {
     Ties& ties = *process.ties;
     if (process.awaits_deploy() && !turn.shard.expects_deploy()) clear_parked(turn, process);
     enforce_quotas(turn, process);
-    if (ties.broadcasts_in_mail == 0 || ties.parked) ties.awaits_broadcasts = false;
+    if (ties.broadcasts_in_mail == 0 || ties.parked) ties.presses_broadcasters = false;
     process.pressed = is_congested(ties) || !ties.holds.empty();
     if (const Signal signal = signal_of(ties, turn.shard.protocol); signal != ties.signal) {
         ties.signal = signal;

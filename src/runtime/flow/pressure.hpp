@@ -24,7 +24,8 @@ void set_pace(Turn& turn, const Pace& pace);
 // For one that has overrun (overruns.hpp). Its run ends, and it is on trial whatever pace it had.
 [[gnu::cold]] void hold_back(Turn& turn, Process& process);
 // For one whose inputs have overrun. It takes no more until the next Tick, and then only a few for each.
-[[gnu::cold]] void limit_slow_inputs(Turn& turn, Process& process);
+// A further overrun at least halves that number.
+[[gnu::cold]] void limit_slow_inputs(Turn& turn, Process& process, std::uint32_t per_tick);
 
 // Keeps the event for later, behind the other mail, or ahead of it if it is the one that failed.
 enum class MailEnd : std::uint8_t { front, back };

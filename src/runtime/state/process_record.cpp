@@ -35,8 +35,9 @@ struct TiesOfFormat3 {
 
 struct TiesOfProtocol10 {
     UnsentAge unsent_age;
-    bool awaits_broadcasts = false;
+    bool presses_broadcasters = false;
     std::uint32_t slow_inputs = 0;
+    std::vector<Waiter> waiters;
     friend bool operator==(const TiesOfProtocol10&, const TiesOfProtocol10&) = default;
 };
 
@@ -102,12 +103,13 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
     wire::put(out, TiesOfFormat3{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
     wire::put(out, ties.unsent.size());
     ties.unsent.save(out);
-    wire::Tail<TiesOfProtocol8> latest{{{},
-                                        {ties.claims.begin(), ties.claims.end()},
-                                        ties.on_trial,
-                                        ties.inputs_since_tick,
-                                        ties.holds_queried,
-                                        {{ties.unsent_age, ties.awaits_broadcasts, ties.slow_inputs}}}};
+    wire::Tail<TiesOfProtocol8> latest{
+        {{},
+         {ties.claims.begin(), ties.claims.end()},
+         ties.on_trial,
+         ties.inputs_since_tick,
+         ties.holds_queried,
+         {{ties.unsent_age, ties.presses_broadcasters, ties.slow_inputs, ties.waiters}}}};
     for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
     wire::put(out, latest);
 }
@@ -145,8 +147,9 @@ void load_ties(Process& process, wire::Reader& in, std::uint32_t format, Spill* 
     ties.inputs_since_tick = latest.inputs_since_tick;
     ties.holds_queried = latest.holds_queried;
     ties.unsent_age = latest.since_10.unsent_age;
-    ties.awaits_broadcasts = latest.since_10.awaits_broadcasts;
+    ties.presses_broadcasters = latest.since_10.presses_broadcasters;
     ties.slow_inputs = latest.since_10.slow_inputs;
+    ties.waiters = latest.since_10.waiters;
     ties.mail.for_each([&](const Event& mail) { ties.broadcasts_in_mail += mail.cause == Cause::broadcast ? 1 : 0; });
     ties.unsent.for_each([&](const Unsent& unsent) {
         ties.unsent_leaving +=

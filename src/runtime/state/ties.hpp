@@ -75,6 +75,14 @@ struct Claim {
     friend auto operator<=>(const Claim&, const Claim&) = default;
 };
 
+// An input or the timers, which have had to wait for broadcasts in the mail (all/broadcast_mail.hpp).
+struct Waiter {
+    wire::Fixed64 id{};  // Zero for the timers that were due at `since`.
+    WallTime since;
+    std::uint64_t broadcasts_ahead = 0;
+    friend bool operator==(const Waiter&, const Waiter&) = default;
+};
+
 struct Ties {
     std::optional<Parked> parked;
     Spool<Event> mail;  // Events that wait, because it is parked or has not yet worked off what gathered then.
@@ -82,7 +90,8 @@ struct Ties {
     std::uint64_t inputs_in_mail = 0;
     std::uint64_t broadcasts_in_mail = 0;  // It follows from the mail.
     bool broadcasts_are_first = false;     // Spares moving them forward again. Never affects execution.
-    bool awaits_broadcasts = false;        // See all/broadcast_mail.hpp.
+    bool presses_broadcasters = false;     // Until it has none left.
+    std::vector<Waiter> waiters;           // Oldest first.
     bool draining = false;                 // It is in ShardState::draining.
     Spool<Unsent> unsent;                  // Letters for which their run had no room, and all that it has sent since.
     std::uint64_t unsent_leaving = 0;      // So many of those leave its group. It follows from them.
@@ -148,7 +157,9 @@ struct Ties {
     [[nodiscard]] bool has_no_work() const {
         return !parked && !on_trial && mail.empty() && unsent.empty() && !draining && debt == Debt{};
     }
-    [[nodiscard]] bool awaits_sweep() const { return !holds.empty() || !told_of.empty() || !claims.empty(); }
+    [[nodiscard]] bool awaits_sweep() const {
+        return !holds.empty() || !told_of.empty() || !claims.empty() || !waiters.empty();
+    }
     // Nothing here changes until a letter, a request or a sweep looks the process up.
     [[nodiscard]] bool is_still() const {
         if (has_backlog()) return false;
