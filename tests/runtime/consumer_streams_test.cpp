@@ -94,6 +94,14 @@ TEST_F(ConsumerStreams, AQuietPartThatResumesPastItsRecordsHoldsUpNoOther) {
     }
 }
 
+using KnownBugConsumerStreams = ConsumerStreams;
+
+TEST_F(KnownBugConsumerStreams, AQuietPartThatAloneHasFilledTheQuotaHoldsUpNoOther) {
+    fill();
+    rig.ask(0, request::FollowPart{{"c", "", last}, {last.point, last.point + 1ULL}});
+    EXPECT_TRUE(may_emit(beside_a));
+}
+
 TEST(Sifting, LeavesOfManyBlocksJustTheRecordsThatNoPartHasAcknowledged) {
     Spill spill({.file = std::make_shared<HeapSpillFile>(), .page_bytes = 64});
     runtime::Consumer consumer;
