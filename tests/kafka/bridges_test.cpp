@@ -113,14 +113,18 @@ TEST(KafkaIn, StoresNoPositionForInputsThatWereUndoneSinceItsLast) {
     kafka.write("readings", {{"b", R"({"watt_hours":"many"})"}, reading("a", 1)});
     const auto bridge = bridge_readings(cluster, kafka, {"--name", "meters", "--refused-to", "bad"});
     ASSERT_TRUE(eventually([&] { return sum_over_homes(cluster, "readings") == 1; }));
-    while_stopped([](const fs::path& data, const fs::path& older) {
+    const auto put_back = [](const fs::path& data, const fs::path& older) {
         fs::remove_all(data);
-        fs::rename(older, data);
-    });
+        fs::copy(older, data, fs::copy_options::recursive);
+    };
+    while_stopped(put_back);
     rd_kafka_mock_partition_set_leader(kafka.mock(), "bad", 0, 1);
     EXPECT_TRUE(
         eventually([&] { return cluster.client().get("/v1/producers/meters:0/position").at("position") == 2; }));
     EXPECT_EQ(sum_over_homes(cluster, "readings"), 1);
+
+    while_stopped(put_back);
+    EXPECT_TRUE(eventually([&] { return sum_over_homes(cluster, "readings") == 1; })) << "with no new record to send";
 }
 
 TEST(KafkaOut, AcknowledgesOnlyWhatKafkaHasAndWritesNothingTwiceAfterAStop) {

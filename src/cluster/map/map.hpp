@@ -142,6 +142,7 @@ struct MapOfProtocol10 {
     std::string pass_salt;
     // By shard: its first epoch after the latest founding in which no box had the folder that it last ran in.
     std::vector<Epoch> epochs_on_copies;
+    std::uint64_t start_on_copies = 0;  // Drawn in that founding. Two starts from the same copies have the same epochs.
     std::vector<KeyHolder> key_holders;
     std::vector<PastDrops> past_drops;
     friend bool operator==(const MapOfProtocol10&, const MapOfProtocol10&) = default;

@@ -15,7 +15,7 @@ using OnPosition = std::function<void(std::uint64_t)>;
 
 // Changes whenever acknowledged inputs may have been undone: by a restore, a recovery or a start from copied folders.
 std::string timeline_of(const Map& map) {
-    std::uint64_t timeline = map.latest_origin();
+    std::uint64_t timeline = map.latest_origin() ^ map.since_10().start_on_copies;
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
         if (const Epoch since = map.numbers_again_from(shard); since != Epoch{})
             timeline = hash64(wire::encode(since), timeline + shard);

@@ -324,6 +324,7 @@ void Seats::found(Founding founding, Instant now) {
     map.founding = founding;
     if (founder_.has_founded_on_copies()) {
         shell_.note("every box has a copy of its data folder, which may be old, so plain ids jump ahead");
+        map.since_10().start_on_copies = config_.incarnation;
         map.since_10().epochs_on_copies.clear();
         for (const ShardPlan& plan : map.shards) map.since_10().epochs_on_copies.push_back(plan.epoch);
     }

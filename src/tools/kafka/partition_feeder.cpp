@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t most_batch_bytes = std::size_t{4} << 20U;
 constexpr std::size_t largest_value = std::size_t{1} << 20U;
 constexpr std::size_t longest_key = 1024;
+constexpr Duration idle_check_interval = 10s;  // Each check costs a commit on every shard.
 
 std::string place_of_record(const InOptions& options, const rd_kafka_message_t& record) {
     return fmt::format("the record at offset {} of partition {} of {}", record.offset, record.partition, options.topic);
@@ -226,10 +227,20 @@ bool PartitionFeeder::settle(const Input& input, std::string_view answer) {
 }
 
 void PartitionFeeder::store_position() {
-    if (fed_through_ == position_) return;
+    if (fed_through_ == position_) return check_while_idle();
     raise_position(client_, producer_, position_, fed_through_, timeline_);
     position_ = fed_through_;
     applied_.clear();
+    last_asked_ = steady_now();
+}
+
+// Otherwise only the partition's next record would show that the cluster has lost its last ones.
+void PartitionFeeder::check_while_idle() {
+    if (steady_now() - last_asked_ < idle_check_interval) return;
+    const PositionRead found = read_position_and_timeline(client_, producer_);
+    if (found.timeline != timeline_ && found.position < position_) throw WentBack();
+    timeline_ = found.timeline;
+    last_asked_ = steady_now();
 }
 
 }  // namespace tandem::kafka

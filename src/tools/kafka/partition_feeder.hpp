@@ -52,6 +52,7 @@ private:
         [[nodiscard]] std::uint64_t number() const { return static_cast<std::uint64_t>(record->offset) + 1; }
     };
 
+    void check_while_idle();
     void add_input(const rd_kafka_message_t& record);
     [[nodiscard]] std::string next_batch();
     // False if it must be sent again.
@@ -64,6 +65,7 @@ private:
     PatientClient& client_;
     RefusedTopic& refused_;
     std::string timeline_;
+    Instant last_asked_ = steady_now();
     std::uint64_t position_;  // As it is stored.
     std::uint64_t fed_through_;
     std::vector<Input> open_;
