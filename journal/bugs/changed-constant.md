@@ -18,7 +18,10 @@ The deposit came from a call, a condition, a JSON file, a default export or a `M
 
 Hashing every callback that a wrapper is ever given would refuse changes after the `await`. Following every function's variables in the engine would take all of `prices`, and the insides of packages.
 
-**Not caught.** A change inside a package.
+A model testing this fix found nine more ways, through static fields, `import * as`, factories, base classes and methods behind a property. Those are now followed.
+It also found that the size of a `scratch` cache had come to count, which blocked every deploy. No digest looks at a cache now.
+
+**Not caught.** Code is still found by its text, so a class that is reached only as a value may escape. A change inside a package.
 
 **Cost.** Loading a module hashes those variables once. A marked function reads one more property in each call.
 

@@ -13,6 +13,8 @@ In JavaScript such entries would all be alike, so the author relies on copies.
 | Judging only at the handler's end | One that sets `paid` and then sleeps for a month would hide the loss for that month |
 | Writing the change through | A rebuilt program that relies on copies would change its data in silence |
 
+**What failed.** The first version counted the results before the event had added its own, and so did not watch an object that a later event stored. It also stopped watching a reused object in every place, which a model testing this fix found.
+
 **Still an error.** A handler that ends with a change which it never meant the process to have. Its code is the same as that of a lost change, and JavaScript would change the process. The error says to store a copy.
 
 **Test.** `tests/typescript/exact.test.ts`: "stored again after waits" and the three cases after it, and "a change is an error as soon as the rest of its handler cannot store it".

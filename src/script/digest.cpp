@@ -105,6 +105,7 @@ std::uint32_t Digest::hash_of_whole(Value root) const {
 
 void Digest::add_glance(Value value, detail::ShapeHash& hash) const {
     constexpr std::uint32_t longest = 128;
+    if (engine_(tandem_engine_is_scratch, value) != 0) return;  // A replay skips the calls that filled it.
     const std::uint32_t kind = engine_.kind_of(value);
     if (kind == engine_string) {
         const Value head = engine_(tandem_engine_head_of, value, longest);

@@ -11,7 +11,7 @@ std::uint32_t Watch::add(const Engine& engine, Value root, const Exemption& is_e
         const auto [address, way] = parts_[next++];
         const std::uint32_t line = is_exempt ? engine(tandem_engine_line_of_maker, address) : 0;
         way_ = {way.variable, line != 0 ? line : way.line};
-        if (line == 0 || !is_exempt(line)) engine(tandem_engine_look_into, address);
+        engine(line != 0 && is_exempt(line) ? tandem_engine_mark_part_as_scratch : tandem_engine_look_into, address);
     }
     parts_.clear();
     return walk;

@@ -14,6 +14,8 @@ const fields = { "in a Store": "orders", "at once": "last", "in an array": "queu
 const inOrders = [
     "beside another change",
     "before a wait",
+    "at once, after a wait",
+    "beside a history",
     "after a move",
     "in a field that has changed",
     "in one of two places",
@@ -37,6 +39,8 @@ for (const what of [
     "stored again after waits",
     "changed in both, a wait apart",
     "added to both lists, of which one has grown",
+    "counted in both, of which one was ahead",
+    "stored again, and then changed in the process",
     "many items stored again",
     "filled afresh for each place",
     "stored in bulk",

@@ -17,23 +17,31 @@ export class Constants {
 
     constructor(private readonly source: Source) {}
 
-    /** The variable of this name, with the properties that are read of it here. */
-    find(name: TS.Identifier, symbol: TS.Symbol): Constant | undefined {
+    /** The variable of this name, or the class of a static `this`, with the properties that are read of it here. */
+    find(name: TS.Node, symbol: TS.Symbol): Constant | undefined {
         const [file, local] = [name.getSourceFile(), symbol.valueDeclaration ?? symbol.declarations?.[0]];
         if (local?.getSourceFile() !== file || !isOfTopLevel(local) || local === name.parent) return undefined;
-        let [text, last] = [name.text, this.source.resolve(symbol) as TS.Symbol | undefined];
+        let [text, last] = [
+            ts.isIdentifier(name) ? name.text : ts.getNameOfDeclaration(local)?.getText(),
+            this.source.resolve(symbol) as TS.Symbol | undefined,
+        ];
+        if (text === undefined) return undefined;
+        let isNamespace = ts.isNamespaceImport(local) || isModule(last);
         const declaration = last?.valueDeclaration;
         if (this.source.isTandems(declaration) || declaration?.getSourceFile().fileName.includes("/node_modules/"))
             return undefined;
         const path: string[] = [];
-        for (let node = name.parent; ts.isPropertyAccessExpression(node); node = node.parent) {
+        let node = name.parent;
+        for (; ts.isPropertyAccessExpression(node); node = node.parent) {
             const property = this.source.checker.getSymbolAtLocation(node.name);
             if (property && property.flags & ts.SymbolFlags.Method) break;
-            if (last && last.flags & ts.SymbolFlags.ValueModule && path.length === 0) text += `.${node.name.text}`;
+            if (isNamespace) text += `.${node.name.text}`;
             else path.push(node.name.text);
             last = property && this.source.resolve(property);
+            isNamespace &&= isModule(last);
         }
-        if (last && isCode(last)) return undefined;
+        if (last && isCode(last, node)) return undefined;
+        if (isNamespace) text = `({ ...${text} })`; // It has only getters.
         const key = `${this.source.files.indexOf(file)} ${text}`;
         this.readers.set(file, (this.readers.get(file) ?? new Map<string, string>()).set(key, text));
         return [key, ...path];
@@ -47,9 +55,16 @@ export class Constants {
     }
 }
 
-/** Its text counts, and not its value. An enumerator counts by its name. */
-function isCode({ flags, valueDeclaration }: TS.Symbol): boolean {
+function isModule(symbol: TS.Symbol | undefined): boolean {
+    return ((symbol?.flags ?? 0) & ts.SymbolFlags.ValueModule) !== 0;
+}
+
+/** Its text counts, and not its value, where `user` uses it. An enumerator counts by its name. */
+function isCode({ flags, valueDeclaration }: TS.Symbol, user: TS.Node): boolean {
     const { Function, Class, Enum, EnumMember } = ts.SymbolFlags;
+    // These are `new`, a method and `instanceof`. Any other use may read a static field.
+    if (flags & Class)
+        return ts.isNewExpression(user) || ts.isPropertyAccessExpression(user) || ts.isBinaryExpression(user);
     const initializer = valueDeclaration && ts.isVariableDeclaration(valueDeclaration) && valueDeclaration.initializer;
-    return (flags & (Function | Class | Enum | EnumMember)) !== 0 || (!!initializer && ts.isFunctionLike(initializer));
+    return (flags & (Function | Enum | EnumMember)) !== 0 || (!!initializer && ts.isFunctionLike(initializer));
 }

@@ -94,6 +94,7 @@ export class Use {
             this.words.push(node.text);
         if (ts.isPrefixUnaryExpression(node) || ts.isPostfixUnaryExpression(node))
             this.words.push(nameOfKind(node.operator));
+        if (node.kind === ts.SyntaxKind.ThisKeyword) this.noteThis(node);
         if (ts.isCallExpression(node)) this.spellMessageTypes(node);
         this.mayEnumerate ||=
             ts.isForInStatement(node) ||
@@ -173,13 +174,20 @@ export class Use {
             )
                 found.push(node);
         };
-        const isMethod = ts.isMethodSignature(method) || (ts.isClassElement(method) && "body" in method);
+        const isMethod = ts.isTypeElement(method) || (ts.isClassElement(method) && "body" in method);
         if (isMethod) for (const file of files) forEachNode(file, visit);
         overrides.set(method, found);
         return found;
     }
 
-    private noteValue(name: TS.Identifier, symbol: TS.Symbol | undefined): void {
+    private noteThis(node: TS.Node): void {
+        const member = ts.findAncestor(node, ts.isClassElement);
+        const owner = member && ts.getNameOfDeclaration(member.parent as TS.ClassLikeDeclaration);
+        if (owner && ts.getCombinedModifierFlags(member) & ts.ModifierFlags.Static)
+            this.noteValue(node, this.source.checker.getSymbolAtLocation(owner));
+    }
+
+    private noteValue(name: TS.Node, symbol: TS.Symbol | undefined): void {
         const constant = symbol && this.ofModule.find(name, symbol);
         if (constant) this.constants.push(constant);
         const declaration = symbol && this.source.resolve(symbol).valueDeclaration;
@@ -189,7 +197,7 @@ export class Use {
                 this.enumerators.add(`${declaration.name.text}.${member} = ${number}`);
         }
         const isOwn = this.source.files.includes(declaration.getSourceFile());
-        this.mayEnumerate ||= isOfLanguage(declaration) ? /^(Object|JSON|Reflect)$/.test(name.text) : !isOwn;
+        this.mayEnumerate ||= isOfLanguage(declaration) ? /^(Object|JSON|Reflect)$/.test(name.getText()) : !isOwn;
     }
 
     private isConstant(node: TS.Node): boolean {
@@ -212,9 +220,15 @@ export class Use {
         if (ts.isVariableDeclaration(variable) && (!isInFunction(variable) || isFunction(variable.initializer)))
             this.follow(variable);
         else if (ts.isVariableDeclaration(variable) && this.isObject(name)) this.followObjectsOfModule(variable);
-        if (!ts.isClassDeclaration(declaration) || !ts.isNewExpression(name.parent)) return;
+        if (ts.isNewExpression(name.parent)) this.followConstruction(declaration);
+    }
+
+    private followConstruction(declaration: TS.Node | undefined): void {
+        if (!declaration || !ts.isClassDeclaration(declaration)) return;
         for (const member of declaration.members)
             if (ts.isConstructorDeclaration(member) || ts.isPropertyDeclaration(member)) this.follow(member);
+        const base = declaration.heritageClauses?.find(({ token }) => token === ts.SyntaxKind.ExtendsKeyword)?.types[0];
+        if (base) this.followConstruction(this.declarationOf(this.source.checker.getSymbolAtLocation(base.expression)));
     }
 
     private isObject(node: TS.Node): boolean {

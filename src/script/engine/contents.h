@@ -130,6 +130,14 @@ void engine_mark_as_scratch(EngineValue value) {
     if (JS_IsObject(value)) *note_of(JS_VALUE_GET_OBJ(value)) = scratch_note;
 }
 
+void engine_mark_part_as_scratch(EngineAddress address) {
+    *note_of((void*)address) = scratch_note;
+}
+
+uint32_t engine_is_scratch(EngineValue value) {
+    return JS_IsObject(value) && *note_of(JS_VALUE_GET_OBJ(value)) == scratch_note;
+}
+
 uint32_t engine_line_of_maker(EngineAddress address) {
     JSObject* object = (JSObject*)address;
     if (object->header.gc_obj_type != JS_GC_OBJ_TYPE_JS_OBJECT) return 0;

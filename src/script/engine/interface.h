@@ -122,6 +122,8 @@ EXPORT(uint32_t, walk_from, EngineValue root);
 EXPORT(uint32_t, was_found_by, EngineValue value, uint32_t walk);  // And by no later walk.
 EXPORT(void, look_into, EngineAddress part);
 EXPORT(void, mark_as_scratch, EngineValue value);
+EXPORT(void, mark_part_as_scratch, EngineAddress part);
+EXPORT(uint32_t, is_scratch, EngineValue value);
 // Where a function begins, or the constructor of an object's class. Zero for any other part.
 EXPORT(uint32_t, line_of_maker, EngineAddress part);
 

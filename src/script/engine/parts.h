@@ -88,7 +88,7 @@ static void add_variables(Parts* parts, const JSObject* function) {
 EngineValue engine_parts_of(EngineValue value, uint32_t first, uint32_t most, uint32_t opens_image) {
     Parts parts = {JS_NewArray(js), 0, first, first + most};
     JSObject* const object = JS_IsObject(value) ? JS_VALUE_GET_OBJ(value) : NULL;
-    if (object == NULL || (is_of_image(object) && !opens_image) || *note_of(object) == scratch_note) return parts.found;
+    if (object == NULL || (is_of_image(object) && !opens_image) || engine_is_scratch(value)) return parts.found;
     if (object->class_id == JS_CLASS_ARRAY) add_items(&parts, object);
     if (object->class_id == JS_CLASS_MAP || object->class_id == JS_CLASS_SET) add_entries(&parts, object);
     if (js_class_has_bytecode(object->class_id)) add_variables(&parts, object);

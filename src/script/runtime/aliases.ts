@@ -76,12 +76,15 @@ export class Aliases {
     #latest = new Map<unknown, Watched>();
     /** By the count of results from which each is to be watched. */
     #unwatched = new Map<number, Set<Watched>>();
-    #reused = new Set<unknown>();
+    /** Each object that is filled afresh, and the calls that store it so. */
+    #reused = new Map<unknown, Set<StateUse>>();
     /** Each of those objects that a function of `ctx.state` has had in this event, as it was then. */
     #offered = new Map<unknown, unknown>();
+    /** In this event. */
+    #run = new Set<StateUse>();
 
-    /** Takes how many results the handler has had, with that of this event. */
-    constructor(private readonly results: number) {}
+    /** Takes the journal's results, which will have that of this event. */
+    constructor(private readonly results: unknown[]) {}
 
     get room(): number {
         return mostAliases - this.#all.length;
@@ -100,7 +103,7 @@ export class Aliases {
                 this.#all.push((watched = { object, alias, use }));
                 this.#latest.set(object, watched);
             }
-            if (alias.isReused) this.#reused.add(object);
+            if (alias.isReused) this.#reused.set(object, (this.#reused.get(object) ?? new Set<StateUse>()).add(use));
             this.#unwatchedLike(alias).add(watched);
         }
     }
@@ -116,15 +119,17 @@ export class Aliases {
             if (earlier?.use !== use || earlier.alias.to[0] !== alias.to[0]) continue;
             const [{ object, before }, { to }] = [earlier, earlier.alias];
             const isReplaced = !to.includes(null) && host.areAlike(to, alias.to);
-            if (isReplaced || this.#reused.has(object) || host.areAlike(before, object)) continue;
+            if (isReplaced || this.#isReused(earlier) || host.areAlike(before, object)) continue;
             if (follow(host.loadState(), to.map(unpack)).some((copy) => host.areAlike(copy, before)))
                 alias.isReused = true;
         }
     }
 
-    noteOffered(use: object): void {
+    noteRun(use: StateUse, itsFunction: object): void {
+        this.#run.add(use);
         if (this.#all.length === 0) return;
-        for (const part of host.partsOf(use)) if (this.#latest.has(part)) this.#offered.set(part, host.snapshot(part));
+        for (const part of host.partsOf(itsFunction))
+            if (this.#latest.has(part)) this.#offered.set(part, host.snapshot(part));
     }
 
     /** The handler has come to this many results. Earlier events have cleared any change that is not watched yet. */
@@ -142,7 +147,7 @@ export class Aliases {
         for (const watched of this.#all) {
             const { object, alias, before } = watched;
             delete alias.behindSince;
-            if (this.#reused.has(object) || host.areAlike(before, object)) continue;
+            if (this.#isReused(watched) || host.areAlike(before, object)) continue;
             const [field, isItem] = [alias.to[0] as string, alias.to.includes(null)];
             const canCatchUp = inReach?.includes(field) ?? true;
             // Searching an array for each of its items would use up the event.
@@ -151,7 +156,10 @@ export class Aliases {
                 const now = host.snapshot(object);
                 // An array's items were mostly stored in their order.
                 if (!host.areAlike(copies[++found], now)) found = copies.findIndex((copy) => host.areAlike(copy, now));
-                if (found >= 0 || !isAnyStale(copies, before, now, isItem)) continue;
+                const mayBeOwn =
+                    (isItem && watched.since !== this.results.length) ||
+                    (found < 0 && [...this.#run].some(({ reads }) => reads?.includes(field) ?? true));
+                if (found >= 0 || !isAnyStale(copies, before, now, isItem, mayBeOwn)) continue;
                 // The handler has seen that another object has taken the place, and has left that there.
                 const wasOffered = !isItem && host.areAlike(this.#offered.get(object), now);
                 if (wasOffered && copies.every((copy) => isAnother(copy, before, now))) continue;
@@ -165,7 +173,11 @@ export class Aliases {
         }
     }
 
-    #unwatchedLike({ behindSince = this.results }: Alias): Set<Watched> {
+    #isReused({ object, use }: Watched): boolean {
+        return this.#reused.get(object)?.has(use) ?? false;
+    }
+
+    #unwatchedLike({ behindSince = this.results.length }: Alias): Set<Watched> {
         if (!this.#unwatched.has(behindSince)) this.#unwatched.set(behindSince, new Set());
         return this.#unwatched.get(behindSince) as Set<Watched>;
     }

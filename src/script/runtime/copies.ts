@@ -36,10 +36,13 @@ function itemsOf(value: unknown): unknown[] | undefined {
 }
 
 /** Whether the copy shows nothing of some change, whatever else has happened to it. */
-function lacksChange(copy: unknown, before: unknown, now: unknown): boolean {
+function lacksChange(copy: unknown, before: unknown, now: unknown, mayBeOwn: boolean): boolean {
     if (host.areAlike(before, now) || host.areAlike(copy, now)) return false;
     if (isStruct(copy) && isStruct(before) && isStruct(now))
-        return Object.keys({ ...before, ...now }).some((field) => lacksChange(copy[field], before[field], now[field]));
+        return Object.keys({ ...before, ...now }).some((field) =>
+            lacksChange(copy[field], before[field], now[field], mayBeOwn),
+        );
+    if (mayBeOwn) return host.areAlike(copy, before);
     const [stored, earlier, later] = [copy, before, now].map(itemsOf);
     if (!stored || !earlier || !later) return true;
     const has = (items: unknown[], item: unknown): boolean => items.some((each) => host.areAlike(each, item));
@@ -51,13 +54,22 @@ function lacksChange(copy: unknown, before: unknown, now: unknown): boolean {
     );
 }
 
-/** `areItems` says that they are all of an array's items, and so mostly other objects. */
-export function isAnyStale(copies: unknown[], before: unknown, now: unknown, areItems: boolean): boolean {
+/**
+ * `areItems` says that they are all of an array's items, and so mostly other objects. `mayBeOwn` says that any third
+ * value may be the handler's own doing, inside `ctx.state`.
+ */
+export function isAnyStale(
+    copies: unknown[],
+    before: unknown,
+    now: unknown,
+    areItems: boolean,
+    mayBeOwn: boolean,
+): boolean {
     const telling = tellingFields(before, now);
     return copies.some((copy) => {
         if (areItems ? host.areAlike(copy, before) : hasMissedChange(copy, before, now)) return true;
         const fields = copy as Record<string, unknown> | undefined;
         const isSame = telling.length > 0 && telling.every((field) => fields?.[field[0]] === field[1]);
-        return isSame && lacksChange(copy, before, now);
+        return isSame && lacksChange(copy, before, now, mayBeOwn);
     });
 }

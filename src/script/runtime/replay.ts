@@ -70,7 +70,7 @@ export class Replay {
         readonly journal: Journal,
         readonly rehearsal?: Rehearsal,
     ) {
-        this.aliases = new Aliases(journal.results.length);
+        this.aliases = new Aliases(journal.results);
     }
 
     /** Whether the handler has passed all that it did in earlier events. */

@@ -19,7 +19,6 @@ function run(replay: Replay, use: UseFunction, context: object, call: Call): Out
             return { error };
         }
     });
-    replay.aliases.noteOffered(use);
     try {
         const taken = host.saveState(process, replay.aliases.room);
         if (taken.length > 0) call.aliases = describeAliases(use, taken);
@@ -103,6 +102,7 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
         replay.isInState = true;
         try {
             keepOutcome(replay, use, call, (outcome = run(replay, itsFunction, context, call)));
+            replay.aliases.noteRun(use, itsFunction);
             if (call.aliases) replay.aliases.noteReuse(use, itsFunction, call.aliases);
         } catch (error) {
             // Some of its effects may have happened, and a replay could not throw the same error.

@@ -1,4 +1,4 @@
-import { table, type Flow } from "tandem";
+import { scratch, table, type Flow } from "tandem";
 // Imports.
 declare const rates: Terms, settings: Terms, named: { all: Set<number> };
 
@@ -23,6 +23,17 @@ const take = (ctx: Flow<Account>, terms: Terms, handle = limits) => {
 function charge(account: Account) { account.balance -= prices.fee; }
 const chargeOf = (terms: Terms): Change => (account) => { account.balance -= terms.fee; };
 const made = chargeOf({ fee: 101 });
+class Fees {
+    static all: Record<string, number> = {};
+    static get() { return this.all.fee!; }
+}
+Fees.all.fee = 101;
+class Plan { fee = 101; }
+class Gold extends Plan {}
+class Flat { cost() { return 101; } }
+const rules: { cost: () => number }[] = [new Flat()];
+const caches = [{ costs: scratch(new Map<string, number>()) }];
+function remember(costs: Map<string, number>, way: string) { costs.set(way, 1); }
 const sum = (all: Iterable<number>) => [...all].reduce((one, other) => one + other, 0);
 const levies = (): [string, number][] => (prices.fee % 2 ? [] : [["levy", 5]]);
 
@@ -35,6 +46,11 @@ const ways: Record<string, (ctx: Flow<Account>) => unknown> = {
     "a constant of a function in a list": (ctx) => ctx.state((account) => steps.forEach((step) => step(account))),
     "an object that was passed to a helper": (ctx) => plans.forEach((plan) => take(ctx, plan)),
     "the argument of a factory": (ctx) => update(ctx, made),
+    "a static field of this": (ctx) => ctx.state((account) => (account.balance -= Fees.get())),
+    "a static field that is unpacked": (ctx) => ctx.state((account) => { const { all } = Fees; account.balance -= all.fee!; }),
+    "an inherited field": (ctx) => ctx.state((account) => (account.balance -= new Gold().fee)),
+    "a method behind a property": (ctx) => ctx.state((account) => (account.balance -= rules[0]!.cost())),
+    "an export that is looked up": (ctx) => ctx.state((account) => (account.balance -= sum(named["all"]))),
     "a JSON file": (ctx) => ctx.state((account) => (account.balance -= rates.fee)),
     "a default export": (ctx) => ctx.state((account) => (account.balance -= settings.fee)),
     "a Map that the top level fills": (ctx) => ctx.state((account) => (account.balance -= filled.get("fee")!)),
@@ -62,6 +78,7 @@ export class Account {
 
     static async onHold(ctx: Flow<Account>, { way }: Hold): Promise<void> {
         ways[way]!(ctx);
+        for (const cache of caches) ctx.state(() => { remember(cache.costs, way); });
         await ctx.sleep(3_600_000);
     }
 }

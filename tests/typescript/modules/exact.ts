@@ -64,9 +64,16 @@ const attempts: Record<string, Attempt> = {
     "lost in a field that has changed": async (ctx, order) => {
         keep(ctx, order);
         ctx.state((shop) => (shop.orders.get("a")!.status = "held"));
+        await ctx.sleep(1);
         order.status = "paid";
     },
     "lost in a list that has grown": async (ctx) => { (await withContacts(ctx)).push({ name: "c" }); },
+    "lost at once, after a wait": async (ctx, order) => { await ctx.sleep(1); keep(ctx, order); order.status = "paid"; },
+    "lost beside a history": async (ctx, order) => {
+        for (; order.tries < 2; order.tries++) ctx.state((shop) => shop.queue.push(order));
+        keep(ctx, order);
+        order.status = "paid";
+    },
     "lost after a move": async (ctx, order) => {
         for (const id of ["a", "b"]) { order.id = id; ctx.state((shop) => { shop.orders.clear(); shop.orders.set(id, order); }); }
         order.status = "paid";
@@ -96,6 +103,21 @@ const attempts: Record<string, Attempt> = {
         (await withContacts(ctx)).push({ name: "c" });
         ctx.state((shop) => shop.settings.contacts!.push({ name: "c" }));
         return "sent";
+    },
+    "counted in both, of which one was ahead": async (ctx, order) => {
+        keep(ctx, order);
+        ctx.state((shop) => shop.orders.get("a")!.tries++);
+        await ctx.sleep(1);
+        order.tries++;
+        ctx.state((shop) => shop.orders.get("a")!.tries++);
+        return "sent";
+    },
+    "stored again, and then changed in the process": async (ctx, order) => {
+        ctx.state((shop) => { shop.last = order; });
+        await ctx.sleep(1);
+        order.status = "paid";
+        ctx.state((shop) => { shop.last = order; });
+        return ctx.state((shop) => (shop.last!.status = "new") && "sent");
     },
     "many items stored again": async (ctx, order) => {
         const all = Array.from({ length: 1900 }, (_, id) => ({ ...order, id: String(id) }));
