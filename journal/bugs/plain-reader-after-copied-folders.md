@@ -15,6 +15,7 @@
 | Jump if any box, or most, have a copy | One sound disk can bring back all, and then nothing was lost |
 | Go by the file's time of last change | `chown -R` moves that, and some platforms run it at every mount |
 
-- **Cost.** A new frame and a field of the map, from protocol 10 on. Moving all of a stopped cluster's folders to other file systems makes ids jump too, though it resets no reader.
+- **What was missed.** A model testing this fix found that a consumer's reader got no `reset`. Its ids now change with such a start, as with a recovery.
+- **Cost.** A new frame and a field of the map, from protocol 10 on. Moving all of a stopped cluster's folders to other file systems makes ids jump too, and gives consumers' readers a `reset` that keeps their place.
 - **Where it ends.** An image of a file system keeps inodes, and so does writing a copy over the existing files. For an image the first proof holds.
-- **Test.** `PlainReader.IsResetAfterEveryDiskWentBack`, `Seats.NumbersComeAgainOnlyIfEveryBoxHasJustStartedFromACopy`.
+- **Test.** `PlainReader.IsResetAfterEveryDiskWentBack`, `Seats.NumbersComeAgainOnlyIfEveryBoxHasJustStartedFromACopy`, `BacklogReaderTest.IsResetByAStart*`.

@@ -78,6 +78,16 @@ TEST_F(BacklogReaderTest, IsResetByARecovery) {
     EXPECT_THAT(seen, ElementsAre("open", "reset"));
 }
 
+TEST_F(BacklogReaderTest, IsResetByAStartFromCopiedFoldersWhichNoOperatorHasAccepted) {
+    const HistoryMark mark = rig.dispatcher.history().mark();
+    Map map = *rig.dispatcher.map();
+    map.since_10().start_on_copies = 5;
+    rig.dispatcher.set_map(std::make_shared<const Map>(map));
+    EXPECT_EQ(rig.dispatcher.history().mark(), mark);
+    answer_poll({.page = {.latest = 200}, .birth = 1});
+    EXPECT_THAT(seen, ElementsAre("open", "reset"));
+}
+
 // A consumer on a shard that can split. Each shard has what `answers` says.
 struct BacklogOfTwoShards : testing::Test, BacklogSink {
     void read_after(std::optional<Stamp> stamp) {

@@ -2,11 +2,15 @@
 
 namespace tandem {
 
-Issuer issuer_of(const Map& map, Stamp birth) {
+std::uint64_t accepted_losses_in(const Map& map) {
     std::uint64_t forks = 0;
     for (const ShardPlan& plan : map.shards) forks += static_cast<std::uint64_t>(plan.forked);
+    return forks;
+}
+
+Issuer issuer_of(const Map& map, Stamp birth) {
     return {static_cast<std::uint32_t>(map.latest_origin()), static_cast<std::uint32_t>(birth),
-            static_cast<std::uint16_t>(forks)};
+            static_cast<std::uint16_t>(accepted_losses_in(map) + map.since_10().start_on_copies)};
 }
 
 Standing standing_of(const Bookmark& bookmark, const ConsumerHistory& here) {

@@ -6,11 +6,14 @@
 
 namespace tandem {
 
+// Changes with each recovery that lets a shard go on without a part of its log.
+std::uint64_t accepted_losses_in(const Map& map);
+
 // Who gave a position out. Each member is a hash.
 struct Issuer {
     std::uint32_t cluster = 0;
     std::uint32_t birth = 0;       // Of the consumer.
-    std::uint16_t recoveries = 0;  // Of those that let a shard go on without a part of its log.
+    std::uint16_t recoveries = 0;  // Of those, and of the latest start from copied folders.
     friend bool operator==(const Issuer&, const Issuer&) = default;
 };
 Issuer issuer_of(const Map& map, Stamp birth);

@@ -25,7 +25,7 @@ struct MarkFields {
     }
 
     static MarkFields of(const Map& map) {
-        return {0, map.origin % origins, issuer_of(map, {}).recoveries % counts, map.later.since_9.recoveries % counts};
+        return {0, map.origin % origins, accepted_losses_in(map) % counts, map.later.since_9.recoveries % counts};
     }
 
     static MarkFields in(HistoryMark mark) {
