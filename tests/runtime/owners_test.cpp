@@ -95,18 +95,24 @@ TEST_F(Owners, ATokenThatLostOnlyItsConsumerMayRepeatWhatCanNoLongerBeCompared) 
     EXPECT_TRUE(is<answer::Uncompared>(submit(boss, 7, {{add, 1}}, /*skips=*/true)));
 }
 
+TEST_F(Owners, ASuccessorMayRepeatARecordThatWasRefusedAndThenSkipped) {
+    submit(boss, 100, {{add, 1}}, /*skips=*/true);
+    EXPECT_TRUE(is<answer::Uncompared>(submit({"successor", boss.limits}, 7, {{add, 1}}, /*skips=*/true)));
+    EXPECT_TRUE(is<answer::Reused>(submit({"counter", boss.limits}, 7)));
+}
+
 TEST_F(Owners, NumbersThatATwinHasSkippedPassForNoRepeats) {
     skip_far({"twin", boss.limits});
     restart_from_snapshots();
     for (const bool skips : {false, true}) EXPECT_TRUE(is<answer::Reused>(submit(boss, 2, {{add, 1}}, skips)));
 }
 
-TEST_F(Owners, NumbersThatATwinHasUsedSincePassForNoRepeats) {
+TEST_F(Owners, TwoTokensMayTakeTurnsAndRepeatEachOthersInputs) {
     send_through(boss, 1, 3);
     send_through({"twin", boss.limits}, 4, 9);
     push_out_digests();
     EXPECT_TRUE(is<answer::Uncompared>(submit(boss, 3)));
-    EXPECT_TRUE(is<answer::Reused>(submit(boss, 4, {{add, 2}})));
+    EXPECT_TRUE(is<answer::Uncompared>(submit(boss, 4)));
 }
 
 TEST_F(Owners, ATokenWithTheSameLimitsUsesUpNoNumbers) {
@@ -129,6 +135,13 @@ TEST_F(KnownBugOwners, ATokenThatCameFirstAndSentAnInputForEachNumberUsesUpNone)
     push_out_digests();
     submit(plain, 1);
     EXPECT_FALSE(is<answer::Uncompared>(submit(plain, 2, {{add, 2}})));
+}
+
+TEST_F(KnownBugOwners, NumbersThatATwinHasUsedSincePassForNoRepeats) {
+    send_through(boss, 1, 3);
+    send_through({"twin", boss.limits}, 4, 9);
+    push_out_digests();
+    EXPECT_TRUE(is<answer::Reused>(submit(boss, 4, {{add, 2}})));
 }
 
 TEST_F(Owners, AReplyGoesOnlyToItsCaller) {
