@@ -26,7 +26,8 @@ protected:
                      .incarnation = incarnation,
                      .first_map = world.first,
                      .site_etcd = true,
-                     .is_in_other_folder = world.disks.at(id) == nullptr},
+                     .is_in_other_folder = world.disks.at(id) == nullptr || world.has_no_stamps,
+                     .has_map_of_0_6_0 = world.disks.at(id) != nullptr && world.has_no_stamps},
                     *this) {}
 
         void send_frame(BoxId to, ByteView frame) override { world.packets.emplace_back(self, to, frame); }
@@ -138,6 +139,7 @@ protected:
     std::deque<std::tuple<BoxId, BoxId, std::string>> packets;
     std::set<BoxId> cut_off;
     std::set<BoxId> without_etcd;
+    bool has_no_stamps = false;
     MapPtr stored;
     MapPtr backup;
     std::uint64_t wanted_revocations = 0;
@@ -226,12 +228,15 @@ TEST_F(RestorableEtcd, RestartedBoxesWithEmptyDisksDoNotVouchForItsBackup) {
 
 TEST_F(RestorableEtcd, TwoRestartsInItsOutageNeedNoDeadBox) {
     kill({4});
-    without_etcd = {0, 1, 2, 3};
-    kill({2, 3});
-    start({2, 3});
-    without_etcd = {};
-    run_for(20s);
-    EXPECT_TRUE(records_all());
+    for (const bool rolls : {false, true}) {
+        has_no_stamps = rolls;
+        without_etcd = {0, 1, 2, 3};
+        kill({2, 3});
+        start({2, 3});
+        without_etcd = {};
+        run_for(20s);
+        EXPECT_TRUE(records_all()) << rolls;
+    }
 }
 
 TEST(MapOfAnotherOrigin, IsForeignWhateverItsVersion) {

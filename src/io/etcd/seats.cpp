@@ -190,7 +190,8 @@ void Seats::on_poll(BoxId from, const frame::Poll& poll, Instant now) {
     const bool is_in_other_folder = config_.is_in_other_folder && newest() && newest()->protocol >= protocol_of_0_6_1 &&
                                     !newest()->has_admitted(config_.self, config_.incarnation);
     is_in_other_folder ? shell_.send(from, frame::VoteFromOtherFolder{vote}) : shell_.send(from, vote);
-    if (config_.site_etcd && !config_.is_in_other_folder && from < boxes().size() &&
+    const bool kept_its_disk = !config_.is_in_other_folder || config_.has_map_of_0_6_0;
+    if (config_.site_etcd && kept_its_disk && from < boxes().size() &&
         boxes()[from].equipment.protocol >= protocol_of_0_6_1)
         shell_.send(from, frame::KeptItsDisk{vote});
 }
