@@ -9,6 +9,8 @@ The last 16 of them press the sender, or a steady flood would grow every receive
 
 On five real boxes, 24 broadcasts to 2,000 slow receivers met inputs, a backup, a split and a death. A bystander waited 1.7 s at most, and every receiver had all 24 in order, also after a restore. That is one run.
 
+At first an input to such a receiver waited for its turn among all the backlogs, which a model testing the fix measured at up to 20 s. A Tick now names those processes first.
+
 To let more be pending would have made every event search them all, and cuts would have needed a new item.
 
 **What is left.** The mail may take 256 MiB, so a large message to very many slow receivers still runs at once until the rest fits.

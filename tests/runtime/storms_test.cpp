@@ -187,6 +187,17 @@ TEST_F(Storms, ABackupAmidSlowBroadcastsLeavesTheRestAsMail) {
     EXPECT_THAT(rig.records(members.back()), ElementsAre(Report{1, ""}));
 }
 
+TEST_F(Storms, AnInputDoesNotWaitForAllTheOthersToWorkOffThatMail) {
+    give_each({});
+    for (int each = 0; each < 2; ++each) rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}, {add, 1}});
+    ASSERT_TRUE(is<answer::Done>(rig.ask(0, request::OpenCut{.cut = CutId{1}})));
+    const std::string last = std::ranges::max(members);
+    ASSERT_TRUE(is<answer::Busy>(rig.run(last, {})));
+    for (int each = 0; each < 2; ++each) rig.tick(0);
+    EXPECT_TRUE(is<answer::Saved>(rig.run(last, {{emit, 1}})));
+    EXPECT_THAT(rig.records(last), ElementsAre(Report{2, ""}));
+}
+
 TEST_F(Storms, AQuickBroadcastTurnsNoInputAwayOnceItsCostIsKnown) {
     give_each({});
     rig.run(c, {{broadcast, 0, "w/member"}, {add, 1}});

@@ -44,6 +44,7 @@ const Waiter* find_waiter(const Process& process, wire::Fixed64 id) {
 
 void add_waiter(ShardState& shard, Process& process, wire::Fixed64 id) {
     constexpr std::size_t most_waiters = 256;
+    shard.waited_at.insert(process.name);
     std::vector<Waiter>& waiters = process.ties->waiters;
     if (waiters.size() == most_waiters && waiters.front().broadcasts_ahead == 0) waiters.erase(waiters.begin());
     if (waiters.size() == most_waiters || !process.instance) return;

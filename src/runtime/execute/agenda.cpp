@@ -1,6 +1,7 @@
 #include "runtime/execute/agenda.hpp"
 
 #include "base/planted.hpp"
+#include "runtime/all/broadcast_mail.hpp"
 #include "runtime/execute/producer_deletion.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/tick_part.hpp"
@@ -164,8 +165,21 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
 
     const std::size_t backlogs = std::min(most_backlogs, affordable(TickWork::backlogs));
     Names& waiting = shard.awaiting_tick;
-    auto name = waiting.upper_bound(last_named_);
     std::size_t first_letters = 0;  // Each is sent whatever its size.
+    const auto add_backlog = [&](const std::string& name, const Process& process) {
+        if (process.ties) first_letters += process.ties->first_unsent_weight();
+        agenda.backlogs.emplace_back(name);
+    };
+    // Up to half of the Tick is for those at which an input waits.
+    for (auto name = shard.waited_at.begin(); name != shard.waited_at.end() && agenda.backlogs.size() < backlogs / 2 &&
+                                              first_letters < limits::send_bytes_per_entry / 2;) {
+        const Process* const process = shard.processes.find_to_read(*name);
+        const bool is_waited_at = process != nullptr && has_broadcast_to_handle(shard, *process);
+        if (is_waited_at) add_backlog(*name, *process);
+        name = is_waited_at ? std::next(name) : shard.waited_at.erase(name);
+    }
+    const std::size_t preferred = agenda.backlogs.size();
+    auto name = waiting.upper_bound(last_named_);
     for (std::size_t left = waiting.size();
          left != 0 && agenda.backlogs.size() < backlogs && first_letters < limits::send_bytes_per_entry; --left) {
         if (name == waiting.end()) name = waiting.begin();
@@ -174,10 +188,11 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
             name = waiting.erase(name);
             continue;
         }
-        if (process->ties) first_letters += process->ties->first_unsent_weight();
-        agenda.backlogs.emplace_back(*name++);
+        if (!std::ranges::binary_search(std::span(agenda.backlogs).first(preferred), ByteView(*name)))
+            add_backlog(*name, *process);
+        ++name;
     }
-    if (!agenda.backlogs.empty()) last_named_ = agenda.backlogs.back();
+    if (agenda.backlogs.size() > preferred) last_named_ = agenda.backlogs.back();
     if (shard.protocol >= protocol_of_true_answers) {
         if (steps_.size() <= most_backlogs || steps_.size() > 2 * waiting.size())
             std::erase_if(steps_, [&](const auto& known) { return !waiting.contains(known.first); });
@@ -202,6 +217,7 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
 }
 
 void forget_finished_backlogs(ShardState& shard) {
+    shard.waited_at.clear();
     std::erase_if(shard.awaiting_tick,
                   [&](const std::string& name) { return when_ready(shard.processes.find(name), shard) == never; });
 }

@@ -118,7 +118,10 @@ void run_broadcasts_in_mail(Turn& turn, const request::Input& input) {
     if (behind == nullptr || !has_broadcast_to_handle(turn.shard, *behind) || behind->pressed || turn.shard.hold)
         return;
     const wire::Fixed64 id = waiter_id_of(input);
-    if (find_waiter(*behind, id) != nullptr) return;
+    if (find_waiter(*behind, id) != nullptr) {
+        turn.shard.waited_at.insert(behind->name);  // It is in no snapshot.
+        return;
+    }
     // There was no time for them when they became mail, or when an earlier input came.
     const Ties& ties = *behind->ties;
     const bool is_left_to_ticks = (ties.on_trial && ties.mail.front().cause == Cause::broadcast) ||
