@@ -5,11 +5,12 @@
 **Cause.** A shard keeps 16 broadcasts pending, and a backup keeps none. So it handed the oldest out at once.
 
 **Fix.** That now has the time of one part of a Tick, counted from the start of the entry, and the transcript says where it ended. The other receivers keep the broadcast as mail, which a backup holds and Ticks work off.
-The last 16 of them press the sender, or a steady flood would grow every receiver's mail to 4 MiB first.
+After a seventeenth, the last 16 of them press the sender, or a steady flood would grow every receiver's mail to 4 MiB first.
 
 On five real boxes, 24 broadcasts to 2,000 slow receivers met inputs, a backup, a split and a death. A bystander waited 1.7 s at most, and every receiver had all 24 in order, also after a restore. That is one run.
 
 At first an input to such a receiver waited for its turn among all the backlogs, which a model testing the fix measured at up to 20 s. A Tick now names those processes first.
+With 20,000 receivers of 0.8 ms on an overloaded machine, all clients then still waited 3.8 to 8.2 s in two runs, where the control waited 0.6 s. Backups that ran ahead and were loaded again are the likely cause. That was not traced.
 
 To let more be pending would have made every event search them all, and cuts would have needed a new item.
 

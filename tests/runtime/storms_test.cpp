@@ -191,6 +191,7 @@ TEST_F(Storms, AnInputDoesNotWaitForAllTheOthersToWorkOffThatMail) {
     give_each({});
     for (int each = 0; each < 2; ++each) rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}, {add, 1}});
     ASSERT_TRUE(is<answer::Done>(rig.ask(0, request::OpenCut{.cut = CutId{1}})));
+    EXPECT_FALSE(rig.summary(c).pressed);
     const std::string last = std::ranges::max(members);
     ASSERT_TRUE(is<answer::Busy>(rig.run(last, {})));
     for (int each = 0; each < 2; ++each) rig.tick(0);

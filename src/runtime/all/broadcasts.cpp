@@ -139,8 +139,8 @@ bool can_keep_rest_as_mail(const Pending& broadcast) {
 }
 
 // Ticks serve the receivers in turn, so a few can press the sender for all.
-void keep_rest_as_mail(Turn& turn, Pending& broadcast) {
-    constexpr std::size_t pressing = 16;
+void keep_rest_as_mail(Turn& turn, Pending& broadcast, bool presses) {
+    const std::size_t pressing = presses ? 16 : 0;
     for (; broadcast.passed < broadcast.receivers.size(); ++broadcast.passed) {
         hand_as_mail(turn, broadcast, broadcast.passed);
         if (broadcast.passed + pressing < broadcast.receivers.size()) continue;
@@ -163,7 +163,7 @@ void finish_all_but(Turn& turn, std::size_t latest) {
             return can_keep_rest_as_mail(*oldest) && (!has_time || part.ends_before(place));
         };
         has_time &= hand_out(turn, *oldest, oldest->receivers.size(), ends_before);
-        keep_rest_as_mail(turn, *oldest);
+        keep_rest_as_mail(turn, *oldest, /*presses=*/latest != 0);  // A backup is no sign of a flood.
         forget_broadcast(turn.shard, oldest);
     }
 }
