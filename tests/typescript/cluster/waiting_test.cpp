@@ -29,6 +29,26 @@ TEST(WaitingHandlers, OfOneProcessAreRehearsedInSlices) {
     EXPECT_THAT(cluster.tandem({"deploy", build_planner(folder, "second"), "--timeout", "120"}), prints());
 }
 
+// A stored object has no identity, so an item that has changed looks like another one.
+TEST(KnownBugStoredObject, WithNoIdLosesNoChangeInSilence) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Flow } from "tandem";
+        interface Buy {}
+        export class Shop {
+            orders: { status: string; tries: number }[] = [];
+            static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> {
+                const order = { status: "new", tries: 0 };
+                ctx.state((shop) => { shop.orders.push(order); });
+                ctx.state((shop) => { shop.orders[0]!.tries++; });
+                order.status = "paid";
+            }
+        })";
+    TestCluster cluster({.module = build(folder, "shop", source), .boxes = 3});
+    cluster.send("shop/1", "Buy", "{}");
+    EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), AnyOf(prints("paid"), prints("an object was changed")));
+}
+
 // A cache, which may be forgotten, looks like a counter, which may not.
 TEST(KnownBugPackage, ThatFillsACacheWorksUndeclared) {
     const TempFolder folder;
