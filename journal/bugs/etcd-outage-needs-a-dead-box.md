@@ -7,5 +7,5 @@
 - **Wrong at first.** This was rejected as unsafe, since two disks may forget. But etcd holds every map too, so it is one of the two that must forget.
 - **Cost.** A later map is missed if the dead box returned behind a cut, made it with the two others and died again, and then etcd and both of their disks went back in place. An empty folder never vouches, nor does a known copy.
   A folder of 0.6.0 has no stamp and does vouch: a model testing this fix met the wait again during a roll.
-- **Still so.** With two of five boxes down, one restart in the outage makes the rest wait. There, etcd and a single disk would be enough to hide a later map.
+- **Still so.** With two of five boxes down, one restart in the outage makes the rest wait. There, etcd and a single disk would be enough to hide a later map. `KnownBugOperatorsEtcd.*` shows the wait.
 - **Tests.** `RestorableEtcd.TwoRestartsInItsOutageNeedNoDeadBox` and `RestorableEtcd.RestartedBoxesWithEmptyDisksDoNotVouchForItsBackup`.

@@ -239,6 +239,18 @@ TEST_F(RestorableEtcd, TwoRestartsInItsOutageNeedNoDeadBox) {
     }
 }
 
+using KnownBugOperatorsEtcd = RestorableEtcd;
+
+TEST_F(KnownBugOperatorsEtcd, ARestartInItsOutageNeedsNeitherOfTwoDeadBoxes) {
+    kill({3, 4});
+    without_etcd = {0, 1, 2};
+    kill({2});
+    start({2});
+    without_etcd = {};
+    run_for(20s);
+    EXPECT_TRUE(records_all());
+}
+
 TEST(MapOfAnotherOrigin, IsForeignWhateverItsVersion) {
     const Map own{.version = 5, .origin = 1};
     EXPECT_TRUE((Map{.version = 9, .origin = 2}.is_foreign_to(0, &own)));
