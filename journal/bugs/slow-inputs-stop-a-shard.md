@@ -14,11 +14,15 @@
 In both runs the copies' clocks disagree on which handlers are slow.
 
 **Fix.** Those rules went by the clock at every input, so a backup that had run ahead could differ again and again. Now the clock decides once. When a shard's inputs are a second in debt, the transcript marks each process
-that goes on taking time. The line says how many inputs it takes for each Tick: 1.25 s of them, and at most 32. A debt of 1.5 s halves that. The primary's next pace for it lifts the mark. The 300 inputs now take 1.05 s in their first entry.
+that goes on taking time. The line says how many inputs it takes for each Tick: 1.25 s of them, from 4 to 32. A second line comes only if it at least halves that. The primary's next pace for it lifts the mark. The 300 inputs now take 1.05 s in their first entry.
 
 A fixed limit of four was tried first. Each round of repeats then did only 0.2 s of work, and 69 of the 300 had run after twelve rounds.
 The limit then came from the process's rate of events. A model testing that fix sent quick inputs first, and a bystander waited 8.2 s.
 
-**What is left.** One slow input for each of hundreds of processes is bounded only by the primary's admission.
+Halving the limit at every overrun, down to one, brought the old waits back in the simulator: 10 s in one of 1,584 seeds.
+
+In another seed a backup that had run ahead turned away the input on which its primary failed, so the primary's copy was given up. A backup now bears a debt of 1.5 s, so it limits later than its primary unless their clocks differ by half.
+
+**What is left.** Where they do, as in one simulated seed in 16, that can still cost a failover. One slow input for each of hundreds of processes is bounded only by the primary's admission.
 
 **Tests.** `SlowProcesses.InputsThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds` and `SlowProcesses.InputsThatTurnQuickAreSoonTakenFreelyAgain`.

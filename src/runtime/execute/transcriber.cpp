@@ -184,8 +184,12 @@ void Transcriber::find_lines(Turn& turn, const Process& process) {
 void Transcriber::charge_for_time(Turn& turn, Process& process, Cause cause) {
     if (mode_ != Mode::writing || !process.instance || process.is_parked()) return overruns_.drop_sample();
     if (cause == Cause::input) {  // It cannot wait as mail.
-        const auto per_tick = overruns_.charge_inputs(turn.shard.id, turn.shard.now, process.has_slow_inputs());
+        // A backup that turned away an input on which its primary fails would seem to clear that input.
+        const bool is_patient = process.has_slow_inputs() || turn.outputs == nullptr;
+        const auto per_tick = overruns_.charge_inputs(turn.shard.id, turn.shard.now, is_patient);
         if (!per_tick || turn.shard.protocol < protocol_of_0_6_1) return;
+        // Each such line can have the backups loaded again.
+        if (process.has_slow_inputs() && 2 * *per_tick > process.ties->slow_inputs) return;
         pass(turn, process, line::SlowInputs{*per_tick});
         return limit_slow_inputs(turn, process, *per_tick);
     }

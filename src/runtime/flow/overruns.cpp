@@ -33,13 +33,14 @@ std::optional<std::uint32_t> Overruns::charge_inputs(ShardId shard, WallTime now
     constexpr Duration most_debt = 1s;
     constexpr Duration between_ticks = 1250ms;
     constexpr Duration most_debt_when_limited = 1500ms;
+    constexpr std::int64_t least_inputs = 4;
     constexpr std::int64_t most_inputs = 32;
     const Duration sample = take_sample();
     WallTime& end = paid_off_at(shard);
     const bool has_overrun = end - now >= (is_limited_already ? most_debt_when_limited : most_debt);
     end = (has_overrun ? now + most_debt : std::max(end, now)) + sample;
     if (!has_overrun) return std::nullopt;
-    return std::clamp<std::int64_t>(between_ticks / std::max(sample, Duration{1}), 1, most_inputs);
+    return std::clamp<std::int64_t>(between_ticks / std::max(sample, Duration{1}), least_inputs, most_inputs);
 }
 
 }  // namespace tandem::runtime

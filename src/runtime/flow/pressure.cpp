@@ -133,7 +133,7 @@ void hold_back(Turn& turn, Process& process) {
 void limit_slow_inputs(Turn& turn, Process& process, std::uint32_t per_tick) {
     if (!process.instance) return;
     Ties& ties = ensure(process.ties);
-    ties.slow_inputs = ties.slow_inputs == 0 ? per_tick : std::min(per_tick, (ties.slow_inputs + 1) / 2);
+    ties.slow_inputs = per_tick;
     ties.inputs_since_tick = ties.slow_inputs;
     reconsider(turn, process);
 }
