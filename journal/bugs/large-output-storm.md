@@ -35,8 +35,12 @@ The take-overs were put down to the pace, which took 2 ms of a shaper's free meg
 | Send only to the backups, and give the spares snapshots | Reasoned. A snapshot holds the same records, and is not paced |
 | **Two first, and the rest afterwards** | 3.9 and 4.2 s with no take-over, at a load average of 80 |
 
+**That was too little.** Four later runs on a crowded machine took 5.5 to 8.6 s, and in two of the three whose logs were read the primary was taken down as a `stuck lane`. A profile showed the time in the kernel's clearing of fresh pages:
+1.1 s in the node, and 0.3 s in the lane. The lane moved the growing frame several times, and then copied the transcript, all of it in one turn. It now reserves room once, and the transcript stays in the frame (`io/pipe/host_pipe.cpp`).
+The node's own copies remain, and so do two in the lane of a backup that follows the transcript.
+
 **Cost.** During such a burst the entries are on three disks and not five, and each member may keep 128 MiB of the log in place of 16.
 
 **What is left.** A burst of which two copies need over 5 s still holds up its shard. Large answers and messages are not paced.
 
-**Test.** `NarrowLinks.*` and `LoggedTranscripts.ASuccessorGoesOnFromPiecesOnlyIfAllAreTheStartOfItsOwn`. `KnownBugNarrowLinks.*` shows what is left.
+**Test.** `NarrowLinks.*`, `LoggedTranscripts.AHugeOneIsNotCopiedInOneTurn` and `LoggedTranscripts.ASuccessorGoesOnFromPiecesOnlyIfAllAreTheStartOfItsOwn`. `KnownBugNarrowLinks.*` shows what is left.

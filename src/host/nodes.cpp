@@ -51,7 +51,9 @@ bool Nodes::set_host_asleep(bool asleep) {
 
 void Nodes::receive(Lane& lane) {
     for (const auto& node : nodes_) {
-        if (node) node->pipe().receive([&](ByteView frames) { return lane.on_node_frames(frames); });
+        if (node)
+            node->pipe().receive(
+                [&](ByteView frames, const auto& owner) { return lane.on_node_frames(frames, owner); });
     }
 }
 

@@ -145,6 +145,7 @@ struct LaneContext {
     Buffer scratch;
     Buffer packed_events;
     Buffer prefaced_events;
+    std::shared_ptr<const Buffer> owner_of_node_frames;  // While they are being read. It may be null.
     PeerWatch peers{self, ports, tuning};
     Relays relays{*this};
     OwnDisk own_disk{*this};

@@ -54,8 +54,8 @@ public:
     // Before each packet, from a shell whose turns take time.
     void note_packet_time(Instant now) { lane_.last_packet_at = now; }
     void on_gateway_frames(ByteView frames);
-    // Returns the start of a frame that has not arrived whole.
-    ByteView on_node_frames(ByteView frames);
+    // Returns the start of a frame that has not arrived whole. With `owner`, a long transcript is kept where it is.
+    ByteView on_node_frames(ByteView frames, std::shared_ptr<const Buffer> owner = nullptr);
     // The node's process is new, and whatever was in its outbox has been thrown away.
     void on_node_restarted(NodeId node);
 

@@ -101,10 +101,13 @@ void Lane::on_gateway_frames(ByteView frames) {
         frames, [&](const from_gateway::Request& request) { lane_.send_to_primary(request.shard, request); });
 }
 
-ByteView Lane::on_node_frames(ByteView frames) {
-    return wire::for_each_frame<from_node::Any>(
+ByteView Lane::on_node_frames(ByteView frames, std::shared_ptr<const Buffer> owner) {
+    lane_.owner_of_node_frames = std::move(owner);
+    const ByteView rest = wire::for_each_frame<from_node::Any>(
         frames, wire::Overloaded{[&](const from_node::BinReturned& returned) { lane_.lent_bins.erase(returned.bin); },
                                  [&](const auto& frame) { handle_node(frame); }});
+    lane_.owner_of_node_frames.reset();
+    return rest;
 }
 
 template <class Frame>

@@ -89,7 +89,9 @@ private:
             [](const from_node::Damaged& damaged) { ADD_FAILURE() << damaged.detail; },
             [](const auto&) {},
         };
-        pipe_.receive([&](ByteView frames) { return wire::for_each_frame<from_node::Any>(frames, on_report); });
+        pipe_.receive([&](ByteView frames, const auto& /*owner*/) {
+            return wire::for_each_frame<from_node::Any>(frames, on_report);
+        });
     }
 
     support::TempFolder modules_;

@@ -26,6 +26,18 @@ struct Transcribing {
     std::vector<Entry> entries;
 };
 
+TEST(LoggedTranscripts, AHugeOneIsNotCopiedInOneTurn) {
+    Transcribing primary;
+    const auto frame = std::make_shared<Buffer>();
+    wire::put(*frame, Transcript{LogIndex{1}, std::string(5'000'000, 'r')});
+    primary.own.on_executed(LogIndex{1}, frame->view(), frame);
+    EXPECT_EQ(frame.use_count(), 2);
+    primary.log(1'000'000);
+    primary.own.commit_through(primary.last);
+    EXPECT_TRUE(primary.own.settle());
+    EXPECT_EQ(frame.use_count(), 1);
+}
+
 TEST(LoggedTranscripts, AreSettledOnlyOnceTheyAreCommittedEvenIfEmpty) {
     Transcribing primary;
     primary.run(1, "");

@@ -1,6 +1,8 @@
 // The host's end of the stream to one node. No call blocks.
 #pragma once
 
+#include <memory>
+
 #include "base/os/fd.hpp"
 #include "base/shrinker.hpp"
 #include "io/pipe/pipe_memory.hpp"
@@ -16,12 +18,13 @@ public:
     Buffer& outbox() { return outbox_; }
 
     // Calls `take` with what has arrived, if anything has. It returns the end of that if it cannot use it yet.
+    // Its second argument, unless null, owns the bytes, and may be kept in place of a copy.
     template <class Taker>
     void receive(Taker&& take) {
         const bool any = memory_->from_node.read([&](ByteView bytes) {
-            if (unfinished_.empty()) return unfinished_.append(take(bytes));
-            unfinished_.append(bytes);
-            unfinished_shrinker_.consume(unfinished_, unfinished_.size() - take(unfinished_.view()).size());
+            if (unfinished_->empty()) return gather(take(bytes, nullptr));
+            gather(bytes);
+            keep_only(take(unfinished_->view(), unfinished_));
         });
         if (any) memory_->wake_node(PipeMemory::awaits_room);
     }
@@ -39,12 +42,15 @@ public:
     void allow_bytes(std::uint64_t bytes) { memory_->allowed_bytes.store(bytes, std::memory_order_relaxed); }
 
 private:
+    void gather(ByteView bytes);
+    void keep_only(ByteView rest);
+
     os::Fd fd_;
     MappedPipe memory_;
     QueueWriter writer_;
     Buffer outbox_;
     Shrinker outbox_shrinker_;
-    Buffer unfinished_;
+    std::shared_ptr<Buffer> unfinished_ = std::make_shared<Buffer>();
     Shrinker unfinished_shrinker_;
 };
 

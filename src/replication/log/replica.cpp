@@ -305,7 +305,7 @@ void Replica::mark_damaged(std::string_view why) {
 
 void Replica::on(const from_node::Executed& executed) {
     executed_ = executed.index;
-    transcripts_.on_executed(executed.index, executed.transcripts);
+    transcripts_.on_executed(executed.index, executed.transcripts, lane_.owner_of_node_frames);
     settle_transcripts();
     if (state_ != State::live) return;
     lane_.has_loading |= is_replaying_;

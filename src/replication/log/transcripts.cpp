@@ -81,25 +81,30 @@ std::size_t Transcripts::logged_start_of(const Made& made) const {
     std::optional<std::size_t> matched;
     for (const Piece& piece : std::ranges::equal_range(pieces_, made.of, {}, &Piece::of)) {
         if (is_first(piece.part)) matched = 0;
-        const bool fits = matched && ByteView(made.lines).substr(*matched).starts_with(piece.lines);
+        const bool fits = matched && made.lines().substr(*matched).starts_with(piece.lines);
         matched = fits ? std::optional(*matched + piece.lines.size()) : std::nullopt;
     }
     return matched.value_or(0);
 }
 
-void Transcripts::on_executed(LogIndex index, ByteView made) {
+void Transcripts::on_executed(LogIndex index, ByteView made, const std::shared_ptr<const Buffer>& owner) {
+    constexpr std::size_t most_copied = std::size_t{4} << 20U;
     executed_ = index;
     for (wire::Reader transcripts(made); !transcripts.done();) {
         const auto [of, lines] = transcripts.get<Transcript>();
         unsettled_.push_back(of);
-        if (!lines.empty()) made_.push_back({of, std::string(lines)});
+        if (owner && lines.size() > most_copied) {
+            made_.push_back({.of = of, .owner = owner, .lent = lines});
+        } else if (!lines.empty()) {
+            made_.push_back({of, std::string(lines)});
+        }
     }
 }
 
 bool Transcripts::settle() {
     for (; !unsettled_.empty() && unsettled_.front() <= committed_through_; unsettled_.pop_front()) {
         const bool has_lines = !made_.empty() && made_.front().of == unsettled_.front();
-        if (!is_logged_as(unsettled_.front(), has_lines ? ByteView(made_.front().lines) : ByteView{})) return false;
+        if (!is_logged_as(unsettled_.front(), has_lines ? made_.front().lines() : ByteView{})) return false;
         if (has_lines) made_.pop_front();
     }
     while (!pieces_.empty() && pieces_.front().of <= std::min(executed_, committed_through_)) pieces_.pop_front();
@@ -109,7 +114,7 @@ bool Transcripts::settle() {
 std::size_t Transcripts::unlogged_bytes() const {
     std::size_t bytes = 0;
     for (auto made = made_.rbegin(); made != made_.rend() && made->of > logged_through(); ++made)
-        bytes += made->lines.size() - made->logged_bytes;
+        bytes += made->lines().size() - made->logged_bytes;
     return bytes;
 }
 
@@ -125,8 +130,8 @@ void Transcripts::put_preface(LogIndex entry, std::size_t most_bytes, Buffer& ou
     while (made != made_.end() && pieces.size() < most_bytes) {
         if (made->logged_bytes == 0) made->logged_bytes = logged_start_of(*made);
         const std::size_t sent = made->logged_bytes;
-        const ByteView lines = ByteView(made->lines).substr(sent, most_bytes);
-        const bool ends = sent + lines.size() == made->lines.size();
+        const ByteView lines = made->lines().substr(sent, most_bytes);
+        const bool ends = sent + lines.size() == made->lines().size();
         wire::put(pieces, TranscriptPiece{entry - made->of, part_of(sent == 0, ends), lines});
         made->logged_bytes += lines.size();
         if (ends) ++made;

@@ -33,7 +33,7 @@ public:
     // The node. `made` is as in from_node::Executed.
     void on_fed_without_transcript(LogIndex index) { fed_without_through_ = index; }
     void on_fed_with_transcript(LogIndex index) { followed_through_ = index; }
-    void on_executed(LogIndex index, ByteView made);
+    void on_executed(LogIndex index, ByteView made, const std::shared_ptr<const Buffer>& owner = nullptr);
     // Compares what the node has made with what is committed. If they differ, the node must be loaded again.
     [[nodiscard]] bool settle();
     // Up to here, the node's records and replies are those of the committed log. A new primary's node also follows
@@ -74,8 +74,12 @@ private:
     };
     struct Made {
         LogIndex of{};
-        std::string lines;
+        std::string copied;
+        std::shared_ptr<const Buffer> owner;  // Of `lent`, for lines that would take too long to copy.
+        ByteView lent;
         std::size_t logged_bytes = 0;
+
+        [[nodiscard]] ByteView lines() const { return owner ? lent : copied; }
     };
     using Pieces = boost::iterator_range<std::deque<Piece>::const_iterator>;
 
