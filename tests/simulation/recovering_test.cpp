@@ -248,6 +248,25 @@ TEST(Recovering, AShardThatIsSetBackPastADroppedFieldParksNothing) {
     EXPECT_TRUE(disaster.cluster.run_until([&] { return disaster.client.unanswered() == 0; }));
 }
 
+TEST(Recovering, AnEmptiedShardOfARestoredClusterIsHeldIfTheOthersAre) {
+    for (const bool is_released : {false, true}) {
+        Disaster disaster(5, 2);
+        const auto take_step = [&](RestoreStep step) {
+            for (const ShardId shard : {0, 1})
+                disaster.client.call(shard, request::Restore{step}, [](const answer::Any& /*any*/) {});
+            EXPECT_TRUE(disaster.cluster.run_until([&] { return disaster.client.unanswered() == 0; }));
+        };
+        ASSERT_EQ(disaster.cluster.change(change::AdvanceRestore{RestoreStage::loaded}), std::nullopt);
+        take_step(RestoreStep::hold_again);
+        if (is_released) take_step(RestoreStep::release);
+        disaster.lose(disaster.cluster.shard_of("cell/a"));
+        disaster.recover();
+        EXPECT_EQ(disaster.starts("cell/a"), is_released);
+        take_step(RestoreStep::release);
+        EXPECT_TRUE(is_released || disaster.starts("cell/a"));
+    }
+}
+
 TEST(Recovering, AShardThatIsEmptiedDuringADeploySkipsNoModule) {
     for (const ShardId switched : {0, 1}) {
         Disaster disaster(5, 3);

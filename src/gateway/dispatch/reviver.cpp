@@ -228,7 +228,7 @@ private:
 
     void repeat_erasures() {
         const request::RepeatErasures repeat{round_->map().later.since_9.erased};
-        if (repeat.processes.empty()) return finish();
+        if (repeat.processes.empty()) return copy_hold(0);
         // What a process has emitted may be logged after its erasure, so only a second answer says how far to purge.
         expect<answer::Erased>(set_back_.shard, repeat, [this, repeat](const auto&) {
             expect<answer::Erased>(set_back_.shard, repeat,
@@ -238,7 +238,23 @@ private:
 
     void purge(Position through) {
         round_->change_map(change::Purge{{{set_back_.shard, through}}},
-                           [self = shared_from_this()] { self->finish(); });
+                           [self = shared_from_this()] { self->copy_hold(0); });
+    }
+
+    // A shard that had lost a restore's hold would take inputs, and its first message would release all the others.
+    void copy_hold(std::size_t source) {
+        const Map& map = round_->map();
+        if (source == sources_.size() || map.protocol < protocol_of_0_6_1 ||
+            map.later.since_9.restore != RestoreStage::loaded)
+            return finish();
+        round_->ask(sources_[source], request::Restore{RestoreStep::check_release},
+                    [=, this, self = shared_from_this()](const answer::Any* answer) {
+                        if (answer == nullptr) return;
+                        const auto* const restoring = std::get_if<answer::Restoring>(answer);
+                        if (restoring == nullptr || !restoring->was_held) return copy_hold(source + 1);
+                        expect<answer::Restoring>(set_back_.shard, request::Restore{RestoreStep::hold_again},
+                                                  [this](const auto&) { finish(); });
+                    });
     }
 
     void finish() {

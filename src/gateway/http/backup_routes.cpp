@@ -204,23 +204,41 @@ void finish_restore(Exchange& exchange) {
               });
 }
 
-void post_release(Exchange& exchange) {
-    Services& services = exchange.services;
-    if (services.map().is_held()) return release_recovered_cluster(exchange);
-    const auto release = [&services, reply = exchange.reply](const Map& /*map*/) {
+namespace {
+
+void release_restored_shards(Services& services, const Reply& reply, bool follows_recovery) {
+    const auto release = [&services, reply](const Map& /*map*/) {
         take_step(services.calls(), reply, {RestoreStep::release},
                   [reply](answer::Restoring /*any*/) { reply.done("released"); });
     };
-    const auto on_check = [&services, reply = exchange.reply, release](answer::Restoring any) {
+    const auto on_check = [&services, reply, release, follows_recovery](answer::Restoring any) {
         const Map& map = services.map();
-        if (map.is_held())
+        if (map.is_held() && !follows_recovery)
             return reply.problem(Status::service_unavailable, "this box has only now heard of a recovery: try again");
-        if (!any.was_held) return reply.done("running");
+        if (!any.was_held) return reply.done(follows_recovery ? "released" : "running");
         if (map.later.since_9.restore == RestoreStage::loaded) return release(map);
         // The restore broke off just before its last step. Without that, no shard would ever split.
         advance_in_map(services, reply, RestoreStage::loaded, release);
     };
-    take_step(services.calls(), exchange.reply, {RestoreStep::check_release}, on_check);
+    take_step(services.calls(), reply, {RestoreStep::check_release}, on_check);
+}
+
+}  // namespace
+
+// A recovery holds a cluster in its map, and a restore in its shards. One may be held by both.
+void post_release(Exchange& exchange) {
+    Services& services = exchange.services;
+    const Map& map = services.map();
+    if (!map.is_held()) return release_restored_shards(services, exchange.reply, /*follows_recovery=*/false);
+    if (map.later.since_9.restore == RestoreStage::none) return release_recovered_cluster(exchange);
+    const auto on_result = [&services, reply = exchange.reply](const ChangeResult& result) {
+        if (result.kind == ChangeResult::Kind::made)
+            return release_restored_shards(services, reply, /*follows_recovery=*/true);
+        reply.problem(result.kind == ChangeResult::Kind::refused ? Status::conflict : Status::service_unavailable,
+                      result.detail);
+    };
+    services.change_with_consent(change::Release{map.parting().recovery}, on_result, exchange.reply.consent(),
+                                 !exchange.token.is_first_token);
 }
 
 }  // namespace tandem::gateway

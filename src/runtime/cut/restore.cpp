@@ -224,9 +224,16 @@ void release(ShardState& shard) {
     shard.hold.reset();
 }
 
+// As `Hold::received`, for a shard that has lost its part of the backup. It may be given that again.
+constexpr std::uint64_t lost_stream = std::numeric_limits<std::uint64_t>::max();
+
+bool is_in_a_restore(const ShardState& shard) {
+    return shard.hold && shard.hold->received != lost_stream;
+}
+
 schema::Problem check_unused(const ShardState& shard, wire::Fixed64 backup) {
-    if (shard.hold && (shard.hold->backup == backup || awaits_backup(shard))) return std::nullopt;
-    if (shard.hold) return "another backup is being restored into this cluster";
+    if (is_in_a_restore(shard) && (shard.hold->backup == backup || awaits_backup(shard))) return std::nullopt;
+    if (is_in_a_restore(shard)) return "another backup is being restored into this cluster";
     if (!shard.was_restored && !has_readers(shard) && !shard.tables && shard.tallies.empty() &&
         shard.processes.size() == 0)
         return std::nullopt;
@@ -240,9 +247,13 @@ schema::Problem take_step(Turn& turn, const request::Restore& restore) {
             return check_unused(shard, restore.backup);
         case RestoreStep::begin:
             if (schema::Problem problem = check_unused(shard, restore.backup)) return problem;
-            if (shard.hold && !awaits_backup(shard)) return std::nullopt;
+            if (is_in_a_restore(shard) && !awaits_backup(shard)) return std::nullopt;
             ensure(shard.hold) = {restore.backup, shard.served()};
             forget_salts_of_queues(shard);
+            return std::nullopt;
+        case RestoreStep::hold_again:
+            if (shard.protocol < protocol_of_0_6_1) break;
+            if (!shard.hold) ensure(shard.hold) = {{}, shard.served(), Phase::loaded, lost_stream};
             return std::nullopt;
         case RestoreStep::abandon:
             if (awaits_backup(shard)) release(shard);
