@@ -74,6 +74,7 @@ soak:
 	cmake --build $(RELEASE) --parallel $(JOBS) --target faults containment_test node_test
 	$(RELEASE)/bin/containment_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_OnDisk/*'
 	$(RELEASE)/bin/node_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_ByTheClock.*'
+	tests/faults/run.py play two_sick --build $(RELEASE) --seed 314 --spares 0
 	tests/faults/soak.py --build $(RELEASE)
 
 lint:

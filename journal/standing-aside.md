@@ -111,7 +111,7 @@ These were measured only together, in single runs at load averages of 40 to 300.
 
 **What failed.** At first a box's own word counted for the whole second in which it stands aside. A box that had recovered then went as soon as another died, which cost 2.7 s. Its links must now still be failing.
 
-Seed 314 stays out of the gate, where it would hold four cores for five minutes.
+Seed 314 stays out of the gate, where it would hold four cores for five minutes. `make soak` plays it.
 
 ## What is left
 

@@ -81,8 +81,8 @@ def one_then_two(stage: Stage) -> None:
 
 
 def lagging_member(stage: Stage) -> None:
-    """Each of a shard's first four members in turn falls behind, and two that went on without it lose their disks."""
-    for place, gap in enumerate((0.15, 0.05, 0.3, 0.6)):
+    """Each of a shard's five members in turn falls behind, and two that went on without it lose their disks."""
+    for place, gap in enumerate((0.15, 0.05, 0.3, 0.6, 0.1)):
         stage.await_spares()
         members = stage.members("walker/0")
         lose_two_more(stage, members.pop(place), gap, *members[:2])

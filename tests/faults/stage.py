@@ -90,10 +90,11 @@ class Stage:
         return [self.named(name) for name in self.ask(f"/v1/processes/{process}?state=false")["boxes"]]
 
     def members(self, process: str) -> list[Box]:
-        """Its holders and then its first spare, once it has one."""
+        """Its holders and then its spares, once it has one."""
         def listed() -> list[Box]:
             answer = self.ask(f"/v1/processes/{process}?state=false")
-            return [self.named(name) for name in [*answer["boxes"], answer["spare"]]] if answer["spare"] else []
+            names = [*answer["boxes"], answer["spare"], answer.get("second_spare")] if answer["spare"] else []
+            return [self.named(name) for name in names if name]
         members: list[Box] = self.until(f"{process} to have a spare", listed)
         return members
 
