@@ -4,8 +4,8 @@
 
 **Cause.** esbuild puts all files into one scope, and renames what collides there, also with Tandem's own runtime.
 
-**Fix.** Its option `keepNames`. A module needs a rebuild.
+**Fix.** The build gives each class of the program a static block that sets its name. A module needs a rebuild. Functions, and the classes of packages, can still be renamed.
 
-**Cost.** One more call wherever a named function or class is made. It was not timed.
+**What failed.** esbuild's `keepNames` also names each closure as it is made. A model testing that fix found that an event which had fitted 180,000 rows then fitted 60,000, and parked.
 
 **Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`.

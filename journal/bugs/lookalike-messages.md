@@ -14,8 +14,8 @@ an assignment, a default, or an argument of a generic function, also within obje
 call must have a type argument, or get its value straight from something that is declared as that message. The first version took a type parameter for a
 primitive, and passed `pick(on, off)`.
 A second model found two holes. A variable declared as `Connect | Disconnect` is narrowed to the inferred type of its value, so a written union with a lookalike proves nothing.
-And `{ ...disconnect, why }` has no name. Such an object now counts as another message if it spreads one, or adds a field.
+And `{ ...disconnect, why }` has no name. Such an object now counts as another message if it is a copy of one, at any remove, or adds a field.
 
 **Cost.** A program that mixes two such types, and elsewhere sends one with an inferred type, must now write that type.
 
-**Test.** `tests/typescript/build.test.ts`: 31 ways to lose the name, and a program that has lookalikes and builds.
+**Test.** `tests/typescript/build.test.ts`: 33 ways to lose the name, and a program that has lookalikes and builds.

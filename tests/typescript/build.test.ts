@@ -81,6 +81,8 @@ const mistaken = [
     withBody("const box: { next?: On | Off } = {}; box.next = go.n ? off : on; ctx.emit(box.next);"),
     withBody("ctx.emit(go.n ? { ...off, owed: 2 } : on);"),
     withBody("ctx.emit(go.n ? on : { ...twin });"),
+    withBody("const copy = { ...twin }; ctx.emit(go.n ? on : { ...copy, meter: '' });"),
+    withBody("ctx.emit(go.n ? Object.assign({}, twin, { meter: '' }) : on);"),
     withBody("ctx.emit(go.n ? { ...on, owed: 2 } : on);"),
     withBody("const mine = { meter: '', owed: 2 }; ctx.emit(go.n ? mine : on);"),
     withFlow("const choose = async () => (go.n ? off : on); return await choose();"),

@@ -58,19 +58,30 @@ test("a Record's keys, a class's name and a default of 0 are as in Node", async 
         class Declined extends Error { static make() { return new Declined(); } }
         class Replay extends Error {} // The runtime has one too.
         interface Go { counts: Record<"x" | "y" | "z", Int> }
+        interface Limits { low: Int; high: Int }
+        export const labels = { high: "High", low: "Low" }, shown = { z: "", y: "", x: "" };
         interface Ran { results: string[] }
         export class Loan {
             owed: Record<"interest" | "fees" | "principal", Int> = { fees: 1, interest: 2, principal: 3 };
             marks = Object.fromEntries(letters.map((key) => [key, 0])) as Record<(typeof letters)[number], Int>;
+            limits: Readonly<Limits> = { low: 1, high: 2 };
             stock = new Map<string, Int>();
             static async onGo(ctx: Flow<Loan>, go: Go): Promise<Ran> {
-                const keys = ctx.state((loan) => [loan.owed, loan.marks, go.counts].map((it) => Object.entries(it).join(" ")));
+                const keys = ctx.state((loan) => [loan.owed, loan.marks, go.counts, loan.limits].map((it) => Object.entries(it).join(" ")));
                 const left = ctx.state((loan) => loan.stock.get("a") ?? 0);
                 return { results: [...keys, Declined.make().constructor.name, Replay.name, String(left)] };
             }
         }`;
     const loans = await TestCluster.start(await buildText(program));
-    const expected = ["fees,1 interest,2 principal,3", "a,0 b,0 c,0", "x,1 y,2 z,3", "Declined", "Replay", "0"];
+    const expected = [
+        "fees,1 interest,2 principal,3",
+        "a,0 b,0 c,0",
+        "x,1 y,2 z,3",
+        "low,1 high,2",
+        "Declined",
+        "Replay",
+        "0",
+    ];
     for (let event = 0; event < 2; event++)
         assert.deepEqual((await loans.call<Ran>("loan/1", "Go", { counts: { x: 1, y: 2, z: 3 } })).results, expected);
 });

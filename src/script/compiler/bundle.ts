@@ -6,8 +6,8 @@ import type * as Esbuild from "esbuild";
 import type TS from "typescript";
 import type { Outline } from "../runtime/host.js";
 import type { Bundle, Origin } from "./plan.js";
-import type { Source } from "./source.js";
-import { BuildError, esbuild, home } from "./tools.js";
+import { forEachNode, type Source } from "./source.js";
+import { BuildError, esbuild, home, ts } from "./tools.js";
 
 const runtime = path.join(home, "runtime.js");
 
@@ -44,6 +44,23 @@ function originsIn(mappings: string, isUsers: boolean[]): Origin[] {
     return origins;
 }
 
+/** esbuild calls the second of two classes Declined2. Its own `keepNames` would slow down the making of every closure. */
+function keepNamesOfClasses(source: Source): void {
+    for (const file of source.files) {
+        forEachNode(file, (node) => {
+            if (!ts.isClassLike(node) || !node.name || ts.getCombinedModifierFlags(node) & ts.ModifierFlags.Ambient)
+                return;
+            // Not `this`, which esbuild 0.17 loses where it moves the block out of its class.
+            const naming = `static { Object.defineProperty(${node.name.text}, "name", { value: "${node.name.text}" }); }`;
+            const hasOwn = node.members.some(
+                (member) =>
+                    member.name?.getText() === "name" && ts.getCombinedModifierFlags(member) & ts.ModifierFlags.Static,
+            );
+            if (!hasOwn) source.insert(file, node.members.pos, naming);
+        });
+    }
+}
+
 function pluginFor(source: Source): Esbuild.Plugin {
     const files = new Map(source.files.map((file) => [realpathSync(file.fileName), file]));
     return {
@@ -66,6 +83,7 @@ function explain({ text, location }: Esbuild.Message, folder: string): string {
 }
 
 export async function bundle(source: Source, outline: Outline, scratchPackages: Map<string, TS.Node>): Promise<Bundle> {
+    keepNamesOfClasses(source);
     const folder = path.dirname(source.file);
     const entry = [
         `import { start } from "tandem";`,
@@ -79,7 +97,6 @@ export async function bundle(source: Source, outline: Outline, scratchPackages: 
             // The browser's version of a package is the one that needs nothing of Node.
             ...{ platform: "browser", target: "es2022", format: "iife", globalName: "bundle", legalComments: "none" },
             ...{ sourcemap: "external", sourcesContent: false, plugins: [pluginFor(source)] },
-            keepNames: true, // Or the second of two classes named Declined would call itself Declined2.
             banner: { js: "(function (__tandemHost) {" },
             // Until the bundle's own function has returned, its variables lie on the stack and cannot be guarded.
             footer: { js: "return bundle.default(); })" },

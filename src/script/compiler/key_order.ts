@@ -7,46 +7,47 @@ import { ts } from "./tools.js";
 const asSet = (keys: string[]): string => JSON.stringify([...keys].sort());
 
 export class KeyOrders {
-    /** For each set of keys, the first object that has them. That is the order in which Node would keep them. */
-    private readonly ofObjects = new Map<string, string[]>();
-    /** For an object that is filled in a loop: the first array of its keys, and the first union of them. */
-    private readonly ofArrays = new Map<string, string[]>();
-    private readonly ofUnions = new Map<string, string[]>();
-    private readonly ofTypes = new Map<TS.Type, string[]>();
+    /** For each set of strings, the first union that lists them, or array that is `as const`. */
+    private readonly declared = new Map<string, string[]>();
+    /** The keys of each object that is written for a type. That is the order in which Node would keep them. */
+    private readonly written = new Map<TS.Type, string[][]>();
 
     constructor({ files, checker }: Source) {
-        const textsOf = (nodes: readonly TS.Node[]): string[] =>
-            nodes
-                .map((node) => checker.getTypeAtLocation(node))
-                .flatMap((it) => (it.isStringLiteral() ? it.value : []));
-        const note = (orders: Map<string, string[]>, keys: string[]): void => {
-            if (!orders.has(asSet(keys))) orders.set(asSet(keys), keys);
+        const declare = (nodes: readonly TS.Node[]): void => {
+            const types = nodes.map((node) => checker.getTypeAtLocation(node));
+            const keys = types.flatMap((type) => (type.isStringLiteral() ? type.value : []));
+            if (!this.declared.has(asSet(keys))) this.declared.set(asSet(keys), keys);
         };
         const visitObject = (object: TS.ObjectLiteralExpression): void => {
-            if (object.properties.some(ts.isSpreadAssignment)) return;
+            const type = checker.getContextualType(object)?.getNonNullableType();
+            if (!type || !isKeyedByStrings(type) || object.properties.some(ts.isSpreadAssignment)) return;
             const keys = checker
                 .getTypeAtLocation(object)
                 .getProperties()
                 .map(({ name }) => name);
-            note(this.ofObjects, keys);
-            const type = checker.getContextualType(object)?.getNonNullableType();
-            if (type?.getProperties().length === keys.length && !this.ofTypes.has(type)) this.ofTypes.set(type, keys);
+            this.written.set(type, [...(this.written.get(type) ?? []), keys]);
         };
         for (const file of files) {
             forEachNode(file, (node) => {
                 if (ts.isObjectLiteralExpression(node)) visitObject(node);
-                if (ts.isArrayLiteralExpression(node)) note(this.ofArrays, textsOf(node.elements));
-                if (ts.isUnionTypeNode(node)) note(this.ofUnions, textsOf(node.types));
+                if (ts.isArrayLiteralExpression(node) && ts.isAsExpression(node.parent)) declare(node.elements);
+                if (ts.isUnionTypeNode(node)) declare(node.types);
             });
         }
     }
 
     /** The places of the struct's fields, in the order of its keys. Empty if that is the stored order. */
     of(struct: TS.Type, fields: string[]): number[] {
-        if (!((struct as TS.ObjectType).objectFlags & ts.ObjectFlags.Mapped)) return [];
-        const orders = [this.ofObjects, this.ofArrays, this.ofUnions].map((each) => each.get(asSet(fields)));
-        const written = [this.ofTypes.get(struct), ...orders].find((keys) => keys && asSet(keys) === asSet(fields));
-        const places = written?.map((key) => fields.indexOf(key)) ?? [];
+        if (!isKeyedByStrings(struct)) return [];
+        const [first, ...others] = (this.written.get(struct) ?? []).filter((keys) => asSet(keys) === asSet(fields));
+        const agreed = others.every((keys) => keys.join() === first?.join()) ? first : undefined;
+        const places = (agreed ?? this.declared.get(asSet(fields)) ?? []).map((key) => fields.indexOf(key));
         return places.every((place, number) => place === number) ? [] : places;
     }
+}
+
+/** Not so Readonly<Debt>, whose fields are those of an interface, in its order. */
+function isKeyedByStrings(type: TS.Type): boolean {
+    const isMapped = (type as TS.ObjectType).objectFlags & ts.ObjectFlags.Mapped;
+    return isMapped !== 0 && type.getProperties().every((property) => !property.declarations?.length);
 }

@@ -163,15 +163,23 @@ export class Lookalikes {
         if (this.shapes.builtInName(given) !== undefined) return undefined;
         const name = this.shapes.nameOf(given);
         if (name !== undefined) return name === this.shapes.nameOf(taken) ? undefined : name;
-        const literal = given.getSymbol()?.valueDeclaration;
-        const parts = literal && ts.isObjectLiteralExpression(literal) ? literal.properties : [];
-        const spread = [...parts]
-            .filter(ts.isSpreadAssignment)
-            .flatMap(({ expression }) => this.membersOf(this.typeAt(expression)))
-            .find((type) => this.isLookalike(type, taken));
+        const spread = this.copiedInto(given).find((type) => this.isLookalike(type, taken));
         if (spread) return this.shapes.nameOf(spread);
         const added = given.getProperties().find((field) => !taken.getProperty(field.name));
         return added && `an object with the field ${added.name}`;
+    }
+
+    /** The named types of which an object with no name is a copy, by spreads or by Object.assign. */
+    private copiedInto(copy: TS.Type, seen = new Set<TS.Type>()): TS.Type[] {
+        if (seen.has(copy)) return [];
+        seen.add(copy);
+        const literal = copy.getSymbol()?.valueDeclaration;
+        const spreads =
+            literal && ts.isObjectLiteralExpression(literal) ? literal.properties.filter(ts.isSpreadAssignment) : [];
+        const sources = copy.isIntersection() ? copy.types : spreads.map(({ expression }) => this.typeAt(expression));
+        return sources
+            .flatMap((type) => this.membersOf(type))
+            .flatMap((type) => (this.shapes.nameOf(type) === undefined ? this.copiedInto(type, seen) : type));
     }
 
     /** What the two hold in the same places. */
