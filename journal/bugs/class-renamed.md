@@ -4,8 +4,8 @@
 
 **Cause.** esbuild puts all files into one scope, and renames what collides there, also with Tandem's own runtime.
 
-**Fix.** The build gives each class of the program a static block that sets its name. A module needs a rebuild. Functions, and the classes of packages, can still be renamed.
+**Fix.** The build sets each class's name again, just after its declaration. A module needs a rebuild. Functions, and the classes of packages, can still be renamed.
 
-**What failed.** esbuild's `keepNames` also names each closure as it is made. A model testing that fix found that an event which had fitted 180,000 rows then fitted 60,000, and parked.
+**What failed.** esbuild's `keepNames` also names each closure as it is made. A model testing that fix found that an event which had fitted 180,000 rows then fitted 60,000, and parked. A static block failed too, since esbuild 0.17 moves it out of its class.
 
 **Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`.

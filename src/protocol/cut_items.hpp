@@ -82,13 +82,20 @@ struct Clock {
     WallTime now;
 };
 
-// From `protocol_of_true_answers` on, it follows shard 0's Consumer. Whoever stores it adds the cluster's
-// `Issuer::recoveries` to the birth, so that a reader from before a recovery is not taken for one of the backup's
-// history.
+// From `protocol_of_true_answers` on, it follows shard 0's Consumer.
 struct ConsumerBirth {
     ByteView consumer;
     Stamp birth = 0;
 };
+
+// Ids have only a birth's low 32 bits. In a backup of a recovered cluster, the others hold its `Issuer::recoveries`.
+constexpr Stamp mark_of_recoveries = Stamp{1} << 63U;
+constexpr Stamp with_recoveries(Stamp birth, std::uint16_t recoveries) {
+    return mark_of_recoveries | Stamp{recoveries} << 32U | static_cast<std::uint32_t>(birth);
+}
+constexpr std::optional<std::uint16_t> recoveries_in(Stamp birth) {
+    return birth < mark_of_recoveries ? std::nullopt : std::optional(static_cast<std::uint16_t>(birth >> 32U));
+}
 
 // From `protocol_of_0_6` on, it follows each Consumer that has had an acknowledgement.
 struct Acknowledged {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/cut_items.hpp"
 #include "rig.hpp"
 
 namespace tandem {
@@ -22,14 +23,20 @@ TEST(Bookmarks, AreGoodOnlyInTheirOwnLineOfHistory) {
     EXPECT_EQ(judge(restored + 500, std::nullopt), "go on") << "an id of 0.5.0";
     EXPECT_EQ(judge(100, Issuer{1, 10}), "go on") << "within the backup";
     EXPECT_EQ(judge(101, Issuer{1, 10}), "go on, reset") << "past the backup";
-    EXPECT_EQ(judge(50, Issuer{1, 7, 3}), "go on") << "from after the recovery that the backup has";
-    EXPECT_EQ(judge(50, Issuer{1, 7}), "go on, reset") << "from before that recovery";
-    EXPECT_EQ(judge(50, Issuer{1, 10, 3}), "go on, reset") << "from after a recovery that the backup lacks";
     EXPECT_EQ(judge(50, Issuer{1, 11}), "go on, reset") << "of a consumer that the backup lacks";
     EXPECT_EQ(judge(restored + 500, Issuer{3, 30}), "start, reset") << "of another restore";
     EXPECT_EQ(judge(restored + 50, Issuer{3, 30}, 2), "start, reset") << "of a restore beside the one backed up";
     EXPECT_EQ(judge(restored + 500, Issuer{2, 19}), "start") << "of a deleted consumer";
     EXPECT_EQ(judge(restored + 500, Issuer{2, 20, 1}), "go on, reset") << "across a recovery";
+}
+
+TEST(Bookmarks, FromBeforeARecoveryThatTheBackupHasAreResetAndKeepTheirPlace) {
+    const ConsumerHistory here{2, Issuer{2, 20}, item::with_recoveries(restored + 10, 3), restored + 100, 2 * restored};
+    for (const std::uint16_t recoveries : {0, 3}) {
+        const Standing standing = standing_of({{restored + 50}, 1, Issuer{1, 10, recoveries}}, here);
+        EXPECT_TRUE(standing.is_position_good);
+        EXPECT_EQ(standing.has_seen_other_history, recoveries == 0);
+    }
 }
 
 TEST(KnownBugPartedBookmarks, StayGoodThroughARecoveryWithoutAMajority) {

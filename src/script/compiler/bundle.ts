@@ -46,17 +46,14 @@ function originsIn(mappings: string, isUsers: boolean[]): Origin[] {
 
 /** esbuild calls the second of two classes Declined2. Its own `keepNames` would slow down the making of every closure. */
 function keepNamesOfClasses(source: Source): void {
+    const has = (node: TS.Declaration, flag: TS.ModifierFlags): boolean =>
+        (ts.getCombinedModifierFlags(node) & flag) !== 0;
     for (const file of source.files) {
         forEachNode(file, (node) => {
-            if (!ts.isClassLike(node) || !node.name || ts.getCombinedModifierFlags(node) & ts.ModifierFlags.Ambient)
-                return;
-            // Not `this`, which esbuild 0.17 loses where it moves the block out of its class.
-            const naming = `static { Object.defineProperty(${node.name.text}, "name", { value: "${node.name.text}" }); }`;
-            const hasOwn = node.members.some(
-                (member) =>
-                    member.name?.getText() === "name" && ts.getCombinedModifierFlags(member) & ts.ModifierFlags.Static,
-            );
-            if (!hasOwn) source.insert(file, node.members.pos, naming);
+            if (!ts.isClassDeclaration(node) || !node.name || has(node, ts.ModifierFlags.Ambient)) return;
+            if (node.members.some((it) => it.name?.getText() === "name" && has(it, ts.ModifierFlags.Static))) return;
+            const { text } = node.name;
+            source.insert(file, node.end, ` Reflect.defineProperty(${text}, "name", { value: "${text}" });`);
         });
     }
 }

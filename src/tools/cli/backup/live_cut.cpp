@@ -29,7 +29,7 @@ Cut::UseItem adding_recoveries(std::uint64_t recoveries, const Cut::UseItem& use
         std::optional<item::Any> item = recoveries == 0 ? std::nullopt : decode_item(bytes);
         auto* const born = item ? std::get_if<item::ConsumerBirth>(&*item) : nullptr;
         if (born == nullptr) return use(bytes);
-        born->birth += recoveries;
+        born->birth = item::with_recoveries(born->birth, static_cast<std::uint16_t>(recoveries));
         Buffer changed;
         put_item(changed, *born);
         use(changed.view());
