@@ -181,6 +181,14 @@ TEST_F(ColdShard, ListsItsProducersWithoutReadingAllItsProcessesInOneEntry) {
     for (const ProducerSummary& each : std::get<answer::Producers>(listed).producers) EXPECT_EQ(each.processes, count);
 }
 
+TEST_F(ColdShard, DoesNotCountSpilledMailAsMemory) {
+    run(names[0], {});
+    log(event::Divergence{names[0], "it parks"});
+    for (int input = 0; input < 30; ++input) run(names[0], {{add, 1, std::string(100'000, 'x')}});
+    pass(10s, 200ms);
+    EXPECT_LT(memory().resident(), budget);
+}
+
 TEST_F(ColdShard, LetsParkedProcessesRest) {
     for (const std::string& name : names) {
         run(name, {{grow, ballast}});

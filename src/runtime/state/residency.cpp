@@ -12,6 +12,8 @@ constexpr std::chrono::seconds quiet_while = 3s;
 // and the backlog would cost several times as much to work off.
 constexpr std::chrono::seconds quiet_while_after_work = 10s;
 
+constexpr std::size_t most_mail = 4 * limits::kib;  // Longer mail lies in the spill.
+
 // The runs are going to disk, or soon will.
 bool is_short_of_memory(const RecordStore& store) {
     return store.memory().resident() >= store.budget() - store.budget() / 8 || store.has_any_on_disk();
@@ -32,7 +34,7 @@ std::size_t contents_of(const Process& process) {
                                                    ties->holds.size() + ties->feeders.size() + ties->told_of.size() +
                                                    ties->claims.size();
     return process.instance.last_saved_size() + (process.output ? process.output->log.bytes() : 0) +
-           process.producers.bytes() + (ties == nullptr ? 0 : ties->mail_bytes) +
+           process.producers.bytes() + (ties == nullptr ? 0 : std::min(ties->mail_bytes, most_mail)) +
            each_further * (timers - std::min(timers, TimerSet::held_inline) + tied);
 }
 
@@ -49,7 +51,6 @@ std::uint32_t memory_of(const Process& process) {
 // Other tables point to the rest, or count on finding them awake.
 bool can_rest(const ShardState& shard, const Process& process) {
     if (process.cannot_rest || (process.ties && (!process.ties->is_still() || process.ties->empty()))) return false;
-    constexpr std::size_t most_mail = 4 * limits::kib;  // Longer mail lies in the spill.
     if (process.ties && process.ties->mail_bytes > most_mail) return false;
     if (process.output && (!process.output->subscribers.empty() || process.latest_record() == 0)) return false;
     if (shard.in_format_2 && (process.timers || process.ties || process.output)) return false;
