@@ -9,3 +9,6 @@
 **Fix.** None is possible with four members. Until a third disk has the state, an acknowledgement would break promise 2, and the link bounds how soon that is. The [second spare](../spares.md) cures it. With fewer spares it remains, as a stated bound.
 
 **Test.** `Spares.AcknowledgementsDoNotWaitForAWholeCopyAfterTwoDeaths`.
+
+**A second spare at the upgrade** is one line, which was written and not kept. The map cannot tell a cluster that came from 0.5.1 from one whose operator chose one spare.
+It would undo that choice, add a quarter to the disk writes, and in a cluster with zones move most copies.

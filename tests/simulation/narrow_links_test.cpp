@@ -33,6 +33,17 @@ TEST(NarrowLinks, CarryABurstInTheLogWithNoTakeOver) {
 }
 
 // Four copies need 6 s, and the two that a commit waits for need 3.
+TEST(NarrowLinks, ThatShareAnUplinkCommitABurstWithinFiveSeconds) {
+    Options options = one_shard_on_narrow_links(2);
+    options.link_bytes_per_second = 20'000'000;
+    options.lane_tuning.entry_bytes = 1;
+    Story story(options);
+    for (BoxId box = 0; box < options.boxes; ++box) story.cluster.network().share_uplink(box);
+    const Instant began = story.cluster.world().now();
+    log_a_burst(story, 30);
+    EXPECT_LT(story.cluster.world().now() - began, 5s);
+}
+
 TEST(NarrowLinks, CarryABurstFirstToThoseThatCommitItAndThenToTheRest) {
     for (const bool primary_dies : {false, true}) {
         Options options = one_shard_on_narrow_links(2);

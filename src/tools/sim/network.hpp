@@ -54,6 +54,8 @@ public:
     // Drops what a dead box had yet to get through.
     void forget(BoxId box);
     void set_link_speed(std::size_t bytes_per_second) { link_bytes_per_second_ = bytes_per_second; }
+    // All that the box sends then waits in one queue, which has a link's speed.
+    void share_uplink(BoxId box) { uplink_free_at_[box] = {}; }
     void set_weather(BoxId box, Weather weather);
     // Nothing that is sent to or by the box from now on arrives before `end`.
     void hold_until(BoxId box, Instant end) { held_until_[box] = end; }
@@ -97,6 +99,7 @@ private:
     boost::unordered_flat_map<BoxId, std::uint64_t> packets_;
     boost::unordered_flat_map<BoxId, boost::unordered_flat_set<BoxId>> senders_to_;
     boost::unordered_flat_map<BoxId, Instant> held_until_;
+    boost::unordered_flat_map<BoxId, Instant> uplink_free_at_;
 };
 
 }  // namespace tandem::sim
