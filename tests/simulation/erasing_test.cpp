@@ -148,6 +148,7 @@ TEST(Erasures, ReachAProcessThatASplitIsMoving) {
 struct ErasingBesideALaggard : testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(ErasingBesideALaggard, EndsOnABoxThatIsDownButRuns) {
+    const ExpectRarePath rare_path("a box that is down replaces its copy for an erasure");
     const std::uint64_t seed = GetParam();
     Options options = with_spares(2, with_boxes(5, seed));
     options.shards = seed % 2 == 1 ? 1 : 3;
