@@ -8,4 +8,4 @@
 
 **Fix.** In a cluster that has ever been restored, it goes on to the shards' hold. The recovery's comes first, so that a shard which is down does not keep the others still.
 
-**Test.** None yet. The finder's script passes. A test on seven real boxes was left out, since in four of five runs some shards still had a hole after the recovery, which was not traced.
+**Test.** `NamedAsGone.OneReleaseEnds...`. Its first form failed in four runs of five, since shards that are left with a hole ask for a second `tandem recover`, as the status said.

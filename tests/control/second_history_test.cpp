@@ -266,6 +266,24 @@ TEST(NamedAsGone, AClientForWhichNoShardCanVouchMayAddTheBoxThatTheyNeed) {
     EXPECT_FALSE(added.headers.contains("tandem-history")) << "the client must keep the mark that is still in doubt";
 }
 
+TEST(NamedAsGone, OneReleaseEndsTheHoldsOfBothARestoreAndARecovery) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 7, .shards = 3});
+    const std::string backup = cluster.folder().path() / "backup";
+    ASSERT_THAT(cluster.tandem({"backup", "--to", backup}), prints());
+    ASSERT_THAT(cluster.tandem({"restore", "--from", backup}), prints("tandem release"));
+    for (BoxId box = 0; box < 4; ++box) cluster.kill(box);
+    // It is refused until the others have missed those boxes.
+    ASSERT_TRUE(eventually([&] { return cluster.tandem({"recover", "b0", "b1", "b2", "b3", "--yes"}).status == 0; }));
+    // Shards whose logs are left with a hole ask for a second recovery.
+    ASSERT_TRUE(eventually([&] {
+        const boost::json::value status = status_at(cluster, 4);
+        if (status.at_pointer("/shards/lost") != 0) std::ignore = cluster.tandem({"recover", "--yes"});
+        return status.at("healthy") == true;
+    }));
+    ASSERT_THAT(cluster.tandem({"release"}), prints("running"));
+    EXPECT_TRUE(eventually([&] { return add_at(cluster, 4, "released").ok(); }));
+}
+
 TEST(NamedAsGone, AMajorityThatRanOnKeepsItsClusterAndTheRestAreANewOneThatIsHeld) {
     TestCluster cluster({.module = TALLY_MODULE, .boxes = 7});
     for (const BoxId box : {4, 5, 6}) {
