@@ -8,6 +8,7 @@
   or with most boxes still running under the incarnations that the map names. After a blackout none of these holds, so the boxes found etcd anew, and that asks every box which may have a later map.
 - **Rejected.** Asking for that majority before every swap is simpler. But with two boxes dead, one restart would then end all failovers, which an operator's etcd had borne.
   A box that cannot reach etcd used to say that etcd is fine, so that nobody would found in vain. That would now have kept a whole cluster from starting, so it passes the founder's turn on instead.
-- **Cost.** After a blackout, a cluster with an operator's etcd waits for the same boxes as one with Tandem's own. A box that never returns needs `tandem recover`. At first [two restarts beside a dead box](etcd-outage-needs-a-dead-box.md) did the same.
+- **Cost.** After a blackout, a cluster with an operator's etcd waits for the same boxes as one with Tandem's own. A box that never returns needs `tandem recover`. The same holds unless most boxes run without a break while that etcd is away.
+  A model testing this fix met that with one box long dead and two restarts. Counting the two restarted boxes as witnesses is unsafe: they and the third may have made a later map behind a cut, and two disks may forget. `KnownBugOperatorsEtcd` shows the wait.
   The rule protects only once every box has this program, since one of 0.6.0 vouches for any etcd.
 - **Tests.** `RestorableEtcd.*`.

@@ -31,10 +31,6 @@ bool has_own_stamp(const std::filesystem::path& data) {
     }
 }
 
-bool has_any_stamp(const std::filesystem::path& data) {
-    return std::filesystem::exists(data / file_name);
-}
-
 void stamp_folder(const std::filesystem::path& data) {
     const os::File file(data / file_name, O_WRONLY | O_CREAT);
     file.write_at(0, stamp_for(file));

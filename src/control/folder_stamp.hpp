@@ -9,8 +9,6 @@ namespace tandem {
 
 // False for a copy, and for a folder that has no stamp.
 bool has_own_stamp(const std::filesystem::path& data);
-// A folder that only programs before 0.6.1 have run in has none.
-bool has_any_stamp(const std::filesystem::path& data);
 // Durable once this returns. Throws std::system_error.
 void stamp_folder(const std::filesystem::path& data);
 

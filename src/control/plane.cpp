@@ -96,8 +96,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
               .first_map = *first_map_,
               .had_map = cannot_mark_ || has_run(config, journal_, mark_),
               .site_etcd = first_map_->site_etcd,
-              .is_in_other_folder = !is_stamped_,
-              .has_map_of_0_6_0 = !has_any_stamp(data) && !journal_.found().empty()},
+              .is_in_other_folder = !is_stamped_},
              listener, agent_,
              {.send =
                   [this](BoxId to, ByteView frame) {

@@ -22,13 +22,7 @@ protected:
             : world(test),
               self(id),
               incarnation(++world.incarnations),
-              seats({.self = id,
-                     .incarnation = incarnation,
-                     .first_map = world.first,
-                     .site_etcd = true,
-                     .is_in_other_folder = world.disks.at(id) == nullptr || world.has_no_stamps,
-                     .has_map_of_0_6_0 = world.disks.at(id) != nullptr && world.has_no_stamps},
-                    *this) {}
+              seats({.self = id, .incarnation = incarnation, .first_map = world.first, .site_etcd = true}, *this) {}
 
         void send_frame(BoxId to, ByteView frame) override { world.packets.emplace_back(self, to, frame); }
         void start_seat(const SeatStart& start) override { founding = decode_map(*start.first_map); }
@@ -118,7 +112,6 @@ protected:
         for (const BoxId box : box_ids(box_count)) {
             const bool runs = hosts.contains(box) && is_linked(host.self, box);
             next.boxes[box].state = runs ? BoxState::up : BoxState::down;
-            next.boxes[box].equipment.protocol = newest_protocol;
             if (runs) next.boxes[box].incarnation = hosts.at(box).incarnation;
         }
         next.since_10().tokens_revoked += wanted_revocations;
@@ -139,7 +132,6 @@ protected:
     std::deque<std::tuple<BoxId, BoxId, std::string>> packets;
     std::set<BoxId> cut_off;
     std::set<BoxId> without_etcd;
-    bool has_no_stamps = false;
     MapPtr stored;
     MapPtr backup;
     std::uint64_t wanted_revocations = 0;
@@ -204,48 +196,13 @@ TEST_F(RestorableEtcd, IsFoundedAfterABlackoutThoughOneBoxCannotReachIt) {
     EXPECT_EQ(stored->founding, 2);
 }
 
-// The box that was down returns behind a cut, and makes a later map with two others. Those two then forget it.
-TEST_F(RestorableEtcd, RestartedBoxesWithEmptyDisksDoNotVouchForItsBackup) {
-    kill({4});
-    backup = stored;
-    without_etcd = cut_off = {0, 1};
-    wanted_revocations = 1;
-    start({4});
-    run_for(3s);
-    ASSERT_EQ(stored->since_10().tokens_revoked, 1);
-    kill({2, 3, 4});
-    stored = backup;
-    disks[2] = nullptr;
-    disks[3] = backup;
-    without_etcd = cut_off = {};
-    start({2, 3});
-    run_for(10s);
-    EXPECT_EQ(stored, backup);
-    start({4});
-    EXPECT_TRUE(records_all());
-    EXPECT_EQ(stored->since_10().tokens_revoked, 1);
-}
-
-TEST_F(RestorableEtcd, TwoRestartsInItsOutageNeedNoDeadBox) {
-    kill({4});
-    for (const bool rolls : {false, true}) {
-        has_no_stamps = rolls;
-        without_etcd = {0, 1, 2, 3};
-        kill({2, 3});
-        start({2, 3});
-        without_etcd = {};
-        run_for(20s);
-        EXPECT_TRUE(records_all()) << rolls;
-    }
-}
-
 using KnownBugOperatorsEtcd = RestorableEtcd;
 
-TEST_F(KnownBugOperatorsEtcd, ARestartInItsOutageNeedsNeitherOfTwoDeadBoxes) {
-    kill({3, 4});
-    without_etcd = {0, 1, 2};
-    kill({2});
-    start({2});
+TEST_F(KnownBugOperatorsEtcd, TwoRestartsInItsOutageNeedNoDeadBox) {
+    kill({4});
+    without_etcd = {0, 1, 2, 3};
+    kill({2, 3});
+    start({2, 3});
     without_etcd = {};
     run_for(20s);
     EXPECT_TRUE(records_all());

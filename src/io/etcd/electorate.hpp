@@ -10,16 +10,13 @@ namespace tandem::etcd {
 
 class Electorate {
 public:
-    static constexpr std::size_t disks_that_may_forget = 2;
-
     // `gone` are those that an operator has named. `boxes` must outlive this.
     Electorate(const std::vector<Box>& boxes, const std::set<BoxId>& gone);
 
     // All that are polled. The first is the founder, and each is the deputy of the one before.
     [[nodiscard]] const std::vector<BoxId>& boxes() const { return order_; }
-    // Whether the rest are sure to hold the newest map between them, even if so many of their disks are old or empty.
-    [[nodiscard]] bool can_do_without(const std::set<BoxId>& absent,
-                                      std::size_t forgetful = disks_that_may_forget) const;
+    // Whether the rest are sure to hold the newest map between them, even if two of their disks are old or empty.
+    [[nodiscard]] bool can_do_without(const std::set<BoxId>& absent) const;
 
 private:
     const std::vector<Box>* all_;

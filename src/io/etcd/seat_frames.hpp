@@ -128,14 +128,8 @@ struct VoteFromOtherFolder {
     Vote vote;
 };
 
-// Follows a Vote beside an operator's etcd, from a box that has started with the folder that it last ran in. It is
-// needed before the upgrade too, and goes to any box whose program runs `protocol_of_0_6_1`.
-struct KeptItsDisk {
-    Vote vote;
-};
-
-using Any = std::variant<Announce, Present, Hello, News, MapCopy, Poll, Vote, Gone, Deputize, Stopping,
-                         VoteFromOtherFolder, KeptItsDisk>;
+using Any =
+    std::variant<Announce, Present, Hello, News, MapCopy, Poll, Vote, Gone, Deputize, Stopping, VoteFromOtherFolder>;
 
 }  // namespace frame
 }  // namespace tandem::etcd

@@ -32,9 +32,6 @@ void Seats::on_frame(BoxId from, ByteView frame, Instant now) {
     const auto on_stopping = [&](frame::Stopping /*stopping*/) {
         if (steward_) steward_->on_stopping();
     };
-    const auto on_kept_disk = [&](const frame::KeptItsDisk& kept) {
-        trust_.on_kept_disk(from, kept.vote.standing, start_of_round(kept.vote.round), newest(), now);
-    };
     wire::for_each_frame<frame::Any>(
         frame, wire::Overloaded{[&](const frame::Announce& announce) { on_announce(from, announce.roster, now); },
                                 [&](const frame::Hello& hello) { on_hello(from, hello.standing, now); },
@@ -47,7 +44,7 @@ void Seats::on_frame(BoxId from, ByteView frame, Instant now) {
                                 [&](const frame::VoteFromOtherFolder& other) {
                                     on_vote(from, other.vote, now, /*is_in_other_folder=*/true);
                                 },
-                                on_present, on_stopping, on_kept_disk});
+                                on_present, on_stopping});
 }
 
 void Seats::on_seat_status(const SeatStatus& status, Instant now) {
@@ -190,10 +187,6 @@ void Seats::on_poll(BoxId from, const frame::Poll& poll, Instant now) {
     const bool is_in_other_folder = config_.is_in_other_folder && newest() && newest()->protocol >= protocol_of_0_6_1 &&
                                     !newest()->has_admitted(config_.self, config_.incarnation);
     is_in_other_folder ? shell_.send(from, frame::VoteFromOtherFolder{vote}) : shell_.send(from, vote);
-    const bool kept_its_disk = !config_.is_in_other_folder || config_.has_map_of_0_6_0;
-    if (config_.site_etcd && kept_its_disk && from < boxes().size() &&
-        boxes()[from].equipment.protocol >= protocol_of_0_6_1)
-        shell_.send(from, frame::KeptItsDisk{vote});
 }
 
 void Seats::on_vote(BoxId from, const frame::Vote& vote, Instant now, bool is_in_other_folder) {

@@ -22,7 +22,6 @@ struct SeatsConfig {
     // The operator runs etcd. There are then no seats, and a founding is needed only if no box trusts that etcd.
     bool site_etcd = false;
     bool is_in_other_folder = false;  // Than the one in which this box last ran.
-    bool has_map_of_0_6_0 = false;    // That version left no stamp, so its folder only seems to be another.
 };
 
 class Seats {

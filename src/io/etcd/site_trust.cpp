@@ -1,7 +1,5 @@
 #include "io/etcd/site_trust.hpp"
 
-#include "io/etcd/electorate.hpp"
-
 namespace tandem::etcd {
 
 void SiteTrust::on_reading(const StoreReading& reading, const MapPtr& own, Instant now) {
@@ -19,26 +17,6 @@ void SiteTrust::on_standing(BoxId from, const Standing& standing, Instant asked,
     std::erase_if(ran_as_mapped_, [&](const auto& seen) { return now - seen.second >= patience; });
     const bool is_most = 2 * std::ssize(ran_as_mapped_) > std::ranges::count_if(own->boxes, &Box::counts);
     if (standing.led || is_most) trusted_until_ = std::max(trusted_until_, asked + patience);
-}
-
-void SiteTrust::on_kept_disk(BoxId from, const Standing& standing, Instant asked, const MapPtr& own, Instant now) {
-    if (!own || standing.map > age_of(own) || asked > now) return;
-    kept_disk_[from] = asked;
-    if (would_know_of_later_map(*own, now)) trusted_until_ = std::max(trusted_until_, asked + patience);
-}
-
-// After a blackout a whole site may have been put back from copies, so somebody must have stayed up.
-bool SiteTrust::would_know_of_later_map(const Map& own, Instant now) const {
-    const auto is_recent = [&](const auto& seen) { return now - seen.second < patience; };
-    const Electorate electorate(own.boxes, {});
-    std::set<BoxId> absent(electorate.boxes().begin(), electorate.boxes().end());
-    for (const auto* witnesses : {&ran_as_mapped_, &kept_disk_}) {
-        for (const auto& seen : *witnesses) {
-            if (is_recent(seen)) absent.erase(seen.first);
-        }
-    }
-    return std::ranges::any_of(ran_as_mapped_, is_recent) &&
-           electorate.can_do_without(absent, Electorate::disks_that_may_forget - 1);
 }
 
 bool SiteTrust::holds(const MapPtr& own, Instant now) const {

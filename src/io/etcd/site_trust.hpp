@@ -1,12 +1,10 @@
 // Decides whether this box may build on the map in an operator's etcd, with no I/O. That etcd can return from a backup,
 // and a box with a map of the same age cannot tell so by the versions. So a box trusts it only for as long as it keeps
-// reading it and never sees it go back. At its start, and after a gap in its readings, it needs one of four proofs:
+// reading it and never sees it go back. At its start, and after a gap in its readings, it needs one of three proofs:
 //
 // - It took part in the founding that stored its map.
 // - Most boxes have run without a break since that map recorded them, so one of them would know of a later one.
 // - A box that trusts etcd has no later map.
-// - Some box has run without a break, and so many have kept their disks that a later map would be on one of them, even
-//   if a disk has gone back as well as etcd.
 #pragma once
 
 #include <map>
@@ -25,14 +23,11 @@ public:
     void on_founding(Instant now) { trusted_until_ = now + patience; }
     // That box stood so at some time after `asked`.
     void on_standing(BoxId from, const Standing& standing, Instant asked, const MapPtr& own, Instant now);
-    // Likewise, for a box that found a map on its disk at its start.
-    void on_kept_disk(BoxId from, const Standing& standing, Instant asked, const MapPtr& own, Instant now);
 
     [[nodiscard]] bool is_away(Instant now) const { return now >= reading_stands_until_; }
     [[nodiscard]] bool holds(const MapPtr& own, Instant now) const;
 
 private:
-    [[nodiscard]] bool would_know_of_later_map(const Map& own, Instant now) const;
     [[nodiscard]] bool lacks_map(const MapPtr& own, Instant now) const;
 
     StoreReading reading_;
@@ -40,7 +35,6 @@ private:
     Instant trusted_until_;
     MapAge highest_stored_;                   // Under the founding that this box's map had then.
     std::map<BoxId, Instant> ran_as_mapped_;  // When each was last seen to.
-    std::map<BoxId, Instant> kept_disk_;
 };
 
 }  // namespace tandem::etcd
