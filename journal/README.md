@@ -377,6 +377,8 @@ An entry says so if a part of its bug is still open.
 - [A C++ client that was connected during a deploy could not read an earlier record](bugs/old-record-after-a-deploy.md)
 - [A C++ client's consumer waited for ever at a box that had no room](bugs/consumer-waits-at-a-full-box.md)
 - [A Disconnect arrived as a Connect](bugs/lookalike-messages.md)
+- [A Record's keys came back in an order that nobody had written](bugs/record-order.md)
+- [A TypeScript process could not learn of a reply after its timeout](bugs/late-reply-in-typescript.md)
 - [A backup had a credit, and lacked the debit before it](bugs/cut-broke-a-clients-order.md)
 - [A box called shards stopped that it knew nothing of](bugs/unknown-shards-called-stopped.md)
 - [A box that lacked the running module said that it was ready](bugs/ready-without-the-module.md)
@@ -386,28 +388,42 @@ An entry says so if a part of its bug is still open.
 - [A bucket kept an erased process, and the backup did not say so](bugs/pinned-backup-kept-in-silence.md)
 - [A bucket with versions kept what had been erased](bugs/versions-keep-erased-data.md)
 - [A call's name still got another key if its new type was no conversion of the old](bugs/name-in-an-unrelated-type.md)
+- [A caught error changed its meaning in a deploy](bugs/thrown-misses-a-deploy.md)
 - [A change to an object that the process had taken was lost](bugs/kept-alias.md)
 - [A client that had seen more only in a stream was not turned away after every disk went back](bugs/reader-is-no-witness.md)
 - [A client that had seen more was let in once a shard had paused 32 times](bugs/witness-after-many-pauses.md)
 - [A client waited 20 s for a handler that had returned nothing](bugs/returns-nothing.md)
 - [A cluster took the map of its former self from a restored etcd](bugs/etcd-of-a-former-cluster.md)
+- [A command spent its time on a dead site's boxes](bugs/backup-behind-dead-site.md)
 - [A command that a proxy delayed could undo a later one](bugs/late-command-through-a-proxy.md)
+- [A consumer missed the records of a shard that a recovery had emptied](bugs/restored-then-recovered.md)
 - [A consumer's reader skipped records that a narrower part had acknowledged, and was not told](bugs/reader-behind-a-narrower-part.md)
+- [A cut between two sites left etcd's leader in the one that was down](bugs/seats-stay-in-a-site-that-is-down.md)
+- [A cut that claimed petabytes hung a restore, and a far time overflowed a lease](bugs/cut-that-claims-petabytes.md)
 - [A cut-off primary's replay gave a stale state as certain](bugs/replay-stale-yet-certain.md)
 - [A damaged single backup blocked the restore of a follower's cuts](bugs/damaged-manifest-blocks-sound-cuts.md)
+- [A date's offset was read as its time](bugs/date-west-of-utc.md)
 - [A deploy accepted a state that the engine had no room for](bugs/too-large-for-engine.md)
+- [A deploy added an entry to a variable that a waiting handler had summed](bugs/variable-gains-an-entry.md)
+- [A deploy changed a constant that a waiting handler had used](bugs/changed-constant.md)
 - [A deploy changed what a waiting handler had done](bugs/changed-past.md)
+- [A deploy could begin after its check had lapsed](bugs/check-lapses-before-the-deploy.md)
 - [A deploy moved the values of a Record to other members of its enum](bugs/enum-keys.md)
 - [A deploy parked processes for replying](bugs/deploy-parks-repliers.md)
 - [A deploy passed though it could not read most states](bugs/deploy-skips-unnamed-numbers.md)
 - [A deploy passed, and its hook never ran](bugs/hook-never-runs.md)
 - [A deploy that changed the type of a call's name gave the call another key](bugs/deploy-changes-a-named-calls-key.md)
 - [A drained box's replay passed for the present](bugs/replay-ends-early.md)
+- [A dropped table's versions started again](bugs/dropped-table-repeats-its-versions.md)
+- [A field that was added within a field began as zero](bugs/nested-field-is-zero.md)
 - [A flood of letters handed out a whole broadcast at once](bugs/letters-hand-out-a-whole-broadcast.md)
 - [A follower deleted cuts within another's `--keep`](bugs/shorter-keep-deletes-anothers-cuts.md)
 - [A follower reported cuts that could not be restored](bugs/follower-builds-on-damage.md)
+- [A follower that kept dying under new host names kept other backups out](bugs/follower-under-new-names.md)
 - [A full consumer refused inputs to processes that never fed it](bugs/full-quota-stops-bystanders.md)
 - [A full disk threw inside a handler](bugs/full-disk-throws-in-handler.md)
+- [A handler that stored its object again after a wait parked its process](bugs/stored-object-parks.md)
+- [A hook could not hand over a Store of an unnamed type](bugs/hook-refuses-a-copied-store.md)
 - [A hook was given fewer entries than were saved](bugs/hook-loses-entries.md)
 - [A large bad record stopped a bridge that had a topic for bad records](bugs/kafka-large-bad-record.md)
 - [A late repeat put an erased input back on disk](bugs/late-repeat-after-erasure.md)
@@ -416,24 +432,35 @@ An entry says so if a part of its bug is still open.
 - [A logged skip dropped another event on a replay](bugs/replayed-skip-drops-another-event.md)
 - [A logger took a confirming device's command](bugs/logger-takes-a-command.md)
 - [A long refusal parked the process that was told of it](bugs/refusal-text.md)
+- [A lost change went unnoticed if the stored copy had changed too](bugs/alias-after-another-change.md)
 - [A message of both languages was vetted only as C++](bugs/shared-message-unvetted.md)
 - [A module that was deployed before `tandem upgrade` barred the way back](bugs/module-bars-the-way-back.md)
 - [A new broker's bridge overtook a dead bridge's commands](bugs/new-bridge-overtakes-a-dead-one.md)
 - [A new union parked the processes that met its default](bugs/union-without-a-default.md)
 - [A payment that was taken looked declined](bugs/succeeded-service-called-refusing.md)
 - [A payment was made, and its process was told that it was not](bugs/renamed-request.md)
+- [A plain read in ctx.state parked its process](bugs/plain-reads-park.md)
 - [A process that is not deterministic did not park if its primary changed](bugs/difference-lost-in-a-take-over.md)
+- [A process's waiting handlers were all rehearsed in one step](bugs/many-waiting-handlers.md)
 - [A reader that resumed past a full backlog waited for ever, and so did the feeders](bugs/reader-past-a-full-backlog.md)
+- [A reader that resumed past its backlog could still hold up the feeders](bugs/backlog-still-stuck.md)
+- [A reader with a plain id got no `reset` after every data folder was put back from a copy](bugs/plain-reader-after-copied-folders.md)
 - [A recovered child delivered none of its own messages](bugs/orphan-split-from-itself.md)
+- [A recovery released a restored cluster that was still held](bugs/recovery-releases-a-restore.md)
+- [A refused consumer stayed in some shards](bugs/refused-consumer-stays.md)
 - [A refused record did not reach the topic for bad records](bugs/kafka-forgotten-refusal.md)
+- [A removed box's file had the first admin token](bugs/removed-box-has-the-admin-token.md)
 - [A replay crashed on an event that the cluster had undone](bugs/replay-crashes-without-a-transcript.md)
 - [A replay dropped acknowledged inputs](bugs/replay-drops-inputs.md)
 - [A replay showed a reply that no client got](bugs/replay-invents-a-reply.md)
 - [A replay told of an event that never happened](bugs/replay-tells-an-undone-event.md)
 - [A replay's state changed with no line to say why](bugs/replay-omits-a-kill.md)
+- [A replayed kill said that applied inputs had been dropped](bugs/replayed-kill-calls-inputs-dropped.md)
+- [A reply from a shard that had not switched parked its asker](bugs/early-reply-parks-its-asker.md)
 - [A reply that could not be decoded ended its ask on one copy](bugs/undecodable-reply-ends-its-ask.md)
 - [A reply vanished though its asker had a hook for it](bugs/hooked-reply-discarded.md)
 - [A restore before `tandem upgrade` dropped part of the backup](bugs/restore-before-the-upgrade.md)
+- [A restore hid an earlier recovery from a consumer's reader](bugs/recovered-then-restored.md)
 - [A restored cluster told a former token to try again, for ever](bugs/former-clusters-token-never-denied.md)
 - [A result of ctx.state lost the fields that its type lacked](bugs/narrowed-result.md)
 - [A retained reading brought an erased device back](bugs/retained-reading-undoes-an-erasure.md)
@@ -442,6 +469,8 @@ An entry says so if a part of its bug is still open.
 - [A revoked token worked at a box that was cut off for a moment](bugs/revoked-during-a-short-cut.md)
 - [A rewritten hook passed for a spent one](bugs/rewritten-hook-passed-by.md)
 - [A rolling restart lost the past of every shard](bugs/restart-loses-the-past.md)
+- [A scan lacked an input that a parked process had acknowledged](bugs/scan-lacks-a-parked-input.md)
+- [A sent message's number that became a union parked receivers](bugs/number-becomes-a-union.md)
 - [A service that was removed with a full quota held its askers for good](bugs/retired-service-holds-its-askers.md)
 - [A service's answer that broke off counted as a reply](bugs/broken-answer-taken-for-a-reply.md)
 - [A service's answer was dropped if it took over a minute](bugs/slow-late-answer-is-dropped.md)
@@ -450,34 +479,48 @@ An entry says so if a part of its bug is still open.
 - [A service's secret headers lay on every disk in the clear](bugs/service-secret-in-the-clear.md)
 - [A service's secret stayed on every disk after it was sealed](bugs/secret-in-the-map-before.md)
 - [A setting made the bridge to Kafka scatter a process's records](bugs/kafka-random-partitioner.md)
+- [A seventeenth broadcast, or a backup, stopped a shard](bugs/seventeenth-broadcast-stops-a-shard.md)
 - [A shard dropped entries beyond a hole, and told nobody](bugs/hole-passed-in-silence.md)
+- [A shard that was set back past a deploy with `--drop` parked its processes](bugs/set-back-past-a-drop.md)
 - [A skip let a new call take a paid one's key](bugs/skip-reuses-key.md)
 - [A skipped first event left its process running](bugs/skip-leaves-it-started.md)
 - [A skipped result left its handler waiting for good](bugs/skipped-result-strands-its-handler.md)
+- [A skipped timer fired again after a failure on replay](bugs/skipped-timer-fires-again.md)
 - [A split's child began from a half that the log did not lead to](bugs/half-on-a-lost-transcript.md)
 - [A state of over 16 MiB kept its old size in listings](bugs/large-state-never-weighed-again.md)
 - [A stream that had come through an outage stayed slow to leave a silent box](bugs/stream-stays-slow-after-an-outage.md)
 - [A table that a deploy dropped came back](bugs/dropped-table-returns.md)
+- [A test demanded `duplicate` where the manual allows `saved`](bugs/test-demands-duplicate.md)
 - [A token for one consumer listed another producer's processes](bugs/consumer-token-lists-processes.md)
 - [A token for one message made another token's inputs vanish](bugs/narrow-token-drops-inputs.md)
 - [A token for one message raised another token's position](bugs/narrow-token-raises-a-position.md)
 - [A token for one process made the status say that data was lost](bugs/narrow-token-raises-an-alert.md)
 - [A token with an empty list of messages could send all of them](bugs/empty-limit-allows-everything.md)
+- [A waiting handler's message passed by its hook](bugs/held-message-misses-its-hook.md)
 - [A watch overtook its sender's messages](bugs/watch-overtakes-mail.md)
 - [A write to an array at 0.5 was forgotten](bugs/stray-properties.md)
 - [After a hook, a waiting handler billed a thousand times too much](bugs/hook-skips-journal.md)
+- [After another token had used a producer's name, some repeats were misjudged](bugs/repeats-after-a-lesser-token.md)
 - [An archiver's slot stood in for a standby that was away](bugs/archiver-hides-an-absent-standby.md)
+- [An erasure never ended beside a box that was down but answered](bugs/erasure-waits-for-a-box-that-is-down.md)
 - [An erasure that waited behind another was never answered](bugs/queued-erasure-never-answered.md)
 - [An exit hid a rejected promise](bugs/exit-hid-a-rejection.md)
 - [An export broke off though its reader never paused](bugs/slow-export-breaks-off.md)
 - [An input ended a busy process, and its watcher was not told](bugs/input-overtakes-a-watch.md)
+- [An input overtook a broadcast in a busy process's mail](bugs/input-overtakes-a-broadcast.md)
 - [An input with the key `bare kill` was taken for a repeat](bugs/key-bare-kill.md)
 - [An older backup deleted or hid a newer one](bugs/older-backup-replaces-a-newer.md)
 - [An operator's etcd that returned from a backup made an old map win](bugs/restored-etcd-forks-the-map.md)
 - [An operator's etcd that was full and slow got too many writes](bugs/slow-full-etcd-flooded.md)
+- [An upgrade stopped calls to services if the boxes' admin tokens differed](bugs/sealing-with-unequal-tokens.md)
+- [Before `tandem upgrade`, one busy shard still held up all the others in a cut](bugs/cut-holds-before-the-upgrade.md)
 - [Clients believed a proxy's error as if a box had given it](bugs/proxy-error-taken-for-a-boxs.md)
+- [Deleting or listing producers read a whole cold shard at once](bugs/producers-of-cold-processes.md)
 - [Different payments shared a key when their name was an optional that held an empty string](bugs/blank-optional-names-a-call.md)
+- [Killing processes freed no room on full disks](bugs/killing-frees-no-room.md)
 - [Many narrow broadcasts stalled every shard](bugs/narrow-broadcasts-stall.md)
+- [Messages and timers could make a transcript of any length](bugs/messages-make-a-long-transcript.md)
+- [Not a bug any more: `--at` after a restore from a fast clock](bugs/restored-clock-ahead-of-its-cuts.md)
 - [One 409 from a bucket ended a backup](bugs/bucket-conflict-not-repeated.md)
 - [One answer with a wrong encoding made the next, sound one unreadable](bugs/gzip-after-a-bad-page.md)
 - [One group's long job held up all deadlines and tables](bugs/group-job-holds-deadlines.md)
@@ -485,23 +528,28 @@ An entry says so if a part of its bug is still open.
 - [One large reading stopped all devices' readings](bugs/large-reading-stops-all.md)
 - [One lost empty object made a restore take an older cut](bugs/lost-marker-hides-a-series.md)
 - [One token got the reply that was made for another](bugs/repeat-gets-anothers-reply.md)
-- [Partly open: a deploy changed a constant that a waiting handler had used](bugs/changed-constant.md)
+- [Parked processes never rested](bugs/parked-processes-never-rest.md)
 - [Plain expressions gave other values than in Node](bugs/engine-differs-from-node.md)
+- [Plain ids fell if a second restore had an earlier clock than the first](bugs/second-restore-with-an-earlier-clock.md)
 - [Readings that the token forbade were dropped as invalid](bugs/denied-readings-dropped.md)
 - [Records were applied twice after a change of the bridge's `--to`](bugs/kafka-change-of-destination.md)
 - [Repeating a request brought a revoked token back](bugs/seed-revives-a-revoked-token.md)
 - [Senders to a slow process stayed in memory](bugs/senders-stay-in-memory.md)
+- [Slow inputs that arrive together stopped their shard](bugs/slow-inputs-stop-a-shard.md)
 - [Slow timers that were due together stopped their shard](bugs/slow-timers-stop-a-shard.md)
 - [Small faults of the dashboard](bugs/faults-of-the-dashboard.md)
 - [Spreading a table wiped out a default](bugs/table-spread.md)
+- [The answer of a service that had just been retired did not reach its asker](bugs/retired-services-late-answer.md)
 - [The bridge from Kafka skipped deleted records of a partition that had been empty](bugs/kafka-gap-at-zero.md)
 - [The bridge skipped the first records of a topic that had been made anew](bugs/kafka-topic-made-anew.md)
 - [The bridge to Kafka repeated records after SIGTERM](bugs/kafka-out-repeats-after-a-stop.md)
 - [The bridges to and from Kafka exited after errors that would have passed](bugs/kafka-bridges-exit-on-passing-errors.md)
+- [The bundler renamed a class](bugs/class-renamed.md)
 - [The historian gave up on a standby after ten minutes](bugs/historian-gives-up-on-a-standby.md)
 - [The historian took a base backup for a standby](bugs/historian-waits-for-a-backup.md)
 - [The new rules for deploys refused two sound changes](bugs/sound-deploy-refused.md)
 - [The repeat of a keyed skip of all dropped another input](bugs/keyed-skip-of-all-acts-again.md)
+- [The repeat of a resume of all had wrong counts after a restore](bugs/resume-counts-after-a-restore.md)
 - [The revoked first token still signed people in](bugs/revoked-first-token-signs-sessions.md)
 - [The status promised a past that an erasure had removed](bugs/replay-since-after-an-erasure.md)
 - [The status said that sound boxes could not run etcd](bugs/lonely-seat-blamed-on-its-box.md)
@@ -511,17 +559,23 @@ An entry says so if a part of its bug is still open.
 - [The watch on stored objects parked sound handlers](bugs/replaced-copy-parks.md)
 - [Three sound pieces of TypeScript parked their process](bugs/sound-code-parks.md)
 - [Three tests failed the gate when the machine's disk stalled](bugs/gate-fails-when-the-disk-stalls.md)
+- [Timers filled the disks](bugs/timers-fill-the-disks.md)
 - [Two clients could both set a table on one version](bugs/two-set-a-table-on-one-version.md)
 - [Two waiting handlers in one process blocked every deploy](bugs/two-waiting-block-deploys.md)
 - [Unnamed calls got new keys in a restore of a backup from before their service](bugs/backup-without-the-salt.md)
 - [While a backup followed, one busy shard held up all the others](bugs/cut-spreads-a-slow-shard.md)
+- [While a split's child could not save, its parent answered no scan](bugs/child-that-cannot-save.md)
 - [`--run-faults` stopped at another process's failure](bugs/run-faults-stops-at-a-neighbour.md)
 - [`after` got round the rules for numbers](bugs/after-gets-round-the-rules.md)
+- [`kafka in` stored a position past records that a recovery had undone](bugs/position-past-undone-inputs.md)
+- [`kafka out` mixed two clusters](bugs/bridge-mixes-two-clusters.md)
 - [`kafka out` repeated records in silence when others wrote to its topic](bugs/kafka-out-repeats-behind-others.md)
 - [`kafka out` wrote records twice after a kill](bugs/kafka-out-repeats-after-a-kill.md)
 - [`recover` made a second cluster though the operator's etcd reached the first](bugs/recovery-beside-a-living-majority.md)
 - [`restore --at 10s` loaded a cut of 30 s ago](bugs/long-ago-by-another-clock.md)
 - [`restore --at` loaded what happened after that time](bugs/cut-dated-by-a-clock-that-stepped.md)
+- [`stock.get(id) ?? 0` did not build](bugs/default-of-zero-refused.md)
+- [`tandem release` said that a cluster was running, and inputs got 503](bugs/release-lifts-one-hold.md)
 
 ## Bugs that are open
 
@@ -529,14 +583,15 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
-- [A cut between two sites left etcd's leader in the one that was down](bugs/seats-stay-in-a-site-that-is-down.md)
-- [A process's waiting handlers are all rehearsed in one step](bugs/many-waiting-handlers.md)
-- [A reader that resumes past its backlog can still hold up the feeders](bugs/backlog-still-stuck.md)
-- [A reply from a shard that has not switched can park its asker](bugs/early-reply-parks-its-asker.md)
-- [A sent message's number that becomes a union parks receivers](bugs/number-becomes-a-union.md)
-- [After a restore from a fast clock, `--at` loads what came later](bugs/restored-clock-ahead-of-its-cuts.md)
-- [After a token with fewer rights, some repeats are misjudged](bugs/repeats-after-a-lesser-token.md)
-- [An upgrade stops calls to services if the boxes' admin tokens differ](bugs/sealing-with-unequal-tokens.md)
-- [Slow inputs that arrive together stop their shard](bugs/slow-inputs-stop-a-shard.md)
-- [The repeat of a resume of all has wrong counts after a restore](bugs/resume-counts-after-a-restore.md)
+- [A package that fills a cache parks its process](bugs/package-fills-a-cache.md)
+- [A reader's stored id is dropped after a recovery without a majority](bugs/stored-id-after-parting.md)
+- [A state that was read is taken back if its handler is not deterministic](bugs/read-state-is-taken-back.md)
+- [After a restore, a new call without a name can get the key of an undone one](bugs/unnamed-call-after-a-restore.md)
+- [After an outage of an operator's etcd, four boxes wait for a dead one](bugs/etcd-outage-needs-a-dead-box.md)
+- [An erased process returns from an earlier backup, or from very old disks](bugs/erased-process-in-an-earlier-copy.md)
+- [An input is applied twice once its identity is gone](bugs/key-repeated-after-a-day.md)
+- [Every module that was ever deployed stays](bugs/deploys-keep-their-modules.md)
+- [Five seeds of 0.6.0 waited 6 to 11 s](bugs/slow-seeds-of-0.6.0.md)
+- [Over twenty endless loops stop a shard for more than five seconds](bugs/many-loops-stop-a-shard.md)
+- [Timers fire early when most clocks step forward](bugs/timers-and-stepped-clocks.md)
 - [What a restore cannot know](bugs/what-a-restore-cannot-know.md)
