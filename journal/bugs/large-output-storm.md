@@ -39,6 +39,18 @@ The take-overs were put down to the pace, which took 2 ms of a shaper's free meg
 1.1 s in the node, and 0.3 s in the lane. The lane moved the growing frame several times, and then copied the transcript, all of it in one turn. It now reserves room once, and the transcript stays in the frame (`io/pipe/host_pipe.cpp`).
 The node's own copies remain, and so do two in the lane of a backup that follows the transcript. Four runs then took 4.1, 4.5, 5.2 and 5.3 s with no take-over, at load averages of 65 to 90.
 
+**The gate then failed the story on another seed,** with 5.9 s. Nine of 16 seeds took over 5 s, and all had two or three take-overs. In each lull between the client's windows, the followers that had given way began again with their old budgets.
+When the burst went on, so did the two others. Four such budgets made a queue of 70 ms, and the primary was missed.
+
+| Change, each on top of the last | Longest of 16 to 24 seeds | Seeds with a take-over |
+|---|---|---|
+| None | 6.3 s | All |
+| A follower that trails gives way with no new race | 6.2 s | All |
+| Only a link that was full gets a larger budget, and by half, not double | 5.1 s | 15 of 20 |
+| Each sweep looks at a link that was lately full, so an idle one loses its budget | 3.8 s | None |
+
+A wrong guess was that the simulator is to blame, since it counts other links' bytes as undelivered on a shared uplink. Correcting that changed little, and was not kept.
+
 **Cost.** During such a burst the entries are on three disks and not five, and each member may keep 128 MiB of the log in place of 16.
 
 **What is left.** A burst of which two copies need over 5 s still holds up its shard. Large answers and messages are not paced.

@@ -29,11 +29,11 @@ void LaneContext::sweep_full_disks() {
     std::erase_if(full_disks, [&](const auto& each) { return now - each.second > 5 * tuning.idle_heartbeat; });
 }
 
-bool LaneContext::has_room_on_link_to(BoxId box) {
+const LinkPace& LaneContext::look_at_link_to(BoxId box) {
     LinkPace& pace = link_paces[box];
     if (pace.wants_a_look(now))
         pace.look(ports.undelivered_bytes({box, self.lane}), tuning.heartbeat + 2 * peers.distance_to(box), now);
-    return pace.has_room();
+    return pace;
 }
 
 bool LaneContext::lacks_disk_room_for(ShardId shard) const {

@@ -109,8 +109,8 @@ struct LaneContext {
         wire::put_frame<to_node::Any>(ports.node_outbox(node), frame);
     }
 
-    // Whether the log link to that box may be given more of a burst now.
-    [[nodiscard]] bool has_room_on_link_to(BoxId box);
+    // Brings the pace of the log link to that box up to date.
+    const LinkPace& look_at_link_to(BoxId box);
     // Whether full disks leave the shard with too few members that have room. Any others it can do without, so it goes
     // on until their hosts stop.
     [[nodiscard]] bool lacks_disk_room_for(ShardId shard) const;

@@ -27,9 +27,11 @@ public:
         // A shaper lets the first megabyte through at once, so a short while shows no rate.
         const Duration span = std::max(since, 2 * horizon);
         per_horizon_ = static_cast<std::size_t>(((span - since) * per_horizon_ + horizon * delivered) / span);
-        // Nor does a link that has run dry between two looks that are far apart.
-        const bool may_be_faster = held < delivered / 4 && since >= horizon / 2 && since < forgotten_after;
-        const std::size_t trial = may_be_faster ? 2 * std::min(delivered, budget_) : 0;
+        // Nor does a full link that has run dry between two looks that are far apart. It may have needed all that time,
+        // so twice as much could outlast a partner's patience.
+        const bool may_be_faster =
+            !has_room() && held < delivered / 4 && since >= horizon / 2 && since < forgotten_after;
+        const std::size_t trial = may_be_faster ? std::min(delivered, budget_) / 2 * 3 : 0;
         budget_ = std::max({unpaced_bytes, trial, per_horizon_});
         held_ = held;
     }

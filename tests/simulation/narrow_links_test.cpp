@@ -40,7 +40,9 @@ TEST(NarrowLinks, ThatShareAnUplinkCommitABurstWithinFiveSeconds) {
     Story story(options);
     for (BoxId box = 0; box < options.boxes; ++box) story.cluster.network().share_uplink(box);
     const Instant began = story.cluster.world().now();
+    const Term led = story.cluster.plan_of(story.cell).led;
     log_a_burst(story, 30);
+    EXPECT_EQ(story.cluster.plan_of(story.cell).led, led);
     EXPECT_LT(story.cluster.world().now() - began, 5s);
 }
 

@@ -120,11 +120,14 @@ void Replicator::choose_who_gives_way() {
     const auto bytes_after = [&](LogIndex index) {
         return log.between(std::max(index, log.base().index), log.last()).size();
     };
+    const auto trails = [&](const Follower& one) {
+        return bytes_after(one.sent) > bytes_after(log.committed()) + full_batch_bytes(tuning);
+    };
     // In the members' order, so that those which execute are the ones that stay fit to take over.
     boost::container::static_vector<const Follower*, copies_per_shard - 1> first;
     for (const Follower& follower : followers_) {
-        const bool keeps_up = bytes_after(follower.sent) <= bytes_after(log.committed()) + full_batch_bytes(tuning) &&
-                              bytes_after(follower.window_start) - bytes_after(follower.sent) < tuning.window_bytes;
+        const bool keeps_up =
+            !trails(follower) && bytes_after(follower.window_start) - bytes_after(follower.sent) < tuning.window_bytes;
         if (first.size() < first.capacity() && keeps_up && follower.unbroken &&
             !lane_.peers.misses(follower.box, lane_.now))
             first.push_back(&follower);
@@ -138,9 +141,12 @@ void Replicator::choose_who_gives_way() {
                            stuck_since_ > lane_.now - tuning.commit_patience;
     jammed_since_ = is_jammed ? std::min(jammed_since_, lane_.now) : Instant::max();
     for (Follower& follower : followers_) {
+        // A link that is idle for a while must not keep the share which the others have taken meanwhile.
+        if (has_full_link(&follower)) lane_.look_at_link_to(follower.box);
         const std::size_t lacks = bytes_after(follower.held);
-        follower.gives_way = jammed_since_ <= lane_.now - race_in_a_jam && std::ranges::count(first, &follower) == 0 &&
-                             lacks < tuning.most_kept_bytes() / 4 * 3;
+        const bool has_lost = jammed_since_ <= lane_.now - race_in_a_jam || (is_jammed && trails(follower));
+        follower.gives_way =
+            has_lost && std::ranges::count(first, &follower) == 0 && lacks < tuning.most_kept_bytes() / 4 * 3;
         const bool catches_up =
             lacks > tuning.kept_bytes / 2 && !lane_.peers.misses(follower.box, lane_.now, tuning.settle);
         follower.is_owed_a_burst = follower.gives_way || (follower.is_owed_a_burst && catches_up);
@@ -159,7 +165,7 @@ void Replicator::ship_through(Follower& follower, LogIndex last) {
     const auto has_room = [&] {
         const std::size_t unanswered = log.between(follower.window_start, through).size();
         if (unanswered >= lane_.tuning.window_bytes) return false;
-        if (unanswered < LinkPace::unpaced_bytes || lane_.has_room_on_link_to(follower.box)) return true;
+        if (unanswered < LinkPace::unpaced_bytes || lane_.look_at_link_to(follower.box).has_room()) return true;
         follower.link_full_at = lane_.now;
         return false;
     };
