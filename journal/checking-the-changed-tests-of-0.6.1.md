@@ -48,3 +48,16 @@ A program of protocol 10 cannot run beside 0.5.1, so both are outdated. They run
 | The bank's late cut sends `placed` | It follows [the new step](bugs/cut-spreads-a-slow-shard.md), and also demands that the cut was not taken again |
 | `KnownBugSlowInputs`; `Commands` expects `SetTableOnce` | The 300 inputs, the 5 s and the table's version are the same |
 | The runtime's rig and the simulator's client pass over `NeedsPurge` | It is for the gateway, and is no answer |
+
+## From `f5ea12b` to `a8fe44f`
+
+Another model read these in the same way. It found about 45 changed tests as strict, among them the five that [allow `saved` for a repeat](bugs/test-demands-duplicate.md).
+
+| Test | What was lost | Now |
+|---|---|---|
+| `WaitingHandlers.OfOneProcess...` | Its deploy had 120 s, where the expected failure had 20 | It has 20 again |
+| `KnownBugFullWindows` | A loss on its seed would have counted as the expected failure | An ordinary test allows that seed only waits |
+| `NameServerAway.AllBoxesRestart` | It waits 60 s for health, where the expected failure gave up after 5 | Still so. No promise bounds a blackout, and its sibling has 60 s |
+| `Images.ThatOneFollowerKeepsAbandoning...` | The other follower renews its cut once | Still so. It is [the price](bugs/follower-under-new-names.md) of a fix: a ninth backup can end a cut that has been silent for 6 s |
+| `Owners`: a repeat of a skipped number | It repeats a number that was sent | Still so. The old demand was [the bug](bugs/repeats-after-a-lesser-token.md) |
+| `KnownBugEarlyReply` | The story of a renamed field | Still so. The gateway refuses that deploy, and nothing tests it with `--drop` |

@@ -14,11 +14,29 @@ Their storms of faults gave no wrong answer. Nearly every find came from reading
 
 Each find has its entry in [the list of bugs](README.md#bugs-that-061-fixes). The fixes for these finds have had little testing by others, or none.
 
+## Six more models
+
+Three tested f08e0b2f, and three the fixes that followed. They made 40 finds, and nine of those were caused by a fix that was under an hour old. Again no storm of ordinary faults gave a wrong answer.
+
+| Part | Commit | Finds | What held |
+|---|---|---|---|
+| Clients' records against the promises | f08e0b2f | 3, all through `recover` | 52 storms, some with a roll from 0.6.0. Promises 1 to 10 and 12 to 19 held, and 11 for tokens. The longest wait was 4 s on a crowded machine, and 6.9 s where processes were parked on purpose |
+| A new application in TypeScript | f08e0b2f | 13 | 11,901 payments and 125,740 ordered inputs, through 47 faults and 12 deploys |
+| The operator's tools | f08e0b2f | 7 | Two sites, tokens across versions, an etcd over TLS, and blackouts during splits and restores. Memory levelled off over 40 kills, but [not over 300 deploys](bugs/deploys-keep-their-modules.md) |
+| Broadcasts, links and cuts | 1b5d24c3 | 4 | Six storms, two of them half rolled. The fixes to deploys were only read |
+| Access, erasure and consumers | An early form of 86a05cf2 | 6 | Erasing beside a box that lags, sealing through a change of keys, and full backlogs through splits |
+| TypeScript's fixes | The same | 7 | About 40 deploys over many waiting handlers, amid kills, splits and backups |
+
+The fixes for the last three's finds were checked only with their scripts.
+
+Of 79,777 new simulator seeds from 11,000,000 at afd7898c, eight failed, against five of 131,491 for 0.6.0. Five waited 5.1 to 11.7 s: 11000685, 11017328, 11020355, 11067402 and 11067727.
+In 11005033 and 11056169 a copy was given up over a fault that all share, and the first of those came from [the limit on slow inputs](bugs/slow-inputs-stop-a-shard.md). In 11024578 a split's child fetched its copy again. None gave a client a wrong answer.
+
 ## The finders' scripts
 
 Of the 201 scripts for bugs of 0.5.0 and 0.5.1, 200 held at 6fa84eb7. The other shows [what a restore cannot know](bugs/what-a-restore-cannot-know.md).
 
-Of the 120 for 0.6.0, 116 held with a build of 69822c00 and the fix of 825baf46, without their extra flags. One more timed out on the busy machine, and held when it was run again. The other three show open pauses: a large output on narrow links, and two of [many waiting handlers](bugs/many-waiting-handlers.md).
+Of the 120 for 0.6.0, 116 held with a build of 69822c00 and the fix of 825baf46, without their extra flags. One more timed out on the busy machine, and held when it was run again. The other three showed pauses: a large output on narrow links, and two of [many waiting handlers](bugs/many-waiting-handlers.md).
 Two of the 116 roll from the previous release, which is now 0.6.0, and so [prove less](checking-the-changed-tests-of-0.6.1.md).
 
 ## What went wrong

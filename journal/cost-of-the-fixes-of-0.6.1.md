@@ -1,6 +1,6 @@
 # What the fixes of 0.6.1 cost
 
-They take about 3% more cores at full size. The waits are within the spread between runs, though the one at a death may have grown. We keep the fixes.
+They take 2 to 3% more cores at full size, which is near the spread between runs. The waits are within that spread. We keep the fixes.
 
 Both commits ran `tandem bench --full --fault kill --seconds 15` in turn, on a fresh virtual machine with 32 AMD EPYC cores. Every run carried 2 million messages a second, passed its audit and took no sound box down.
 The first run of each was a warm-up, and stands in brackets.
@@ -13,5 +13,16 @@ The first run of each was a warm-up, and stands in brackets.
 | Steady p99, ms | (217) 109, 115, 86 | (172) 102, 104, 98 |
 | Longest wait in the death, ms | (430) 257, 146, 148 | (345) 181, 290, 173 |
 | Peak memory, GiB | (20.7) 20.4, 20.4, 20.4 | (20.4) 20.3, 20.3, 20.3 |
+
+The same after the later fixes, which touch the sending of the log and each input, with no warm-up. The last change to the pace of links came after these runs.
+
+| | 0.6.0 (ba46442) | 4de01fd3 |
+|---|---|---|
+| Cores that other tenants took | 0.18, 0.06, 0.02 | 0.04, 0.03, 0.03 |
+| Cores | 13.3, 13.7, 13.1 | 13.8, 13.5, 13.5 |
+| Steady p50, ms | 72, 38, 42 | 37, 45, 45 |
+| Steady p99, ms | 129, 143, 156 | 107, 164, 139 |
+| Longest wait in the death, ms | 215, 157, 122 | 120, 125, 124 |
+| Peak memory, GiB | 19.9, 20.5, 20.4 | 20.2, 20.4, 20.4 |
 
 No fix was measured by itself. This load has no backup, no TypeScript and no bridge, so it does not show what [holding answers at a cut](bugs/cut-broke-a-clients-order.md), the digests of a handler's calls or the bridges' checks cost.

@@ -1,7 +1,7 @@
 # What a restore cannot know
 
 A model that listed the limits which the manual admits found three such bugs. [Calls without a name](unnamed-call-after-a-restore.md) and [a second restore's ids](second-restore-with-an-earlier-clock.md) have their own entries.
-**The third is open.** Its option was reasoned, and not built.
+**The third is open.**
 
 | Bug | Option | Why not |
 |---|---|---|

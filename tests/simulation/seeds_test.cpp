@@ -31,6 +31,11 @@ TEST(Simulator, KeepsEveryPromiseOnTheSeedsThatOnceFailed) {
         EXPECT_THAT(run_trial(seed).problems, IsEmpty()) << "tandem-simulate --replay " << seed;
 }
 
+// Or the expected failure below could hide a loss.
+TEST(Simulator, FindsNothingButWaitsOnTheSeedWithFullWindows) {
+    EXPECT_THAT(run_trial(7283206).problems, testing::Each(testing::HasSubstr(" waited ")));
+}
+
 TEST(KnownBugFullWindows, ClientsThatRepeatTheirInputsDoNotProlongAnOverload) {
     EXPECT_THAT(run_trial(7283206).problems, IsEmpty());
 }

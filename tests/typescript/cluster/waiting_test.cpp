@@ -26,7 +26,7 @@ TEST(WaitingHandlers, OfOneProcessAreRehearsedInSlices) {
     const TempFolder folder;
     TestCluster cluster({.module = build_planner(folder, "first"), .boxes = 3});
     for (int count = 0; count < handlers; ++count) cluster.send("planner/1", "Forecast", "{}");
-    EXPECT_THAT(cluster.tandem({"deploy", build_planner(folder, "second"), "--timeout", "120"}), prints());
+    EXPECT_THAT(cluster.tandem({"deploy", build_planner(folder, "second"), "--timeout", "20"}), prints());
 }
 
 // A stored object has no identity, so an item that has changed looks like another one.
