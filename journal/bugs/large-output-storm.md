@@ -50,6 +50,7 @@ When the burst went on, so did the two others. Four such budgets made a queue of
 | Each sweep looks at a link that was lately full, so an idle one loses its budget | 3.8 s | None |
 
 A wrong guess was that the simulator is to blame, since it counts other links' bytes as undelivered on a shared uplink. Correcting that changed little, and was not kept.
+On real boxes and a quiet machine, four runs then took 4.4, 3.5, 4.2 and 4.1 s. The second still had seven take-overs.
 
 **Cost.** During such a burst the entries are on three disks and not five, and each member may keep 128 MiB of the log in place of 16.
 
