@@ -1,6 +1,6 @@
 # What the fixes of 0.6.1 cost
 
-They take 2 to 3% more cores at full size, which is near the spread between runs. The waits are within that spread. We keep the fixes.
+They take 2 to 4% more cores at full size. The p50 and the wait at a death are within the spread between runs. The p99 was worse in two of the last three runs, for a cause that was not found. We keep the fixes.
 
 Both commits ran `tandem bench --full --fault kill --seconds 15` in turn, on a fresh virtual machine with 32 AMD EPYC cores. Every run carried 2 million messages a second, passed its audit and took no sound box down.
 The first run of each was a warm-up, and stands in brackets.
@@ -14,7 +14,7 @@ The first run of each was a warm-up, and stands in brackets.
 | Longest wait in the death, ms | (430) 257, 146, 148 | (345) 181, 290, 173 |
 | Peak memory, GiB | (20.7) 20.4, 20.4, 20.4 | (20.4) 20.3, 20.3, 20.3 |
 
-The same after the later fixes, which touch the sending of the log and each input, with no warm-up. The last change to the pace of links came after these runs.
+The same after the later fixes, which touch the sending of the log and each input, with no warm-up.
 
 | | 0.6.0 (ba46442) | 4de01fd3 |
 |---|---|---|
@@ -24,5 +24,18 @@ The same after the later fixes, which touch the sending of the log and each inpu
 | Steady p99, ms | 129, 143, 156 | 107, 164, 139 |
 | Longest wait in the death, ms | 215, 157, 122 | 120, 125, 124 |
 | Peak memory, GiB | 19.9, 20.5, 20.4 | 20.2, 20.4, 20.4 |
+
+And once more, after the last change to the pace of links:
+
+| | 0.6.0 (ba46442) | 91dc76a9 |
+|---|---|---|
+| Cores that other tenants took | 0.19, 0.04, 0.17 | 0.74, 0.11, 0.13 |
+| Cores | 13.0, 13.4, 13.6 | 14.1, 13.9, 13.8 |
+| Steady p50, ms | 88, 36, 51 | 49, 42, 47 |
+| Steady p99, ms | 139, 65, 176 | **770, 344**, 152 |
+| Longest wait in the death, ms | 207, 141, 125 | 147, 129, 123 |
+| Peak memory, GiB | 20.0, 20.4, 20.5 | 20.9, 20.7, 20.4 |
+
+Both high figures come from one stall, of 953 and 430 ms, in the run's last three seconds. The third run of each commit slowed at that point too, to about 200 ms. That suggests the machine's disk, but the syncs' times were not kept, so the change is not ruled out.
 
 No fix was measured by itself. This load has no backup, no TypeScript and no bridge, so it does not show what [holding answers at a cut](bugs/cut-broke-a-clients-order.md), the digests of a handler's calls or the bridges' checks cost.
