@@ -39,6 +39,8 @@ Of the 201 scripts for bugs of 0.5.0 and 0.5.1, 200 held at 6fa84eb7. The other 
 Of the 120 for 0.6.0, 116 held with a build of 69822c00 and the fix of 825baf46, without their extra flags. One more timed out on the busy machine, and held when it was run again. The other three showed pauses: a large output on narrow links, and two of [many waiting handlers](bugs/many-waiting-handlers.md).
 Two of the 116 roll from the previous release, which is now 0.6.0, and so [prove less](checking-the-changed-tests-of-0.6.1.md).
 
+With the code of 91dc76a9, all 120 held in one run, and again with `--control`, as did nine runs with extra flags. The same 200 of the older 201 held.
+
 ## What went wrong
 
 - For a while no new backup could be restored, since a `const` overload lost to a fallback that was not `const`. The scripts of that change had last run before its final edit. The existing tests showed it at once.
