@@ -49,6 +49,10 @@ struct Ending {
     std::int64_t sent_us;  // For a late reply.
 };
 
+// What `*timer` holds, in place of 0, when `after` is called for a time on the clocks. Earlier nodes ignore it, whereas
+// they would refuse a module that had a call of its own for this.
+inline constexpr std::uint64_t timer_is_dated = 1;
+
 // What a handler may ask of the node. None of these may throw.
 struct Calls {
     Refusal (*send)(Context* context, Bytes to, Bytes message);

@@ -107,15 +107,14 @@ public:
     // Delivers the message to this process once, and never early.
     template <class Rep, class Period, class Message>
     TimerId after(std::chrono::duration<Rep, Period> delay, const Message& message) {
-        TimerId timer;
-        require(node_.calls->after(&node_, whole_microseconds(delay), Encoded<>(message).bytes(), &timer.id));
-        return timer;
+        return set_timer(whole_microseconds(delay), message, TimerId{});
     }
 
-    // As `after`. A time that has passed fires at once.
+    // As `after`, but it follows the clocks if they are stepped forward. A time that has passed fires at once.
     template <class Unit, class Message>
     TimerId at(std::chrono::sys_time<Unit> time, const Message& message) {
-        return after(std::chrono::microseconds(whole_microseconds(time.time_since_epoch()) - node_.now_us), message);
+        const std::chrono::microseconds from_now(whole_microseconds(time.time_since_epoch()) - node_.now_us);
+        return set_timer(whole_microseconds(from_now), message, TimerId{abi::timer_is_dated});
     }
 
     // Delivers the message at each whole period from now, until it is cancelled. Periods that were missed count as one.
@@ -171,6 +170,12 @@ private:
     private:
         detail::Scratch out_;
     };
+
+    template <class Message>
+    TimerId set_timer(std::int64_t delay_us, const Message& message, TimerId timer) {
+        require(node_.calls->after(&node_, delay_us, Encoded<>(message).bytes(), &timer.id));
+        return timer;
+    }
 
     // Clamped first, so that a delay such as hours::max() cannot overflow into the past.
     template <class Delay>

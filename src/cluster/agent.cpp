@@ -61,7 +61,7 @@ public:
     Instant tick(Instant now, WallTime wall) {
         notice_own_stall(now);
         wall_offset_ = wall.time_since_epoch() - now.time_since_epoch();
-        clock_.take_reading(config_.self, wall, now);
+        clock_.take_reading(config_.self, wall, now, now);
         if (now >= next_beat_) beat(now);
         wake_ = next_beat_;
         spread_.tick(now);
@@ -247,7 +247,8 @@ private:
         maps_.on_journaled_at(from, heartbeat.journaled_version);
         if (is_neighbour(from)) {
             const bool credible = heartbeat.wall > WallTime{} && heartbeat.wall < WallTime(latest_credible_clock);
-            if (credible) clock_.take_reading(from, heartbeat.wall, now);
+            const Instant sent = std::clamp(heartbeat.sent, Instant{}, Instant(latest_credible_clock));
+            if (credible) clock_.take_reading(from, heartbeat.wall, sent, now);
         } else if (heartbeat.wants_answer) {
             send_heartbeat(from, roster_.digest(now), false, now);
         }
@@ -373,6 +374,10 @@ const MapPtr& Agent::newest() const {
 
 bool Agent::is_saved(std::uint64_t version) const {
     return parts_->maps_.is_saved(version, parts_->neighbours());
+}
+
+Duration Agent::clock_stepped() const {
+    return parts_->clock_.stepped();
 }
 
 Duration Agent::clock_offset() const {

@@ -87,6 +87,8 @@ public:
     [[nodiscard]] bool is_saved(std::uint64_t version) const;
     // The cluster's time is `WallTime(now.time_since_epoch() + clock_offset())`. It can step back a little.
     [[nodiscard]] Duration clock_offset() const;
+    // As ClockReading::stepped.
+    [[nodiscard]] Duration clock_stepped() const;
     // Whether clients do well to use this box. If not, because it is out of touch or down, it must send them away.
     [[nodiscard]] bool may_serve(Instant now) const;
     // Until then, `newest` has every change of tokens that has been confirmed. At most a second ahead.

@@ -21,6 +21,10 @@ std::uint64_t Control::incarnation() const {
     return plane_->incarnation();
 }
 
+ClockReading Control::read_clock() const {
+    return plane_->read_clock();
+}
+
 WallTime Control::now() const {
     return plane_->now();
 }

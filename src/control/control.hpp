@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "base/clock_reading.hpp"
 #include "base/ids.hpp"
 #include "cluster/coordinator/changes.hpp"
 #include "cluster/lane_report.hpp"
@@ -57,7 +58,8 @@ public:
     void stop();
 
     [[nodiscard]] std::uint64_t incarnation() const;
-    // These two cost a clock read and an atomic load. The cluster's time can step back a little.
+    // These three cost a clock read and an atomic load or two. The cluster's time can step back a little.
+    [[nodiscard]] ClockReading read_clock() const;
     [[nodiscard]] WallTime now() const;
     [[nodiscard]] bool in_touch() const;
     // The newest that this box has seen, or found on its disk, even if it may not act on it. Null if there is none.

@@ -340,9 +340,10 @@ void Control::Plane::turn() {
     }
     depart(now);
     const Instant due = std::min(agent_.tick(now, wall), store_.tick(now));
-    clock_offset_ = agent_.clock_offset();
+    clock_offset_ = agent_.clock_offset() - agent_.clock_stepped();
+    clock_stepped_ = agent_.clock_stepped();
     const bool may_serve = agent_.may_serve(now) && !began_again_ && !expulsions_.is_expelled();
-    if (may_serve) clock_steps_.note(clock_offset_, now);  // Before that, it may be this box's clock alone.
+    if (may_serve) clock_steps_.note(agent_.clock_offset(), now);  // Before that, it may be this box's clock alone.
     in_touch_until_ = may_serve ? agent_.current_until() : Instant();
     has_served_ = has_served_ || may_serve;
     notice_unheard(now);

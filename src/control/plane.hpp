@@ -36,7 +36,11 @@ public:
 
     [[nodiscard]] std::uint64_t incarnation() const { return incarnation_; }
     void note_shards_time(WallTime time);
-    [[nodiscard]] WallTime now() const { return WallTime(steady_now().time_since_epoch() + clock_offset_.load()); }
+    [[nodiscard]] ClockReading read_clock() const {
+        const Duration stepped = clock_stepped_;
+        return {WallTime(steady_now().time_since_epoch() + clock_offset_.load() + stepped), stepped};
+    }
+    [[nodiscard]] WallTime now() const { return read_clock().time; }
     [[nodiscard]] bool in_touch() const { return steady_now() < in_touch_until_.load(); }
     [[nodiscard]] MapPtr last_known_map() const;
     [[nodiscard]] const ModuleStore& modules() const { return modules_; }
@@ -116,7 +120,8 @@ private:
     MapPtr last_known_map_;
     std::mutex reports_mutex_;
     std::vector<std::optional<LaneReport>> reports_;  // By lane.
-    std::atomic<Duration> clock_offset_;
+    std::atomic<Duration> clock_offset_;  // Without the steps, so that no thread sees the time jump before the step.
+    std::atomic<Duration> clock_stepped_{};
     ClockSteps clock_steps_;
     WallTime map_time_;     // When a box last changed its state.
     WallTime shards_time_;  // The latest that a copy on this box has had.

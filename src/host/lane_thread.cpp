@@ -271,7 +271,7 @@ unsigned LaneThread::await_input() {
 
 void LaneThread::turn(unsigned ready, Lane::Entries entries) {
     now_ = steady_now();
-    lane_.begin_turn(now_, control_.now());
+    lane_.begin_turn(now_, control_.read_clock());
     for (const Source source : {from_control, from_store, from_log_links, from_bulk_links, node_exits, from_doorbell}) {
         if ((ready & (1U << source)) != 0) take_input(source);
     }

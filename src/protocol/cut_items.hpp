@@ -124,9 +124,14 @@ struct IdsAbove {
     std::uint64_t plain_id = 0;
 };
 
+// From `protocol_of_0_6_1` on, it follows the Clock of a shard that has logged a ClockStep, with the sum of those.
+struct ClockSteps {
+    Duration stepped{};
+};
+
 using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
                          ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts, CallKeyBasis,
-                         LeastProtocol, IdsAbove>;
+                         LeastProtocol, IdsAbove, ClockSteps>;
 
 }  // namespace item
 

@@ -173,9 +173,14 @@ struct FullDisks {
     bool lasts = false;
 };
 
+// So much of the time since the last entry never passed: the clocks were stepped forward. From `protocol_of_0_6_1` on.
+struct ClockStep {
+    Duration by{};
+};
+
 using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,
                          Divergence, Split, UseProtocol, NewSplits, Outage, Reseed, Forked, SplitInPlace, Inherit,
-                         Release, OfferSalt, FullDisks>;
+                         Release, OfferSalt, FullDisks, ClockStep>;
 
 }  // namespace event
 

@@ -37,13 +37,21 @@ Lane::Lane(Endpoint self, NodeId nodes, Ports& ports, Store& store, const Tuning
 
 Lane::~Lane() = default;
 
-void Lane::begin_turn(Instant now, WallTime wall) {
+void Lane::begin_turn(Instant now, ClockReading clock) {
     if (const Duration late = now - expected_at_; late > lane_.peers.longest_rest()) {
         lane_.peers.excuse(late, now);
         if (late > 4 * lane_.tuning.sweep_interval) lane_.awake_since = now;
     }
     lane_.now = now;
-    lane_.wall = wall;
+    lane_.wall = clock.time;
+    if (clock.stepped != clock_stepped_) note_clock_step(clock.stepped - std::exchange(clock_stepped_, clock.stepped));
+}
+
+void Lane::note_clock_step(Duration step) {
+    for (Membership* membership : memberships_) {
+        membership->replica.note_clock_step(step);
+        if (membership->primary) touch(membership->replica.shard())->primary->log_clock_step();
+    }
 }
 
 void Lane::sweep() {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/clock_reading.hpp"
 #include "cluster/load.hpp"
 #include "replication/beat_vote.hpp"
 #include "replication/context.hpp"
@@ -23,7 +24,7 @@ public:
     Lane(Endpoint self, NodeId nodes, Ports& ports, Store& store, const Tuning& tuning = {});
     ~Lane() override;
 
-    void begin_turn(Instant now, WallTime wall);
+    void begin_turn(Instant now, ClockReading clock);
     // Entries that stay open take the next turn's events too, and reach no disk, backup or node until they are closed.
     // A closed one goes to its node first, and to the disks in the turn in which that answers.
     enum class Entries : std::uint8_t { close, leave_open };
@@ -105,6 +106,7 @@ private:
     void tend_roles();
     void follow_routes();
     void finish_touched();
+    void note_clock_step(Duration step);
     void close_entries();
     void ship_drafts();
     void look_at_watched_commit();
@@ -123,6 +125,7 @@ private:
     std::vector<std::unique_ptr<Membership>> by_shard_;
     std::vector<Membership*> memberships_;
     std::vector<bool> may_have_files_;
+    Duration clock_stepped_{};
     std::vector<ShardId> touched_;
     std::vector<ShardId> open_;
     std::vector<ShardId> drafting_;  // Their primaries wait for their nodes, until `drafts_due_` at least.

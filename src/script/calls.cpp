@@ -214,11 +214,10 @@ private:
     }
 
     // `to_us` turns the script's time or delay into the one that the node takes.
-    Value schedule(auto call, const auto& to_us) {
+    Value schedule(auto call, const auto& to_us, TimerId timer = {}) {
         const TypeId type = next_type();
         const std::int64_t us = to_us(next_us());
         detail::Scratch out;
-        TimerId timer;
         require(call(node(), us, next_message(type, out), &timer.id));
         return event_.read(own().timer, encode_value(timer));
     }
@@ -228,7 +227,8 @@ private:
     Value every() { return schedule(node()->calls->every, not_negative); }
     Value after_delivered() { return schedule(node()->calls->after_delivered, std::identity()); }
     Value at() {
-        return schedule(node()->calls->after, [&](std::int64_t us) { return not_negative(us - node()->now_us); });
+        const auto from_now = [&](std::int64_t us) { return not_negative(us - node()->now_us); };
+        return schedule(node()->calls->after, from_now, TimerId{abi::timer_is_dated});
     }
 
     Value cancel() {

@@ -54,7 +54,7 @@ public:
     void drop(ShardId /*shard*/) override { disk = {}; }
 
     void turn(Instant now) {
-        lane->begin_turn(now, WallTime{now.time_since_epoch()});
+        lane->begin_turn(now, {WallTime{now.time_since_epoch()}});
         if (map) lane->on_map(std::exchange(map, nullptr));
         if (!disk_stuck) complete_disk_work();
         for (; !inbox.empty(); inbox.pop_front())

@@ -48,6 +48,7 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     in_outage_ = timers_wait_ = false;
     self_contained_.clear();
     follow_protocol();
+    if (const std::optional<event::ClockStep> step = take_clock_step()) log(*step);
     const Epoch forked = lane_.map->numbers_again_from(replica_.shard());
     if (protocol_ >= protocol_of_0_6 && epoch_of(replica_.log().last_position().term) < forked) log(event::Forked{});
     seal();
@@ -402,6 +403,20 @@ void Primary::log_cut_step(CutId cut, CutStep step) {
 
 void Primary::on(const from_node::Wake& wake) {
     if (wake.generation == lead_generation_) tick_alarm_.on(wake);
+}
+
+std::optional<event::ClockStep> Primary::take_clock_step() {
+    const Duration step = replica_.take_unlogged_clock_step();
+    return step == Duration{} || protocol_ < protocol_of_0_6_1 ? std::nullopt : std::optional(event::ClockStep{step});
+}
+
+// It goes before the open events, since their entry's time will be one from after the step.
+void Primary::log_clock_step() {
+    const std::optional<event::ClockStep> step = take_clock_step();
+    if (!step) return;
+    const Buffer open = std::exchange(events_, Buffer{});
+    log(*step);
+    events_.append(open.view());
 }
 
 void Primary::on_alarm() {

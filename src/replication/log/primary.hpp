@@ -29,6 +29,7 @@ public:
     void on(Endpoint from, const peer::Message& message);
     void on(Endpoint from, const peer::Request& request);
     void on_alarm();
+    void log_clock_step();
     // Other shards, and the backups.
     void on(Endpoint from, const peer::ChannelProbe& probe);
     void on(Endpoint from, const peer::Confirm& confirm);
@@ -128,6 +129,7 @@ private:
     void note_long_transcripts(Service& service, ByteView transcripts);
     void answer(Service& service, Endpoint from, const peer::ChannelProbe& probe);
     void seal();
+    std::optional<event::ClockStep> take_clock_step();
     // Logs what the node has run, without waiting for an event that it could go with.
     void log_transcripts();
     void append(Buffer& events, WallTime time);

@@ -83,6 +83,7 @@ void Replica::append(const Entry& entry, ByteView bytes) {
 void Replica::remember(const Entry& entry, ByteView bytes, WriteNumber write) {
     log_.append(entry, bytes, write);
     advance_clock_to(entry.time);
+    clock_.note_logged(entry.time);
     if (has_state() && executes_) transcripts_.read(entry);
     parks_.read(entry);
     lineage_.read(entry);

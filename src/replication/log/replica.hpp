@@ -80,6 +80,8 @@ public:
     // What an entry logged now would show.
     [[nodiscard]] WallTime time() const { return clock_.read(lane_.wall, lane_.now); }
     void advance_clock_to(WallTime time) { clock_.advance_to(time, lane_.now, lane_.last_packet_at); }
+    void note_clock_step(Duration step) { clock_.note_step(step, lane_.wall, lane_.now); }
+    Duration take_unlogged_clock_step() { return clock_.take_unlogged_step(); }
 
     // The log.
     // Leaves a gap: it logs on from a committed entry that it lacks. What it logged before stays on the disk.

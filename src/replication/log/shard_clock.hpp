@@ -22,11 +22,22 @@ public:
         return std::max(cluster_time, own_time(now));
     }
 
+    // The cluster's time has just been stepped forward. This moves less, or not at all, if it was ahead.
+    void note_step(Duration step, WallTime cluster_time, Instant now) {
+        stepped_to_ = read(cluster_time, now);
+        unlogged_step_ += stepped_to_ - read(cluster_time - step, now);
+    }
+    // An entry of that time is in the log, so its primary has dealt with the steps before it.
+    void note_logged(WallTime time) { unlogged_step_ = std::clamp(stepped_to_ - time, Duration{}, unlogged_step_); }
+    Duration take_unlogged_step() { return std::exchange(unlogged_step_, {}); }
+
 private:
     [[nodiscard]] WallTime own_time(Instant now) const { return time_ + std::max(now - since_, Duration{}) * 9 / 10; }
 
     WallTime time_;
     Instant since_;
+    WallTime stepped_to_;
+    Duration unlogged_step_{};
 };
 
 }  // namespace tandem

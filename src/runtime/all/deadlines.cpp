@@ -51,6 +51,7 @@ WallTime delivered_before(const ShardState& shard, std::string_view group) {
 // While mail waits the deadline stays one, because an ordinary timer may overtake the mail of a slow process.
 void tend_deadlines(ShardState& shard, Process& process) {
     if (!process.is_behind()) {
+        process.timers->follow_clock_steps(shard.clock_stepped());
         process.timers->release_deadlines(delivered_before(shard, group_of(process.name)));
         shard.timers.enqueue(process);
     }

@@ -181,6 +181,7 @@ void Image::write_tables(Buffer& out) const {
     put_item(out, item::Tables{saved(shard_.endings), saved(shard_.last_records), saved(shard_.producer_names)});
     put_table_items(shard_, out);
     if (shard_.protocol >= protocol_of_true_answers) put_item(out, item::Clock{shard_.now});
+    if (shard_.clock_stepped() != Duration{}) put_item(out, item::ClockSteps{shard_.clock_stepped()});
     for (const EarlierRun& run : shard_.later.since_9.earlier_runs) put_item(out, item::EventHadRun{run.process});
 }
 

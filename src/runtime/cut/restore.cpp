@@ -47,6 +47,7 @@ public:
 
     bool operator()(const item::Head& head) {
         hold_.postponement = hold_.served - bounded(head.served);
+        shard_.later.since_9.since_10.restored_clock_stepped = {};
         if (shard_.protocol >= protocol_of_0_6 && restores_behind(shard_.era) == 0) jump_ids(shard_.id_offset());
         shard_.era = std::max(shard_.era, era_after_restore(head.era, shard_.now));
         // They came from loading the backup's modules, and not from what its cluster did.
@@ -75,6 +76,12 @@ public:
             WallTime& forgotten_by = shard_.later.since_9.producer_expiry.forgotten_by;
             forgotten_by = std::max(forgotten_by, bounded(clock.now));
         }
+        return true;
+    }
+
+    bool operator()(const item::ClockSteps& steps) {
+        if (shard_.protocol < protocol_of_0_6_1) return false;
+        shard_.later.since_9.since_10.restored_clock_stepped = credible_steps(steps.stepped);
         return true;
     }
 
@@ -192,6 +199,10 @@ private:
             keep_ids_above(log.latest_id());
         }
         process.producers.postpone(hold_.postponement);
+        if (process.timers) {
+            process.timers->follow_clock_steps(shard_.later.since_9.since_10.restored_clock_stepped);
+            process.timers->rebase_clock_steps(shard_.clock_stepped());
+        }
         if (!process.ties) return;
         // The old cluster's back pressure came from its outboxes, which this one does not have.
         process.ties->holds.clear();

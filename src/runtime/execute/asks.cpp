@@ -79,6 +79,11 @@ abi::Refusal Call::every(Duration period, ByteView message, std::uint64_t& id) {
     return schedule(period, message, seal(Envelope{Envelope::Kind::repeat, message, 0, period}), id);
 }
 
+abi::Refusal Call::at(Duration from_now, ByteView message, std::uint64_t& id) {
+    if (shard_.protocol < protocol_of_0_6_1) return schedule(from_now, message, message, id);
+    return schedule(from_now, message, seal(Envelope{Envelope::Kind::dated, message}), id);
+}
+
 void Call::log(ByteView line) {
     digest(line);
     perform<&Call::do_log>(line.substr(0, limits::log_line_bytes));

@@ -125,12 +125,13 @@ public:
         return nullptr;
     }
 
-    // These five are in asks.cpp.
+    // These six are in asks.cpp.
     abi::Asker defer();
     abi::Refusal reply_to(const abi::Asker& asker, ByteView message);
     abi::Refusal turn_down(ByteView why);
     abi::Refusal ask(ByteView to, ByteView message, Duration timeout, ByteView purpose, std::uint64_t& id);
     abi::Refusal every(Duration period, ByteView message, std::uint64_t& id);
+    abi::Refusal at(Duration from_now, ByteView message, std::uint64_t& id);
 
     abi::Refusal after_delivered(WallTime time, ByteView message, std::uint64_t& id) {
         const WallTime latest = shard_.now + std::chrono::years(1000);
@@ -266,13 +267,15 @@ private:
     }
 
     void do_schedule(TimerKey key, ByteView message) {
-        ensure(process_.timers).add(key, message);
+        ensure(process_.timers).follow_clock_steps(shard_.clock_stepped());
+        process_.timers->add(key, message);
         shard_.timers.enqueue(process_);
         observe(Effect::scheduled, key.due - shard_.now, message);
     }
 
     void do_set_deadline(TimerKey key, ByteView message) {
-        ensure(process_.timers).add_deadline(key, message);
+        ensure(process_.timers).follow_clock_steps(shard_.clock_stepped());
+        process_.timers->add_deadline(key, message);
         tend_deadlines(shard_, process_);
         observe(Effect::scheduled, key.due - shard_.now, message);
     }

@@ -89,7 +89,7 @@ void fire_earliest_timer(Turn& turn, Process& process) {
         timers.add({key.due + ((turn.shard.now - key.due) / repeat->time + 1) * repeat->time, key.id}, message);
         timers.skip_ids_to(last_id);
     }
-    run_kept(turn, process, {Cause::timer, process.name, repeat ? repeat->message : message});
+    run_kept(turn, process, {Cause::timer, process.name, event_of_timer(message)});
     if (!process.instance) end_overtaken_watches(turn, process);
     turn.shard.timers.enqueue(process);
 }

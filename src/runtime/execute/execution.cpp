@@ -78,6 +78,10 @@ public:
 
     void operator()(const event::FullDisks& full) { shard_.later.since_9.since_10.has_full_disks = full.lasts; }
 
+    void operator()(const event::ClockStep& step) {
+        shard_.later.since_9.since_10.clock_stepped = credible_steps(shard_.clock_stepped() + credible_steps(step.by));
+    }
+
     void operator()(const event::Split& split) { on_split(turn_, split); }
 
     void operator()(const event::Reseed& reseed) { on_reseed(turn_, reseed); }

@@ -58,6 +58,8 @@ constinit const abi::Calls node_calls{
                 abi::Bytes message) { return shielded<&Call::reply>(context, from_abi(message)); },
     .after =
         [](abi::Context* context, std::int64_t delay_us, abi::Bytes message, std::uint64_t* timer) {
+            if (*timer == abi::timer_is_dated)
+                return shielded<&Call::at>(context, Duration(delay_us), from_abi(message), *timer);
             return shielded<&Call::schedule<>>(context, Duration(delay_us), from_abi(message), from_abi(message),
                                                *timer);
         },

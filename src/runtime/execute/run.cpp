@@ -47,6 +47,7 @@ bool has_starved_timer(const Process& process, WallTime now) {
 
 bool fire_timer(Turn& turn, Process& process) {
     const WallTime now = turn.shard.now;
+    if (process.timers) process.timers->follow_clock_steps(turn.shard.clock_stepped());
     if (turn.budget <= 0 || !(process.has_timer_to_fire(now) || has_starved_timer(process, now))) return false;
     if (turn.shard.holds_timers()) return false;
     if (has_broadcast_to_handle(turn.shard, process) && must_timer_wait(turn, process)) return false;

@@ -3,6 +3,7 @@
 #include "runtime/execute/replies.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/skipping.hpp"
+#include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -18,7 +19,8 @@ wire::Fixed64 hash_of_event(Event event) {
 std::optional<TimerKey> find_skipped_timer(const Process& process, const Event& note) {
     if (!process.timers) return std::nullopt;
     return process.timers->find_if([&](ByteView message) {
-        return hash_of_event({Cause::timer, process.name, message}) == note.producer;
+        const std::optional<Envelope> dated = envelope_in(message, Envelope::Kind::dated);
+        return hash_of_event({Cause::timer, process.name, dated ? dated->message : message}) == note.producer;
     });
 }
 

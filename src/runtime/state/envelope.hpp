@@ -13,6 +13,7 @@ struct Envelope {
         timeout,   // That timer, whose message is the ask's purpose.
         repeat,    // A timer with the period `time`.
         returned,  // A tandem::Undelivered.
+        dated,     // A timer for a time on the clocks, and not for a delay. From protocol 10 on.
     };
 
     Kind kind = Kind::question;
@@ -24,6 +25,14 @@ struct Envelope {
 inline std::optional<Envelope> envelope_in(ByteView message, Envelope::Kind kind) {
     const std::optional<Envelope> envelope = unseal<Envelope>(message);
     return envelope && envelope->kind == kind ? envelope : std::nullopt;
+}
+
+// What the process gets when that timer fires.
+inline ByteView event_of_timer(ByteView timer) {
+    const std::optional<Envelope> envelope = unseal<Envelope>(timer);
+    const bool only_says_when =
+        envelope && (envelope->kind == Envelope::Kind::repeat || envelope->kind == Envelope::Kind::dated);
+    return only_says_when ? envelope->message : timer;
 }
 
 // The message, out of its envelope if it has one.

@@ -158,6 +158,8 @@ void load_ties(Process& process, wire::Reader& in, std::uint32_t format, Spill* 
     process.pressed = saved.pressed;
 }
 
+enum class SavedTimers : std::uint8_t { none, plain, after_steps };
+
 void save_life(const Process& process, Buffer& out, bool* is_loadable) {
     wire::put(out, Life{process.events, process.audited_size, process.audit_shift});
     process.rate.save(out);
@@ -167,8 +169,9 @@ void save_life(const Process& process, Buffer& out, bool* is_loadable) {
         if (is_loadable != nullptr) *is_loadable = process.instance.can_be_replaced_by(out.view().substr(start));
     });
     const bool has_timers = process.timers && process.timers->size() != 0;
-    wire::put(out, has_timers);
-    if (!has_timers) return;
+    if (!has_timers) return wire::put(out, SavedTimers::none);
+    const Duration stepped = process.timers->clock_stepped();
+    stepped == Duration{} ? wire::put(out, SavedTimers::plain) : wire::put(out, SavedTimers::after_steps, stepped);
     process.timers->save(out);
     process.timers->save_deadlines(out);
     wire::put(out, process.timers->last_id());
@@ -179,7 +182,9 @@ void load_life(Process& process, wire::Reader& in, std::uint32_t format, const T
     const auto life = in.get<Life>();
     process.rate.load(in);
     const auto state = in.get<ByteView>();
-    if (in.get<bool>()) {
+    if (const auto timers = in.get<SavedTimers>(); timers != SavedTimers::none) {
+        if (timers == SavedTimers::after_steps)
+            ensure(process.timers).rebase_clock_steps(credible_steps(in.get<Duration>()));
         ensure(process.timers).load(in);
         if (format != 2) process.timers->load_deadlines(in);
         if (format != 2) process.timers->skip_ids_to(in.varint());

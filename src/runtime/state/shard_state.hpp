@@ -57,6 +57,8 @@ struct StateOfProtocol10 {
     EarlyBroadcasts early_broadcasts;
     bool has_full_disks = false;
     std::vector<ProducerDeletion> deletions;
+    Duration clock_stepped{};           // The sum of all its ClockSteps, and its ancestors'.
+    Duration restored_clock_stepped{};  // That of the shard whose processes a restore is loading.
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 
@@ -168,6 +170,7 @@ struct ShardState {
     }
     // They could fill what is left of the disks.
     [[nodiscard]] bool holds_timers() const { return later.since_9.since_10.has_full_disks; }
+    [[nodiscard]] Duration clock_stepped() const { return later.since_9.since_10.clock_stepped; }
     [[nodiscard]] bool is_deleting_producers() const { return !later.since_9.since_10.deletions.empty(); }
     [[nodiscard]] IdOffset id_offset() const { return later.since_9.id_offset; }
     [[nodiscard]] bool expects_deploy() const { return !later.since_9.coming_deploys.empty(); }

@@ -1,5 +1,7 @@
 #include "runtime/state/timers.hpp"
 
+#include "runtime/state/envelope.hpp"
+
 namespace tandem::runtime {
 namespace {
 
@@ -70,6 +72,16 @@ std::string TimerSet::take(TimerKey key) {
     more_->due_by_id.erase(key.id);
     auto timer = more_->messages.extract(key);
     return std::move((timer.empty() ? more_->deadlines.extract(key) : std::move(timer)).mapped());
+}
+
+void TimerSet::put_off_delays(Duration by) {
+    std::vector<TimerKey> delays;
+    in_order([&](TimerKey key, ByteView message) {
+        if (!envelope_in(message, Envelope::Kind::dated)) delays.push_back(key);
+    });
+    const std::uint64_t last_id = last_id_;
+    for (const TimerKey key : delays) add({key.due + by, key.id}, take(key));
+    last_id_ = last_id;
 }
 
 void TimerSet::add_deadline(TimerKey key, ByteView message) {

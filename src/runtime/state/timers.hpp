@@ -2,6 +2,7 @@
 // touches only its process's own TimerSet and allocates nothing.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
@@ -28,6 +29,11 @@ inline std::uint64_t short_id(std::uint64_t bits) {
     return (bits >> 12U) + 1;
 }
 
+// For a sum of the clock's steps that was read from somewhere, so that no time overflows.
+inline Duration credible_steps(Duration stepped) {
+    return std::clamp<Duration>(stepped, {}, std::chrono::years(10'000));
+}
+
 // One process's timers. Their ids count up from a random one, which is drawn anew whenever the set has been empty. So
 // an id is not taken for one of another process or life, and does not depend on other processes.
 class TimerSet {
@@ -49,6 +55,16 @@ public:
     [[nodiscard]] std::size_t size() const {
         return (keys_[0].id != 0 ? 1 : 0) + (keys_[1].id != 0 ? 1 : 0) + (more_ ? more_->due_by_id.size() : 0);
     }
+
+    // Puts the timers that were set for a delay off by the steps of the clock since the last call. `stepped` is the
+    // shard's sum of those. A step visits no process, so call this before a timer is added, released or fired.
+    void follow_clock_steps(Duration stepped) {
+        if (stepped != clock_stepped_) [[unlikely]]
+            put_off_delays(stepped - std::exchange(clock_stepped_, stepped));
+    }
+    // For timers that come to a shard which has another sum.
+    void rebase_clock_steps(Duration stepped) { clock_stepped_ = stepped; }
+    [[nodiscard]] Duration clock_stepped() const { return clock_stepped_; }
 
     // A deadline (all/deadlines.hpp) can be cancelled, but is never the earliest timer until it is released.
     void add_deadline(TimerKey key, ByteView message);
@@ -87,6 +103,8 @@ private:
         std::map<TimerKey, std::string> deadlines;
     };
 
+    void put_off_delays(Duration by);
+
     // Empty unless that timer is held inline.
     [[nodiscard]] std::optional<std::size_t> inline_place_of(std::uint64_t id) const {
         if (keys_[0].id == id) return 0;
@@ -115,6 +133,7 @@ private:
     std::array<TimerKey, held_inline> keys_;  // Free if the id is 0.
     std::uint64_t last_id_ = 0;
     std::unique_ptr<More> more_;
+    Duration clock_stepped_{};
     std::array<std::string, held_inline> messages_;
 };
 
