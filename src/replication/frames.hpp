@@ -92,6 +92,13 @@ struct Status {
     std::optional<Instant> missed;  // The stamp of a probe that told of an entry which it lacks.
 };
 
+// In place of a Status, from a backup that has run ahead of the transcripts and left out events for lack of time. That
+// it came through an entry then clears no event. From protocol 10 on.
+struct HurriedStatus {
+    ShardId shard = 0;
+    Status status;
+};
+
 // Asks every box of the shard's line-ups for a Promise. It is repeated until the claim ends.
 struct Claim {
     ShardId shard = 0;
@@ -295,6 +302,6 @@ struct DiskIsFull {};
 using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
                          Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
                          AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
-                         SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull>;
+                         SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull, HurriedStatus>;
 
 }  // namespace tandem::peer

@@ -51,7 +51,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
         using namespace peer;
         if constexpr (is_one_of<Frame, Append, Probe, peer::Claim, Promise, Refusal, Resign>) {
             if (!holds_for_map(from, frame)) to_member(from, frame);
-        } else if constexpr (is_one_of<Frame, Ack, Status, Request, SelfContained, Weaned>) {
+        } else if constexpr (is_one_of<Frame, Ack, Status, HurriedStatus, Request, SelfContained, Weaned>) {
             to_primary(frame.shard, from, frame);
         } else if constexpr (is_one_of<Frame, Message, ChannelProbe>) {
             // What a replaced primary still sends is committed, but its successor sends that too.

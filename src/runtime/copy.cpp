@@ -50,7 +50,7 @@ void Reports::flush(Buffer& out) {
         pending_.outputs = outputs_.view().substr(0, whole_);
         pending_.transcripts = transcripts_.view();
         wire::put_frame<from_node::Any>(out, pending_);
-        pending_.index = {};
+        pending_.index = pending_.went_by_clock = {};
     }
     outputs_.clear();
     transcripts_.clear_after_burst();
@@ -95,6 +95,8 @@ std::uint32_t Copy::execute(const Entry& entry, std::optional<ByteView> transcri
     if (stopped_) return turn.steps;
     if (leading_ && (state_.has_cuts || !unsealed_cuts_.empty())) [[unlikely]]
         report_unsealed_cuts(out);
+    if (workspace_.transcriber.went_by_clock()) [[unlikely]]
+        reports_.note_went_by_clock(entry.position.index);
     // An entry that only carries transcripts needs none itself, or there would be no end of them.
     reports_.executed(generation_, entry.position.index,
                       turn.has_events ? workspace_.transcriber.written() : std::nullopt);

@@ -15,6 +15,7 @@ public:
     // Where the next entry's outputs go. They are reported only if `executed` follows.
     Buffer& begin_entry(ShardId shard, Buffer& out);
     void executed(Generation generation, LogIndex index, std::optional<ByteView> transcript);
+    void note_went_by_clock(LogIndex index) { pending_.went_by_clock = index; }
     void flush(Buffer& out);
 
     template <class Frame>

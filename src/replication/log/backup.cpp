@@ -1,7 +1,6 @@
 #include "replication/log/backup.hpp"
 
 #include "base/planted.hpp"
-#include "base/rare.hpp"
 
 namespace tandem {
 
@@ -76,10 +75,7 @@ void Backup::on(const peer::Probe& probe) {
     }
     learn(probe.committed, probe.kept, probe.held_back);
     replica_.catch_up_at_once();
-    if (probe.ran_well && replica_.fault() && replica_.fault()->step == *probe.ran_well) {
-        TANDEM_RARE("fault not reproduced");
-        replica_.mark_damaged("a handler failed here, and not on the primary");
-    }
+    if (probe.ran_well && replica_.fault() && replica_.fault()->step == *probe.ran_well) replica_.on_fault_not_shared();
     if (probe.repairs == differs_at()) replica_.mark_damaged("it differs from the primary's");
     report_status(has_it ? std::nullopt : std::optional(probe.stamp));
 }
@@ -112,8 +108,7 @@ void Backup::report_status(std::optional<Instant> missed) {
     const LogIndex candidate = std::clamp(matched_.value_or(candidate_), log.committed(), log.last());
     reported_ = replica_.readiness();
     reported_difference_ = differs_at();
-    lane_.send(box_of(term_),
-               peer::Status{.shard = replica_.shard(),
+    const peer::Status status{.shard = replica_.shard(),
                             .term = term_,
                             .held = held(),
                             .unbroken = matched_ && replica_.is_unbroken(),
@@ -125,7 +120,10 @@ void Backup::report_status(std::optional<Instant> missed) {
                                           !lane_.headroom.has_room_on(replica_.node(), lane_.now),
                             .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
                             .difference = differs_at() <= log.committed() ? replica_.difference() : std::nullopt,
-                            .missed = missed});
+                            .missed = missed};
+    if (replica_.transcripts().may_have_left_out_events() && lane_.map->protocol >= protocol_of_0_6_1)
+        return lane_.send(box_of(term_), peer::HurriedStatus{status.shard, status});
+    lane_.send(box_of(term_), status);
 }
 
 }  // namespace tandem

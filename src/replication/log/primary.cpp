@@ -520,8 +520,8 @@ void Primary::sweep() {
     log_confirmed(*serving);
 }
 
-void Primary::on(Endpoint from, const peer::Status& status) {
-    replicator_->on(from.box, status);
+void Primary::on(Endpoint from, const peer::Status& status, bool is_hurried) {
+    replicator_->on(from.box, status, is_hurried);
     if (status.difference && !status.fault)
         inherited_differences_.note(from.box, *status.difference, replicator_->first_of_term());
     judge_own_fault();

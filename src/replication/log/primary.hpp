@@ -35,7 +35,8 @@ public:
     void on(Endpoint from, const peer::Confirm& confirm);
     void on(Endpoint from, const peer::Resend& resend);
     void on(Endpoint from, const peer::Ack& ack) { replicator_->on(from.box, ack); }
-    void on(Endpoint from, const peer::Status& status);
+    void on(Endpoint from, const peer::Status& status, bool is_hurried = false);
+    void on(Endpoint from, const peer::HurriedStatus& hurried) { on(from, hurried.status, /*is_hurried=*/true); }
     void on_new_primary_of(ShardId shard);
     // Logs what the map has and the log lacks.
     void on_map();

@@ -290,6 +290,15 @@ bool Replica::retry_what_ran_before() {
     return true;
 }
 
+void Replica::on_fault_not_shared() {
+    if (fault_ && transcripts_.ran_unguided(fault_->step.index)) {
+        if (transcripts_.committed_through() >= fault_->step.index) reload();
+        return;
+    }
+    TANDEM_RARE("fault not reproduced");
+    mark_damaged("a handler failed here, and not on the primary");
+}
+
 void Replica::give_up_state() {
     drop_state();
     saved_.set_trusted(false);
@@ -307,6 +316,7 @@ void Replica::mark_damaged(std::string_view why) {
 void Replica::on(const from_node::Executed& executed) {
     executed_ = executed.index;
     transcripts_.on_executed(executed.index, executed.transcripts, lane_.owner_of_node_frames);
+    transcripts_.on_went_by_clock(executed.went_by_clock);
     settle_transcripts();
     if (state_ != State::live) return;
     lane_.has_loading |= is_replaying_;

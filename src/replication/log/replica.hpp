@@ -120,6 +120,9 @@ public:
     // These give up the state, and go on logging.
     void give_up_state();
     void mark_damaged(std::string_view why);
+    // The primary has come past the step at which this backup failed. It may only have had no time for that event, so a
+    // backup that had no transcript to follow tries again with one.
+    void on_fault_not_shared();
     void on_read(std::uint64_t ticket, Holdings holdings);
     void on(const from_node::Executed& executed);
     void on(const from_node::Faulted& faulted);

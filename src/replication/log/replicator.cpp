@@ -209,13 +209,14 @@ void Replicator::on(BoxId from, const peer::Ack& ack) {
     if (Follower* follower = heed(from, ack.term, ack.held, ack.unbroken)) ship(*follower);
 }
 
-void Replicator::on(BoxId from, const peer::Status& status) {
+void Replicator::on(BoxId from, const peer::Status& status, bool is_hurried) {
     Follower* follower = heed(from, status.term, status.held, status.unbroken);
     if (follower == nullptr) return;
     follower->readiness = status.readiness;
     if (status.lacks_room) follower->steady_since = lane_.now;
     follower->knows_committed = status.committed;
     follower->executed = status.executed;
+    follower->is_hurried = is_hurried;
     follower->fault = status.fault;
     follower->differs = status.difference.has_value();
     if (status.difference) follower->difference = *status.difference;
@@ -333,7 +334,7 @@ void Replicator::probe(Follower& follower, bool skips, bool repairs) {
     const bool ran_well = follower.fault &&
                           follower.knows_committed >= std::max(replica_.latest_verdict(), first_of_term_) &&
                           (replica_.executed() >= follower.fault->index ||
-                           (replica_.fault() && replica_.fault()->step > *follower.fault));
+                           (replica_.fault() && replica_.fault()->step.index > follower.fault->index));
     const LogIndex sent = std::max(follower.sent, log.base().index);
     follower.probed_at = lane_.now;
     lane_.send(follower.box, peer::Probe{.shard = replica_.shard(),

@@ -40,6 +40,7 @@ public:
         peer::Readiness readiness = peer::Readiness::opening;
         LogIndex knows_committed{};
         LogIndex executed{};
+        bool is_hurried = false;
         std::optional<Step> fault;
         bool differs = false;
         Difference difference;  // The latest, even if it is over.
@@ -68,7 +69,7 @@ public:
     // If that entry is not committed yet, sends it to a spare, which can then stand in for the member that is late.
     void call_on_spare(LogIndex entry);
     void on(BoxId from, const peer::Ack& ack);
-    void on(BoxId from, const peer::Status& status);
+    void on(BoxId from, const peer::Status& status, bool is_hurried);
     void advance_commit();
     void sweep();
     void probe_all();

@@ -34,6 +34,13 @@ public:
     void on_fed_without_transcript(LogIndex index) { fed_without_through_ = index; }
     void on_fed_with_transcript(LogIndex index) { followed_through_ = index; }
     void on_executed(LogIndex index, ByteView made, const std::shared_ptr<const Buffer>& owner = nullptr);
+    void on_went_by_clock(LogIndex index) { went_by_clock_ = std::max(went_by_clock_, index); }
+    // By its own clock, the node has left out events that the log may yet say to have run.
+    [[nodiscard]] bool may_have_left_out_events() const { return went_by_clock_ > compared_through(); }
+    // The node came to this entry by its own lights, and so may run events that the log says to leave out.
+    [[nodiscard]] bool ran_unguided(LogIndex index) const {
+        return index > followed_through_ || index > compared_through();
+    }
     // Compares what the node has made with what is committed. If they differ, the node must be loaded again.
     [[nodiscard]] bool settle();
     // Up to here, the node's records and replies are those of the committed log. A new primary's node also follows

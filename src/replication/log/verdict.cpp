@@ -13,8 +13,13 @@ Verdict judge_fault(const LaneContext& lane, const Replica& replica, const Repli
     std::size_t awaited = 0;
     for (const Replicator::Follower& follower : replicator.followers()) {
         if (!follower.unbroken || lane.peers.misses(follower.box, lane.now)) continue;
-        if (follower.executed >= step.index || follower.fault > step) return Verdict::own_copy_is_at_fault;
-        ++(follower.fault == step ? agreeing : awaited);
+        if (follower.executed >= step.index) {
+            if (!follower.is_hurried) return Verdict::own_copy_is_at_fault;
+        } else if (follower.fault == step) {
+            ++agreeing;
+        } else if (!follower.fault || follower.knows_committed < replica.latest_verdict()) {
+            ++awaited;  // One that has failed elsewhere may have had time for other events, and so shows nothing.
+        }
     }
     return awaited == 0 || agreeing != 0 ? Verdict::park : Verdict::undecided;
 }

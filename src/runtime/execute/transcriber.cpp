@@ -57,7 +57,7 @@ void Transcriber::begin_entry(const Turn& turn) {
     killed_.clear();
     lines_ = {};
     next_ = 0;
-    may_have_lines_ = has_failed_ = false;
+    may_have_lines_ = has_failed_ = went_by_clock_ = false;
     overruns_.drop_sample();
     handler_time_before_entry_ = handler_time();
     if (turn.shard.protocol < protocol_of_0_6) {
@@ -157,6 +157,7 @@ const line::PlaceInTick* Transcriber::find_end(std::uint32_t logged_runs, TickWo
 bool Transcriber::note_end(Protocol protocol, const line::OutOfTime& end) {
     if (mode_ != Mode::writing || protocol < protocol_of_0_6_1) return false;
     wire::put_frame<line::Any>(written_last_, end);
+    went_by_clock_ = true;
     return true;
 }
 
@@ -184,17 +185,19 @@ void Transcriber::find_lines(Turn& turn, const Process& process) {
 void Transcriber::charge_for_time(Turn& turn, Process& process, Cause cause) {
     if (mode_ != Mode::writing || !process.instance || process.is_parked()) return overruns_.drop_sample();
     if (cause == Cause::input) {  // It cannot wait as mail.
-        // A backup that turned away an input on which its primary fails would seem to clear that input.
+        // A backup that limits them before its primary does is loaded again.
         const bool is_patient = process.has_slow_inputs() || turn.outputs == nullptr;
         const auto per_tick = overruns_.charge_inputs(turn.shard.id, turn.shard.now, is_patient);
         if (!per_tick || turn.shard.protocol < protocol_of_0_6_1) return;
         // Each such line can have the backups loaded again.
         if (process.has_slow_inputs() && 2 * *per_tick > process.ties->slow_inputs) return;
         pass(turn, process, line::SlowInputs{*per_tick});
+        went_by_clock_ = true;
         return limit_slow_inputs(turn, process, *per_tick);
     }
     if (!overruns_.charge(process.name, turn.shard.now)) return;
     pass(turn, process, line::Overran{});
+    went_by_clock_ = true;
     hold_back(turn, process);
 }
 

@@ -129,6 +129,8 @@ public:
     void begin_entry(const Turn& turn);
     // Empty unless this run of the entry has written a transcript. Valid until the next entry.
     [[nodiscard]] std::optional<ByteView> written();
+    // Whether it says that work was left undone for lack of time. Another copy would do more or less of that.
+    [[nodiscard]] bool went_by_clock() const { return went_by_clock_; }
     // How much of the transcript comes before the logged run that has just begun. It is the same on every copy.
     [[nodiscard]] std::size_t bytes_so_far() const { return next_ == 0 ? written_.size() : script_[next_ - 1].end; }
     // Adopts the lines of the events that have not come about on this copy, though they were due by that logged run.
@@ -251,6 +253,7 @@ private:
 
     Mode mode_ = Mode::off;
     bool has_heading_ = false;
+    bool went_by_clock_ = false;
     bool may_have_lines_ = false;  // For the present run, when following.
     bool has_failed_ = false;      // The present event, which has lines left.
     line::Place place_;
