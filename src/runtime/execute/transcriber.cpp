@@ -44,17 +44,24 @@ ByteView adopt_lines(Turn& turn, Process& process, ByteView lines, bool has_fail
     return reply;
 }
 
+template <class Line>
+const Line* line_of_run(const std::vector<Line>& lines, std::uint64_t run) {
+    const auto found = std::ranges::lower_bound(lines, run, {}, &Line::run);
+    return found == lines.end() || found->run != run ? nullptr : &*found;
+}
+
 }  // namespace
 
 void Transcriber::begin_entry(const Turn& turn) {
     written_.clear_after_burst();
     scratch_.clear_after_burst();
-    written_last_.clear();
+    written_last_.clear_after_burst();
     script_.clear();
     turned_away_.clear();
     out_of_time_.clear();
     resumed_.clear();
     killed_.clear();
+    shown_.clear();
     lines_ = {};
     next_ = 0;
     may_have_lines_ = has_failed_ = went_by_clock_ = false;
@@ -100,9 +107,10 @@ void Transcriber::read_script(ByteView logged) {
                                     [&](const line::OutOfTime& end) { out_of_time_.push_back(end); },
                                     [&](const line::Resumed& resumed) { resumed_.push_back(resumed); },
                                     [&](const line::Killed& killed) { killed_.push_back(killed); },
+                                    [&](const line::Shown& shown) { shown_.push_back(shown); },
                                     [](const auto& /*other*/) {}};
         const bool is_read = wire::read_frame<line::Any>(reader, read);
-        if (is_read && !(turned_away_.empty() && out_of_time_.empty() && resumed_.empty() && killed_.empty())) continue;
+        if (is_read && !(turned_away_.empty() && out_of_time_.empty() && resumed_.empty() && killed_.empty() && shown_.empty())) continue;
         if (!is_read || script_.empty()) throw std::runtime_error("a transcript is malformed");
         ByteView& lines = script_.back().lines;
         lines = {lines.data(), reader.rest().data()};
@@ -112,8 +120,7 @@ void Transcriber::read_script(ByteView logged) {
 }
 
 const line::TurnedAway* Transcriber::find_turned_away() const {
-    const auto found = std::ranges::lower_bound(turned_away_, place_.run, {}, &line::TurnedAway::run);
-    return found == turned_away_.end() || found->run != place_.run ? nullptr : &*found;
+    return line_of_run(turned_away_, place_.run);
 }
 
 void Transcriber::note_turned_away(Protocol protocol, bool is_final, bool was_tried) {
@@ -122,8 +129,7 @@ void Transcriber::note_turned_away(Protocol protocol, bool is_final, bool was_tr
 }
 
 const line::Resumed* Transcriber::find_resumed() const {
-    const auto found = std::ranges::lower_bound(resumed_, place_.run, {}, &line::Resumed::run);
-    return found == resumed_.end() || found->run != place_.run ? nullptr : &*found;
+    return line_of_run(resumed_, place_.run);
 }
 
 void Transcriber::note_resumed(Protocol protocol, LogIndex had_run_in, std::optional<wire::Fixed64> skipped) {
@@ -145,6 +151,15 @@ std::uint64_t Transcriber::settle_kill(Protocol protocol, std::string_view proce
     if (mode_ == Mode::writing && protocol >= protocol_of_0_6_1)
         wire::put_frame<line::Any>(written_last_, line::Killed{place_.run, wire::Fixed64{hash64(process)}, own});
     return own;
+}
+
+const line::Shown* Transcriber::find_shown() const {
+    return line_of_run(shown_, place_.run);
+}
+
+bool Transcriber::note_shown(wire::Fixed64 version, ByteView state) {
+    if (mode_ == Mode::writing) wire::put_frame<line::Any>(written_last_, line::Shown{place_.run, version, state});
+    return mode_ == Mode::writing;
 }
 
 const line::PlaceInTick* Transcriber::find_end(std::uint32_t logged_runs, TickWork work) const {

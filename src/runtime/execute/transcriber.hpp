@@ -117,8 +117,15 @@ struct Killed {
     std::uint64_t dropped_inputs = 0;
 };
 
+// The read of this logged run showed that state (showing.hpp).
+struct Shown {
+    std::uint64_t run = 0;
+    wire::Fixed64 version{};
+    ByteView state;
+};
+
 using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure, PutOff, Overran, TurnedAway,
-                         OutOfTime, CallCount, Resumed, SlowInputs, Killed, FilledEntry>;
+                         OutOfTime, CallCount, Resumed, SlowInputs, Killed, FilledEntry, Shown>;
 
 }  // namespace line
 
@@ -218,6 +225,10 @@ public:
     // How many inputs the kill drops. The log overrules this copy's `own` count.
     std::uint64_t settle_kill(Protocol protocol, std::string_view process, std::uint64_t own);
 
+    // And for its read. False if this copy may not decide what is logged.
+    [[nodiscard]] const line::Shown* find_shown() const;
+    bool note_shown(wire::Fixed64 version, ByteView state);
+
     [[nodiscard]] Duration handler_time() const { return overruns_.handler_time(); }
     [[nodiscard]] Duration handler_time_before_entry() const { return handler_time_before_entry_; }
     // Null unless the log has that part of the Tick end early.
@@ -268,6 +279,7 @@ private:
     std::vector<line::OutOfTime> out_of_time_;
     std::vector<line::Resumed> resumed_;  // By run.
     std::vector<line::Killed> killed_;    // By run.
+    std::vector<line::Shown> shown_;      // By run.
     Buffer written_;
     Buffer written_last_;  // The lines that have no heading.
     Buffer scratch_;  // A long transcript is logged compressed. This has the form that it was not made or given in.

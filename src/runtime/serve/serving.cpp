@@ -25,6 +25,7 @@
 #include "runtime/serve/resume_tallies.hpp"
 #include "runtime/serve/skipping.hpp"
 #include "runtime/snapshot/loadability.hpp"
+#include "runtime/execute/showing.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -37,10 +38,12 @@ public:
     void operator()(const request::Input& input) { take_input(turn_, client_, input, payload_.rest()); }
 
     void operator()(const request::Read& read) {
+        if (read.with_state) settle_shown_state(turn_, read.process);
         if (turn_.outputs != nullptr) answer_read(read, limits::answer_bytes);
     }
 
     void operator()(const request::ReadPart& read) {
+        if (read.offset == 0) settle_shown_state(turn_, read.process);
         if (turn_.outputs == nullptr) return;
         if (read.offset == 0) return answer_read({read.process}, limits::read_state_bytes);
         const auto send = [&](const answer::StatePart& part) { answer(part); };

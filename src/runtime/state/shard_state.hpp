@@ -28,6 +28,7 @@
 #include "runtime/state/residency.hpp"
 #include "runtime/state/subscriptions.hpp"
 #include "runtime/state/timer_queue.hpp"
+#include "runtime/state/shown_states.hpp"
 
 namespace tandem::runtime {
 
@@ -59,6 +60,7 @@ struct StateOfProtocol10 {
     std::vector<ProducerDeletion> deletions;
     Duration clock_stepped{};           // The sum of all its ClockSteps, and its ancestors'.
     Duration restored_clock_stepped{};  // That of the shard whose processes a restore is loading.
+    ShownStates shown_states;
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 
@@ -168,8 +170,9 @@ struct ShardState {
         unserved += time - now;
         now = time;
     }
+    [[nodiscard]] bool has_full_disks() const { return later.since_9.since_10.has_full_disks; }
     // They could fill what is left of the disks.
-    [[nodiscard]] bool holds_timers() const { return later.since_9.since_10.has_full_disks; }
+    [[nodiscard]] bool holds_timers() const { return has_full_disks(); }
     [[nodiscard]] Duration clock_stepped() const { return later.since_9.since_10.clock_stepped; }
     [[nodiscard]] bool is_deleting_producers() const { return !later.since_9.since_10.deletions.empty(); }
     [[nodiscard]] IdOffset id_offset() const { return later.since_9.id_offset; }
