@@ -89,6 +89,10 @@ inline constexpr Duration shortest_period = std::chrono::milliseconds(1);
 inline constexpr std::size_t log_lines = 200;
 inline constexpr std::size_t log_line_bytes = 1000;
 
+// Once a shard's disks are full, it handles so many more messages, which lets most work that has begun end.
+inline constexpr std::size_t message_bytes_on_full_disks = 4 * mib;
+inline constexpr std::size_t bytes_beside_a_message = 4 * kib;  // It may take a block of the journal.
+
 inline constexpr Duration sweep_interval = std::chrono::seconds(30);
 // A shard with anything to expire logs an entry for each sweep, so in a longer silence it was not serving.
 inline constexpr Duration longest_served_silence = sweep_interval + std::chrono::seconds(5);

@@ -111,6 +111,17 @@ TEST_F(Images, AScanWithMailHasTheInputsThatAParkedProcessHasAcknowledged) {
     EXPECT_NE(read(late).value().find("acknowledged"), std::string::npos);
 }
 
+using KnownBugScans = Images;
+
+// The input waits as mail, which this kind of scan leaves out.
+TEST_F(KnownBugScans, OfStatesShowTheInputsThatAParkedProcessHasAcknowledged) {
+    fill();
+    copy->log(copy->parent, event::Divergence{names[0], "it parks"});
+    run(names[0], {{emit, 1, "acknowledged"}});
+    ASSERT_TRUE(take(late, {.kind = CutContents::Kind::states}));
+    EXPECT_NE(read(late).value().find("acknowledged"), std::string::npos);
+}
+
 // A follower is known by its host's name, which a container gets anew at each start.
 TEST_F(Images, ThatAFollowerKeepsAbandoningUnderNewNamesLeaveRoomForOthers) {
     fill();

@@ -1,6 +1,5 @@
 // However work reaches a slow process, no entry takes long, and all of the work gets done.
 #include "runtime/fixture.hpp"
-#include "runtime/flow/loops.hpp"
 #include "runtime/limits.hpp"
 
 namespace tandem::rig {
@@ -198,16 +197,18 @@ TEST_F(LongTranscripts, SoAreTheTimersOfManyProcesses) {
     for (int nth = 0; nth < 10; ++nth) EXPECT_EQ(rig.state(name_on(0, nth)).total, 1);
 }
 
-// Each loop runs until its limit, and the shard's other processes wait for all of them.
-TEST(KnownBugLoops, ThirtyHoldUpTheirShardForUnderFiveSeconds) {
-    runtime::Loops loops;
-    const WallTime began{500'000h};
-    WallTime now = began;
-    for (int looper = 0; looper < 30; ++looper) {
-        now += loops.cpu_limit(name_on(0, looper), 0, now);
-        loops.note_park(name_on(0, looper), 0, over_cpu_limit, now);
+using KnownBugSlowInputs = SlowProcesses;
+
+// A limit on slow inputs holds for one process.
+TEST_F(KnownBugSlowInputs, OneForEachOfHundredsOfProcessesHoldUpTheirShardForUnderFiveSeconds) {
+    const std::string message = encode_message(Script{{{toil, 50'000}}});
+    Buffer events;
+    for (int nth = 0; nth < 200; ++nth) {
+        Buffer input;
+        wire::put_frame<request::Any>(input, request::Input{name_on(0, nth), producer_id("p"), 1, message});
+        wire::put_frame<event::Any>(events, event::Request{{}, 1'000'000, input.view()});
     }
-    EXPECT_LT((now - began) / 1ms, 5000);
+    EXPECT_LT(time_of([&] { rig.append(0, events.view()); }) / 1ms, 5000);
 }
 
 }  // namespace

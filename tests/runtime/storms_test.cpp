@@ -215,5 +215,16 @@ TEST_F(Storms, ASeventeenthBroadcastHoldsUpItsShardForUnderFiveSeconds) {
     EXPECT_LT((handler_clock() - before) / 2 / 1ms, 5000);  // Both copies move the clock.
 }
 
+using KnownBugStorms = Storms;
+
+// Each receiver's mail would have its own copy, so the receivers run at once until the rest fit in 256 MiB.
+TEST_F(KnownBugStorms, ABackupAmidALargeSlowBroadcastHoldsUpItsShardForUnderFiveSeconds) {
+    give_each({});
+    rig.run(c, {{broadcast, 0, "w/member"}, {toil, 10'000, std::string(64'000, 'x')}});
+    const Instant before = handler_clock();
+    rig.ask(0, request::OpenCut{.cut = CutId{1}});
+    EXPECT_LT((handler_clock() - before) / 2 / 1ms, 5000);
+}
+
 }  // namespace
 }  // namespace tandem::rig

@@ -26,6 +26,8 @@ enum class Deed : std::uint8_t {
     throw_always,
     differ_always,
     set_timer,
+    set_timer_by_clock,
+    pass_on,
     flood,
     send_unless_broken,
     emit_much
@@ -65,6 +67,8 @@ struct Doer {
         if (order.deed == Deed::send_unless_broken && is_broken) throw std::runtime_error("broken");
         if (order.deed == Deed::send_unless_broken) ctx.send("doer/sink", Do{});
         if (order.deed == Deed::set_timer) ctx.after(9s, Do{});
+        if (order.deed == Deed::set_timer_by_clock) ctx.at(ctx.now() + 1h + 9s, Do{});
+        if (order.deed == Deed::pass_on) ctx.send(ctx.self() == "doer/1" ? "doer/2" : "doer/1", order);
         if (order.deed == Deed::flood) ctx.send("doer/sink", Do{.load = std::string(std::size_t{1} << 20U, 'x')});
         if (order.deed == Deed::flood && events < 70) ctx.send(ctx.self(), order);
         for (int left = 40; order.deed == Deed::emit_much && left > 0; --left)
@@ -377,18 +381,65 @@ TEST_F(OneProcess, TimersWaitWhileEveryDiskIsFull) {
     EXPECT_THAT(counts, ElementsAre(1, 2, 3));
 }
 
-using KnownBugOneProcess = OneProcess;
+TEST_F(OneProcess, EndlessMessagesWaitWhileEveryDiskIsFull) {
+    order(Deed::pass_on);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).disk.is_full = true;
+    cluster.run_for(20s);
+    const std::uint64_t when_full = events();
+    cluster.run_for(2s);
+    EXPECT_EQ(events(), when_full);
+    EXPECT_EQ(why_parked(), "");
+    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).disk.is_full = false;
+    cluster.run_for(2s);
+    EXPECT_GT(events(), when_full + 10);
+}
 
-// A timer is kept as a time of the cluster's clock, which follows most boxes' clocks.
-TEST_F(KnownBugOneProcess, ATimerIsNotEarlyWhenEveryClockStepsForward) {
+TEST_F(OneProcess, ATimerIsNotEarlyWhenEveryClockStepsForward) {
     const Instant set_at = cluster.world().now();
     order(Deed::set_timer);
     step_clocks(1h);
     expect_timer(set_at, {});
 }
 
-// A transcript holds no state.
-TEST_F(KnownBugOneProcess, AStateThatWasReadOutlastsItsPrimaryThoughTheHandlerIsNotDeterministic) {
+TEST_F(OneProcess, ATimerKeepsItsDelayWhenTheClocksStepInTurnAsItsPrimaryDies) {
+    const Instant set_at = cluster.world().now();
+    order(Deed::set_timer);
+    cluster.power_off(cluster.primary_of(name).value());
+    step_clocks(3s);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        cluster.run_for(500ms);
+        cluster.machine(box).clock_error += 1h;
+    }
+    cluster.power_off(cluster.primary_of(name).value());
+    expect_timer(set_at, {});
+}
+
+TEST_F(OneProcess, ATimerIsNotPutOffByAnEarlierStepNorByOneClock) {
+    step_clocks(1h);
+    cluster.run_for(1s);
+    const Instant set_at = cluster.world().now();
+    order(Deed::set_timer);
+    cluster.machine(cluster.primary_of(name).value()).clock_error += 1h;
+    expect_timer(set_at, {});
+}
+
+TEST_F(OneProcess, ATimerIsNotPutOffByClocksThatReturnFromAStepBack) {
+    const Instant set_at = cluster.world().now();
+    order(Deed::set_timer);
+    step_clocks(-1h);
+    cluster.run_for(2s);
+    step_clocks(1h);
+    expect_timer(set_at, {});
+}
+
+TEST_F(OneProcess, ATimerForATimeOfDayFollowsTheClocks) {
+    const Instant set_at = cluster.world().now();
+    order(Deed::set_timer_by_clock);
+    step_clocks(1h);
+    expect_timer(set_at, {});
+}
+
+TEST_F(OneProcess, AStateThatWasReadOutlastsItsPrimaryThoughTheHandlerIsNotDeterministic) {
     ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
     client.send(name, encode_message(Do{Deed::differ_always}));
     ASSERT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));

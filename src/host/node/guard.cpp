@@ -70,7 +70,7 @@ public:
         pipe_ = &pipe;
         options_ = options;
         too_much_memory_ =
-            fmt::format("allocated over {} GiB of memory", static_cast<double>(options.memory_limit_mib) / 1024);
+            fmt::format("allocated over {}{}", static_cast<double>(options.memory_limit_mib) / 1024, over_memory_limit);
         if (options.traces) activity.before_change = before_change;
         frame_.reserve(2 * reason_.size());
     }

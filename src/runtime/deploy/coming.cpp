@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "runtime/deploy/deploy.hpp"
-#include "runtime/flow/pressure.hpp"
+#include "runtime/flow/putting_off.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -58,14 +58,7 @@ void begin_deploy(Turn& turn, const request::Prepare& prepare) {
 }
 
 void end_coming_deploys(Turn& turn, const std::function<bool(const ComingDeploy&)>& has_ended) {
-    ShardState& shard = turn.shard;
-    if (std::erase_if(shard.later.since_9.coming_deploys, has_ended) == 0) return;
-    for (const std::string& name : Names(shard.parked)) {
-        if (!shard.processes.awaits_deploy(name)) continue;
-        Process& process = *shard.processes.find(name);
-        reconsider(turn, process);
-        shard.processes.tidy(process);
-    }
+    if (std::erase_if(turn.shard.later.since_9.coming_deploys, has_ended) != 0) release_put_off(turn);
 }
 
 bool renew_check(ShardState& shard, Subscriber client, ModuleHash module) {

@@ -18,6 +18,7 @@ class CpuSamples;
 
 inline constexpr Duration usual_cpu_limit = std::chrono::seconds(1);
 inline constexpr std::string_view over_cpu_limit = " s of CPU time";  // In the reason for which a process parks.
+inline constexpr std::string_view over_memory_limit = " GiB of memory";  // Likewise.
 
 struct Chore {
     enum class Kind : std::uint8_t { destroying, loading, saving };

@@ -5,6 +5,7 @@
 #include "runtime/execute/producer_deletion.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/tick_part.hpp"
+#include "runtime/flow/putting_off.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -113,6 +114,7 @@ void run_agenda(Turn& turn, ByteView encoded) {
     if (!agenda) throw std::runtime_error("a Tick is malformed");
     ++turn.logged_runs;
     if (turn.shard.expects_deploy()) count_down_leases(turn);
+    if (turn.shard.respite().on_tick(turn.shard.now)) release_put_off(turn);
     if (turn.outputs != nullptr || !TANDEM_PLANTED("timer-not-logged")) run_due_timers(turn, agenda->last_timer);
     if (turn.shard.broadcasts) {
         turn.shard.protocol >= protocol_of_0_6 ? step_broadcasts(turn, agenda->later.since_9.broadcasts)

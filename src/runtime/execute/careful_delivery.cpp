@@ -14,6 +14,7 @@
 #include "runtime/flow/pressure.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/state/envelope.hpp"
+#include "runtime/flow/putting_off.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -35,11 +36,21 @@ namespace {
     turn.shard.digests.keep_name(process.name);
 }
 
+[[gnu::cold]] void park_as_logged(Turn& turn, Process& process, const Event& event, const event::Park& park) {
+    if (turn.shard.protocol >= protocol_of_0_6_1)
+        turn.shard.respite().on_failure(park, process.name, opened(event.message), turn.shard.now);
+    park_on(turn, process, event, park.reason);
+}
+
+[[gnu::cold]] void put_off(Turn& turn, Process& process, const Event& event, std::string_view awaited) {
+    park(turn, process, Parked::Why::deploy, fmt::format("it waits for {}, and then goes on by itself", awaited));
+    keep_mail(turn, process, event, MailEnd::front);
+}
+
 [[gnu::cold]] void put_off_until_deploy(Turn& turn, Process& process, const Event& event) {
     TANDEM_RARE("an event waits for a deploy");
     if (process.events == 0) undo_start(turn, process);
-    park(turn, process, Parked::Why::deploy, "it waits for a deploy to switch, and then goes on by itself");
-    keep_mail(turn, process, event, MailEnd::front);
+    put_off(turn, process, event, "a deploy to switch");
 }
 
 // A reply, or word of a message that was turned down, is for a life that has ended.
@@ -61,7 +72,7 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
     }
     if (!may_start(turn, process, *type, event)) return false;
     if (const event::Park* const park = turn.take_park()) {
-        park_on(turn, process, event, park->reason);
+        park_as_logged(turn, process, event, *park);
         return false;
     }
     const RunningStep step(turn, process.name, "starting");
@@ -143,7 +154,7 @@ bool run_accepted(Turn& turn, Process& process, const Event& original, const Eve
         return true;
     }
     if (const event::Park* const park = turn.take_park()) [[unlikely]] {
-        park_on(turn, process, original, park->reason);
+        park_as_logged(turn, process, original, *park);
         return true;
     }
     const bool is_saved = admitted != BeforeDeploy::runs || calls_for_caution(turn, process, original);
@@ -257,6 +268,10 @@ bool upgrade_for(Turn& turn, Process& process, const Event& event) {
 }  // namespace
 
 bool run_with_care(Turn& turn, Process& process, const Event& event) {
+    if (must_put_off(turn, process, event)) {
+        put_off(turn, process, event, "its shard");
+        return true;
+    }
     if (!process.instance && !start(turn, process, event)) return true;
     if (is_left_behind(turn.shard, process) && !upgrade_for(turn, process, event)) return true;
     const ProcessType::Accepted* const accepted = process.instance.type().find_accepted(event.message);

@@ -14,6 +14,7 @@
 #include "runtime/snapshot/audit.hpp"
 #include "runtime/snapshot/loadability.hpp"
 #include "runtime/split/seeds_of_0_5.hpp"
+#include "runtime/flow/putting_off.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -44,7 +45,7 @@ public:
         shard_.outbox.begin_epoch(static_cast<std::uint64_t>(epoch_of(shard_.position.term)));
         shard_.digests.expect_new_primary();
         shard_.later.in_outage = false;
-        shard_.later.since_9.since_10.has_full_disks = false;
+        set_full_disks(turn_, false);
         if (shard_.in_format_2) format_2::leave(turn_);
     }
 
@@ -76,7 +77,7 @@ public:
 
     void operator()(const event::Outage& outage) { shard_.later.in_outage = outage.lasts; }
 
-    void operator()(const event::FullDisks& full) { shard_.later.since_9.since_10.has_full_disks = full.lasts; }
+    void operator()(const event::FullDisks& full) { set_full_disks(turn_, full.lasts); }
 
     void operator()(const event::ClockStep& step) {
         shard_.later.since_9.since_10.clock_stepped = credible_steps(shard_.clock_stepped() + credible_steps(step.by));
@@ -100,7 +101,10 @@ public:
 
     void operator()(const event::Release& /*release*/) { on_release(turn_); }
 
-    void operator()(const event::Park& park) { update_earlier_runs(shard_, park); }
+    void operator()(const event::Park& park) {
+        update_earlier_runs(shard_, park);
+        shard_.respite().on_park(park);
+    }
 
     void operator()(const event::Divergence& divergence) {
         Process* const process = shard_.processes.find(divergence.process);

@@ -10,6 +10,10 @@
 
 namespace tandem::runtime {
 
+    inline std::uint64_t handler_of(std::string_view process, std::uint32_t fingerprint) {
+        return hash64(process.substr(0, process.find('/')), fingerprint);
+    }
+
 class Loops {
 public:
     // Of any process that has parked on a message with that fingerprint.
@@ -31,10 +35,6 @@ private:
         int loops = 0;
         WallTime until;
     };
-
-    static std::uint64_t handler_of(std::string_view process, std::uint32_t fingerprint) {
-        return hash64(process.substr(0, process.find('/')), fingerprint);
-    }
 
     std::map<std::uint64_t, Habit> habits_;
 };

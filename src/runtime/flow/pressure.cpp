@@ -42,9 +42,9 @@ Halt halt_of(const Ties& ties, Protocol protocol) {
 }
 
 // Hops only grow round a cycle, so once the congestion is gone its members soon stop pressing each other.
-Signal signal_of(const Ties& ties, Protocol protocol) {
+Signal signal_of(const Ties& ties, Protocol protocol, bool awaits_disk_room) {
     if (is_congested(ties)) return {1, halt_of(ties, protocol)};
-    if (ties.presses_broadcasters) return {1};
+    if (ties.presses_broadcasters || awaits_disk_room) return {1};
     const std::uint8_t nearest = ties.holds.fewest_hops();
     return nearest < limits::pressure_hops ? Signal{static_cast<std::uint8_t>(nearest + 1)} : Signal{};
 }
@@ -187,11 +187,12 @@ void remove_mail_if(Turn& turn, Process& process, const std::function<bool(const
 
 void reconsider(Turn& turn, Process& process) {
     Ties& ties = *process.ties;
-    if (process.awaits_deploy() && !turn.shard.expects_deploy()) clear_parked(turn, process);
+    if (process.awaits_deploy() && !turn.shard.puts_events_off()) clear_parked(turn, process);
     enforce_quotas(turn, process);
     if (ties.broadcasts_in_mail == 0 || ties.parked) ties.presses_broadcasters = false;
-    process.pressed = is_congested(ties) || !ties.holds.empty();
-    if (const Signal signal = signal_of(ties, turn.shard.protocol); signal != ties.signal) {
+    const bool awaits_disk_room = process.awaits_deploy() && turn.shard.holds_messages();  // Its mail takes room too.
+    process.pressed = is_congested(ties) || !ties.holds.empty() || awaits_disk_room;
+    if (const Signal signal = signal_of(ties, turn.shard.protocol, awaits_disk_room); signal != ties.signal) {
         ties.signal = signal;
         for (const std::string& feeder : ties.feeders) turn.post(letter::Pressure{feeder, process.name, signal});
         if (signal.hops == 0) ties.feeders.clear();

@@ -13,7 +13,7 @@ std::uint16_t tally_of(ShardState& shard, std::string_view type) {
 std::vector<Tally> take_census(ShardState& shard) {
     std::vector<Tally> tallies(shard.tallies.begin(), shard.tallies.end());
     for (const std::string& name : shard.parked) {
-        if (shard.expects_deploy() && shard.processes.awaits_deploy(name)) continue;
+        if (shard.puts_events_off() && shard.processes.awaits_deploy(name)) continue;
         const std::string type = name.substr(0, name.find('/'));
         auto found = std::ranges::find(tallies, type, &Tally::type);
         if (found == tallies.end()) found = tallies.insert(found, Tally{.type = type});

@@ -30,7 +30,7 @@ void load_estate(Turn& turn, ByteView estate) {
     const Era era = shard.era;
     const IdOffset id_offset = shard.id_offset();
     const bool in_outage = shard.later.in_outage;
-    const bool has_full_disks = shard.holds_timers();
+    const bool has_full_disks = shard.has_full_disks();
     const std::optional<wire::Fixed64> salt = shard.later.since_9.since_10.call_keys.salt;
     load_snapshot(shard, estate, turn.workspace);
     if (shard.id >= turn.layout().size()) throw std::runtime_error("a parent's state does not name this shard");
@@ -41,6 +41,8 @@ void load_estate(Turn& turn, ByteView estate) {
     shard.now = std::max(shard.now, now);
     shard.later.in_outage = in_outage;
     shard.later.since_9.since_10.has_full_disks = has_full_disks;
+    shard.later.since_9.since_10.bytes_on_full_disks = 0;
+    shard.respite().await_no_park();
     shard.later.since_9.states_tried_at = {};  // That was a place in the parent's log.
     shard.era = era_after(std::max(shard.era, era), shard.now);
     shard.later.since_9.id_offset = std::max(shard.id_offset(), id_offset);

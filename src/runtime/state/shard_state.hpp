@@ -29,6 +29,7 @@
 #include "runtime/state/subscriptions.hpp"
 #include "runtime/state/timer_queue.hpp"
 #include "runtime/state/shown_states.hpp"
+#include "runtime/state/respite.hpp"
 
 namespace tandem::runtime {
 
@@ -61,6 +62,8 @@ struct StateOfProtocol10 {
     Duration clock_stepped{};           // The sum of all its ClockSteps, and its ancestors'.
     Duration restored_clock_stepped{};  // That of the shard whose processes a restore is loading.
     ShownStates shown_states;
+    Respite respite;
+    std::uint64_t bytes_on_full_disks = 0;  // Of the messages that it has handled since they filled.
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 
@@ -173,6 +176,14 @@ struct ShardState {
     [[nodiscard]] bool has_full_disks() const { return later.since_9.since_10.has_full_disks; }
     // They could fill what is left of the disks.
     [[nodiscard]] bool holds_timers() const { return has_full_disks(); }
+    [[nodiscard]] bool holds_messages() const {
+        return later.since_9.since_10.bytes_on_full_disks >= limits::message_bytes_on_full_disks;
+    }
+    [[nodiscard]] Respite& respite() { return later.since_9.since_10.respite; }
+    // Whether there is any reason for Parked::Why::deploy.
+    [[nodiscard]] bool puts_events_off() const {
+        return expects_deploy() || holds_messages() || later.since_9.since_10.respite.lasts();
+    }
     [[nodiscard]] Duration clock_stepped() const { return later.since_9.since_10.clock_stepped; }
     [[nodiscard]] bool is_deleting_producers() const { return !later.since_9.since_10.deletions.empty(); }
     [[nodiscard]] IdOffset id_offset() const { return later.since_9.id_offset; }

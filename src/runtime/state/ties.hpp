@@ -43,7 +43,8 @@ struct Parked {
         event,    // The first of the mail failed.
         state,    // The state is too large or differs between copies, or a deploy could not convert it.
         quota,    // Back pressure. It ends by itself.
-        deploy,   // Its next event must wait for a coming deploy. It ends by itself, and is shown as back pressure.
+        deploy,   // Its next event is put off, for a coming deploy or as flow/putting_off.hpp says. It ends by itself,
+                  // and is shown as back pressure.
         loading,  // The state cannot be loaded, and every copy holds it as bytes.
     };
     Why why = Why::event;

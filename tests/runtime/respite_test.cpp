@@ -1,0 +1,70 @@
+// Each endless loop stops its node until its limit, so the shard must serve its other processes in between.
+#include "runtime/execute/activity.hpp"
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+class ManyLoops : public Story {
+protected:
+    static constexpr int loopers = 30;
+
+    // As if the first event of each of the next entries had been found to loop.
+    void foresee_loops() {
+        for (int nth = 0; nth <= loopers; ++nth) rig.run(name_on(0, nth), {});
+        rig.pass(2s);
+        Rig::Shard& shard = rig.shards[0];
+        for (std::uint64_t ahead = 1; ahead <= loopers; ++ahead)
+            shard.parks.push_back({{shard.position.index + ahead, 0}, "used 1" + std::string(over_cpu_limit)});
+        rig.restart(0);
+    }
+    // Returns how many were taken.
+    int give_each_an_input(bool alike) {
+        int taken = 0;
+        for (int nth = 0; nth < loopers; ++nth) {
+            Buffer input;
+            const std::string message = encode_message(Script{{{add, alike ? 1 : nth}}});
+            wire::put_frame<request::Any>(input, request::Input{name_on(0, nth), producer_id("p"), 1, message});
+            Buffer events;
+            wire::put_frame<event::Any>(events, event::Request{{}, ++last_request, input.view()});
+            rig.append(0, events.view());
+            taken += is<answer::Saved>(rig.answers_to(last_request).at(0)) ? 1 : 0;
+        }
+        return taken;
+    }
+    void log_parks(std::size_t count) {
+        for (std::size_t nth = 0; nth < count; ++nth) rig.log(0, rig.shards[0].parks.at(nth));
+    }
+
+    const std::string bystander = name_on(0, loopers);
+    std::uint64_t last_request = 1'000'000;
+};
+
+TEST_F(ManyLoops, ComeFourAtATimeAndTheShardServesInBetween) {
+    foresee_loops();
+    ASSERT_EQ(give_each_an_input(/*alike=*/true), 4);
+    rig.pass(4s);
+    log_parks(4);
+    rig.jump(1s);  // The copies are loaded again, and the gateways then send everything once more.
+    restart_from_snapshots();
+    EXPECT_EQ(give_each_an_input(/*alike=*/true), 0);
+    EXPECT_TRUE(is<answer::Saved>(rig.run(bystander, {{add, 2}})));
+    EXPECT_FALSE(rig.summary(name_on(0, 4)).parked);
+    rig.pass(500ms);
+    EXPECT_EQ(give_each_an_input(/*alike=*/true), loopers - 4);
+}
+
+TEST_F(ManyLoops, OnMessagesThatDifferPutOffThatHandlerAloneAndLoseNothing) {
+    foresee_loops();
+    ASSERT_EQ(give_each_an_input(/*alike=*/false), 4);
+    EXPECT_TRUE(is<answer::Saved>(rig.input(bystander, AddEven{{2}})));
+    rig.run(b, {{send_each, 3, bystander}, {add, 1}});
+    EXPECT_EQ(rig.state(bystander).total, 2);
+    log_parks(4);
+    rig.fail_over();
+    rig.pass(1s);
+    EXPECT_EQ(rig.state(bystander).total, 5);
+}
+
+}  // namespace
+}  // namespace tandem::rig
