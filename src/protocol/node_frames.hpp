@@ -128,8 +128,8 @@ struct Executed {
     ShardId shard = 0;
     Generation generation = 0;
     LogIndex index{};
-    ByteView outputs;      // Frames of output::Any; empty unless leading.
-    ByteView transcripts;  // A Transcript for each entry with events that had none to follow.
+    ByteView outputs;          // Frames of output::Any; empty unless leading.
+    ByteView transcripts;      // A Transcript for each entry with events that had none to follow.
     LogIndex went_by_clock{};  // The latest of those in which the node left work undone for lack of time.
 };
 

@@ -75,7 +75,8 @@ void Backup::on(const peer::Probe& probe) {
     }
     learn(probe.committed, probe.kept, probe.held_back);
     replica_.catch_up_at_once();
-    if (probe.ran_well && replica_.fault() && replica_.fault()->step == *probe.ran_well) replica_.on_fault_not_shared();
+    if (probe.ran_well && replica_.fault() && replica_.fault()->step == *probe.ran_well)
+        replica_.on_fault_not_shared(*probe.ran_well);
     if (probe.repairs == differs_at()) replica_.mark_damaged("it differs from the primary's");
     report_status(has_it ? std::nullopt : std::optional(probe.stamp));
 }
@@ -109,18 +110,18 @@ void Backup::report_status(std::optional<Instant> missed) {
     reported_ = replica_.readiness();
     reported_difference_ = differs_at();
     const peer::Status status{.shard = replica_.shard(),
-                            .term = term_,
-                            .held = held(),
-                            .unbroken = matched_ && replica_.is_unbroken(),
-                            .candidate = log.position_at(candidate),
-                            .committed = log.committed(),
-                            .executed = std::min(replica_.executed(), log.committed()),
-                            .readiness = reported_,
-                            .lacks_room = lane_.is_loading || lane_.own_links.stands_aside() ||
-                                          !lane_.headroom.has_room_on(replica_.node(), lane_.now),
-                            .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
-                            .difference = differs_at() <= log.committed() ? replica_.difference() : std::nullopt,
-                            .missed = missed};
+                              .term = term_,
+                              .held = held(),
+                              .unbroken = matched_ && replica_.is_unbroken(),
+                              .candidate = log.position_at(candidate),
+                              .committed = log.committed(),
+                              .executed = std::min(replica_.executed(), log.committed()),
+                              .readiness = reported_,
+                              .lacks_room = lane_.is_loading || lane_.own_links.stands_aside() ||
+                                            !lane_.headroom.has_room_on(replica_.node(), lane_.now),
+                              .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
+                              .difference = differs_at() <= log.committed() ? replica_.difference() : std::nullopt,
+                              .missed = missed};
     if (replica_.transcripts().may_have_left_out_events() && lane_.map->protocol >= protocol_of_0_6_1)
         return lane_.send(box_of(term_), peer::HurriedStatus{status.shard, status});
     lane_.send(box_of(term_), status);

@@ -290,10 +290,11 @@ bool Replica::retry_what_ran_before() {
     return true;
 }
 
-void Replica::on_fault_not_shared() {
-    if (fault_ && transcripts_.ran_unguided(fault_->step.index)) {
-        if (transcripts_.committed_through() >= fault_->step.index) reload();
-        return;
+void Replica::on_fault_not_shared(Step step) {
+    if (retried_with_transcript_ != step && transcripts_.may_have_run_unguided(step.index)) {
+        if (transcripts_.committed_through() < step.index) return;
+        retried_with_transcript_ = step;
+        return reload();
     }
     TANDEM_RARE("fault not reproduced");
     mark_damaged("a handler failed here, and not on the primary");

@@ -122,7 +122,7 @@ public:
     void mark_damaged(std::string_view why);
     // The primary has come past the step at which this backup failed. It may only have had no time for that event, so a
     // backup that had no transcript to follow tries again with one.
-    void on_fault_not_shared();
+    void on_fault_not_shared(Step step);
     void on_read(std::uint64_t ticket, Holdings holdings);
     void on(const from_node::Executed& executed);
     void on(const from_node::Faulted& faulted);
@@ -254,6 +254,7 @@ private:
     Parks parks_;
     Lineage lineage_;
     ShardClock clock_;
+    std::optional<Step> retried_with_transcript_;
     SavedSnapshot saved_{lane_, shard_};
     WriteNumber last_write_ = 0;
     LogIndex kept_after_{};

@@ -37,9 +37,9 @@ public:
     void on_went_by_clock(LogIndex index) { went_by_clock_ = std::max(went_by_clock_, index); }
     // By its own clock, the node has left out events that the log may yet say to have run.
     [[nodiscard]] bool may_have_left_out_events() const { return went_by_clock_ > compared_through(); }
-    // The node came to this entry by its own lights, and so may run events that the log says to leave out.
-    [[nodiscard]] bool ran_unguided(LogIndex index) const {
-        return index > followed_through_ || index > compared_through();
+    // The node may have come to this entry with no transcript, and so have run events that the log says to leave out.
+    [[nodiscard]] bool may_have_run_unguided(LogIndex index) const {
+        return index <= fed_without_through_ || index > compared_through();
     }
     // Compares what the node has made with what is committed. If they differ, the node must be loaded again.
     [[nodiscard]] bool settle();
@@ -103,6 +103,7 @@ private:
     LogIndex fed_without_through_{};
     LogIndex followed_through_{};
     LogIndex doubted_through_{};
+    LogIndex went_by_clock_{};
     Fifo<LogIndex> unsettled_;  // The entries whose transcripts the node has made,
     std::deque<Made> made_;     // and those of them that are not empty.
 };

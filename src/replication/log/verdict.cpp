@@ -13,13 +13,11 @@ Verdict judge_fault(const LaneContext& lane, const Replica& replica, const Repli
     std::size_t awaited = 0;
     for (const Replicator::Follower& follower : replicator.followers()) {
         if (!follower.unbroken || lane.peers.misses(follower.box, lane.now)) continue;
-        if (follower.executed >= step.index) {
-            if (!follower.is_hurried) return Verdict::own_copy_is_at_fault;
-        } else if (follower.fault == step) {
-            ++agreeing;
-        } else if (!follower.fault || follower.knows_committed < replica.latest_verdict()) {
-            ++awaited;  // One that has failed elsewhere may have had time for other events, and so shows nothing.
-        }
+        const bool has_passed =
+            follower.executed >= step.index || (follower.fault && follower.fault->index > step.index);
+        if (has_passed && !follower.is_hurried) return Verdict::own_copy_is_at_fault;
+        // One that had no time for this event may have failed on another of the entry.
+        if (!has_passed) ++(follower.fault && follower.fault->index == step.index ? agreeing : awaited);
     }
     return awaited == 0 || agreeing != 0 ? Verdict::park : Verdict::undecided;
 }

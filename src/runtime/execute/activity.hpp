@@ -17,7 +17,7 @@ namespace tandem {
 class CpuSamples;
 
 inline constexpr Duration usual_cpu_limit = std::chrono::seconds(1);
-inline constexpr std::string_view over_cpu_limit = " s of CPU time";  // In the reason for which a process parks.
+inline constexpr std::string_view over_cpu_limit = " s of CPU time";     // In the reason for which a process parks.
 inline constexpr std::string_view over_memory_limit = " GiB of memory";  // Likewise.
 
 struct Chore {

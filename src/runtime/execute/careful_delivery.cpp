@@ -12,9 +12,9 @@
 #include "runtime/execute/replies.hpp"
 #include "runtime/execute/routine.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/flow/putting_off.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/state/envelope.hpp"
-#include "runtime/flow/putting_off.hpp"
 
 namespace tandem::runtime {
 namespace {

@@ -11,10 +11,10 @@
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/sweep.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/flow/putting_off.hpp"
 #include "runtime/snapshot/audit.hpp"
 #include "runtime/snapshot/loadability.hpp"
 #include "runtime/split/seeds_of_0_5.hpp"
-#include "runtime/flow/putting_off.hpp"
 
 namespace tandem::runtime {
 namespace {

@@ -110,7 +110,9 @@ void Transcriber::read_script(ByteView logged) {
                                     [&](const line::Shown& shown) { shown_.push_back(shown); },
                                     [](const auto& /*other*/) {}};
         const bool is_read = wire::read_frame<line::Any>(reader, read);
-        if (is_read && !(turned_away_.empty() && out_of_time_.empty() && resumed_.empty() && killed_.empty() && shown_.empty())) continue;
+        if (is_read &&
+            !(turned_away_.empty() && out_of_time_.empty() && resumed_.empty() && killed_.empty() && shown_.empty()))
+            continue;
         if (!is_read || script_.empty()) throw std::runtime_error("a transcript is malformed");
         ByteView& lines = script_.back().lines;
         lines = {lines.data(), reader.rest().data()};

@@ -10,9 +10,9 @@
 
 namespace tandem::runtime {
 
-    inline std::uint64_t handler_of(std::string_view process, std::uint32_t fingerprint) {
-        return hash64(process.substr(0, process.find('/')), fingerprint);
-    }
+inline std::uint64_t handler_of(std::string_view process, std::uint32_t fingerprint) {
+    return hash64(process.substr(0, process.find('/')), fingerprint);
+}
 
 class Loops {
 public:

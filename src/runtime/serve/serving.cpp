@@ -14,6 +14,7 @@
 #include "runtime/execute/inputs.hpp"
 #include "runtime/execute/producer_deletion.hpp"
 #include "runtime/execute/replies.hpp"
+#include "runtime/execute/showing.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/outside/call_queues.hpp"
 #include "runtime/outside/positions.hpp"
@@ -25,7 +26,6 @@
 #include "runtime/serve/resume_tallies.hpp"
 #include "runtime/serve/skipping.hpp"
 #include "runtime/snapshot/loadability.hpp"
-#include "runtime/execute/showing.hpp"
 
 namespace tandem::runtime {
 namespace {

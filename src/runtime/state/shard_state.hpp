@@ -26,10 +26,10 @@
 #include "runtime/state/recent_commands.hpp"
 #include "runtime/state/recent_inputs.hpp"
 #include "runtime/state/residency.hpp"
+#include "runtime/state/respite.hpp"
+#include "runtime/state/shown_states.hpp"
 #include "runtime/state/subscriptions.hpp"
 #include "runtime/state/timer_queue.hpp"
-#include "runtime/state/shown_states.hpp"
-#include "runtime/state/respite.hpp"
 
 namespace tandem::runtime {
 

@@ -21,9 +21,9 @@ struct ShownStates {
     void add(wire::Fixed64 version, std::size_t bytes, WallTime now) {
         if (latest.size() >= remembered) latest.erase(latest.begin());
         latest.push_back(version);
-        paid_off_at = std::clamp(paid_off_at, now, now + burst) +
-                      burst * static_cast<std::int64_t>(bookkeeping + bytes) /
-                          static_cast<std::int64_t>(limits::shown_bytes_per_second);
+        paid_off_at =
+            std::clamp(paid_off_at, now, now + burst) + burst * static_cast<std::int64_t>(bookkeeping + bytes) /
+                                                            static_cast<std::int64_t>(limits::shown_bytes_per_second);
     }
 
     friend bool operator==(const ShownStates&, const ShownStates&) = default;
