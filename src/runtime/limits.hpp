@@ -57,7 +57,7 @@ inline constexpr Duration state_part_patience = std::chrono::seconds(1);
 inline constexpr std::size_t read_state_bytes = 80 * mib;  // 64 MiB of data, with room for its encoding.
 // A shard logs the states that are read, up to this size and rate. Reads pass no admission, so more would crowd out
 // its inputs.
-inline constexpr std::size_t shown_state_bytes = 1 * mib;
+inline constexpr std::size_t shown_state_bytes = 64 * kib;
 inline constexpr std::size_t shown_bytes_per_second = 1 * mib;
 inline constexpr std::uint32_t listed_processes = 10'000;
 inline constexpr std::ptrdiff_t listed_producers = 1000;
