@@ -7,7 +7,18 @@
 **Fix.** It also finds a copy by its `id`, or else by the plain fields that the handler has not changed. Such a copy must have each changed value, each added item, and no removed one.
 At first any third value counted as a lost change. A model testing this fix saw that park handlers which count in both objects, or leave a cancelled order alone. So one counts only in an event in which no `ctx.state` names the field.
 
-**Not caught.** A lost change to a field that others have changed, in an event that does name it. An object with no `id`, of which another event has changed a plain field, if it is an array's item or both have changed the same field. That looks just like another object in its place.
-Telling them apart needs an identity for each stored object, which the state's encoding lacks.
+A second step covers objects with no `id`. The compiler (`compiler/changes.ts`) says what the code can do to a stored copy:
 
-**Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown".
+| It finds | So that |
+|---|---|
+| The fields that no code assigns to | They identify a copy, whatever other events have done to the rest. With none, as for a list, any copy in the place counts |
+| The properties that each `ctx.state` changes | A third value is excused only by a call that can have written it. One that reads it, or counts something else, is no excuse |
+| Whether a `ctx.state` can drop or replace an object | After such a call only the earlier, narrower rule applies, since the handler may have taken its copy out |
+
+A handler that is judged by the wider rule would lose the same change if no other event came, unless it looks first. So the rule parks few handlers that did not park before.
+
+**Not caught.** A change to an object whose copy has been moved to another field or key, or that comes after a handler's first 2,000. A third value, if the handler has since run code that can write it.
+`packed.push(open.pop())` and `packed.push({ ...open.pop() })` leave the same state and the same journal, and only the first loses a later change. 
+We built the rule that needs no identity: park unless some copy equals the handler's object. It parked 8 of the 18 sound handlers in the tests, among them each that takes its object out first. So it was dropped.
+
+**Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown", and "a change to an object with no id". `KnownBugStoredObject.ThatWasMovedLosesNoChangeInSilence` shows what is left.

@@ -1,10 +1,11 @@
 // What passes between an async handler and its process is as in JavaScript, or else it is an error.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { buildFile, TestCluster } from "./support.js";
+import { buildFile, read, TestCluster } from "./support.js";
 
 const module = await buildFile("exact.ts");
 const cluster = await TestCluster.start(module);
+const desks = await TestCluster.start(await buildFile("meddled.ts"), { boxes: 3 });
 
 async function attempt(what: string): Promise<string> {
     return (await cluster.call<{ text: string }>(`shop/${what}`, "Try", { what })).text;
@@ -50,6 +51,13 @@ for (const what of [
     "exited",
 ])
     test(`a handler may change its object: ${what}`, async () => assert.equal(await attempt(what), "sent"));
+
+for (const [, what = ""] of read("meddled.ts").matchAll(/^ {4}"(.*?)": /gm)) {
+    test(`a change to an object with no id, whose copy another event has had: ${what}`, async () => {
+        const outcome = await desks.call(`desk/${what}`, "Try", { what }).then(() => "it ended", String);
+        assert.match(outcome, what.startsWith("lost") ? /changed after ctx.state had put it/ : /it ended/);
+    });
+}
 
 test("a change is an error as soon as the rest of its handler cannot store it", async () => {
     for (const what of ["new", "paid"]) await cluster.submit(`till/${what}`, "Try", { what });

@@ -103,7 +103,7 @@ export class Calls {
     }
 
     private addStateUse(call: TS.CallExpression, result: TS.Type): number {
-        const { code, constants, reads, enumerators, mayEnumerate } = new Use(
+        const { code, constants, reads, changes, enumerators, mayEnumerate } = new Use(
             this.source,
             this.constants,
             requireNothingLeavesState(this.source, call),
@@ -113,7 +113,7 @@ export class Calls {
             result: type,
             form: type === undefined ? type : this.shapes.storedForm(type - typeMark),
             isOnlyRead: this.isOnlyRead(call),
-            ...{ code, constants, reads, enumerators: [...enumerators], mayEnumerate },
+            ...{ code, constants, reads, changes, enumerators: [...enumerators], mayEnumerate },
         };
         return this.stateUses.set(call, use).size - 1;
     }

@@ -5,6 +5,7 @@ import type { Outline } from "../runtime/host.js";
 import { bundle } from "./bundle.js";
 import { markCallbacks } from "./callbacks.js";
 import { Calls } from "./calls.js";
+import { findFixedFields } from "./changes.js";
 import { Constants } from "./constants.js";
 import { link } from "./link.js";
 import { Lookalikes } from "./lookalikes.js";
@@ -78,6 +79,7 @@ function makeOutline(plan: Plan, shapes: Shapes, calls: Calls, callbacks: Outlin
         hookedForms: hookedForms.filter((form) => ![...received].some((type) => formOf(type, type) === form)),
         stateUses: Object.fromEntries([...calls.stateUses.values()].map((use, place) => [typeMark + place, use])),
         callbacks,
+        fixedFields: findFixedFields(shapes.source, plan.shapes),
         awaited: typeMark + plan.own.awaited,
         undelivered: typeMark + plan.own.undelivered,
     };

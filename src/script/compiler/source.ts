@@ -94,6 +94,13 @@ export class Source {
         return this.checker.getTypeOfSymbolAtLocation(symbol, this.entry);
     }
 
+    mayBeObject(node: TS.Node): boolean {
+        const type = this.checker.getTypeAtLocation(node);
+        const isObject = (each: TS.Type): boolean =>
+            each.isIntersection() ? each.types.every(isObject) : (each.flags & ts.TypeFlags.Object) !== 0;
+        return (type.isUnion() ? type.types : [type]).some(isObject);
+    }
+
     insert(file: TS.SourceFile, position: number, text: string): void {
         this.insertions.set(file, [...(this.insertions.get(file) ?? []), [position, text]]);
     }

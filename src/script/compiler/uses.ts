@@ -1,6 +1,7 @@
 // What the function of a `ctx.state` does, so that a deploy can tell whether a waiting handler's past has changed.
 import type TS from "typescript";
 import type { Constant } from "../runtime/host.js";
+import { propertiesChangedBy } from "./changes.js";
 import type { Constants } from "./constants.js";
 import { membersOf } from "./enums.js";
 import { forEachNode, isOfLanguage, withoutWrappers, type Source } from "./source.js";
@@ -68,6 +69,10 @@ export class Use {
         for (const node of this.followed) this.spell(node);
         this.code = shortHash(JSON.stringify(this.words));
         this.reads = this.passesProcessOn(use) ? undefined : [...this.properties];
+    }
+
+    get changes(): string[] | undefined {
+        return propertiesChangedBy(this.source, this.followed);
     }
 
     private declarationOf(symbol: TS.Symbol | undefined): TS.Declaration | undefined {
@@ -219,7 +224,8 @@ export class Use {
             this.follow(variable);
         if (ts.isVariableDeclaration(variable) && (!isInFunction(variable) || isFunction(variable.initializer)))
             this.follow(variable);
-        else if (ts.isVariableDeclaration(variable) && this.isObject(name)) this.followObjectsOfModule(variable);
+        else if (ts.isVariableDeclaration(variable) && this.source.mayBeObject(name))
+            this.followObjectsOfModule(variable);
         if (ts.isNewExpression(name.parent)) this.followConstruction(declaration);
     }
 
@@ -231,19 +237,14 @@ export class Use {
         if (base) this.followConstruction(this.declarationOf(this.source.checker.getSymbolAtLocation(base.expression)));
     }
 
-    private isObject(node: TS.Node): boolean {
-        const type = this.source.checker.getTypeAtLocation(node);
-        return (type.isUnion() ? type.types : [type]).some((each) => each.flags & ts.TypeFlags.Object);
-    }
-
     /** As for `const terms = plans[name]`. The comparison of a variable covers only its nearest parts. */
     private followObjectsOfModule({ initializer }: TS.VariableDeclaration): void {
         const visit = (wrapped: TS.Node): void => {
             const node = withoutWrappers(wrapped);
             const isAccess = ts.isPropertyAccessExpression(node) || ts.isElementAccessExpression(node);
-            if (ts.isFunctionLike(node) || (isAccess && !this.isObject(node))) return;
+            if (ts.isFunctionLike(node) || (isAccess && !this.source.mayBeObject(node))) return;
             if (!ts.isIdentifier(node)) ts.forEachChild(node, visit);
-            else if (this.isConstant(node) && this.isObject(node)) this.spell(node);
+            else if (this.isConstant(node) && this.source.mayBeObject(node)) this.spell(node);
         };
         if (initializer) visit(initializer);
     }

@@ -4,7 +4,7 @@ import type TS from "typescript";
 import { forEachNode, withoutWrappers, type Source } from "./source.js";
 import { ts } from "./tools.js";
 
-const writingMethods = /^(push|pop|shift|unshift|splice|sort|reverse|fill|copyWithin|set|add|delete|clear)$/;
+export const writingMethods = /^(push|pop|shift|unshift|splice|sort|reverse|fill|copyWithin|set|add|delete|clear)$/;
 
 /** The names and properties that a pattern such as `[a, { b: c.d }]` assigns to. */
 function targetsIn(pattern: TS.Node): TS.Node[] {

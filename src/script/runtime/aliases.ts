@@ -1,7 +1,7 @@
 // The process gets a copy of an object that a handler puts into it. In JavaScript it would have the object itself, so a
 // later change to the handler's object is lost unless the handler brings the process up to date. That is an error as soon
 // as the handler has no way left to do so.
-import { isAnother, isAnyStale } from "./copies.js";
+import { isAnother, isAnyStale, isLikelyStale, type MayBeOwn } from "./copies.js";
 import { host, type StateUse, type TakenObject } from "./host.js";
 import { pack, unpack, type Packed } from "./packed.js";
 import { Store } from "./store.js";
@@ -66,6 +66,8 @@ interface Watched {
     /** These two are of the latest call that has put it there. */
     alias: Alias;
     use: StateUse;
+    /** How many calls of `ctx.state` the handler had passed by then. */
+    storedAt: number;
     /** The object as it was when the handler had `since` results. */
     before?: unknown;
     since?: number;
@@ -80,11 +82,16 @@ export class Aliases {
     #reused = new Map<unknown, Set<StateUse>>();
     /** Each of those objects that a function of `ctx.state` has had in this event, as it was then. */
     #offered = new Map<unknown, unknown>();
-    /** In this event. */
-    #run = new Set<StateUse>();
+    /** When the handler last passed each `ctx.state`, by its counts of such calls and of results. */
+    #passed = new Map<StateUse, { calls: number; results: number }>();
+    #calls = 0;
+    #given = 0;
 
     /** Takes the journal's results, which will have that of this event. */
-    constructor(private readonly results: unknown[]) {}
+    constructor(
+        private readonly results: unknown[],
+        private readonly fixedFields: string[],
+    ) {}
 
     get room(): number {
         return mostAliases - this.#all.length;
@@ -98,9 +105,9 @@ export class Aliases {
             if (watched && host.areAlike(watched.alias.to, alias.to)) {
                 this.#unwatchedLike(watched.alias).delete(watched);
                 delete watched.alias.behindSince;
-                Object.assign(watched, { alias, use });
+                Object.assign(watched, { alias, use, storedAt: this.#calls });
             } else {
-                this.#all.push((watched = { object, alias, use }));
+                this.#all.push((watched = { object, alias, use, storedAt: this.#calls }));
                 this.#latest.set(object, watched);
             }
             if (alias.isReused) this.#reused.set(object, (this.#reused.get(object) ?? new Set<StateUse>()).add(use));
@@ -125,8 +132,11 @@ export class Aliases {
         }
     }
 
-    noteRun(use: StateUse, itsFunction: object): void {
-        this.#run.add(use);
+    notePassed(use: StateUse): void {
+        if (this.#all.length > 0) this.#passed.set(use, { calls: ++this.#calls, results: this.#given });
+    }
+
+    noteOffered(itsFunction: object): void {
         if (this.#all.length === 0) return;
         for (const part of host.partsOf(itsFunction))
             if (this.#latest.has(part)) this.#offered.set(part, host.snapshot(part));
@@ -134,6 +144,7 @@ export class Aliases {
 
     /** The handler has come to this many results. Earlier events have cleared any change that is not watched yet. */
     watch(given: number): void {
+        this.#given = given;
         const due = this.#unwatched.get(given);
         if (!due) return;
         for (const watched of due) [watched.before, watched.since] = [host.snapshot(watched.object), given];
@@ -156,10 +167,7 @@ export class Aliases {
                 const now = host.snapshot(object);
                 // An array's items were mostly stored in their order.
                 if (!host.areAlike(copies[++found], now)) found = copies.findIndex((copy) => host.areAlike(copy, now));
-                const mayBeOwn =
-                    (isItem && watched.since !== this.results.length) ||
-                    (found < 0 && [...this.#run].some(({ reads }) => reads?.includes(field) ?? true));
-                if (found >= 0 || !isAnyStale(copies, before, now, isItem, mayBeOwn)) continue;
+                if (found >= 0 || !this.#isStale(watched, copies, now)) continue;
                 // The handler has seen that another object has taken the place, and has left that there.
                 const wasOffered = !isItem && host.areAlike(this.#offered.get(object), now);
                 if (wasOffered && copies.every((copy) => isAnother(copy, before, now))) continue;
@@ -171,6 +179,22 @@ export class Aliases {
                     "Put it there again, or store a copy of your own if the process is to keep the earlier value",
             );
         }
+    }
+
+    #isStale({ alias, before, since = 0, storedAt }: Watched, copies: unknown[], now: unknown): boolean {
+        const names = ({ reads }: StateUse, name: string | undefined): boolean =>
+            name === undefined || (reads?.includes(name) ?? true);
+        const later = [...this.#passed].filter(
+            ([use, { calls }]) => calls > storedAt && names(use, alias.to[0] as string),
+        );
+        const mayBeOwn: MayBeOwn = (name, isPlain) =>
+            later.some(([use, { results }]) => {
+                if (results < since || !use.changes) return results >= since;
+                return isPlain ? use.changes.includes(name ?? "") : use.changes.length > 0 && names(use, name);
+            });
+        if (isAnyStale(copies, before, now, alias.to.includes(null), mayBeOwn)) return true;
+        const mayHaveDropped = later.some(([use]) => !use.changes);
+        return !mayHaveDropped && isLikelyStale(copies, before, now, this.fixedFields, mayBeOwn);
     }
 
     #isReused({ object, use }: Watched): boolean {

@@ -2,6 +2,9 @@
 // object has no identity, so only its fields can tell a copy that others have changed from another object.
 import { host } from "./host.js";
 
+/** Whether the handler can have changed this field of the copy inside `ctx.state`. The copy itself has no name. */
+export type MayBeOwn = (name: string | undefined, isPlain: boolean) => boolean;
+
 function isStruct(value: unknown): value is Record<string, unknown> {
     return Object.prototype.toString.call(value) === "[object Object]";
 }
@@ -36,13 +39,13 @@ function itemsOf(value: unknown): unknown[] | undefined {
 }
 
 /** Whether the copy shows nothing of some change, whatever else has happened to it. */
-function lacksChange(copy: unknown, before: unknown, now: unknown, mayBeOwn: boolean): boolean {
+function lacksChange(copy: unknown, before: unknown, now: unknown, mayBeOwn: MayBeOwn, name?: string): boolean {
     if (host.areAlike(before, now) || host.areAlike(copy, now)) return false;
     if (isStruct(copy) && isStruct(before) && isStruct(now))
         return Object.keys({ ...before, ...now }).some((field) =>
-            lacksChange(copy[field], before[field], now[field], mayBeOwn),
+            lacksChange(copy[field], before[field], now[field], mayBeOwn, field),
         );
-    if (mayBeOwn) return host.areAlike(copy, before);
+    if (mayBeOwn(name, typeof now !== "object")) return host.areAlike(copy, before);
     const [stored, earlier, later] = [copy, before, now].map(itemsOf);
     if (!stored || !earlier || !later) return true;
     const has = (items: unknown[], item: unknown): boolean => items.some((each) => host.areAlike(each, item));
@@ -54,22 +57,34 @@ function lacksChange(copy: unknown, before: unknown, now: unknown, mayBeOwn: boo
     );
 }
 
-/**
- * `areItems` says that they are all of an array's items, and so mostly other objects. `mayBeOwn` says that any third
- * value may be the handler's own doing, inside `ctx.state`.
- */
+function hasFields(copy: unknown, fields: [string, unknown][]): boolean {
+    return fields.every((field) => (copy as Record<string, unknown> | undefined)?.[field[0]] === field[1]);
+}
+
+/** `areItems` says that they are all of an array's items, and so mostly other objects. */
 export function isAnyStale(
     copies: unknown[],
     before: unknown,
     now: unknown,
     areItems: boolean,
-    mayBeOwn: boolean,
+    mayBeOwn: MayBeOwn,
 ): boolean {
     const telling = tellingFields(before, now);
     return copies.some((copy) => {
         if (areItems ? host.areAlike(copy, before) : hasMissedChange(copy, before, now)) return true;
-        const fields = copy as Record<string, unknown> | undefined;
-        const isSame = telling.length > 0 && telling.every((field) => fields?.[field[0]] === field[1]);
-        return isSame && lacksChange(copy, before, now, mayBeOwn);
+        return telling.length > 0 && hasFields(copy, telling) && lacksChange(copy, before, now, mayBeOwn);
     });
+}
+
+/** Other events may have changed all but its fixed fields. Whether some copy can then be its own, and none has the change. */
+export function isLikelyStale(
+    copies: unknown[],
+    before: unknown,
+    now: unknown,
+    fixedFields: string[],
+    mayBeOwn: MayBeOwn,
+): boolean {
+    const telling = tellingFields(before, now).filter(([field]) => field === "id" || fixedFields.includes(field));
+    const likely = copies.filter((copy) => typeof copy === "object" && copy !== null && hasFields(copy, telling));
+    return likely.length > 0 && likely.every((copy) => lacksChange(copy, before, now, mayBeOwn));
 }

@@ -116,7 +116,9 @@ export interface StateUse extends Code {
     mayEnumerate: boolean;
     /** The properties that it names. Undefined if it may read any field of the process. */
     reads?: string[];
-    /** Likewise for all that its handler can run after it. Undefined for a call in a helper. */
+    /** The properties that it changes in place. Undefined if it may change any, or replace or drop an object. */
+    changes?: string[];
+    /** As `reads`, for all that its handler can run after it. Undefined for a call in a helper. */
     later?: { untilReturn?: string[]; afterReturn?: string[] };
 }
 
@@ -140,6 +142,8 @@ export interface Outline {
     stateUses: Record<TypeMark, StateUse>;
     /** The functions that may reach a `ctx.state` as values. An inner one lies within another function. */
     callbacks: (Code & { isInner: boolean })[];
+    /** The fields of structs that no code assigns to once the process has them. They tell one object from another. */
+    fixedFields: string[];
     awaited: TypeMark;
     undelivered: TypeMark;
 }

@@ -102,7 +102,7 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
         replay.isInState = true;
         try {
             keepOutcome(replay, use, call, (outcome = run(replay, itsFunction, context, call)));
-            replay.aliases.noteRun(use, itsFunction);
+            replay.aliases.noteOffered(itsFunction);
             if (call.aliases) replay.aliases.noteReuse(use, itsFunction, call.aliases);
         } catch (error) {
             // Some of its effects may have happened, and a replay could not throw the same error.
@@ -120,6 +120,7 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
     );
     if (replay.rehearsal) requireSameMeaning(replay, use, call);
     replay.later = use.later ?? replay.later;
+    replay.aliases.notePassed(use);
     if (call.aliases) replay.addAliases(use, itsFunction, call.aliases);
     if (call.thrown) {
         const error = unpackThrown(call.thrown, (name) => replay.stray(`it has caught a ${name}, which is gone`));

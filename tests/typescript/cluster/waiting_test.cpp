@@ -29,18 +29,19 @@ TEST(WaitingHandlers, OfOneProcessAreRehearsedInSlices) {
     EXPECT_THAT(cluster.tandem({"deploy", build_planner(folder, "second"), "--timeout", "20"}), prints());
 }
 
-// A stored object has no identity, so an item that has changed looks like another one.
-TEST(KnownBugStoredObject, WithNoIdLosesNoChangeInSilence) {
+// A stored object has no identity, so one that was moved looks like a copy of one that was dropped.
+TEST(KnownBugStoredObject, ThatWasMovedLosesNoChangeInSilence) {
     const TempFolder folder;
     const std::string source = R"(
         import type { Flow } from "tandem";
         interface Buy {}
         export class Shop {
-            orders: { status: string; tries: number }[] = [];
+            open: { status: string }[] = [];
+            packed: { status: string }[] = [];
             static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> {
-                const order = { status: "new", tries: 0 };
-                ctx.state((shop) => { shop.orders.push(order); });
-                ctx.state((shop) => { shop.orders[0]!.tries++; });
+                const order = { status: "new" };
+                ctx.state((shop) => { shop.open.push(order); });
+                ctx.state((shop) => { shop.packed.push(shop.open.pop()!); });
                 order.status = "paid";
             }
         })";
