@@ -48,7 +48,10 @@ public:
     [[nodiscard]] double now_ms() const;
 
 private:
-    class Calls;
+    class Call;
+    class ContextCall;
+    class StateCall;
+    class RuntimeCall;
 
     struct OpenStore {
         Store* store;

@@ -1,4 +1,4 @@
-// The only way out of the engine. calls.cpp implements it.
+// The only way out of the engine. The groups of calls.hpp implement it.
 import type { Asker, Timer } from "../package/index.js";
 
 /** A type's place in the plan, plus engine_type_mark. The compiler adds these to the arguments of the user's calls. */
