@@ -9,8 +9,17 @@ The stored order stays, since a change would give unchanged source another schem
 
 **What failed.** The first version took the order of any object with those keys, also for `Readonly<Debt>`. A model testing it reordered a debt by adding a table of labels.
 
-**Still open.** Two objects of one type that were written in different orders come back in one, as those of an interface do. To keep each object's own order, a struct would need another stored form than C++'s.
+**Each object's own order.** That left two objects of one type in one order, and a `Partial<Record<Kind, Int>>` in its type's order instead of that of its additions.
+The process now keeps such orders beside the structs, in a Store named `keyOrders` (`key_orders.hpp`). Only a class that needs it gets one: the program must be able to tell the order (`compiler/enumerations.ts`), and the objects must be able to differ.
+
+| Not chosen | Why |
+|---|---|
+| Storing such a type as a map, or adding a hidden field to the struct | Clients' JSON, messages' fingerprints and the match with C++ would all change |
+| Failing a write whose order differs | A loop that only sums the values is sound, and its process would park |
+
+A rebuild adds the field to such a class, so going back to the earlier module needs `--drop`. An object out of its type's order costs four bytes, and such an entry of a Store costs a second entry.
+Objects that an earlier module stored keep the order that they had. A message has no room for an order, and arrives in its type's.
 
 **Cost.** After a rebuild such a loop runs in the written order. A waiting handler's own copies keep their order. But one that steps through the stored object by position, across that deploy, can meet a key twice. Nothing refuses that, and the changelog names it.
 
-**Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`.
+**Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`, and all of `orders.test.ts`.

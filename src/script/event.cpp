@@ -88,8 +88,8 @@ void Event::settle_promises() {
     Engine::checked(engine_(tandem_engine_throw_unhandled));
 }
 
-Value Event::read(TypeId type, std::string_view bytes) const {
-    return ValueReader(program_.shapes, bytes, engine_).read_whole(type);
+Value Event::read(TypeId type, std::string_view bytes, std::optional<KeyOrders> orders) const {
+    return ValueReader(program_.shapes, bytes, engine_, orders ? &*orders : nullptr).read_whole(type);
 }
 
 void Event::write_message(TypeId type, Value value, abi::Output& out) const {
@@ -104,7 +104,9 @@ void Event::attend(const Class& its_class, State& state) {
 }
 
 std::size_t Event::open_stores(State& state, bool is_of_table) {
-    for (Store& store : state.stores) stores_.push_back({&store, is_of_table});
+    auto field = program_.shapes[state.type].type.parts.end() - std::ssize(state.stores);
+    Store* const orders = program_.key_orders_of(state);
+    for (Store& store : state.stores) stores_.push_back({&store, is_of_table, KeptOrders(orders, field++->name)});
     return stores_.size() - state.stores.size();
 }
 
@@ -113,11 +115,12 @@ Value Event::make_object(State& state, std::size_t first_store, const Class* its
     const Value object = engine_(tandem_engine_new_object, its_class == nullptr ? undefined : its_class->prototype);
     if (its_class != nullptr) engine_(tandem_engine_copy_brands, object, its_class->sample);
     const std::size_t fields = state.field_count(shapes);
+    std::optional<KeyOrders> orders = KeptOrders(program_.key_orders_of(state)).find();
+    ValueReader reader(shapes, state.fields, engine_, orders ? &*orders : nullptr);
     // As in JavaScript, an object of a class has all of its fields, and data has only those that were given.
-    Misfit::within(
-        [&] { return shapes[state.type].type.name; },
-        [&] { ValueReader(shapes, state.fields, engine_).read_fields(state.type, fields, object, is_table); });
-    for (std::size_t place = 0; place < state.stores.size() - (program_.has_flows(state) ? 1 : 0); ++place) {
+    Misfit::within([&] { return shapes[state.type].type.name; },
+                   [&] { reader.read_fields(state.type, fields, object, is_table); });
+    for (std::size_t place = 0; place < program_.count_declared_stores(state); ++place) {
         const Value is_of_table = tagged(engine_tag_bool, is_table ? 1 : 0);
         const Value number = tagged(engine_tag_int, first_store + place);
         engine_(tandem_engine_define, object, shapes.field_names[state.type][fields + place],
@@ -133,18 +136,20 @@ void Event::take_state(State& state, Value object) {
     const description::Type& type = shapes[state.type].type;
     const std::size_t fields = state.field_count(shapes);
     detail::Scratch out;
-    Misfit::within([&] { return type.name; },
-                   [&] {
-                       ValueWriter(shapes, out, engine_, ValueWriter::Undeclared::refused, taken_,
-                                   program_.is_unseen_field)
-                           .write_fields(state.type, fields, object);
-                   });
+    ValueWriter writer(shapes, out, engine_, ValueWriter::Undeclared::refused, taken_, program_.is_unseen_field);
+    const KeptOrders kept(program_.key_orders_of(state));
+    KeyOrders orders;
+    if (kept) writer.note_key_orders_in(orders);
+    Misfit::within([&] { return type.name; }, [&] { writer.write_fields(state.type, fields, object); });
     state.fields = out.view();
-    for (std::size_t place = 0; place < state.stores.size() - (program_.has_flows(state) ? 1 : 0); ++place) {
+    kept.keep(orders);
+    for (std::size_t place = 0; place < program_.count_declared_stores(state); ++place) {
         const Value field = engine_.get(object, shapes.field_names[state.type][fields + place]);
         const Value number = engine_.call(program_.close_store, undefined, field);
         Store& own = state.stores[place];
+        const KeptOrders its_orders(program_.key_orders_of(state), type.parts[fields + place].name);
         if (number == undefined) {  // It is a new Store.
+            its_orders.clear();
             own.entries.clear();
             continue;
         }
@@ -157,6 +162,7 @@ void Event::take_state(State& state, Value object) {
                        " was given another Store. Only a hook may do that, with an earlier Store of the same type");
         }
         own.entries = open.store->entries;
+        its_orders.copy_from(open.orders);
     }
 }
 

@@ -56,6 +56,7 @@ private:
     struct OpenStore {
         Store* store;
         bool is_of_table;
+        KeptOrders orders;
     };
 
     [[noreturn]] void explain_failure(std::string_view place) const;
@@ -65,7 +66,7 @@ private:
     // `its_class` is null for a table, and for a hook's earlier state.
     Value make_object(State& state, std::size_t first_store, const Class* its_class, bool is_table = false);
     std::size_t open_stores(State& state, bool is_of_table = false);
-    Value read(TypeId type, std::string_view bytes) const;
+    Value read(TypeId type, std::string_view bytes, std::optional<KeyOrders> orders = {}) const;
     void write_message(TypeId type, Value value, abi::Output& out) const;
     void run_handler(std::size_t place, std::string_view body);
     void abandon_flow(std::string_view awaited);  // An operator has skipped what it waited for.

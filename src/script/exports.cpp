@@ -217,7 +217,7 @@ struct Convert {
 
 constexpr auto constructors =
     numbered<Construct, decltype(abi::ProcessType::construct)>(std::make_index_sequence<256>());
-constexpr auto upgrades = numbered<Upgrade, abi::Load>(std::make_index_sequence<64>());
+constexpr auto upgrades = numbered<Upgrade, abi::Load>(std::make_index_sequence<128>());
 constexpr auto converters = numbered<Convert, abi::UpgradeMessage>(std::make_index_sequence<1024>());
 
 void destroy(void* object) noexcept {

@@ -36,8 +36,10 @@ struct Shape {
     std::vector<description::Enumerator> numbered_members;
     std::string tag;                       // Of a variant: the field that tells its structs apart.
     std::vector<std::uint32_t> key_order;  // Of a struct whose object has its fields in another order: their places.
+    bool keeps_key_order = false;          // The program can tell each object's own order.
 };
-TANDEM_FIELDS(Shape, type, form, numbers, texts, choices, enum_name, enumerators, numbered_members, tag, key_order)
+TANDEM_FIELDS(Shape, type, form, numbers, texts, choices, enum_name, enumerators, numbered_members, tag, key_order,
+              keeps_key_order)
 
 // A handler, or a hook that takes an earlier state.
 struct Method {
@@ -106,10 +108,11 @@ struct OwnTypes {
     TypeId asker = 0;
     TypeId exited = 0;
     TypeId undelivered = 0;
-    TypeId awaited = 0;  // The purpose of an async handler's ask, and the message of its sleep.
-    TypeId flows = 0;    // The last field of a process that has async handlers.
+    TypeId awaited = 0;     // The purpose of an async handler's ask, and the message of its sleep.
+    TypeId flows = 0;       // The last field of a process that has async handlers.
+    TypeId key_orders = 0;  // The field before that, in a process that keeps them.
 };
-TANDEM_FIELDS(OwnTypes, timer, asker, exited, undelivered, awaited, flows)
+TANDEM_FIELDS(OwnTypes, timer, asker, exited, undelivered, awaited, flows, key_orders)
 
 struct Plan {
     std::vector<Shape> shapes;

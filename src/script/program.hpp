@@ -26,6 +26,17 @@ struct Program {
         return !state.stores.empty() && state.stores.back().type == plan.own.flows;
     }
 
+    // Null unless it has that field.
+    [[nodiscard]] Store* key_orders_of(State& state) const {
+        const auto found = std::ranges::find(state.stores, plan.own.key_orders, &Store::type);
+        return found == state.stores.end() ? nullptr : &*found;
+    }
+
+    // Tandem's own come after them.
+    [[nodiscard]] std::size_t count_declared_stores(State& state) const {
+        return state.stores.size() - (has_flows(state) ? 1 : 0) - (key_orders_of(state) != nullptr ? 1 : 0);
+    }
+
     // Of a place in the bundle. Null for what the bundler has put before all files.
     [[nodiscard]] const Origin* origin_at(std::uint32_t line, std::uint32_t column) const;
     [[nodiscard]] const File* file_at(std::uint32_t line) const;

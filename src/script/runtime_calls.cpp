@@ -35,8 +35,11 @@ private:
     Value copy() {
         const TypeId type = next_type();
         detail::Scratch out;
-        ValueWriter(shapes(), out, engine_).write_whole(type, next());
-        return event_.read(type, out.view());
+        ValueWriter writer(shapes(), out, engine_);
+        KeyOrders orders;
+        writer.note_key_orders_in(orders);
+        writer.write_whole(type, next());
+        return event_.read(type, out.view(), KeyOrders(orders.encode()));
     }
 
     Value digest_message() {

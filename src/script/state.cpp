@@ -19,6 +19,46 @@ void write_key(const Shapes& shapes, const Store& store, const StoreKey& key, ab
     has_text_keys(shapes, store) ? detail::put(out, key.text) : detail::put(out, key.number);
 }
 
+// Such as "orders/a" or "days/5".
+StoreKey KeptOrders::name_of(const StoreKey& key) const {
+    return {0, std::string(store_) + "/" + (key.number == 0 ? key.text : std::to_string(key.number))};
+}
+
+auto KeptOrders::entries() const {
+    StoreKey bound = name_of({});
+    const auto first = all_->entries.lower_bound(bound);
+    ++bound.text.back();
+    return std::ranges::subrange(first, all_->entries.lower_bound(bound));
+}
+
+std::optional<KeyOrders> KeptOrders::find(const StoreKey& key) const {
+    if (all_ == nullptr) return std::nullopt;
+    const auto found = all_->entries.find(name_of(key));
+    return found == all_->entries.end() ? std::nullopt : std::optional(KeyOrders(found->second));
+}
+
+void KeptOrders::keep(const KeyOrders& orders, const StoreKey& key) const {
+    if (all_ == nullptr) return;
+    if (std::string encoded = orders.encode(); encoded.empty()) {
+        all_->entries.erase(name_of(key));
+    } else {
+        all_->entries[name_of(key)] = std::move(encoded);
+    }
+}
+
+void KeptOrders::clear() const {
+    if (all_ == nullptr) return;
+    const auto own = entries();
+    all_->entries.erase(own.begin(), own.end());
+}
+
+void KeptOrders::copy_from(const KeptOrders& other) const {
+    clear();
+    if (all_ == nullptr || !other) return;
+    for (const auto& [name, encoded] : other.entries())
+        all_->entries[name_of({0, name.text.substr(other.store_.size() + 1)})] = encoded;
+}
+
 State::State(const Shapes& shapes, TypeId its_type) : type(its_type) {
     for (const description::Part& field : shapes[type].type.parts) {
         if (shapes[field.type].form == Form::store) stores.push_back({field.type, {}});

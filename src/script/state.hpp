@@ -23,7 +23,30 @@ struct Store {
 StoreKey read_key(const Shapes& shapes, const Store& store, detail::Input& in);
 void write_key(const Shapes& shapes, const Store& store, const StoreKey& key, abi::Output& out);
 
-// The compiler puts a struct's Stores after its other fields, and the journals of its async handlers after those.
+// The entries of a process's `keyOrders` that belong to one of its Stores, or else to its other fields.
+class KeptOrders {
+public:
+    KeptOrders() = default;
+    // `all` is null if the process has no such field.
+    explicit KeptOrders(Store* all, std::string_view store = {}) : all_(all), store_(store) {}
+
+    explicit operator bool() const { return all_ != nullptr; }
+
+    // The process's other fields have the empty key.
+    [[nodiscard]] std::optional<KeyOrders> find(const StoreKey& key = {}) const;
+    void keep(const KeyOrders& orders, const StoreKey& key = {}) const;
+    void clear() const;
+    void copy_from(const KeptOrders& other) const;
+
+private:
+    [[nodiscard]] StoreKey name_of(const StoreKey& key) const;
+    [[nodiscard]] auto entries() const;
+
+    Store* all_ = nullptr;
+    std::string_view store_;
+};
+
+// The compiler puts a struct's Stores after its other fields, and `keyOrders` and `flows` after those.
 struct State {
     State() = default;
     // With no entries, and no `fields` yet.

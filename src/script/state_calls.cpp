@@ -42,10 +42,10 @@ private:
         throw std::invalid_argument("a new Store can be used from the next event on. To empty one, call clear()");
     }
 
-    Store& writable_store() {
+    const OpenStore& writable_store() {
         const OpenStore& open = next_store();
         if (open.is_of_table) throw std::invalid_argument("a table is read-only");
-        return *open.store;
+        return open;
     }
 
     [[nodiscard]] TypeId part_of(const Store& store, std::size_t place) const {
@@ -68,9 +68,10 @@ private:
     }
 
     Value store_get() {
-        const Store& store = *next_store().store;
-        const auto found = store.entries.find(key_from(store, next()));
-        return found == store.entries.end() ? undefined : event_.read(part_of(store, 1), found->second);
+        const OpenStore open = next_store();
+        const auto found = open.store->entries.find(key_from(*open.store, next()));
+        if (found == open.store->entries.end()) return undefined;
+        return event_.read(part_of(*open.store, 1), found->second, open.orders.find(found->first));
     }
 
     Value store_has() {
@@ -79,7 +80,8 @@ private:
     }
 
     Value store_set() {
-        Store& store = writable_store();
+        const OpenStore open = writable_store();
+        Store& store = *open.store;
         const Value given_key = next();
         const Value value = next();
         StoreKey key = key_from(store, given_key);
@@ -87,6 +89,8 @@ private:
         TakenObjects* const taken = event_.taken_;
         ValueWriter writer(shapes(), out, engine_, ValueWriter::Undeclared::refused, taken,
                            event_.program_.is_unseen_field);
+        KeyOrders orders;
+        if (open.orders) writer.note_key_orders_in(orders);
         const auto write = [&] {
             Misfit::within([] { return "a Store's value"; }, [&] { writer.write(part_of(store, 1), value); });
         };
@@ -96,17 +100,22 @@ private:
             taken->within([&] { return name_of_field(store); }, undefined,
                           [&] { taken->within([&] { return engine_(tandem_engine_keep, given_key); }, value, write); });
         }
+        open.orders.keep(orders, key);
         store.entries[std::move(key)] = out.view();
         return undefined;
     }
 
     Value store_delete() {
-        Store& store = writable_store();
-        return tagged(engine_tag_bool, store.entries.erase(key_from(store, next())));
+        const OpenStore open = writable_store();
+        const StoreKey key = key_from(*open.store, next());
+        open.orders.keep({}, key);
+        return tagged(engine_tag_bool, open.store->entries.erase(key));
     }
 
     Value store_clear() {
-        writable_store().entries.clear();
+        const OpenStore& open = writable_store();
+        open.store->entries.clear();
+        open.orders.clear();
         return undefined;
     }
 

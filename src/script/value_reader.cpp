@@ -92,6 +92,7 @@ Value ValueReader::read_parts(TypeId type) {
     if (shape.type.kind == Kind::variant) {
         const std::uint64_t place = in_.varint();
         if (place >= parts.size()) throw Malformed();
+        const KeyOrders::Step step(orders_, parts[place].name);
         return read(parts[place].type);
     }
     if (shape.type.kind == Kind::structure) {
@@ -109,10 +110,13 @@ void ValueReader::read_fields(TypeId type, std::size_t count, Value object, bool
         if (engine_ != nullptr && !(omits_undefined && value == undefined))
             (*engine_)(tandem_engine_define, object, shapes_.field_names[type][place], value);
     };
-    const std::vector<std::uint32_t>& key_order = shapes_[type].key_order;
+    std::vector<std::uint32_t> own_order;
+    if (orders_ != nullptr) own_order = orders_->recall(shapes_[type]);
+    const std::vector<std::uint32_t>& key_order = own_order.empty() ? shapes_[type].key_order : own_order;
     std::vector<Value> values;
     for (std::size_t place = 0; place < count; ++place) {
         const description::Part& field = fields[place];
+        const KeyOrders::Step step(orders_, field.name);
         const Value value = Misfit::within([&] { return "." + field.name; }, [&] { return read(field.type); });
         key_order.empty() ? define(place, value) : values.push_back(value);
     }

@@ -147,9 +147,11 @@ void ValueWriter::write_float(const Shape& shape, Value value) {
 void ValueWriter::write_fields(TypeId type, std::size_t count, Value object) {
     const std::vector<description::Part>& fields = shapes_[type].type.parts;
     if (fields.empty()) detail::put(out_, false);
+    if (orders_ != nullptr && shapes_[type].keeps_key_order) note_key_order(type, object);
     std::size_t declared = fields.size() - count;
     for (std::size_t place = 0; place < count; ++place) {
         const Value value = engine_.get(object, shapes_.field_names[type][place]);
+        const KeyOrders::Step step(orders_, fields[place].name);
         const auto key = [&] { return engine_.string(fields[place].name); };
         Misfit::within([&] { return "." + fields[place].name; },
                        [&] { write_part(key, fields[place].type, value, Width::compact); });
@@ -158,6 +160,20 @@ void ValueWriter::write_fields(TypeId type, std::size_t count, Value object) {
     }
     if (undeclared_ == Undeclared::refused && engine_(tandem_engine_count_defined, object) > declared)
         require_declared(shapes_[type], object);
+}
+
+void ValueWriter::note_key_order(TypeId type, Value object) {
+    std::vector<std::uint32_t> ranks;
+    std::vector<std::uint32_t> order;
+    for (const EngineName name : shapes_.field_names[type]) {
+        ranks.push_back(engine_(tandem_engine_rank_of_property, object, name));
+        if (ranks.back() != UINT32_MAX) order.push_back(ranks.size() - 1);
+    }
+    std::ranges::sort(order, {}, [&](std::uint32_t place) { return ranks[place]; });
+    // The host's work burns fuel too, or a loop of ctx.state would meet the node's limit first.
+    constexpr std::int64_t fuel_for_a_key = 4;
+    engine_.machine().raw()->fuel -= fuel_for_a_key * std::ssize(ranks);
+    orders_->note(shapes_[type], order);
 }
 
 void ValueWriter::require_declared(const Shape& shape, Value object) const {
@@ -225,6 +241,7 @@ void ValueWriter::write_alternative(TypeId type, Value value) {
         }
         engine_.release(tag);
         detail::put_varint(out_, place);
+        const KeyOrders::Step step(orders_, variant.type.parts[place].name);
         return write(variant.type.parts[place].type, value);
     }
     if (!is_tagged) refuse(variant, value);

@@ -5,7 +5,7 @@
 #include <tandem/encoding.hpp>
 
 #include "script/engine.hpp"
-#include "script/plan.hpp"
+#include "script/key_orders.hpp"
 
 namespace tandem::script {
 
@@ -52,8 +52,8 @@ class ValueReader {
 public:
     enum class Purpose : bool { skipping, vetting };
 
-    ValueReader(const Shapes& shapes, std::string_view bytes, const Engine& engine)
-        : shapes_(shapes), in_(bytes), engine_(&engine) {}
+    ValueReader(const Shapes& shapes, std::string_view bytes, const Engine& engine, KeyOrders* orders = nullptr)
+        : shapes_(shapes), in_(bytes), engine_(&engine), orders_(orders) {}
     // With no engine, it makes no values.
     ValueReader(const Shapes& shapes, std::string_view bytes, Purpose purpose)
         : shapes_(shapes), in_(bytes), checks_(purpose == Purpose::vetting) {}
@@ -80,6 +80,7 @@ private:
     const Shapes& shapes_;
     detail::Input in_;
     const Engine* engine_ = nullptr;
+    KeyOrders* orders_ = nullptr;
     bool checks_ = true;
     std::size_t depth_ = 0;
     std::size_t deepest_ = 0;
@@ -131,6 +132,8 @@ public:
           taken_(taken),
           may_leave_out_(may_leave_out) {}
 
+    void note_key_orders_in(KeyOrders& orders) { orders_ = &orders; }
+
     void write(TypeId type, Value value, Width width = Width::compact);
     // A misfit's path begins with the type's name.
     void write_whole(TypeId type, Value value);
@@ -143,6 +146,7 @@ private:
     void require_declared(const Shape& shape, Value object) const;
     void require_no_strays(const Shape& shape, Value value) const;
     void write_part(const auto& key, TypeId type, Value value, Width width);
+    void note_key_order(TypeId type, Value object);
     void write_integer(const Shape& shape, Value value, Width width);
     void write_float(const Shape& shape, Value value);
     void write_items(const Shape& shape, Value value);
@@ -153,6 +157,7 @@ private:
     const Engine& engine_;
     Undeclared undeclared_;
     TakenObjects* taken_;
+    KeyOrders* orders_ = nullptr;
     Value may_leave_out_;  // A function of the name and the value of a field that would be refused.
     std::size_t depth_ = 0;
 };

@@ -15,7 +15,7 @@ export function fieldsRewrittenBy(
     earlier: TypeId,
     state: TypeId,
 ): string[] {
-    const fields = shapes.at(state).parts.filter(({ name }) => name !== "flows");
+    const fields = shapes.at(state).parts.filter(({ name }) => name !== "flows" && name !== "keyOrders");
     const old = hook.parameters[0]?.name.getText();
     const isOld = (node: TS.Node): boolean => ts.isIdentifier(node) && node.text === old;
     const fieldOf = (node: TS.Node, isOwner: (node: TS.Node) => boolean): string | undefined =>

@@ -47,6 +47,7 @@ export interface Shape {
     numberedMembers?: [name: string, number: number][];
     tag?: string;
     keyOrder?: number[];
+    keepsKeyOrder?: boolean;
 }
 
 export interface Method {
@@ -86,7 +87,7 @@ export interface Bundle {
     origins: Origin[];
 }
 
-export type OwnTypes = Record<"timer" | "asker" | "exited" | "undelivered" | "awaited" | "flows", TypeId>;
+export type OwnTypes = Record<"timer" | "asker" | "exited" | "undelivered" | "awaited" | "flows" | "keyOrders", TypeId>;
 
 export interface Plan {
     shapes: Shape[];
@@ -193,6 +194,7 @@ class Writer {
         }
         this.text(tag);
         this.types(shape.keyOrder ?? []);
+        this.flag(shape.keepsKeyOrder);
     };
 
     method = (method: Method): void => {
@@ -217,10 +219,10 @@ class Writer {
 
 export function encodePlan(plan: Plan, { code, files, origins }: Bundle): Buffer {
     const out = new Writer(plan.shapes);
-    const { timer, asker, exited, undelivered, awaited, flows } = plan.own;
+    const { timer, asker, exited, undelivered, awaited, flows, keyOrders } = plan.own;
     const numbers = (...each: number[]): void => each.forEach((number) => out.unsigned(number));
     out.list(plan.shapes, out.shape);
-    numbers(timer, asker, exited, undelivered, awaited, flows);
+    numbers(timer, asker, exited, undelivered, awaited, flows, keyOrders);
     out.list(plan.processes, out.process);
     out.types(plan.sendable);
     out.types(plan.emitted);

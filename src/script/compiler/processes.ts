@@ -55,8 +55,9 @@ export class Processes {
             if (first !== name)
                 this.source.fail(node, `${first} and ${name} both handle ${this.shapes.at(takes).name ?? ""}`);
         }
-        const fields = this.shapes.root(instance, node);
-        const state = handlers.some((handler) => handler.isAsync) ? this.withFlows(fields, node) : fields;
+        let state = this.shapes.root(instance, node);
+        if (this.shapes.keepsKeyOrders(state)) state = this.withOwn("keyOrders", state, node);
+        if (handlers.some((handler) => handler.isAsync)) state = this.withOwn("flows", state, node);
         const options = this.options(statics.getProperty("options"));
         const handled = (name: string): TypeId =>
             handlers.find(({ takes }) => this.shapes.at(takes).name === name)?.takes ??
@@ -76,15 +77,20 @@ export class Processes {
         };
     }
 
-    private withFlows(state: TypeId, node: TS.Node): TypeId {
-        const { name, parts } = this.shapes.at(state);
-        if (parts.some((field) => field.name === "flows")) {
-            this.source.fail(node, "Tandem keeps waiting handlers in the field `flows`. Give yours another name");
-        }
+    private hasField(state: TypeId, name: string): boolean {
+        return this.shapes.at(state).parts.some((field) => field.name === name);
+    }
+
+    private withOwn(field: "keyOrders" | "flows", state: TypeId, node: TS.Node): TypeId {
+        const { name, parts, numberedMembers } = this.shapes.at(state);
+        const what = field === "flows" ? "waiting handlers" : "the order of objects' keys";
+        if (this.hasField(state, field))
+            this.source.fail(node, `Tandem keeps ${what} in the field \`${field}\`. Give yours another name`);
         return this.shapes.add({
             kind: Kind.structure,
             name,
-            parts: [...parts, { name: "flows", type: this.own.flows }],
+            parts: [...parts, { name: field, type: this.own[field] }],
+            numberedMembers,
         });
     }
 
@@ -123,13 +129,15 @@ export class Processes {
         };
     }
 
-    /** The earlier class may have had async handlers or not, and its author cannot tell by its fields. Both are tried. */
+    /** The earlier class may have had either of Tandem's own fields, which its author does not list. All are tried. */
     private hooks(method: TS.Symbol, state: TypeId): Method[] {
         const [node, earlierType, result] = this.signatureOf(method, 1, "earlier: EarlierState");
         if (!(result.flags & ts.TypeFlags.VoidLike))
             this.source.fail(node, "a hook sets the fields of `this`, and returns nothing");
         const earlier = this.shapes.root(earlierType, node);
-        const forms = [earlier, this.withFlows(earlier, node)];
+        const forms = [earlier];
+        if (!this.hasField(earlier, "keyOrders")) forms.push(this.withOwn("keyOrders", earlier, node));
+        forms.push(...forms.map((form) => this.withOwn("flows", form, node)));
         if (forms.some((form) => this.shapes.storeAlike(form, state))) {
             const why = "so the hook would run at every deploy. Rename the field whose meaning changed";
             this.source.fail(node, `the earlier state has the same fields as this one, ${why}`);

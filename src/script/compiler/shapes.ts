@@ -151,6 +151,14 @@ export class Shapes {
         return [...own, ...parts.flatMap((part) => this.enumeratorsIn(part.type, seen))];
     }
 
+    /** Whether it can hold an object whose own order of keys is kept. */
+    keepsKeyOrders(type: TypeId, seen = new Set<TypeId>()): boolean {
+        if (seen.has(type)) return false;
+        seen.add(type);
+        const { keepsKeyOrder = false, parts } = this.at(type);
+        return keepsKeyOrder || parts.some((part) => this.keepsKeyOrders(part.type, seen));
+    }
+
     nameOf(type: TS.Type): string | undefined {
         if (isBuiltIn(type.aliasSymbol)) return undefined; // Partial<Reading> is no "Partial".
         const name = type.aliasSymbol?.name ?? type.getSymbol()?.name;
@@ -266,10 +274,7 @@ export class Shapes {
             name: name ?? place.path.replace(/\W+/g, "_").replace(/_$/, ""),
             parts,
             numberedMembers,
-            keyOrder: this.keyOrders.of(
-                type,
-                parts.map((part) => part.name),
-            ),
+            ...this.keyOrders.of(type),
         };
     }
 

@@ -72,6 +72,13 @@ export class Source {
         return declaration?.getSourceFile().fileName === declarations;
     }
 
+    /** Or of a file in JavaScript, into which the compiler does not look either. */
+    isOfPackage(declaration: TS.Node): boolean {
+        const { isDeclarationFile, fileName } = declaration.getSourceFile();
+        const isTandems = fileName === declarations || fileName === ownDeclarations;
+        return (isDeclarationFile || /\.[cm]?js$/.test(fileName)) && !isTandems && !isOfLanguage(declaration);
+    }
+
     /** From the entry's folder, so that a module does not depend on where it was built. */
     shortName(file: string): string {
         return path.relative(path.dirname(this.file), file);

@@ -254,6 +254,12 @@ EngineValue engine_get(EngineValue object, EngineName name) {
     return JS_GetProperty(js, object, name);
 }
 
+uint32_t engine_rank_of_property(EngineValue value, EngineName name) {
+    JSObject* const object = JS_VALUE_GET_OBJ(value);
+    JSProperty* property;
+    return find_own_property(&property, object, name) == NULL ? UINT32_MAX : property - object->prop;
+}
+
 uint32_t engine_count_defined(EngineValue value) {
     const JSObject* const object = JS_VALUE_GET_OBJ(value);
     uint32_t count = 0;

@@ -96,6 +96,8 @@ EXPORT(void, release_text, EngineAddress text);
 EXPORT(EngineValue, new_object, EngineValue prototype_or_undefined);
 EXPORT(void, define, EngineValue object, EngineName name, EngineValue taken);
 EXPORT(EngineValue, get, EngineValue object, EngineName name);
+// It is greater for a property that was added later, and greatest for one that the object does not have itself.
+EXPORT(uint32_t, rank_of_property, EngineValue object, EngineName name);
 EXPORT(uint32_t, count_defined, EngineValue object);  // Its own properties that are not undefined.
 // Of an array, a map, a set, a date or a typed array: a property that it has beside its contents, or zero.
 EXPORT(EngineName, stray_property_of, EngineValue object);

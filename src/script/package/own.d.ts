@@ -1,6 +1,6 @@
 // The compiler reads this with every program. It has the one global that is no part of the language, and the types that
 // Tandem itself stores.
-import type { Asker, Exited, Int, Store, Timer, Undelivered } from "./index.js";
+import type { Asker, Exited, Int, Store, Timer, Uint32, Undelivered } from "./index.js";
 
 declare global {
     interface Console {
@@ -24,6 +24,11 @@ export interface WaitingHandler {
     journal: string;
 }
 
+export interface KeyOrdersAtPath {
+    orders: string[][];
+    objects: Uint32[];
+}
+
 // As script::OwnTypes.
 export interface OwnTypes {
     timer: Timer;
@@ -32,4 +37,5 @@ export interface OwnTypes {
     undelivered: Undelivered;
     awaited: AwaitEnded;
     flows: Store<Int, WaitingHandler>;
+    keyOrders: Store<string, Map<string, KeyOrdersAtPath>>;
 }

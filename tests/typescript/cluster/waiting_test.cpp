@@ -50,21 +50,6 @@ TEST(KnownBugStoredObject, ThatWasMovedLosesNoChangeInSilence) {
     EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), AnyOf(prints("paid"), prints("an object was changed")));
 }
 
-// A struct is stored with no order of its own.
-TEST(KnownBugKeyOrder, IsThatInWhichAStoredObjectWasWritten) {
-    const TempFolder folder;
-    const std::string source = R"(
-        import type { Context } from "tandem";
-        interface List {}
-        interface Listed { keys: string }
-        export class Loan {
-            owed: { principal: number; fees: number } = { fees: 1, principal: 2 };
-            onList(_: Context, __: List): Listed { return { keys: Object.keys(this.owed).join() }; }
-        })";
-    TestCluster cluster({.module = build(folder, "loan", source), .boxes = 3});
-    EXPECT_EQ(cluster.send("loan/1", "List", "{}").at_pointer("/reply/keys"), "fees,principal");
-}
-
 // A cache, which may be forgotten, looks like a counter, which may not.
 TEST(KnownBugPackage, ThatFillsACacheWorksUndeclared) {
     const TempFolder folder;

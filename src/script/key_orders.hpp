@@ -1,0 +1,60 @@
+// A struct's bytes do not say in which order its object had its keys. Where a program can tell, the process keeps that
+// beside them, in its field `keyOrders`. That Store has an entry for the process's other fields, and one for each entry
+// of its Stores, unless all the objects there have their type's order.
+#pragma once
+
+#include <map>
+
+#include "script/plan.hpp"
+
+namespace tandem::script {
+
+// Of the objects at one path of a value. As package/own.d.ts declares it.
+struct KeyOrdersAtPath {
+    std::vector<std::vector<std::string>> orders;
+    // For each object in turn: its order, counted from 1. Zero, and any object past the end, has the type's.
+    std::vector<std::uint32_t> objects;
+};
+TANDEM_FIELDS(KeyOrdersAtPath, orders, objects)
+
+// Those of one value, while it is written or read. They go by names, and so outlast a deploy that converts the value.
+class KeyOrders {
+public:
+    // While it lives, the path ends with this field or alternative. With no orders it does nothing.
+    class Step {
+    public:
+        Step(KeyOrders* orders, std::string_view name) : orders_(orders) {
+            if (orders == nullptr) return;
+            length_ = orders->path_.size();
+            orders->path_.append(".").append(name);
+        }
+        Step(const Step&) = delete;
+        Step& operator=(const Step&) = delete;
+        ~Step() {
+            if (orders_ != nullptr) orders_->path_.resize(length_);
+        }
+
+    private:
+        KeyOrders* orders_;
+        std::size_t length_ = 0;
+    };
+
+    KeyOrders() = default;
+    // Throws Malformed.
+    explicit KeyOrders(std::string_view encoded);
+    // Empty if all objects have their type's order.
+    [[nodiscard]] std::string encode() const;
+
+    // These are of the next object at the path. An order lists places of the struct's fields.
+    void note(const Shape& shape, std::span<const std::uint32_t> order);
+    // It has each field once, or is empty for the type's order.
+    std::vector<std::uint32_t> recall(const Shape& shape);
+
+private:
+    std::string path_;
+    std::map<std::string, KeyOrdersAtPath> paths_;
+    std::map<std::string, std::size_t> passed_;  // How many objects at each path.
+    std::map<std::pair<std::string, std::vector<std::uint32_t>>, std::uint32_t> numbers_;  // Of the noted orders.
+};
+
+}  // namespace tandem::script
