@@ -21,7 +21,10 @@ Hashing every callback that a wrapper is ever given would refuse changes after t
 A model testing this fix found nine more ways, through static fields, `import * as`, factories, base classes and methods behind a property. Those are now followed.
 It also found that the size of a `scratch` cache had come to count, which blocked every deploy. No digest looks at a cache now.
 
-**Not caught.** Code is still found by its text, so a class that is reached only as a value may escape. A change inside a package.
+Eight more ways were then tried and found open: four through classes, and four through packages.
+A `new` of a value now leads to every class that fits its type, and a construction includes the methods that the language calls by itself, such as `valueOf`.
+A package's function, or an object of its class, counts by a hash of all that package's code and of what it imports (`compiler/packages.ts`). A hash of the one file would miss lodash's `sortBy`, which a factory in another file makes.
+So upgrading a package waits until no handler has it in a `ctx.state` of its past. Other packages may change at any time.
 
 **Cost.** Loading a module hashes those variables once. A marked function reads one more property in each call.
 

@@ -20,8 +20,8 @@ public:
             {"random", &run<ContextCall, &ContextCall::random>},
             {"send", &run<ContextCall, &ContextCall::address<&abi::Calls::send>>},
             {"broadcast", &run<ContextCall, &ContextCall::address<&abi::Calls::broadcast>>},
-            {"emit", &run<ContextCall, &ContextCall::give<&abi::Calls::emit>>},
-            {"reply", &run<ContextCall, &ContextCall::give<&abi::Calls::reply>>},
+            {"emit", &run<ContextCall, &ContextCall::emit>},
+            {"reply", &run<ContextCall, &ContextCall::reply>},
             {"replyTo", &run<ContextCall, &ContextCall::reply_to>},
             {"defer", &run<ContextCall, &ContextCall::defer>},
             {"endDeferral", &run<ContextCall, &ContextCall::end_deferral>},
@@ -109,18 +109,23 @@ private:
         return undefined;
     }
 
-    template <auto Call>
+    template <auto Send>
     Value address() {
         const TypeId type = next_type();
         const std::string to = next_text();
         detail::Scratch out;
-        return require((node()->calls->*Call)(node(), bytes_of(to), next_message(type, out)));
+        return require((node()->calls->*Send)(node(), bytes_of(to), next_message(type, out)));
     }
 
-    template <auto Call>
-    Value give() {
+    Value emit() {
         detail::Scratch out;
-        return require((node()->calls->*Call)(node(), next_message(next_type(), out)));
+        return require(node()->calls->emit(node(), next_message(next_type(), out)));
+    }
+
+    Value reply() {
+        std::ignore = node();  // It throws outside a handler.
+        const TypeId type = next_type();
+        return require(event_.reply(type, next()));
     }
 
     Value defer() {
@@ -135,7 +140,9 @@ private:
         const auto asker = next_own<Asker>(own().asker);
         const abi::Asker given = to_abi(asker);
         detail::Scratch out;
-        return asker ? require(node()->calls->reply_to(node(), &given, next_message(type, out))) : undefined;
+        if (!asker) return undefined;
+        const abi::Refusal refusal = node()->calls->reply_to(node(), &given, next_message(type, out));
+        return refusal == nullptr || event_.ignores_reply(given, type) ? undefined : require(refusal);
     }
 
     // To a client, an empty reply is none. A process that asked can only time out.

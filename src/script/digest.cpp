@@ -6,6 +6,19 @@
 #include <set>
 
 namespace tandem::script {
+namespace {
+
+constexpr std::string_view start_of_frame = "    at ";
+
+// An error's stack has lines such as "    at onBill (bundle:12:5)", which any change to the program moves.
+std::pair<std::string_view, std::string_view> around_stack(std::string_view text) {
+    const std::size_t last = text.find("(bundle:") == std::string_view::npos ? 0 : text.rfind("(bundle:");
+    const std::size_t first = text.substr(0, last).find(start_of_frame);
+    if (first == std::string_view::npos) return {text, {}};
+    return {text.substr(0, first), text.substr(std::min(text.find(')', last), text.size()))};
+}
+
+}  // namespace
 
 void Digest::add_message(TypeId type, std::string_view bytes) {
     hashes_["'s type"].add(shapes_[type].type.name);
@@ -77,7 +90,7 @@ std::uint32_t Digest::hash_of_whole(Value root) const {
     std::set<Value> seen;
     std::vector<Value> unopened;
     const auto add = [&](Value value) {
-        // A package's functions have no marks, so it may be upgraded.
+        add_package(value, hash);
         const std::uint32_t marks = engine_(tandem_engine_hash_of_code, value, /*has_only_marks=*/1);
         marks != 0 ? hash.add(marks) : add_surface(value, hash);
         const std::uint32_t kind = engine_.kind_of(value);
@@ -105,12 +118,14 @@ std::uint32_t Digest::hash_of_whole(Value root) const {
 
 void Digest::add_glance(Value value, detail::ShapeHash& hash) const {
     constexpr std::uint32_t longest = 128;
+    add_package(value, hash);
     if (engine_(tandem_engine_is_scratch, value) != 0) return;  // A replay skips the calls that filled it.
     const std::uint32_t kind = engine_.kind_of(value);
     if (kind == engine_string) {
         const Value head = engine_(tandem_engine_head_of, value, longest);
-        hash.add(engine_(tandem_engine_length_of, value));
-        add_surface(head, hash);
+        const bool has_stack = engine_.text_of(head).find(start_of_frame) != std::string::npos;
+        if (!has_stack) hash.add(engine_(tandem_engine_length_of, value));
+        add_surface(has_stack ? value : head, hash);
         engine_.release(head);
     } else if (kind >= engine_typed_array) {
         const std::string_view bytes = engine_.bytes_at(engine_(tandem_engine_bytes_of, value));
@@ -119,6 +134,13 @@ void Digest::add_glance(Value value, detail::ShapeHash& hash) const {
     } else {
         add_surface(value, hash);
     }
+}
+
+// If the value is a package's function, or an object of its class.
+void Digest::add_package(Value value, detail::ShapeHash& hash) const {
+    if (!program_.has_packages || !has_tag(value, engine_tag_object)) return;
+    const std::uint32_t line = engine_(tandem_engine_line_of_maker, static_cast<EngineAddress>(value));
+    if (const File* const file = program_.file_at(line); file != nullptr && file->hash != 0) hash.add(file->hash);
 }
 
 // It burns fuel, or a loop of calls would meet the node's limit first.
@@ -141,7 +163,11 @@ void Digest::add_surface(Value value, detail::ShapeHash& hash) const {
         std::isnan(number) ? hash.add("NaN") : hash.add(std::bit_cast<std::uint64_t>(number));
     } else if (kind == engine_string || kind == engine_bigint || value == undefined || value == null ||
                has_tag(value, engine_tag_bool)) {
-        engine_.with_text(value, [&](std::string_view text) { add_bytes(text, hash); });
+        engine_.with_text(value, [&](std::string_view text) {
+            const auto [before, after] = around_stack(text);
+            add_bytes(before, hash);
+            if (!after.empty()) add_bytes(after, hash);
+        });
     } else if (kind >= engine_typed_array) {
         add_bytes(engine_.bytes_at(engine_(tandem_engine_bytes_of, value)), hash);
     } else if (kind == engine_map || kind == engine_set) {

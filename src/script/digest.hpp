@@ -6,13 +6,14 @@
 #include <map>
 #include <tandem/kinds.hpp>
 
-#include "script/values.hpp"
+#include "script/program.hpp"
 
 namespace tandem::script {
 
 class Digest {
 public:
-    Digest(const Shapes& shapes, const Engine& engine) : shapes_(shapes), engine_(engine) {}
+    Digest(const Program& program, const Engine& engine)
+        : program_(program), shapes_(program.shapes), engine_(engine) {}
 
     // All of an encoded message. The items of a collection share their paths, as in ".lines[].cents".
     void add_message(TypeId type, std::string_view bytes);
@@ -29,8 +30,10 @@ private:
     // Of a long string or typed array it takes the length and the beginning, since a handler may use one in every call.
     void add_glance(Value value, detail::ShapeHash& hash) const;
     void add_surface(Value value, detail::ShapeHash& hash) const;
+    void add_package(Value value, detail::ShapeHash& hash) const;
     void add_bytes(std::string_view bytes, detail::ShapeHash& hash) const;
 
+    const Program& program_;
     const Shapes& shapes_;
     const Engine& engine_;
     std::map<std::string, detail::ShapeHash> hashes_;  // By path.

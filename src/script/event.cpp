@@ -184,7 +184,11 @@ abi::Status Event::handle(const Class& its_class, State& state, std::string_view
     const TypeId type = handler != plan.handlers.end() ? handler->takes : *part;
 
     if (is_late && (handler == plan.handlers.end() || !handler->takes_late_replies)) {
-        if (type == program_.plan.own.awaited) abandon_flow(body);
+        if (type == program_.plan.own.awaited) {
+            abandon_flow(body);
+        } else {
+            log_dropped(type, "came after its ask had ended", "onLate");
+        }
         return abi::Status::ok;
     }
     const bool is_reply = ending != nullptr && ending->kind == Ending::reply;
@@ -198,10 +202,40 @@ abi::Status Event::handle(const Class& its_class, State& state, std::string_view
     } else if (Undelivered returned; type == program_.plan.own.undelivered && decode_value(body, returned)) {
         const std::string line = returned.type + " was not delivered to " + returned.name + ": " + returned.why;
         node_->calls->log(node_, {line.data(), line.size()});
+    } else if (std::ranges::count(program_.plan.only_replies, type) != 0) {
+        log_dropped(type, "answers a message that was sent, and not asked", "on");
     } else {
         throw std::runtime_error(program_.shapes[type].type.name + " has no handler, and is not the reply to an ask");
     }
     return abi::Status::ok;
+}
+
+void Event::log_dropped(TypeId reply, std::string_view why, std::string_view start_of_handler) const {
+    const std::string& name = program_.shapes[reply].type.name;
+    std::string line = name + " from ";
+    line.append(node_->sender.data, node_->sender.size).append(" ").append(why);
+    line.append(", and was dropped. To get it, add the handler ").append(start_of_handler).append(name);
+    node_->calls->log(node_, {line.data(), line.size()});
+}
+
+// As in JavaScript, a caller may ignore what a handler returns.
+bool Event::ignores_reply(const abi::Asker& asker, TypeId reply) const {
+    if (asker.is_client || asker.number != 0) return false;
+    const std::string_view name(asker.process.data, asker.process.size);
+    const std::vector<ProcessPlan>& plans = program_.plan.processes;
+    const auto plan = std::ranges::find(plans, name.substr(0, name.find('/')), &ProcessPlan::name);
+    return plan != plans.end() && std::ranges::count(plan->handlers, reply, &Method::takes) == 0;
+}
+
+abi::Refusal Event::reply(TypeId type, Value value) {
+    detail::Scratch out;
+    write_message(type, value, out);
+    // The node is asked first, since it knows whether the sender has gained a handler in a deploy that is under way.
+    const abi::Refusal refusal = node_->calls->reply(node_, {out.view().data(), out.view().size()});
+    if (refusal == nullptr || node_->sender.size == 0) return refusal;
+    abi::Asker asker{};
+    node_->calls->defer(node_, &asker);  // After a process's message this has no effect.
+    return ignores_reply(asker, type) ? nullptr : refusal;
 }
 
 void Event::run_handler(std::size_t place, std::string_view body) {
@@ -214,13 +248,10 @@ void Event::run_handler(std::size_t place, std::string_view body) {
             return;
         }
         const Value object = make_object(*state_, 0, class_);
-        const Value reply = engine_.call(class_->handlers[place], object, program_.context, message);
+        const Value result = engine_.call(class_->handlers[place], object, program_.context, message);
         settle_promises();
-        if (handler.reply && reply != undefined) {
-            detail::Scratch out;
-            write_message(*handler.reply, reply, out);
-            if (const abi::Refusal refusal = node_->calls->reply(node_, {out.view().data(), out.view().size()}))
-                throw Trap(refusal);
+        if (handler.reply && result != undefined) {
+            if (const abi::Refusal refusal = reply(*handler.reply, result)) throw Trap(refusal);
         }
         take_state(*state_, object);
     });

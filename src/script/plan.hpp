@@ -99,8 +99,9 @@ struct File {
     std::string name;
     std::string package;      // Empty for the user's own files.
     bool is_scratch = false;  // What its code keeps may be forgotten.
+    std::uint32_t hash = 0;   // Of its package's code, or of its own if it is JavaScript. Otherwise zero.
 };
-TANDEM_FIELDS(File, name, package, is_scratch)
+TANDEM_FIELDS(File, name, package, is_scratch, hash)
 
 // The types that Tandem itself needs.
 struct OwnTypes {
@@ -120,6 +121,7 @@ struct Plan {
     std::vector<ProcessPlan> processes;
     std::vector<TypeId> sendable;
     std::vector<TypeId> emitted;
+    std::vector<TypeId> only_replies;  // The program sends these in no other way.
     std::vector<TablePlan> tables;
     std::vector<ServicePlan> services;
     std::vector<MessageHookPlan> message_hooks;
@@ -129,7 +131,7 @@ struct Plan {
     std::vector<File> files;
     std::vector<Origin> origins;  // In order.
 };
-TANDEM_FIELDS(Plan, shapes, own, processes, sendable, emitted, tables, services, message_hooks, reads_caller,
-              deletes_properties, code, files, origins)
+TANDEM_FIELDS(Plan, shapes, own, processes, sendable, emitted, only_replies, tables, services, message_hooks,
+              reads_caller, deletes_properties, code, files, origins)
 
 }  // namespace tandem::script

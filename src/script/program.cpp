@@ -68,6 +68,7 @@ void load(Program& program, Machine& machine) {
 Program::Program(std::string_view encoded_plan) {
     if (!decode_value(encoded_plan, plan)) throw Malformed();
     shapes.list = std::move(plan.shapes);
+    has_packages = std::ranges::any_of(plan.files, [](const File& file) { return file.hash != 0; });
     fingerprints.resize(shapes.list.size());
     constexpr std::size_t for_the_engine_itself = 1 << 20;
     constexpr std::size_t for_each_byte_of_code = 8;

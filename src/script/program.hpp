@@ -43,6 +43,7 @@ struct Program {
 
     Plan plan;  // Without its shapes, and its code.
     Shapes shapes;
+    bool has_packages = false;                // Some file has a hash.
     std::vector<std::uint32_t> fingerprints;  // For each type that is a message or a table.
     std::vector<Class> classes;
     Watch variables;  // All in the image that an event can reach, and must not change.

@@ -18,6 +18,7 @@ public:
             {"setHashOfCallback", &run<RuntimeCall, &RuntimeCall::set_hash_of_callback>},
             {"partsOf", &run<RuntimeCall, &RuntimeCall::parts_of>},
             {"snapshot", &run<RuntimeCall, &RuntimeCall::snapshot>},
+            {"addPrivateMethods", &run<RuntimeCall, &RuntimeCall::add_private_methods>},
             {"areAlike", &run<RuntimeCall, &RuntimeCall::are_alike>},
             {"setClock", &run<RuntimeCall, &RuntimeCall::set_clock>},
             {"runJobs", &run<RuntimeCall, &RuntimeCall::run_jobs>},
@@ -46,18 +47,18 @@ private:
         const TypeId type = next_type();
         detail::Scratch out;
         ValueWriter(shapes(), out, engine_).write_whole(type, next());
-        Digest digest(shapes(), engine_);
+        Digest digest(event_.program_, engine_);
         digest.add_message(type, out.view());
         return digest.to_value();
     }
 
     Value digest() {
-        Digest digest(shapes(), engine_);
+        Digest digest(event_.program_, engine_);
         digest.add_nearest_parts(next());
         return digest.to_value();
     }
 
-    Value hash_of_whole() { return tagged(engine_tag_int, Digest(shapes(), engine_).hash_of_whole(next())); }
+    Value hash_of_whole() { return tagged(engine_tag_int, Digest(event_.program_, engine_).hash_of_whole(next())); }
 
     Value set_hash_of_callback() {
         const auto place = static_cast<std::uint32_t>(next());
@@ -74,6 +75,11 @@ private:
     }
 
     Value snapshot() { return engine_(tandem_engine_copy_of, next()); }
+
+    Value add_private_methods() {
+        engine_(tandem_engine_add_brands, next());
+        return undefined;
+    }
 
     Value are_alike() {
         const Value one = next();

@@ -180,5 +180,38 @@ test("a reply that comes after its timeout goes to the handler for late ones, an
     await late.runFor(3000);
     assert.deepEqual(await late.state("deaf/1"), { heard: ["sent"], flows: {} });
     assert.deepEqual(await late.state("keen/1"), { heard: ["late: asked", "sent"], flows: {} });
+    assert.match((await late.logs("deaf/1")).join(), /Pong from echo\/1 came after its ask had ended.*onLatePong/);
+    assert.deepEqual(await late.logs("keen/1"), []);
     await late.close();
+});
+
+test("a message may be sent to a handler whose reply the sender has no use for", async () => {
+    const banks = await TestCluster.start(
+        await buildText(`import type { Context, Flow } from "tandem";
+            interface Go {}
+            interface Credit {}
+            interface SlowCredit {}
+            interface Total { cents: number }
+            export class Bank {
+                cents = 0;
+                onCredit(ctx: Context, _: Credit): Total { return { cents: ++this.cents }; }
+                static async onSlowCredit(ctx: Flow<Bank>, _: SlowCredit): Promise<Total> {
+                    return await ctx.ask<Credit, Total>(ctx.self(), {}, 9000);
+                }
+            }
+            export class Payer {
+                onGo(ctx: Context, _: Go) { ctx.send<Credit>("bank/1", {}); ctx.send<SlowCredit>("bank/1", {}); }
+            }
+            export class Waiter extends Payer { static async onCredit(ctx: Flow<Waiter>, _: Credit) {} }
+            export class Keen extends Payer { heard = 0; onTotal(ctx: Context, _: Total) { this.heard++; } }`),
+    );
+    const senders = ["payer/1", "waiter/1", "keen/1"];
+    for (const name of senders) await banks.submit(name, "Go");
+    await banks.runFor(3000);
+    for (const name of [...senders, "bank/1"]) assert.equal(await banks.whyParked(name), null);
+    assert.deepEqual(
+        [await banks.state("bank/1"), await banks.state("keen/1")],
+        [{ cents: 6, flows: {} }, { heard: 2 }],
+    );
+    await banks.close();
 });

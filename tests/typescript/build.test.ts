@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { buildFile, buildText, read, readManual } from "./support.js";
+import { buildFile, buildText, read, readManual, write } from "./support.js";
 
 const head = `import { scratchPackage, Store, type Context, type Flow, type Int } from "tandem"; interface Go { n: Int }\n`;
 const handler = "onGo(ctx: Context, go: Go) {}";
@@ -46,6 +46,9 @@ const refused: [string, RegExp][] = [
     [`interface Old { n: number } ${withField("n = 0; upgrade(old: Old) {}")}`, /:2: .* would run at every deploy/],
     [withBody("go.n.toLocaleString('de');"), /:2: the engine has no Intl, so toLocaleString would ignore/],
     [withBody("'a'.localeCompare('b', undefined, { numeric: true });"), /:2: the engine has no Intl/],
+    [`type Stop = Go; ${withBody("ctx.emit<Stop>(go);")}`, /:2: this would go as Go, for which Stop is only/],
+    [`type Stop = Readonly<Go>; ${withBody("const stop: Stop = go; ctx.emit(stop);")}`, /:2: this would go as Go,/],
+    [`type Stop = Go; ${withBody("ctx.send<Stop>('p/1', go);")}`, /:2: this would go as Go,/],
     ["export class P {}", /exports no class with a handler/],
 ];
 
@@ -91,7 +94,9 @@ const mistaken = [
 ];
 
 const certain = `function make(): On { return on; }
+    type Short = Twin;
     export class P {
+        onShort(ctx: Context, given: Short) { ctx.send<Short>("p/1", given); }
         onGo(ctx: Context, go: Go) {
             const either = go.n ? off : on, made = make();
             ctx.log(either.meter); ctx.emit(on); ctx.emit(off); ctx.emit(made); ctx.emit<On>(either);
@@ -116,6 +121,11 @@ await describe("tandem build", { concurrency: 4 }, () => {
 
     test("takes messages that have lookalikes, where their types are written", async () => {
         await buildText(head + lookalikes + certain);
+    });
+
+    test("takes lodash, which reads the clock as it loads", async () => {
+        write("node_modules/lodash-es/_shortOut.js", "var nativeNow = Date.now; export const stamp = nativeNow();");
+        await buildText(`${head} import "lodash-es/_shortOut.js"; ${withField("")}`);
     });
 
     test("refuses a file that is missing", () => assert.rejects(buildFile("absent.ts"), /there is no file absent\.ts/));

@@ -4,12 +4,22 @@ import { test } from "node:test";
 import { buildEdited, read, TestCluster, write, type Edit } from "./support.js";
 
 write("tsconfig.json", '{ "compilerOptions": { "strict": true, "resolveJsonModule": true, "esModuleInterop": true } }');
+write("node_modules/taxes/index.d.ts", "export function tax(): number; export class Duty { due(): number }");
+write(
+    "node_modules/taxes/index.js",
+    'const { rate } = require("rate"); exports.tax = () => rate; exports.Duty = class { due() { return rate; } };',
+);
 
 function build(fee: number, ...edits: Edit[]): Promise<string> {
     write("rates.json", `{ "fee": ${fee}, "unused": ${edits.length} }`);
     write("settings.ts", `export default { fee: ${fee} }; export const all = new Set<number>(); all.add(${fee});`);
+    write("node_modules/rate/index.js", `exports.rate = ${fee};`);
+    write("node_modules/unused/index.js", `exports.unused = () => ${edits.length};`);
     const text = read("constants.ts").replace(/\/\/ Imports\.\n.*\n/, () =>
-        ['import rates from "./rates.json";', 'import settings, * as named from "./settings";\n'].join("\n"),
+        [
+            'import rates from "./rates.json"; import * as taxes from "taxes"; import "unused";',
+            'import settings, * as named from "./settings";\n',
+        ].join("\n"),
     );
     write("constants_now.ts", text.replaceAll("101", String(fee)));
     return buildEdited("constants_now.ts", ...edits);

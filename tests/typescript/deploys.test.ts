@@ -196,3 +196,15 @@ test("a field that is added within a field takes the value of its initialiser, u
     });
     await cluster.close();
 });
+
+test("a deploy cannot move the members that name a union's alternatives", async () => {
+    const build = (members: string): Promise<string> =>
+        buildText(`import type { Context } from "tandem";
+            enum Way { ${members} }
+            interface Move { step: { way: Way.up; by: number } | { way: Way.down; by: number } }
+            export class Lift { onMove(ctx: Context, _: Move) {} }`);
+    const lifts = await TestCluster.start(await build("up, down"));
+    await assert.rejects(lifts.deploy(await build("down, up")), /Way\.up by its number/);
+    await lifts.deploy(await build("up, down, sideways"));
+    await lifts.close();
+});

@@ -1,7 +1,7 @@
 // What passes between an async handler and its process is as in JavaScript, or else it is an error.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { buildFile, read, TestCluster } from "./support.js";
+import { buildEdited, buildFile, read, TestCluster } from "./support.js";
 
 const module = await buildFile("exact.ts");
 const cluster = await TestCluster.start(module);
@@ -48,6 +48,7 @@ for (const what of [
     "changed in both",
     "taken out first",
     "stored as a copy",
+    "made to hold itself",
     "exited",
 ])
     test(`a handler may change its object: ${what}`, async () => assert.equal(await attempt(what), "sent"));
@@ -75,13 +76,19 @@ test("a result keeps the fields that its type lacks, also through a deploy", asy
     assert.deepEqual(settings, { floor: -5, onLifeSupport: true, contacts: [{ name: "a", phone: "1" }] });
 });
 
+test("an error's stack that a waiting handler has used does not stop a deploy that moves its lines", async () => {
+    await cluster.submit("shop/stack", "Try", { what: "stack" });
+    await cluster.runUntilSaved();
+    await cluster.deploy(await buildEdited("exact.ts", ["const rules", "export const added = [1];\n$&"]));
+});
+
 test("a field that a table lacks is absent", async () => {
     await cluster.setTable("rules", { fee: 20 });
     assert.equal(await attempt("table"), '{"floor":0,"fee":20}');
 });
 
 test("a handler catches what ctx.state throws, and each replay catches the like", async () => {
-    assert.equal(await attempt("caught"), "true,RangeError: 5 too little,5,TypeError: why,7,2");
+    assert.equal(await attempt("caught"), "true,RangeError: 5 too little,5,10,TypeError: why,7,2");
 });
 
 test("a client is told at once that a handler has ended without a reply", async () => {

@@ -5,14 +5,14 @@ import { buildEdited, buildFile, killPrimaryOf, TestCluster } from "./support.js
 
 const cluster = await TestCluster.start(await buildFile("orders.ts"));
 const owed = '[{"fees":1,"principal":2},{"principal":3,"fees":4},{"fees":5,"principal":6}]';
-const all = `${owed} power,gas,water power,gas water,power`;
+const all = `${owed} power,gas,water power,gas water,gas`;
 
 async function ask(message: string, process = "ledger/1"): Promise<string> {
     return (await cluster.call<{ text: string }>(process, message)).text;
 }
 
 test("in fields, arrays, Stores and results of ctx.state, and after a failover", async () => {
-    for (const [site, kind] of ["a power", "a gas", "b water", "b power"].map((count) => count.split(" ")))
+    for (const [site, kind] of ["a power", "a gas", "b water", "b gas"].map((count) => count.split(" ")))
         await cluster.submit("ledger/1", "Count", { site, kind });
     assert.equal(await ask("List"), all);
     await killPrimaryOf(cluster, "ledger/1");

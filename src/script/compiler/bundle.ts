@@ -5,6 +5,7 @@ import path from "node:path";
 import type * as Esbuild from "esbuild";
 import type TS from "typescript";
 import type { Outline } from "../runtime/host.js";
+import { hashPackages, packageOf } from "./packages.js";
 import type { Bundle, Origin } from "./plan.js";
 import { forEachNode, type Source } from "./source.js";
 import { BuildError, esbuild, home, ts } from "./tools.js";
@@ -65,6 +66,10 @@ function pluginFor(source: Source): Esbuild.Plugin {
         setup(build) {
             build.onResolve({ filter: /^tandem$/ }, () => ({ path: "runtime", namespace: "tandem" }));
             build.onLoad({ filter: /./, namespace: "tandem" }, () => ({ contents: readFileSync(runtime) }));
+            // lodash reads the clock as it loads, only to give up naming its functions if it does that too often.
+            build.onLoad({ filter: /\/lodash(-es)?\/(_shortOut|lodash)\.js$/ }, ({ path: name }) => ({
+                contents: readFileSync(name, "utf8").replace("nativeNow = Date.now", "nativeNow = () => NaN"),
+            }));
             build.onLoad({ filter: /\.[cm]?ts$/ }, ({ path: name }) => {
                 const file = files.get(name);
                 return file && { contents: source.textWithInsertions(file), loader: "ts" };
@@ -93,7 +98,7 @@ export async function bundle(source: Source, outline: Outline, scratchPackages: 
             ...{ absWorkingDir: folder, outfile: "bundle.js", write: false as const, logLevel: "silent", bundle: true },
             // The browser's version of a package is the one that needs nothing of Node.
             ...{ platform: "browser", target: "es2022", format: "iife", globalName: "bundle", legalComments: "none" },
-            ...{ sourcemap: "external", sourcesContent: false, plugins: [pluginFor(source)] },
+            ...{ sourcemap: "external", sourcesContent: false, metafile: true as const, plugins: [pluginFor(source)] },
             banner: { js: "(function (__tandemHost) {" },
             // Until the bundle's own function has returned, its variables lie on the stack and cannot be guarded.
             footer: { js: "return bundle.default(); })" },
@@ -106,9 +111,15 @@ export async function bundle(source: Source, outline: Outline, scratchPackages: 
         result.outputFiles.find((file) => file.path.endsWith(ending))?.text ?? "";
     const map = JSON.parse(output(".map")) as { sources: string[]; mappings: string };
     const isUsers = map.sources.map((file) => !file.startsWith("tandem:") && file !== "<stdin>");
+    const hashOf = hashPackages(result.metafile, folder);
     const files = map.sources.map((name, place) => {
-        const itsPackage = /.*node_modules\/((?:@[^/]+\/)?[^/]+)/.exec(name)?.[1] ?? "";
-        return { name, package: itsPackage, isScratch: !isUsers[place] || scratchPackages.has(itsPackage) };
+        const itsPackage = packageOf(name)[1] ?? "";
+        return {
+            name,
+            package: itsPackage,
+            isScratch: !isUsers[place] || scratchPackages.has(itsPackage),
+            hash: hashOf(name),
+        };
     });
     for (const [name, call] of scratchPackages) {
         if (name === "" || !files.some((file) => file.package === name))

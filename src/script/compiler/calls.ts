@@ -7,12 +7,15 @@ import type { Lookalikes } from "./lookalikes.js";
 import { typeMark, type Plan, type TypeId } from "./plan.js";
 import type { Shapes } from "./shapes.js";
 import { forEachNode, isOfLanguage, resultsOf, type Source } from "./source.js";
+import type { Synonyms } from "./synonyms.js";
 import { ts } from "./tools.js";
 import { Use } from "./uses.js";
 import { requireNothingLeavesState } from "./writes.js";
 
 export class Calls {
     readonly sendable = new Set<TypeId>();
+    /** Those among them that go out as something other than a reply. */
+    readonly unprompted = new Set<TypeId>();
     readonly emitted = new Set<TypeId>();
     readonly replies = new Set<TypeId>();
     /** The results of `ctx.state`. */
@@ -29,6 +32,7 @@ export class Calls {
         private readonly source: Source,
         private readonly shapes: Shapes,
         private readonly lookalikes: Lookalikes,
+        private readonly synonyms: Synonyms,
         private readonly constants: Constants,
     ) {
         for (const file of source.files) {
@@ -73,11 +77,14 @@ export class Calls {
         const [message, record, hook] = [typeOf("message"), typeOf("record"), typeOf("hook")];
         const result = signature.getReturnType();
         const sent = message ?? record;
+        const place = signature.parameters.findIndex((each) => each.name === "message" || each.name === "record");
+        if (sent) this.synonyms.noteSent(sent, call.typeArguments?.[0] ?? call.arguments[place]);
+        if (record) this.synonyms.noteSeenByClients(record);
         if (sent && !call.typeArguments) {
-            const place = signature.parameters.findIndex((each) => each.name === "message" || each.name === "record");
             const advice = `write its type, as in ${name}<${this.shapes.nameOf(sent) ?? ""}${name === "ask" ? ", Reply" : ""}>(...)`;
             this.lookalikes.requireCertain(sent, [call.arguments[place] ?? call], call, advice);
         }
+        if (message && !name.startsWith("reply")) mark(message, this.unprompted);
         if (message && name === "ask")
             return [mark(message, this.sendable), mark(this.argumentOf(result), this.replies)];
         if (message) return [mark(message, this.sendable)];

@@ -28,8 +28,7 @@ export class Constants {
         if (text === undefined) return undefined;
         let isNamespace = ts.isNamespaceImport(local) || isModule(last);
         const declaration = last?.valueDeclaration;
-        if (this.source.isTandems(declaration) || declaration?.getSourceFile().fileName.includes("/node_modules/"))
-            return undefined;
+        if (this.source.isTandems(declaration)) return undefined;
         const path: string[] = [];
         let node = name.parent;
         for (; ts.isPropertyAccessExpression(node); node = node.parent) {
@@ -40,7 +39,8 @@ export class Constants {
             last = property && this.source.resolve(property);
             isNamespace &&= isModule(last);
         }
-        if (last && isCode(last, node)) return undefined;
+        const isOfPackage = last?.valueDeclaration && this.source.isOfPackage(last.valueDeclaration);
+        if (last && !isOfPackage && isCode(last, node)) return undefined;
         if (isNamespace) text = `({ ...${text} })`; // It has only getters.
         const key = `${this.source.files.indexOf(file)} ${text}`;
         this.readers.set(file, (this.readers.get(file) ?? new Map<string, string>()).set(key, text));

@@ -28,7 +28,8 @@ export class Enumerations {
                 found.push([node.arguments[0], false]);
             if (callee === "JSON.stringify" && !isInLogOrError(node)) found.push([node.arguments[0], true]);
             const called = source.checker.getResolvedSignature(node)?.declaration;
-            if (called && source.isOfPackage(called)) for (const argument of node.arguments) found.push([argument, true]);
+            if (called && source.isOfPackage(called))
+                for (const argument of node.arguments) found.push([argument, true]);
             const parameters = called?.parameters ?? [];
             node.arguments.slice(0, parameters.length).forEach((argument, place) => {
                 if (!this.given.has(parameters[place])) this.given.set(parameters[place], []);

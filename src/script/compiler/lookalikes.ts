@@ -22,7 +22,7 @@ function isAssignment(node: TS.Node): node is TS.BinaryExpression {
     return ts.isBinaryExpression(node) && kinds.includes(node.operatorToken.kind);
 }
 
-function writtenTypeOf(declaration: TS.Node | undefined): TS.TypeNode | undefined {
+export function writtenTypeOf(declaration: TS.Node | undefined): TS.TypeNode | undefined {
     return (declaration as { type?: TS.TypeNode } | undefined)?.type;
 }
 

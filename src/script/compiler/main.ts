@@ -13,6 +13,7 @@ import { encodePlan, typeMark, type OwnTypes, type Plan, type ProcessPlan, type 
 import { Processes } from "./processes.js";
 import { Shapes } from "./shapes.js";
 import { Source } from "./source.js";
+import { Synonyms } from "./synonyms.js";
 import { BuildError, loadTools } from "./tools.js";
 import { protectModuleVariables } from "./writes.js";
 
@@ -41,6 +42,7 @@ function makePlan(shapes: Shapes, calls: Calls, own: OwnTypes, processes: Proces
             tables,
             services,
             messageHooks,
+            onlyReplies: [...sendable].filter((type) => !calls.unprompted.has(type)),
             readsCaller: calls.used.has("caller"),
             deletesProperties: calls.deletesProperties,
         },
@@ -96,8 +98,10 @@ async function build([file = "", output = "", ...cppFiles]: string[]): Promise<v
     const own = findOwnTypes(source, shapes);
     const lookalikes = new Lookalikes(source, shapes);
     const constants = new Constants(source);
-    const calls = new Calls(source, shapes, lookalikes, constants);
-    const plan = makePlan(shapes, calls, own, new Processes(source, shapes, own, lookalikes).findAll());
+    const synonyms = new Synonyms(source, shapes);
+    const calls = new Calls(source, shapes, lookalikes, synonyms, constants);
+    const plan = makePlan(shapes, calls, own, new Processes(source, shapes, own, lookalikes, synonyms).findAll());
+    synonyms.requireOneNameEach();
     const callbacks = calls.stateUses.size > 0 ? markCallbacks(source, constants) : [];
     constants.offerToRuntime();
     protectModuleVariables(source);

@@ -83,7 +83,7 @@ export interface Origin {
 
 export interface Bundle {
     code: string;
-    files: { name: string; package: string; isScratch: boolean }[];
+    files: { name: string; package: string; isScratch: boolean; hash: number }[];
     origins: Origin[];
 }
 
@@ -95,6 +95,7 @@ export interface Plan {
     processes: ProcessPlan[];
     sendable: TypeId[];
     emitted: TypeId[];
+    onlyReplies: TypeId[];
     tables: { name: string; value: TypeId }[];
     services: { name: string; request: TypeId; reply: TypeId }[];
     messageHooks: { earlier: TypeId; later: TypeId }[];
@@ -226,6 +227,7 @@ export function encodePlan(plan: Plan, { code, files, origins }: Bundle): Buffer
     out.list(plan.processes, out.process);
     out.types(plan.sendable);
     out.types(plan.emitted);
+    out.types(plan.onlyReplies);
     out.list(plan.tables, ({ name, value }) => {
         out.text(name);
         out.unsigned(value);
@@ -243,6 +245,7 @@ export function encodePlan(plan: Plan, { code, files, origins }: Bundle): Buffer
         out.text(file.name);
         out.text(file.package);
         out.flag(file.isScratch);
+        out.unsigned(file.hash);
     });
     out.list(origins, ({ line, column, file, sourceLine }) => numbers(line, column, file, sourceLine));
     return Buffer.from(out.bytes);

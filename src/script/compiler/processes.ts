@@ -6,6 +6,7 @@ import type { Lookalikes } from "./lookalikes.js";
 import { Kind, type Method, type OwnTypes, type ProcessPlan, type TypeId } from "./plan.js";
 import type { Shapes } from "./shapes.js";
 import { resultsOf, type Source } from "./source.js";
+import type { Synonyms } from "./synonyms.js";
 import { BuildError, ts } from "./tools.js";
 
 const isHandler = (member: TS.Symbol): boolean => /^on[A-Z]/.test(member.name) && isMethod(member);
@@ -18,6 +19,7 @@ export class Processes {
         private readonly shapes: Shapes,
         private readonly own: OwnTypes,
         private readonly lookalikes: Lookalikes,
+        private readonly synonyms: Synonyms,
     ) {}
 
     findAll(): ProcessPlan[] {
@@ -121,6 +123,10 @@ export class Processes {
         const replies = (returned.isUnion() ? returned.types : [returned]).filter((type) => !(type.flags & nothing));
         if (replies[0] && ts.isMethodDeclaration(node) && !node.type)
             this.lookalikes.requireCertain(returned, resultsOf(node), node, "write the handler's return type");
+        if (ts.isMethodDeclaration(node)) {
+            this.synonyms.noteHandled(message, node.parameters[1]?.type);
+            if (replies[0]) this.synonyms.noteSent(replies[0], node.type);
+        }
         const takes = this.shapes.message(message, node);
         return {
             ...{ name: method.name, place: `${method.name} at ${this.source.placeOf(node)}`, isAsync },

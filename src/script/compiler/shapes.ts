@@ -196,7 +196,11 @@ export class Shapes {
             type: literals ? this.add(this.literals(literals)) : this.of(type as TS.Type, place),
         }));
         const only = parts.length === 1 ? parts[0] : undefined;
-        const variant: Shape = { kind: Kind.variant, parts, tag };
+        const namingTags = alternatives.flatMap(({ name, type }) => {
+            const field = tag === undefined ? undefined : type?.getProperty(tag);
+            return field && !Number.isNaN(Number(name)) ? this.source.typeOf(field) : [];
+        });
+        const variant: Shape = { kind: Kind.variant, parts, tag, numberedMembers: membersIn(this.checker, namingTags) };
         if (present.length === members.length) return only ? this.at(only.type) : variant;
         const form = has(ts.TypeFlags.Null) ? Form.null : Form.usual;
         return { kind: Kind.optional, form, parts: [{ name: "", type: only?.type ?? this.add(variant) }] };

@@ -35,6 +35,12 @@ function isFunction(node: TS.Node | undefined): boolean {
     return node !== undefined && ts.isFunctionLike(withoutWrappers(node));
 }
 
+/** Whether it runs as its object is made, or whenever the language sees fit. */
+function runsUnnamed(member: TS.ClassElement): boolean {
+    const isOfProtocol = /^(toString$|valueOf$|toJSON$|\[)/.test(member.name?.getText() ?? "");
+    return ts.isConstructorDeclaration(member) || ts.isPropertyDeclaration(member) || isOfProtocol;
+}
+
 /** As `b` is in `const a = { b: 1 }`. A property that comes from a call or a condition depends on more than its own text. */
 function isPartOfPlainLiteral(property: TS.Node): boolean {
     if (!ts.isPropertyAssignment(property) || isInFunction(property)) return false;
@@ -101,6 +107,7 @@ export class Use {
             this.words.push(nameOfKind(node.operator));
         if (node.kind === ts.SyntaxKind.ThisKeyword) this.noteThis(node);
         if (ts.isCallExpression(node)) this.spellMessageTypes(node);
+        if (ts.isNewExpression(node)) this.followClassesBehind(node.expression);
         this.mayEnumerate ||=
             ts.isForInStatement(node) ||
             ts.isElementAccessExpression(node) ||
@@ -171,13 +178,7 @@ export class Use {
                 node.name.getText() !== name
             )
                 return;
-            if (
-                checker.isTypeAssignableTo(
-                    checker.getTypeAtLocation(node.parent),
-                    checker.getTypeAtLocation(method.parent),
-                )
-            )
-                found.push(node);
+            if (checker.isTypeAssignableTo(this.typeOfOwner(node), this.typeOfOwner(method))) found.push(node);
         };
         const isMethod = ts.isTypeElement(method) || (ts.isClassElement(method) && "body" in method);
         if (isMethod) for (const file of files) forEachNode(file, visit);
@@ -226,15 +227,47 @@ export class Use {
             this.follow(variable);
         else if (ts.isVariableDeclaration(variable) && this.source.mayBeObject(name))
             this.followObjectsOfModule(variable);
-        if (ts.isNewExpression(name.parent)) this.followConstruction(declaration);
+        // A function that is given a class may extend it, as a mixin does.
+        if (ts.isCallExpression(name.parent)) this.followConstruction(declaration);
     }
 
     private followConstruction(declaration: TS.Node | undefined): void {
-        if (!declaration || !ts.isClassDeclaration(declaration)) return;
-        for (const member of declaration.members)
-            if (ts.isConstructorDeclaration(member) || ts.isPropertyDeclaration(member)) this.follow(member);
+        if (!declaration || !ts.isClassLike(declaration)) return;
+        for (const member of declaration.members) if (runsUnnamed(member)) this.follow(member);
         const base = declaration.heritageClauses?.find(({ token }) => token === ts.SyntaxKind.ExtendsKeyword)?.types[0];
-        if (base) this.followConstruction(this.declarationOf(this.source.checker.getSymbolAtLocation(base.expression)));
+        if (!base) return;
+        const itsClass = this.classNamedBy(base.expression);
+        if (itsClass) this.followConstruction(itsClass);
+        else this.follow(base);
+    }
+
+    private classNamedBy(node: TS.Node): TS.ClassDeclaration | undefined {
+        const declaration = this.declarationOf(this.source.checker.getSymbolAtLocation(node));
+        return declaration && ts.isClassDeclaration(declaration) ? declaration : undefined;
+    }
+
+    /** As for `new kinds[name]()`, which may make an object of any class that fits. */
+    private followClassesBehind(value: TS.Expression): void {
+        const { checker, files } = this.source;
+        const named = this.classNamedBy(value);
+        this.followConstruction(named);
+        const type = checker.getTypeAtLocation(value);
+        const isForeign = (each: TS.Node): boolean => !files.includes(each.getSourceFile());
+        if (named || type.getSymbol()?.declarations?.some(isForeign)) return;
+        const visit = (node: TS.Node): void => {
+            if (ts.isClassLike(node) && checker.isTypeAssignableTo(this.typeOfConstructor(node), type))
+                this.followConstruction(node);
+        };
+        for (const file of files) forEachNode(file, visit);
+    }
+
+    private typeOfConstructor(itsClass: TS.Node): TS.Type {
+        return this.source.typeOf(this.source.checker.getTypeAtLocation(itsClass).symbol);
+    }
+
+    private typeOfOwner(member: TS.Declaration): TS.Type {
+        const isStatic = ts.getCombinedModifierFlags(member) & ts.ModifierFlags.Static;
+        return isStatic ? this.typeOfConstructor(member.parent) : this.source.checker.getTypeAtLocation(member.parent);
     }
 
     /** As for `const terms = plans[name]`. The comparison of a variable covers only its nearest parts. */

@@ -27,7 +27,7 @@ static int read_clock(struct timeval* time) {
 
 _Static_assert(engine_tag_int == (int)JS_TAG_INT && engine_tag_bool == (int)JS_TAG_BOOL, "");
 _Static_assert(engine_tag_null == (int)JS_TAG_NULL && engine_tag_undefined == (int)JS_TAG_UNDEFINED, "");
-_Static_assert(engine_tag_exception == (int)JS_TAG_EXCEPTION, "");
+_Static_assert(engine_tag_exception == (int)JS_TAG_EXCEPTION && engine_tag_object == (int)JS_TAG_OBJECT, "");
 
 static JSContext* js;
 static JSValue unhandled;  // A map from each rejected promise that has no handler to its reason.
@@ -289,6 +289,12 @@ void engine_copy_brands(EngineValue object, EngineValue sample) {
         const JSAtom name = shape->prop[place].atom;
         if (name != JS_ATOM_NULL && JS_AtomGetKind(js, name) == JS_ATOM_KIND_PRIVATE)
             engine_define(object, name, JS_UNDEFINED);
+    }
+}
+
+void engine_add_brands(EngineValue object) {
+    for (JSObject* home = JS_VALUE_GET_OBJ(object)->shape->proto; home != NULL; home = home->shape->proto) {
+        if (find_own_property1(home, JS_ATOM_Private_brand)) JS_AddBrand(js, object, JS_MKPTR(JS_TAG_OBJECT, home));
     }
 }
 

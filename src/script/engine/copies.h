@@ -19,6 +19,11 @@ static int is_own_value(const JSObject* object, int place) {
 static JSValue copy_to_depth(JSValueConst value, int depth) {
     const uint32_t kind = engine_kind_of(value);
     if (!JS_IsObject(value) || kind == engine_other || depth == deepest_copy) return JS_DupValue(js, value);
+    static JSValue holders[deepest_copy];
+    for (int outer = 0; outer < depth; ++outer) {
+        if (holders[outer] == value) return JS_DupValue(js, value);
+    }
+    holders[depth] = value;
     if (kind == engine_date) return engine_new_date(engine_number_of(value));
     if (is_typed_array(kind)) {
         JSValueConst arguments[] = {value, JS_UNDEFINED, JS_UNDEFINED};

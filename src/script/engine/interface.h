@@ -13,6 +13,7 @@ typedef uint32_t EngineName;  // A property's name, interned.
 
 // The upper half of a value. That of a float is none of these. bindings.c checks them against QuickJS's.
 enum {
+    engine_tag_object = -1,
     engine_tag_int = 0,
     engine_tag_bool = 1,
     engine_tag_null = 2,
@@ -103,6 +104,7 @@ EXPORT(uint32_t, count_defined, EngineValue object);  // Its own properties that
 EXPORT(EngineName, stray_property_of, EngineValue object);
 // Lets a new object call the #private methods that the sample can. The sample has no #private fields.
 EXPORT(void, copy_brands, EngineValue object, EngineValue sample);
+EXPORT(void, add_brands, EngineValue object);  // Likewise for those of its classes, with no sample.
 EXPORT(void, prevent_extensions, EngineValue object);
 
 // An array, a map or a set.

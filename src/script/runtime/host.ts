@@ -70,6 +70,8 @@ export interface Host {
     partsOf: (value: unknown, only?: number) => unknown[];
     /** A deep copy of any data. */
     snapshot: (value: unknown) => unknown;
+    /** Those of its classes, for an object that was made without their constructors. */
+    addPrivateMethods: (object: object) => void;
     /** The order of an object's fields does not count, nor does a field that is undefined. */
     areAlike: (one: unknown, other: unknown) => boolean;
     /** Sets what `now` and Date give for the rest of the event. */

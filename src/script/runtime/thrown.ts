@@ -33,7 +33,8 @@ export function packThrown(thrown: unknown): Thrown | undefined {
 
 export function unpackThrown(thrown: Thrown, lackClass: (name: string) => never): unknown {
     if ("value" in thrown) return unpack(thrown.value);
-    const error: unknown = Reflect.construct(Error, [], errorClasses.get(thrown.error) ?? lackClass(thrown.error));
+    const error = Reflect.construct(Error, [], errorClasses.get(thrown.error) ?? lackClass(thrown.error));
+    host.addPrivateMethods(error);
     for (const [name, enumerable, packed] of thrown.fields) {
         const value = unpackThrown(packed, lackClass);
         Object.defineProperty(error, name, { value, enumerable, writable: true, configurable: true });

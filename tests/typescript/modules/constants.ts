@@ -1,6 +1,6 @@
 import { scratch, table, type Flow } from "tandem";
 // Imports.
-declare const rates: Terms, settings: Terms, named: { all: Set<number> };
+declare const rates: Terms, settings: Terms, named: { all: Set<number> }, taxes: { tax(): number; Duty: new () => { due(): number } };
 
 interface Hold { way: string }
 interface Terms { fee: number }
@@ -32,6 +32,13 @@ class Plan { fee = 101; }
 class Gold extends Plan {}
 class Flat { cost() { return 101; } }
 const rules: { cost: () => number }[] = [new Flat()];
+class Silver { fee: number; constructor() { this.fee = prices.fee; } }
+class Bronze { static levy() { return 101; } }
+class Coin { valueOf() { return 101; } }
+const kinds = { gold: Gold, silver: Silver };
+const open = (ctx: Flow<Account>, Kind: new () => Terms) => { ctx.state((account) => (account.balance -= new Kind().fee)); };
+const levy = (ctx: Flow<Account>, kind: { levy(): number }) => { ctx.state((account) => (account.balance -= kind.levy())); };
+const pay = (ctx: Flow<Account>, cost: () => number) => { ctx.state((account) => (account.balance -= cost())); };
 const caches = [{ costs: scratch(new Map<string, number>()) }];
 function remember(costs: Map<string, number>, way: string) { costs.set(way, 1); }
 const sum = (all: Iterable<number>) => [...all].reduce((one, other) => one + other, 0);
@@ -50,6 +57,17 @@ const ways: Record<string, (ctx: Flow<Account>) => unknown> = {
     "a static field that is unpacked": (ctx) => ctx.state((account) => { const { all } = Fees; account.balance -= all.fee!; }),
     "an inherited field": (ctx) => ctx.state((account) => (account.balance -= new Gold().fee)),
     "a method behind a property": (ctx) => ctx.state((account) => (account.balance -= rules[0]!.cost())),
+    "a class in a table": (ctx) => ctx.state((account) => (account.balance -= new kinds["silver"]().fee)),
+    "a class that was passed to a helper": (ctx) => open(ctx, Gold),
+    "a static method of such a class": (ctx) => levy(ctx, Bronze),
+    "a method that the language calls": (ctx) => ctx.state((account) => (account.balance -= Number(new Coin()))),
+    "a package that a package uses": (ctx) => ctx.state((account) => (account.balance -= taxes.tax())),
+    "a package behind a wrapper": (ctx) => update(ctx, (account) => (account.balance -= taxes.tax())),
+    "a package's function that was passed by name": (ctx) => pay(ctx, taxes.tax),
+    "a method of a package's object": (ctx) => {
+        const duty = new taxes.Duty();
+        ctx.state((account) => (account.balance -= duty.due()));
+    },
     "an export that is looked up": (ctx) => ctx.state((account) => (account.balance -= sum(named["all"]))),
     "a JSON file": (ctx) => ctx.state((account) => (account.balance -= rates.fee)),
     "a default export": (ctx) => ctx.state((account) => (account.balance -= settings.fee)),

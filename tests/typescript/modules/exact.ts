@@ -12,6 +12,8 @@ const usual: { floor: number; contacts?: { name: string }[] } = { floor: 0 };
 
 class Overdrawn extends RangeError {
     constructor(readonly lacking: Int) { super(`${lacking} too little`, { cause: new TypeError("why") }); }
+    #twice() { return 2 * this.lacking; }
+    get fine() { return this.#twice(); }
 }
 
 type Attempt = (ctx: Flow<Shop>, order: Order) => Promise<unknown>;
@@ -164,12 +166,25 @@ const attempts: Record<string, Attempt> = {
         await ctx.sleep(1);
         return (order.status = "sent");
     },
+    "made to hold itself": async (ctx, order) => {
+        keep(ctx, order);
+        ctx.state((shop) => shop.orders.delete("a"));
+        Object.assign(order, { first: order, last: order });
+        await ctx.sleep(1);
+        return "sent";
+    },
     "exited": async (ctx, order) => { keep(ctx, order); ctx.exit(); return (order.status = "sent"); },
 
     wider: async (ctx) => {
         const settings = ctx.state((shop): typeof usual => shop.settings);
         await ctx.sleep(3_600_000);
         ctx.state((shop) => { shop.settings = { ...settings, floor: -5 }; });
+    },
+    stack: async (ctx) => {
+        const text = new Error("why").stack ?? "";
+        ctx.emit<Done>({ text });
+        ctx.state((shop) => { shop.notes.set(1n, { notes: [text] }); });
+        await ctx.sleep(3_600_000);
     },
     misfit: async (ctx) => ctx.ask<Try, Order>("bank/pay", { what: "" }, 9000).catch((error: AskError) => error.kind),
     exit: async (ctx) => { void Promise.reject(new Error("nobody sees me")); void ctx.sleep(1); ctx.exit(); },
@@ -185,7 +200,7 @@ const attempts: Record<string, Attempt> = {
             await ctx.sleep(1);
         }
         const [error, plain] = seen as [Overdrawn, { code: bigint }];
-        return [error instanceof Overdrawn, error, error.lacking, error.cause, plain.code, ctx.state((shop) => shop.settings.floor)];
+        return [error instanceof Overdrawn, error, error.lacking, error.fine, error.cause, plain.code, ctx.state((shop) => shop.settings.floor)];
     },
 };
 
