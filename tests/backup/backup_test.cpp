@@ -176,6 +176,18 @@ TEST(Restore, GivesPlainIdsAboveThoseOfAnEarlierOneWhoseClockWasAhead) {
     EXPECT_GT(first_id_after_restore(), second + 1'000'000'000);
 }
 
+TEST(Restore, ThatCannotLeaveItsNoteSaysSoAndLeavesItWhenRunAgain) {
+    const TempFolder folder;
+    ASSERT_THAT(TestCluster({.module = BANK, .boxes = 3}).tandem({"backup", "--to", folder.path()}),
+                prints("Backed up"));
+    TestCluster fresh({.module = BANK, .boxes = 3});
+    std::filesystem::create_symlink(folder / "nowhere", folder / "restored");
+    EXPECT_THAT(fresh.tandem({"restore", "--from", folder.path()}), fails_with("run this command again"));
+    std::filesystem::remove(folder / "restored");
+    EXPECT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("nothing runs"));
+    EXPECT_FALSE(std::filesystem::is_empty(folder / "restored"));
+}
+
 TEST(Restore, ThatBrokeOffOrIsMalformedCannotBeReleased) {
     TestCluster fresh({.module = BANK, .boxes = 3});
     fresh.client().ask({"POST", "/v1/restores/1"});

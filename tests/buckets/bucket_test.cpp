@@ -68,8 +68,9 @@ TEST(BucketRequest, IsMadeAgainUnlessItIsRefusedAndNoOddAnswerPassesForAnEmptyPl
     });
     const auto bucket = open_bucket(access_to("s3://plant", service.url()), 60s);
     bucket->put("key", "bytes");
-    EXPECT_THAT([&] { bucket->put("key", "bytes"); },
-                throws_with("cannot write to s3://plant: the store answered 403"));
+    EXPECT_THAT(
+        [&] { bucket->put("key", "bytes"); },
+        testing::ThrowsMessage<WriteDenied>(testing::HasSubstr("cannot write to s3://plant: the store answered 403")));
     EXPECT_THAT([&] { return bucket->list("", ""); }, throws_with("does not answer as a bucket does"));
     EXPECT_THAT([&] { return bucket->get("key"); }, throws_with("answered 404"));
 }

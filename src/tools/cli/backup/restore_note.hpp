@@ -1,6 +1,6 @@
 // A restore takes its plain ids from its cluster's clock, which may be behind that of an earlier restore. So each
-// leaves a note in the backup's place, and the next begins above that. A place that cannot be read or written has no
-// notes.
+// leaves a note in the backup's place, and the next begins above that. Only a read-only place does without:
+// any other failure of the store is thrown.
 #pragma once
 
 #include "protocol/plain_ids.hpp"
@@ -16,7 +16,7 @@ public:
     // Zero if the clock will do.
     [[nodiscard]] PlainId ids_above() const { return ids_above_; }
     // Once every shard has its part. None of their clocks is later than `latest`.
-    void leave(WallTime latest) noexcept;
+    void leave(WallTime latest);
 
 private:
     ObjectStore& store_;

@@ -75,7 +75,9 @@ public:
     [[nodiscard]] std::string name() const override { return access_.place; }
 
     void put(const std::string& key, ByteView bytes) override {
-        require_ok(ask("PUT", path_of(key), bytes), "write to");
+        const BucketAnswer answer = ask("PUT", path_of(key), bytes);
+        if (answer.status == 403 || answer.status == 405) throw WriteDenied(explain(answer, "write to"));
+        require_ok(answer, "write to");
     }
 
     std::optional<std::string> get(const std::string& key) override {
@@ -174,13 +176,16 @@ private:
     }
 
     void require_ok(const BucketAnswer& answer, std::string_view deed) const {
-        if (answer.is_ok()) return;
+        if (!answer.is_ok()) throw std::runtime_error(explain(answer, deed));
+    }
+
+    [[nodiscard]] std::string explain(const BucketAnswer& answer, std::string_view deed) const {
         std::string why = answer.code != CURLE_OK ? fmt::format("{}: {}", shown_url(), curl_.easy_strerror(answer.code))
                                                   : fmt::format("the store answered {} {}: {}", answer.status,
                                                                 answer.error("Code"), answer.error("Message"));
         if (answer.status / 100 == 3)
             why += fmt::format(" Is the bucket in {}? If not, set AWS_REGION", access_.region);
-        throw std::runtime_error(fmt::format("cannot {} {}: {}", deed, name(), why));
+        return fmt::format("cannot {} {}: {}", deed, name(), why);
     }
 
     BucketAnswer ask(const char* method, const std::string& target, std::optional<ByteView> body = std::nullopt) {

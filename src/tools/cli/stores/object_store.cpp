@@ -20,10 +20,15 @@ public:
 
     [[nodiscard]] std::string name() const override { return folder_; }
 
-    void put(const std::string& key, ByteView bytes) override {
+    void put(const std::string& key, ByteView bytes) override try {
         os::create_folder((folder_ / key).parent_path());
         disk_.await_turn(bytes.size());
         os::replace_file(folder_ / key, bytes);
+    } catch (const std::system_error& error) {
+        using enum std::errc;
+        const std::error_code code = error.code();
+        if (code != permission_denied && code != operation_not_permitted && code != read_only_file_system) throw;
+        throw WriteDenied(error.what());
     }
 
     std::optional<std::string> get(const std::string& key) override {

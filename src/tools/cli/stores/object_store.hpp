@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,11 @@
 #include "base/ids.hpp"
 
 namespace tandem::cli {
+
+// The place is read-only for this user, which no repeat will change.
+struct WriteDenied : std::runtime_error {
+    using std::runtime_error::runtime_error;
+};
 
 class ObjectStore {
 public:
