@@ -110,10 +110,18 @@ TEST(ClientsAsWitnesses, AreJudgedByTheLatestPausesAndTheLongest) {
     EXPECT_TRUE(std::equal(kept.end() - 32, kept.end(), all.end() - 32));
 }
 
-TEST(KnownBugWitnesses, ShowThatEveryDiskHasGoneBackTogetherWithItsClock) {
+TEST(ClientsAsWitnesses, ShowThatEveryDiskHasGoneBackTogetherWithItsClock) {
     Story story(with_boxes(3));
     story.expect_loss();
     const HistoryMark lost = put_every_disk_back(story, -20s);
+    EXPECT_EQ(verdict_on(story.cluster, lost), MarkVerdict::is_lost);
+}
+
+TEST(KnownBugWitnesses, ShowALossOnceTheClocksThatWentBackHavePassedIt) {
+    Story story(with_boxes(3));
+    story.expect_loss();
+    const HistoryMark lost = put_every_disk_back(story, -20s);
+    story.cluster.run_for(20s);
     EXPECT_EQ(verdict_on(story.cluster, lost), MarkVerdict::is_lost);
 }
 

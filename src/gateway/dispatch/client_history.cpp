@@ -6,6 +6,10 @@
 namespace tandem {
 namespace {
 
+// Only a mark that is further ahead is worth a question to every shard.
+constexpr Duration usual_lead_of_a_mark = std::chrono::seconds(1);
+constexpr std::size_t most_unreached_marks = 4096;
+
 // A mark's fields, from its highest bits down. It fits a signed 64-bit integer, and rises with the time.
 struct MarkFields {
     static constexpr std::uint64_t times = std::uint64_t{1} << 42U;
@@ -48,6 +52,7 @@ void ClientHistory::on_map(const Map& map) {
 }
 
 void ClientHistory::on_committed(WallTime time) {
+    if (time > latest_committed_) latest_heard_at_ = calls_.now();
     latest_committed_ = std::max(latest_committed_, time);
     first_committed_ = std::min(first_committed_, time);
 }
@@ -72,14 +77,20 @@ ClientHistory::Verdict ClientHistory::judge(HistoryMark seen) const {
     if (map.parting().recovery != 0 && recoveries_since > map.later.since_9.recoveries - map.parting().recovery)
         return of_former_cluster;
     const std::uint64_t time = theirs.milliseconds;
-    if (theirs.forks != own.forks || time == MarkFields::earliest_time ||
-        time >= MarkFields::milliseconds_of(first_committed_))
-        return stands;
+    if (theirs.forks != own.forks || time == MarkFields::earliest_time) return stands;
+    if (is_ahead(seen)) return unreached_.contains(seen) ? is_lost : undecided;
+    if (time >= MarkFields::milliseconds_of(first_committed_)) return stands;
     const auto is_around = [&](const LogPause& pause) {
         return MarkFields::milliseconds_of(pause.from) < time && time < MarkFields::milliseconds_of(pause.to);
     };
     if (!answered_.empty() && std::ranges::none_of(shared_pauses_, is_around)) return stands;
     return answered_.size() < calls_.shard_count() ? undecided : is_lost;
+}
+
+bool ClientHistory::is_ahead(HistoryMark seen) const {
+    if (latest_committed_ == WallTime{}) return false;
+    const WallTime expected = latest_committed_ + (calls_.now() - latest_heard_at_);
+    return MarkFields::in(seen).milliseconds > MarkFields::milliseconds_of(expected + usual_lead_of_a_mark);
 }
 
 void ClientHistory::inquire(HistoryMark seen, std::function<void()> done) {
@@ -95,14 +106,24 @@ void ClientHistory::prepare() {
 void ClientHistory::ask_remaining_shards() {
     if (std::exchange(is_asking_, true)) return;
     std::vector<ShardId> shards = gateway::every_shard(calls_);
-    std::erase_if(shards, [&](ShardId shard) { return answered_.contains(shard); });
+    const bool asks_all = std::ranges::any_of(inquiries_, [&](const Inquiry& each) { return is_ahead(each.seen); });
+    if (!asks_all) std::erase_if(shards, [&](ShardId shard) { return answered_.contains(shard); });
+    for (Inquiry& inquiry : inquiries_) inquiry.awaits_round = !asks_all;
     const auto on_answer = [this](ShardId shard, const answer::Any& answer) {
         if (const auto* const listed = std::get_if<answer::Pauses>(&answer)) on_pauses(shard, listed->pauses);
     };
-    gateway::ask_shards(calls_, shards, request::ListPauses{}, on_answer, [this](const auto& /*silent*/) {
-        is_asking_ = false;
-        end_inquiries();
-    });
+    gateway::ask_shards(calls_, shards, request::ListPauses{}, on_answer,
+                        [this, asks_all](const auto& silent) { end_round(asks_all && silent.empty()); });
+}
+
+void ClientHistory::end_round(bool have_all_answered) {
+    is_asking_ = false;
+    if (unreached_.size() >= most_unreached_marks) unreached_.clear();
+    for (const Inquiry& inquiry : inquiries_) {
+        if (have_all_answered && !inquiry.awaits_round && is_ahead(inquiry.seen)) unreached_.insert(inquiry.seen);
+    }
+    end_inquiries();
+    if (!inquiries_.empty()) ask_remaining_shards();
 }
 
 void ClientHistory::on_pauses(ShardId shard, const std::vector<LogPause>& pauses) {
@@ -119,8 +140,9 @@ void ClientHistory::on_pauses(ShardId shard, const std::vector<LogPause>& pauses
 }
 
 void ClientHistory::end_inquiries() {
-    const bool can_wait = is_asking_;
+    const bool is_asking = is_asking_;
     for (Inquiry& inquiry : std::exchange(inquiries_, {})) {
+        const bool can_wait = is_asking || (inquiry.awaits_round && is_ahead(inquiry.seen));
         if (can_wait && judge(inquiry.seen) == Verdict::undecided) {
             inquiries_.push_back(std::move(inquiry));
         } else {

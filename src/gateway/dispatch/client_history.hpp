@@ -2,7 +2,8 @@
 // only someone who saw what came later can tell. Each answer therefore has a *mark*, and a client repeats the highest.
 //
 // A mark has the time of a committed entry. A log's times never fall, so the shard that has that entry has no pause
-// around that time. If every shard has one, the entry is in no log. That holds whatever the clocks do.
+// around that time. If every shard has one, the entry is in no log. That holds whatever the clocks do. Nor is it in any
+// if no log has reached that time, as when the clocks have gone back with the disks.
 #pragma once
 
 #include <set>
@@ -42,15 +43,21 @@ private:
     struct Inquiry {
         HistoryMark seen = 0;
         std::function<void()> done;
+        bool awaits_round = true;  // Not every shard has been asked since it began.
     };
 
+    // Of every time that this gateway can expect of a shard.
+    [[nodiscard]] bool is_ahead(HistoryMark seen) const;
     void ask_remaining_shards();
     void on_pauses(ShardId shard, const std::vector<LogPause>& pauses);
+    void end_round(bool have_all_answered);
     void end_inquiries();
 
     Calls& calls_;
     HistoryMark timeless_mark_ = 0;
     WallTime latest_committed_;
+    Instant latest_heard_at_;
+    std::set<HistoryMark> unreached_;             // Clients had these before any log had their times.
     WallTime first_committed_ = WallTime::max();  // In this run. No disk has gone back since, as that takes a restart.
     std::set<ShardId> answered_;
     std::vector<LogPause> shared_pauses_;  // Of all the shards that have answered.
