@@ -7,5 +7,5 @@
   The landmark is stored before the first position, so a kill leaves no position without one. An old landmark serves as well as a new one, so it moves only every 10 s and at a stop.
   Kafka's own id of a topic would be exact, but librdkafka 2.0 does not show it.
 - **Cost.** A third position for each partition. A bridge that starts reads up to 10 s of records again, and sends none of those.
-- **Where it ends.** Kafka may have no record at that offset any more. A running bridge looks again only after an error or a rebalance.
+- **Where it ends.** Kafka may have no record at that offset any more. A running bridge [looks again too](kafka-topic-made-anew-under-a-reader.md).
 - **Test.** `KafkaIn.StopsAtATopicThatWasMadeAnewAndHasOutgrownItsPosition`.

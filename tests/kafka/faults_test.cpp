@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "kafka/forwarder.hpp"
 #include "kafka/plant_rig.hpp"
 #include "support/outcomes.hpp"
 
@@ -146,6 +147,26 @@ TEST(KafkaIn, StopsAtATopicThatWasMadeAnewAndHasOutgrownItsPosition) {
     EXPECT_EQ(sum_over_homes(cluster, "readings"), 2);
 }
 
+TEST(KafkaIn, StopsAtATopicThatIsMadeAnewBetweenTwoFetches) {
+    std::optional<MockKafka> first(MockKafka({{"readings", 1}}, 1));
+    const MockKafka anew({{"readings", 1}}, 1);
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    first->write("readings", {reading("a", 1), reading("a", 2)});
+    anew.write("readings", {reading("b", 1), reading("b", 2), reading("b", 3)});
+    // A group outlasts its topic, so the bridge must not notice that the second mock lacks the group.
+    const TempFolder files;
+    std::ofstream(files / "settings") << "session.timeout.ms=290000\nheartbeat.interval.ms=280000\n"
+                                         "enable.auto.commit=false\nreconnect.backoff.max.ms=200\n";
+    const auto bridge = bridge_readings(cluster, *first, {"--name", "meters", "--config", files / "settings"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0") == 2; }));
+    std::this_thread::sleep_for(1s);  // The least that it takes to delete a topic, make it and fill it.
+    const std::string address = first->brokers();
+    first.reset();
+    const Forwarder forwarder(address, anew.brokers());
+    EXPECT_THAT(bridge->finish().err, HasSubstr("has another record at offset"));
+    EXPECT_EQ(sum_over_homes(cluster, "readings"), 2);
+}
+
 TEST(KafkaIn, CopiesARecordWhoseRefusalTheClusterHasForgotten) {
     const MockKafka kafka({{"readings", 1}, {"refused", 1}}, 1);
     TestCluster cluster({.module = PLANT, .boxes = 3});
@@ -232,20 +253,42 @@ TEST_F(KafkaWrites, AreNotRepeatedFromBehindTheOlderOrForeignRecordsOfOthers) {
     EXPECT_EQ(kafka.count("orders"), 1 + 2 * others);
 }
 
+TEST_F(KafkaWrites, AreLeftToItsSuccessorByABridgeThatWakesUntilThatOneEnds) {
+    const auto order_and_wait = [&] {
+        order();
+        EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
+    };
+    const auto frozen = start();
+    order_and_wait();
+    frozen->signal(SIGSTOP);
+    std::this_thread::sleep_for(1s);  // Nobody replaces a bridge sooner.
+    const auto next = start();
+    order_and_wait();
+    frozen->signal(SIGCONT);
+    order_and_wait();
+    stop(*next);
+    order_and_wait();
+    EXPECT_EQ(kafka.count("orders"), 4);
+}
+
 using KnownBugKafkaWrites = KafkaWrites;
 
-TEST_F(KnownBugKafkaWrites, AreNotRepeatedByABridgeThatWakesAfterAnotherTookItsPlace) {
-    const auto frozen = start();
+TEST_F(KnownBugKafkaWrites, AreNotRepeatedByABridgeThatWasFrozenWithARecordInItsQueue) {
+    const auto frozen = start("retry.backoff.ms=5000\n");
+    rd_kafka_mock_broker_push_request_error_rtts(kafka.mock(), 1, produce_request, 1,
+                                                 RD_KAFKA_RESP_ERR_NOT_ENOUGH_REPLICAS, 0);
     order();
-    ASSERT_TRUE(eventually([&] { return is_acknowledged(); }));
+    ASSERT_TRUE(eventually([&] {
+        std::size_t errors_left = 0;
+        rd_kafka_mock_broker_error_stack_cnt(kafka.mock(), 1, produce_request, &errors_left);
+        return errors_left == 0;
+    }));
     frozen->signal(SIGSTOP);
     const auto next = start();
-    order();
     ASSERT_TRUE(eventually([&] { return is_acknowledged(); }));
     frozen->signal(SIGCONT);
-    std::this_thread::sleep_for(1s);
     stop(*frozen);
-    EXPECT_EQ(kafka.count("orders"), 2);
+    EXPECT_EQ(kafka.count("orders"), 1);
 }
 
 TEST_F(KafkaWrites, RefuseAPartitionerThatIgnoresTheKey) {

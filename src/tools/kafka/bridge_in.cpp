@@ -24,7 +24,7 @@ constexpr Duration time_to_finish_a_batch = 5s;
 // Otherwise a typing mistake would send the whole topic to that for bad records.
 void check_destination(const InOptions& options, PatientClient& client) {
     const std::string type = options.to.substr(0, options.to.find('/'));
-    const boost::json::object processes = client.ask({.target = "/v1/schema"}).at("processes").as_object();
+    const boost::json::object processes = client.ask({.target = "/v1/schema"}).json().at("processes").as_object();
     if (!processes.contains(type))
         throw std::runtime_error(fmt::format("--to: the module has no process type {:?}", type));
     const boost::json::array& accepted = processes.at(type).at("accepts").as_array();
@@ -178,7 +178,7 @@ private:
         for (rd_kafka_topic_partition_t& given : partitions) {
             client.pause({});
             const PositionRead start = read_position_and_timeline(client, producer_of(options_, given.partition));
-            const Landmark landmark(options_, given.partition, client);
+            const Landmark landmark(options_, given.partition, finder_, client);
             const Offsets offsets = offsets_of(given.partition, client);
             given.offset =
                 landmark.offset_to_read_from(first_offset(given.partition, start.position, offsets), offsets.oldest);
@@ -231,7 +231,7 @@ private:
         };
         for (Instant stored_at; !must_end();) {
             std::vector<Record> records = take_records(reader);
-            reader.landmark.pass(records);
+            reader.landmark.pass(records, client);
             if (reader.landmark.is_due()) reader.landmark.store(client);
             std::erase_if(records, [&](const Record& record) { return std::cmp_less(record->offset, position); });
             feeder.feed(records);
@@ -240,8 +240,8 @@ private:
             store_position();
         }
         store_position();
-        reader.landmark.store(client);
         claim.give_up(reader.has_caught_up);
+        reader.landmark.store(client);
     }
 
     // For tools that watch a group's lag. The bridge never reads it.
@@ -257,6 +257,7 @@ private:
     std::atomic<bool> has_ended_ = false;
     std::mutex mutex_;
     std::exception_ptr failure_;
+    RecordFinder finder_{options_.settings, options_.topic};
     Handle handle_;
     std::list<Reader> readers_;
 };

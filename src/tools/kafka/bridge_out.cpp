@@ -7,8 +7,8 @@
 #include "client/rest/output_reader.hpp"
 #include "module/schema/json_reader.hpp"
 #include "tools/kafka/bridges.hpp"
+#include "tools/kafka/other_writers.hpp"
 #include "tools/kafka/running.hpp"
-#include "tools/kafka/topic_tail.hpp"
 
 namespace tandem::kafka {
 namespace {
@@ -21,8 +21,9 @@ constexpr std::uint64_t records_between_polls = 1024;
 
 class ConsumerWriter {
 public:
-    explicit ConsumerWriter(const OutOptions& options)
+    ConsumerWriter(const OutOptions& options, OtherWriters& others)
         : options_(options),
+          others_(others),
           path_("/v1/consumers/" + rest::percent_encode(options.consumer)),
           query_(options.part.empty() ? "" : "part=" + rest::percent_encode(options.part) + "&") {}
 
@@ -56,10 +57,16 @@ private:
 
     void take(const rest::Event& event) {
         if (event.name == "reset") return log("The cluster has been restored or recovered. Numbers may come again.");
-        if (!event.name.empty()) return log("Another reader of {} has acknowledged some records.", options_.consumer);
-        if (latest_id_.empty()) written_before_ = find_written_ids(options_, event.whole_id);
-        if (written_before_.erase(event.whole_id) == 0 && !write(event)) return;
-        written_before_.erase(written_before_.begin(), written_before_.lower_bound(event.whole_id));
+        if (!event.name.empty()) {
+            others_.expect_one();
+            return log("Another reader of {} has acknowledged some records.", options_.consumer);
+        }
+        OtherWriters::Verdict verdict{};
+        while ((verdict = others_.judge(event.whole_id)) == OtherWriters::Verdict::ask_again) {
+            if (must_end()) return;
+            tend(10);
+        }
+        if (verdict == OtherWriters::Verdict::unwritten && !write(event)) return;
         latest_id_ = event.whole_id;
         is_marked_ = false;
     }
@@ -114,6 +121,7 @@ private:
     }
 
     const OutOptions& options_;
+    OtherWriters& others_;
     std::string path_;
     std::string query_;
     std::string source_ = source_of(options_);
@@ -122,7 +130,6 @@ private:
     std::string process_;
     std::string type_;
     std::string latest_id_;
-    std::set<std::string> written_before_;
     bool is_marked_ = true;
     Instant next_mark_;
     std::deque<Mark> marks_;  // Ids to acknowledge, each once Kafka has so many records.
@@ -136,7 +143,11 @@ void bridge_out(const OutOptions& options) {
         given != options.settings.end() && given->second == "random")
         throw std::runtime_error(
             "the setting partitioner cannot be random, or a process's records would lose their order");
-    start_again_after_passing_errors([&] { ConsumerWriter(options).run(); });
+    OtherWriters others(options);
+    start_again_after_passing_errors([&] {
+        others.start_again();
+        ConsumerWriter(options, others).run();
+    });
 }
 
 }  // namespace tandem::kafka

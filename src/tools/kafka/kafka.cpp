@@ -80,6 +80,14 @@ Handle make_handle(rd_kafka_type_t type, Config config) {
     return handle;
 }
 
+Handle make_lone_reader(Settings usual, Settings given) {
+    usual["fetch.wait.max.ms"] = "10";
+    given["enable.auto.commit"] = given["auto.commit.enable"] = "false";
+    given["enable.partition.eof"] = "true";
+    given["auto.offset.reset"] = "earliest";
+    return make_handle(RD_KAFKA_CONSUMER, make_config(usual, given, {}));
+}
+
 rd_kafka_resp_err_t count_partitions(const Handle& handle, const Topic& topic, int wait_ms, int& count) {
     const rd_kafka_metadata_t* found = nullptr;
     if (const rd_kafka_resp_err_t error = rd_kafka_metadata(handle.get(), 0, topic.get(), &found, wait_ms))

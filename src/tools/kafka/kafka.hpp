@@ -33,6 +33,8 @@ Settings read_settings(const std::string& brokers, const std::filesystem::path& 
 // The user's `given` settings override the `usual` ones. They are refused if they differ from the `required`.
 Config make_config(const Settings& usual, const Settings& given, const Settings& required);
 Handle make_handle(rd_kafka_type_t type, Config config);
+// Outside any group. It is told when it has reached a partition's end, and goes to the start if its offset is gone.
+Handle make_lone_reader(Settings usual, Settings given);
 rd_kafka_resp_err_t count_partitions(const Handle& handle, const Topic& topic, int wait_ms, int& count);
 
 std::string_view key_of(const rd_kafka_message_t& record);

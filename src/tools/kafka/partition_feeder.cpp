@@ -237,9 +237,7 @@ void PartitionFeeder::store_position() {
 // Otherwise only the partition's next record would show that the cluster has lost its last ones.
 void PartitionFeeder::check_while_idle() {
     if (steady_now() - last_asked_ < idle_check_interval) return;
-    const PositionRead found = read_position_and_timeline(client_, producer_);
-    if (found.timeline != timeline_ && found.position < position_) throw WentBack();
-    timeline_ = found.timeline;
+    if (read_position_and_timeline(client_, producer_).timeline != timeline_) throw WentBack();
     last_asked_ = steady_now();
 }
 

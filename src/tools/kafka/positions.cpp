@@ -20,6 +20,8 @@ constexpr std::uint64_t destination_mask = 0xFFFF'FFFFU;
 // The position of NAME:PARTITION:seen has a record's offset plus one, and below that its digest.
 constexpr unsigned digest_bits = 20;
 constexpr Duration landmark_interval = std::chrono::seconds(10);  // A bridge that starts reads that much again.
+// No topic is deleted, made and filled sooner.
+constexpr Duration shortest_lull = std::chrono::seconds(1);
 
 std::uint64_t landmark_at(const rd_kafka_message_t& record) {
     const auto time = static_cast<std::uint64_t>(rd_kafka_message_timestamp(&record, nullptr));
@@ -43,8 +45,7 @@ std::string producer_of(const InOptions& options, std::int32_t partition) {
 }
 
 PositionRead read_position_and_timeline(PatientClient& client, std::string_view producer) {
-    rest::Response response = client.call({.target = position_path(producer)});
-    if (!response.ok()) throw std::runtime_error(response.problem());
+    rest::Response response = client.ask({.target = position_path(producer)});
     return {response.json().at("position").to_number<std::uint64_t>(), response.headers["tandem-timeline"]};
 }
 
@@ -111,8 +112,10 @@ void PartitionClaim::store(bool is_open) {
     raise_position(client_, producer_, 0, ++serial_ << serial_shift | destination_ << 1U | (is_open ? 1U : 0U));
 }
 
-Landmark::Landmark(const InOptions& options, std::int32_t partition, PatientClient& client)
+Landmark::Landmark(const InOptions& options, std::int32_t partition, const RecordFinder& finder, PatientClient& client)
     : options_(options),
+      partition_(partition),
+      finder_(finder),
       producer_(producer_of(options, partition) + ":seen"),
       stored_(read_position(client, producer_)) {}
 
@@ -121,20 +124,30 @@ std::int64_t Landmark::offset_to_read_from(std::int64_t first, std::int64_t olde
     return std::clamp(offset < oldest ? first - 1 : offset, oldest, first);
 }
 
-void Landmark::pass(const std::vector<Record>& records) {
+void Landmark::compare_with(const rd_kafka_message_t& record) const {
+    if (record.offset != offset_of_landmark(stored_) || landmark_at(record) == stored_) return;
+    throw std::runtime_error(fmt::format(
+        "partition {} of {} has another record at offset {} than the cluster has had. If the topic has been made "
+        "anew, give another --name. To go on from the position all the same, delete the producer {}",
+        partition_, options_.topic, record.offset, producer_));
+}
+
+void Landmark::find_again(const PatientClient& client) const {
+    if (stored_ == 0) return;
+    if (const Record found = finder_.find(partition_, offset_of_landmark(stored_), client)) compare_with(*found);
+}
+
+void Landmark::pass(const std::vector<Record>& records, const PatientClient& client) {
     if (records.empty()) return;
-    const auto found = std::ranges::find(records, offset_of_landmark(stored_), &rd_kafka_message_t::offset);
-    if (found != records.end() && landmark_at(**found) != stored_) {
-        throw std::runtime_error(fmt::format(
-            "partition {} of {} has another record at offset {} than the cluster has had. If the topic has been made "
-            "anew, give another --name. To go on from the position all the same, delete the producer {}",
-            (*found)->partition, options_.topic, (*found)->offset, producer_));
-    }
+    if (steady_now() - passed_at_ >= shortest_lull) find_again(client);
+    passed_at_ = steady_now();
+    for (const Record& record : records) compare_with(*record);
     latest_ = landmark_at(*records.back());
 }
 
 void Landmark::store(PatientClient& client) {
     if (latest_ <= stored_) return;
+    find_again(client);
     raise_position(client, producer_, 0, latest_);
     stored_ = latest_;
     next_store_ = steady_now() + landmark_interval;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "tools/kafka/bridges.hpp"
+#include "tools/kafka/record_finder.hpp"
 #include "tools/kafka/running.hpp"
 
 namespace tandem::kafka {
@@ -53,24 +54,31 @@ private:
 };
 
 // An offset does not say which topic it is one of. So this keeps the offset and a digest of a record that was read
-// lately, and a reader begins by finding that record again.
+// lately. A reader begins by finding that record again. Kafka need not tell a running reader that its topic has been
+// made anew, so that looks again after each lull, and before the landmark moves.
 class Landmark {
 public:
-    Landmark(const InOptions& options, std::int32_t partition, PatientClient& client);
+    Landmark(const InOptions& options, std::int32_t partition, const RecordFinder& finder, PatientClient& client);
 
     // For a reader that goes on at `first`. With no landmark yet, the record before that can become one.
     [[nodiscard]] std::int64_t offset_to_read_from(std::int64_t first, std::int64_t oldest) const;
-    // Throws std::runtime_error if another record lies in its place.
-    void pass(const std::vector<Record>& records);
+    // These two throw std::runtime_error if another record lies in its place.
+    void pass(const std::vector<Record>& records, const PatientClient& client);
     // Moves it to the last record that was passed.
     void store(PatientClient& client);
     [[nodiscard]] bool is_due() const;
 
 private:
+    void compare_with(const rd_kafka_message_t& record) const;
+    void find_again(const PatientClient& client) const;
+
     const InOptions& options_;
+    std::int32_t partition_;
+    const RecordFinder& finder_;
     std::string producer_;
     std::uint64_t stored_;
     std::uint64_t latest_ = 0;
+    Instant passed_at_ = steady_now();
     Instant next_store_;
 };
 

@@ -59,10 +59,10 @@ rest::Response PatientClient::call(const rest::Request& request) {
     }
 }
 
-boost::json::value PatientClient::ask(const rest::Request& request) {
-    const rest::Response response = call(request);
+rest::Response PatientClient::ask(const rest::Request& request) {
+    rest::Response response = call(request);
     if (!response.ok()) throw std::runtime_error(response.problem());
-    return response.json();
+    return response;
 }
 
 void PatientClient::pause(Duration length) const {

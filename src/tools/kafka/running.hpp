@@ -37,7 +37,7 @@ public:
     // Outlasts any outage, and logs it. Throws Stopped.
     rest::Response call(const rest::Request& request);
     // Throws std::runtime_error unless it succeeds.
-    boost::json::value ask(const rest::Request& request);
+    rest::Response ask(const rest::Request& request);
     // Throws Stopped.
     void pause(Duration length) const;
 

@@ -22,16 +22,12 @@ std::string_view header_of(const rd_kafka_message_t& record, const char* name) {
 
 class TailReader {
 public:
-    TailReader(const OutOptions& options, std::string_view first_id, std::set<std::string>& ids)
+    TailReader(const OutOptions& options, std::string_view first_id, WrittenIds& ids)
         : options_(options), first_id_(first_id), ids_(ids) {}
 
     // Reads so many records of each partition. False if some partition may have more of the ids before those.
     bool read(std::int64_t depth) {
-        Settings settings = options_.settings;
-        settings["enable.auto.commit"] = settings["auto.commit.enable"] = "false";
-        settings["enable.partition.eof"] = "true";
-        settings["auto.offset.reset"] = "earliest";
-        const Handle handle = make_handle(RD_KAFKA_CONSUMER, make_config({{"fetch.wait.max.ms", "10"}}, settings, {}));
+        const Handle handle = make_lone_reader({}, options_.settings);
         const Topic topic(rd_kafka_topic_new(handle.get(), options_.topic.c_str(), nullptr));
         const Queue queue(rd_kafka_queue_new(handle.get()));
         int count = 0;
@@ -64,7 +60,7 @@ private:
     rd_kafka_resp_err_t read_to_ends(const Queue& queue, std::vector<Tail>& tails) {
         for (std::size_t open = tails.size(); open != 0;) {
             if (milliseconds_left() == 0 || is_interrupted()) return RD_KAFKA_RESP_ERR__TIMED_OUT;
-            if (ids_.size() >= most_written_ids) return RD_KAFKA_RESP_ERR__QUEUE_FULL;
+            if (ids_.all.size() >= most_written_ids) return RD_KAFKA_RESP_ERR__QUEUE_FULL;
             const Record record(rd_kafka_consume_queue(queue.get(), 100));
             if (!record) continue;
             if (record->err != RD_KAFKA_RESP_ERR_NO_ERROR && record->err != RD_KAFKA_RESP_ERR__PARTITION_EOF)
@@ -75,9 +71,11 @@ private:
                 continue;
             }
             const std::string_view id = header_of(*record, id_header);
-            if (id >= first_id_) ids_.emplace(id);
-            if (!tail.begins_earlier.has_value() && header_of(*record, source_header) == source_)
-                tail.begins_earlier = id < first_id_;
+            if (id >= first_id_) ids_.all.emplace(id);
+            if (header_of(*record, source_header) == source_) {
+                if (!tail.begins_earlier.has_value()) tail.begins_earlier = id < first_id_;
+                if (id >= first_id_ && id > ids_.latest_of_source) ids_.latest_of_source = id;
+            }
             ++tail.records;
         }
         return RD_KAFKA_RESP_ERR_NO_ERROR;
@@ -86,7 +84,7 @@ private:
     const OutOptions& options_;
     std::string source_ = source_of(options_);
     std::string_view first_id_;
-    std::set<std::string>& ids_;
+    WrittenIds& ids_;
     Instant limit_ = steady_now() + time_to_read_tails;
 };
 
@@ -96,8 +94,8 @@ std::string source_of(const OutOptions& options) {
     return options.part.empty() ? options.consumer : options.consumer + " " + options.part;
 }
 
-std::set<std::string> find_written_ids(const OutOptions& options, std::string_view first_id) {
-    std::set<std::string> ids;
+WrittenIds find_written_ids(const OutOptions& options, std::string_view first_id) {
+    WrittenIds ids;
     try {
         TailReader reader(options, first_id, ids);
         for (std::int64_t depth = first_depth; !reader.read(depth);) depth *= 8;

@@ -13,8 +13,13 @@ inline constexpr const char* source_header = "tandem-source";
 // The consumer and its part. Only the records of one source lie in the order of their ids.
 std::string source_of(const OutOptions& options);
 
+struct WrittenIds {
+    std::set<std::string> all;
+    std::string latest_of_source;  // Empty if none is of this bridge's source.
+};
+
 // The ids from `first_id` on that lie at the ends of the topic's partitions. Kafka has each of them. Some are missing
 // if it cannot be read within a few seconds, which is logged.
-std::set<std::string> find_written_ids(const OutOptions& options, std::string_view first_id);
+WrittenIds find_written_ids(const OutOptions& options, std::string_view first_id);
 
 }  // namespace tandem::kafka

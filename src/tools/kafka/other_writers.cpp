@@ -1,0 +1,72 @@
+#include "tools/kafka/other_writers.hpp"
+
+#include "tools/kafka/running.hpp"
+
+namespace tandem::kafka {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration beat_interval = 50ms;
+constexpr Duration shortest_freeze = 800ms;
+constexpr Duration time_for_other_writer = 5s;
+constexpr Duration tail_reading_interval = 1s;
+
+}  // namespace
+
+FreezeWatch::FreezeWatch()
+    : last_beat_(steady_now()), thread_([this](const std::stop_token& stop) {
+          for (; !stop.stop_requested(); std::this_thread::sleep_for(beat_interval)) beat();
+      }) {}
+
+void FreezeWatch::beat() {
+    const Instant now = steady_now();
+    if (now - last_beat_.load() >= shortest_freeze) has_been_frozen_ = true;
+    if (now - last_beat_.load() >= beat_interval) last_beat_ = now;
+}
+
+bool FreezeWatch::has_been_frozen() {
+    beat();  // The caller may be the first thread to wake.
+    return has_been_frozen_ && has_been_frozen_.exchange(false);
+}
+
+OtherWriters::Verdict OtherWriters::judge(const std::string& id) {
+    if (freeze_watch_.has_been_frozen()) {
+        doubt_ = std::max(doubt_, Doubt::may_be_replaced);
+        waits_until_.reset();
+    }
+    std::set<std::string>& ids = written_.all;
+    if (doubt_ != Doubt::none && !ids.contains(id) && steady_now() >= next_reading_) {
+        read_topic(id);
+        return Verdict::ask_again;  // It may have been frozen meanwhile.
+    }
+    if (!ids.contains(id)) return doubt_ == Doubt::none ? Verdict::unwritten : Verdict::ask_again;
+    ids.erase(ids.begin(), ids.upper_bound(id));
+    waits_until_.reset();
+    return Verdict::written;
+}
+
+void OtherWriters::start_again() {
+    doubt_ = std::max(doubt_, Doubt::may_follow_another);
+    written_ = {};
+    waits_until_.reset();
+}
+
+void OtherWriters::read_topic(const std::string& first_id) {
+    const Instant began = steady_now();
+    const std::string earlier = std::exchange(written_, find_written_ids(options_, first_id)).latest_of_source;
+    if (written_.latest_of_source > earlier) {
+        waits_until_.reset();
+        // The first reading cannot tell a bridge that was killed from one that is at work.
+        if (!earlier.empty() && std::exchange(doubt_, Doubt::stands_by) != Doubt::stands_by)
+            log("Another bridge is writing these records, so this one stands by.");
+    } else if (doubt_ == Doubt::may_follow_another || began >= waits_until_.value_or(Instant::max())) {
+        if (std::exchange(doubt_, Doubt::none) == Doubt::stands_by) log("The other bridge has stopped writing.");
+    } else if (!waits_until_) {
+        waits_until_ = began + time_for_other_writer;
+    }
+    written_.latest_of_source = std::max(written_.latest_of_source, earlier);
+    if (doubt_ >= Doubt::may_be_replaced) next_reading_ = began + tail_reading_interval;
+}
+
+}  // namespace tandem::kafka
