@@ -5,6 +5,7 @@ target_link_libraries(tandem_mock_kafka PUBLIC tandem_kafka)
 # The same code under another hash, for a deploy.
 tandem_add_module(later_plant later_plant.cpp)
 
+tandem_add_module(shops shops.cpp)
 tandem_add_module(doors doors.cpp)
 tandem_add_module(doors_with_callers doors.cpp)
 target_compile_definitions(doors_with_callers PRIVATE READS_CALLER)
@@ -12,7 +13,8 @@ target_compile_definitions(doors_with_callers PRIVATE READS_CALLER)
 tandem_test(kafka tandem_test_cluster tandem_mock_kafka tandem_http_service tandem_s3_server CORES 4)
 tandem_give_strings(kafka_test PLANT="$<TARGET_FILE:plant>" LATER_PLANT="$<TARGET_FILE:later_plant>")
 tandem_give_strings(kafka_test DOORS="$<TARGET_FILE:doors>" DOORS_WITH_CALLERS="$<TARGET_FILE:doors_with_callers>")
-add_dependencies(kafka_test product later_plant doors doors_with_callers)
+tandem_give_strings(kafka_test SHOPS="$<TARGET_FILE:shops>")
+add_dependencies(kafka_test product later_plant shops doors doors_with_callers)
 
 add_executable(kafka_benchmark EXCLUDE_FROM_ALL benchmark.cpp)
 target_link_libraries(kafka_benchmark PRIVATE tandem_test_cluster tandem_mock_kafka)

@@ -31,10 +31,6 @@ void write_until_the_oldest_go(const MockKafka& kafka, const std::string& home) 
     kafka.write("readings", std::vector(15, large), {{"compression.codec", "none"}});
 }
 
-std::uint64_t position_of(TestCluster& cluster, const std::string& producer) {
-    return cluster.client().get("/v1/producers/" + producer + "/position").at("position").to_number<std::uint64_t>();
-}
-
 void stop(Program& bridge) {
     bridge.signal(SIGTERM);
     const Outcome outcome = bridge.finish();

@@ -22,6 +22,10 @@ inline std::int64_t sum_over_homes(TestCluster& cluster, const std::string& fiel
     return sum;
 }
 
+inline std::uint64_t position_of(TestCluster& cluster, const std::string& producer) {
+    return cluster.client().get("/v1/producers/" + producer + "/position").at("position").to_number<std::uint64_t>();
+}
+
 inline std::unique_ptr<Program> start_bridge(const TestCluster& cluster, const MockKafka& kafka,
                                              std::vector<std::string> words) {
     words.insert(words.begin(),

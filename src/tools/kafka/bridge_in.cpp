@@ -224,7 +224,7 @@ private:
         PatientClient client(options_.cluster, static_cast<std::size_t>(reader.partition),
                              after_grace(time_to_finish_a_batch, must_end));
         PartitionClaim claim(options_, reader.partition, position, client);
-        PartitionFeeder feeder(options_, reader.partition, start, client, refused_);
+        PartitionFeeder feeder(options_, reader.partition, start, client, refused_, finder_);
         const auto store_position = [&] {
             feeder.store_position();
             if (std::exchange(position, feeder.position()) != feeder.position()) show_position(reader, position);
@@ -240,7 +240,7 @@ private:
             store_position();
         }
         store_position();
-        claim.give_up(reader.has_caught_up);
+        if (feeder.has_stored_all()) claim.give_up(reader.has_caught_up);
         reader.landmark.store(client);
     }
 

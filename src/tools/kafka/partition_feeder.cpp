@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <array>
-#include <boost/json/object.hpp>
-
 #include "module/schema/json.hpp"
 #include "module/schema/json_reader.hpp"
 #include "module/schema/utf8.hpp"
@@ -16,12 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t most_batch_bytes = std::size_t{4} << 20U;
 constexpr std::size_t largest_value = std::size_t{1} << 20U;
-constexpr std::size_t longest_key = 1024;
 constexpr Duration idle_check_interval = 10s;  // Each check costs a commit on every shard.
-
-std::string place_of_record(const InOptions& options, const rd_kafka_message_t& record) {
-    return fmt::format("the record at offset {} of partition {} of {}", record.offset, record.partition, options.topic);
-}
 
 std::string process_for(std::string_view pattern, const rd_kafka_message_t& record) {
     constexpr std::string_view key = "$key";
@@ -55,80 +47,49 @@ void append_count(std::string_view lead_in, std::uint64_t count, Buffer& out) {
     out.append({digits.data(), digits.size()});
 }
 
+// Empty if no whole line is left.
+std::string_view take_answer(std::string_view& answers) {
+    const std::size_t end = answers.find('\n');
+    return end == std::string_view::npos ? "" : std::exchange(answers, answers.substr(end + 1)).substr(0, end);
+}
+
+enum class Taken : std::uint8_t { no, applied, parked, perhaps_refused };
+
+// Nearly every answer is one of these, so it is not parsed.
+Taken taken_in(std::string_view answer) {
+    for (const std::string_view start : {R"({"status":"saved")", R"({"status":"duplicate")"}) {
+        if (!answer.starts_with(start)) continue;
+        answer.remove_prefix(start.size());
+        if (answer.starts_with(R"(,"parked":)")) return Taken::parked;
+        return answer.starts_with(R"(,"forgotten":true,"perhaps_refused":true)") ? Taken::perhaps_refused
+                                                                                 : Taken::applied;
+    }
+    return Taken::no;
+}
+
+std::string detail_in(const boost::json::object& answer) {
+    return std::string(answer.at(answer.contains("detail") ? "detail" : "status").as_string());
+}
+
 }  // namespace
 
-RefusedTopic::RefusedTopic(const InOptions& options) : options_(options) {
-    if (!options.refused_to.empty()) writer_.emplace(options.settings, options.refused_to);
-}
-
-void RefusedTopic::take(const std::vector<Refusal>& refusals, const PatientClient& client) {
-    if (refusals.empty()) return;
-    const Refusal& first =
-        *std::ranges::min_element(refusals, {}, [](const Refusal& one) { return one.record->offset; });
-    const std::string what = fmt::format("{} is refused: {}", place_of_record(options_, *first.record), first.why);
-    if (!writer_) throw std::runtime_error(what + ". To go on past such records, give --refused-to TOPIC");
-    log("Writing {} to {}, since {}", refusals.size(), options_.refused_to, what);
-    const std::lock_guard lock(mutex_);
-    bool is_one_by_one = false;
-    bool is_bare = false;
-    for (std::span left(refusals); !left.empty();) {
-        const std::span next = left.first(is_one_by_one ? 1 : left.size());
-        left = left.subspan(write(next, is_bare, client));
-        const std::optional<KafkaError>& failure = writer_->failure();
-        if (failure && failure->is_about_size() && !is_bare) {
-            is_bare = next.size() == 1;  // Otherwise it may have been another's size, or that of them all.
-            is_one_by_one = true;
-        } else if (failure) {
-            if (failure->lasts()) throw KafkaError(*failure);
-            log("Trying again, since the bridge {}", failure->what());
-            client.pause(500ms);
-        } else {
-            is_bare = false;
-        }
-    }
-}
-
-std::size_t RefusedTopic::write(std::span<const Refusal> refusals, bool is_bare, const PatientClient& client) {
-    if (writer_->failure() || !writer_->is_idle()) writer_.emplace(options_.settings, options_.refused_to);
-    const std::uint64_t before = writer_->confirmed();
-    for (const auto& [record, why] : refusals) {
-        const std::string partition = std::to_string(record->partition);
-        const std::string offset = std::to_string(record->offset);
-        const std::string size = std::to_string(record->len);
-        const std::size_t most_bytes = is_bare ? longest_key : SIZE_MAX;
-        const std::array<Header, 5> all{{{"tandem-refusal", std::string_view(why).substr(0, most_bytes)},
-                                         {"tandem-topic", options_.topic},
-                                         {"tandem-partition", partition},
-                                         {"tandem-offset", offset},
-                                         {"tandem-left-out", size}}};
-        const std::span headers = std::span(all).first(is_bare ? 5 : 4);
-        const std::string_view key = key_of(*record).substr(0, most_bytes);
-        const std::string_view value = is_bare ? "" : value_of(*record);
-        for (; !writer_->write(key, value, headers, is_bare ? nullptr : record) && !writer_->failure();
-             client.pause({}))
-            writer_->poll(100);
-    }
-    for (; !writer_->is_idle(); client.pause({})) writer_->poll(100);
-    return writer_->confirmed() - before;
-}
-
 PartitionFeeder::PartitionFeeder(const InOptions& options, std::int32_t partition, const PositionRead& from,
-                                 PatientClient& client, RefusedTopic& refused)
+                                 PatientClient& client, RefusedTopic& refused, const RecordFinder& finder)
     : options_(options),
       partition_(partition),
       producer_(producer_of(options, partition)),
       client_(client),
       refused_(refused),
+      finder_(finder),
       timeline_(from.timeline),
       position_(from.position),
       fed_through_(from.position) {
-    Buffer start;
-    start.append(R"({"type":)");
-    schema::append_json_string(options.message, start);
-    start.append(R"(,"producer":)");
-    schema::append_json_string(producer_, start);
-    start.append(R"(,"to":)");
-    line_start_ = start.view();
+    Buffer type;
+    schema::append_json_string(options.message, type);
+    Buffer producer;
+    schema::append_json_string(producer_, producer);
+    line_start_ = fmt::format(R"({{"type":{},"producer":{},"to":)", type.view(), producer.view());
+    blank_start_ = fmt::format(R"({{"blank":true,"producer":{},"to":)", producer.view());
 }
 
 void PartitionFeeder::add_input(const rd_kafka_message_t& record) {
@@ -147,16 +108,17 @@ void PartitionFeeder::feed(const std::vector<Record>& records) {
     // A later input makes the process take an earlier number for a repeat, so a refusal is written down before it.
     if (!options_.refused_to.empty()) refused_.take(std::exchange(refusals_, {}), client_);
     while (!open_.empty()) {
-        const rest::Response response =
-            client_.call({"POST", "/v1/inputs", next_batch(), {{"Accept", "application/x-ndjson;replies=immediate"}}});
-        if (!response.ok()) throw std::runtime_error(response.problem());
-        const std::size_t were_open = open_.size();
-        std::string_view answers = response.body;
-        std::erase_if(open_, [&](const Input& input) {
-            const std::size_t end = answers.find('\n');
-            if (end == std::string_view::npos) return false;
-            return settle(input, std::exchange(answers, answers.substr(end + 1)).substr(0, end));
-        });
+        fill_batch();
+        const std::string body = post(batch_.view());
+        std::string_view answers = body;
+        bool has_progress = false;
+        for (Input& input : open_) {
+            const std::string_view answer = input.line.empty() ? "" : take_answer(answers);
+            const bool was_blank = !input.why_refused.empty();
+            if (!answer.empty() && settle(input, answer)) input.record = nullptr;
+            has_progress |= input.record == nullptr || (!was_blank && !input.why_refused.empty());
+        }
+        std::erase_if(open_, [](const Input& input) { return input.record == nullptr; });
         if (!options_.refused_to.empty()) {
             refused_.take(std::exchange(refusals_, {}), client_);
         } else if (!refusals_.empty()) {  // All before the first bad record are applied, and then the bridge stops.
@@ -164,73 +126,169 @@ void PartitionFeeder::feed(const std::vector<Record>& records) {
             const std::int64_t bad = offset_of(std::ranges::min(refusals_, {}, offset_of));
             std::erase_if(open_, [&](const Input& input) { return input.record->offset > bad; });
         }
-        client_.pause(open_.size() == were_open ? 50ms : 0ms);
+        client_.pause(has_progress ? 0ms : 50ms);
     }
     refused_.take(refusals_, client_);
     if (!records.empty()) fed_through_ = static_cast<std::uint64_t>(records.back()->offset) + 1;
 }
 
-// Each line names its process's number before, and the position. With both the shard knows that it has missed nothing.
-std::string PartitionFeeder::next_batch() {
-    Buffer batch;
-    boost::unordered_flat_map<std::string_view, std::uint64_t> latest(open_.size());
-    for (Input& input : open_) {
-        if (batch.size() > most_batch_bytes) break;
-        std::uint64_t after = std::exchange(latest[input.to], input.number());
-        input.follows_unanswered = after != 0;
-        if (const auto known = after == 0 ? applied_.find(input.to) : applied_.end(); known != applied_.end())
-            after = known->second < input.number() ? known->second : 0;
-        batch.append(line_start_);
-        schema::append_json_string(input.to, batch);
-        append_count(R"(,"seq":)", input.number(), batch);
-        append_count(R"(,"after":)", after, batch);
-        append_count(R"(,"position":)", position_, batch);
-        if (!input.body.empty()) batch.append(R"(,"body":)");
-        batch.append(input.body);
-        char* const end = batch.data() + batch.size();
-        std::replace(end - input.body.size(), end, '\n', ' ');  // In valid JSON, that is only ever white space.
-        batch.append("}\n");
-    }
-    return std::string(batch.view());
+std::string PartitionFeeder::post(std::string_view batch) {
+    return client_
+        .ask({"POST", "/v1/inputs", std::string(batch), {{"Accept", "application/x-ndjson;replies=immediate"}}})
+        .body;
 }
 
-bool PartitionFeeder::settle(const Input& input, std::string_view answer) {
-    const auto note_applied = [&] {
-        std::uint64_t& latest = applied_[input.to];
-        latest = std::max(latest, input.number());
-    };
-    if (answer.starts_with(R"({"status":"saved")") || answer.starts_with(R"({"status":"duplicate")")) {
-        if (answer.find(R"(,"forgotten":true,"perhaps_refused":true)") != std::string_view::npos) {
-            log("A handler has had {}, and may have refused it.", place_of_record(options_, *input.record));
-            if (!options_.refused_to.empty())
-                refusals_.push_back({input.record, "perhaps: a handler has had it, and its answer is forgotten"});
+// Each line names its process's number before, and the position. With both the shard knows that it has missed nothing.
+void PartitionFeeder::fill_batch() {
+    // A process can tell a blank from an input for certain only while that is its latest number.
+    constexpr std::uint64_t behind_a_blank = UINT64_MAX;
+    batch_.clear();
+    boost::unordered_flat_map<std::string_view, std::uint64_t> latest(open_.size());
+    std::vector<std::size_t> ends;
+    for (Input& input : open_) {
+        std::uint64_t& before = latest[input.to];
+        if (batch_.size() <= most_batch_bytes && before != behind_a_blank) {
+            std::uint64_t after = std::exchange(before, input.why_refused.empty() ? input.number() : behind_a_blank);
+            input.follows_unanswered = after != 0;
+            if (const auto known = after == 0 ? applied_.find(input.to) : applied_.end(); known != applied_.end())
+                after = known->second < input.number() ? known->second : 0;
+            append_line(input, after);
         }
-        note_applied();
+        ends.push_back(batch_.size());
+    }
+    for (std::size_t place = 0, start = 0; place < open_.size(); start = ends[place++])
+        open_[place].line = batch_.view().substr(start, ends[place] - start);
+}
+
+void PartitionFeeder::append_line(const Input& input, std::uint64_t after) {
+    const bool is_blank = !input.why_refused.empty();
+    const std::string_view body = is_blank ? "" : input.body;
+    batch_.append(is_blank ? blank_start_ : line_start_);
+    schema::append_json_string(input.to, batch_);
+    append_count(R"(,"seq":)", input.number(), batch_);
+    append_count(R"(,"after":)", after, batch_);
+    append_count(R"(,"position":)", position_, batch_);
+    if (!body.empty()) batch_.append(R"(,"body":)");
+    batch_.append(body);
+    char* const end = batch_.data() + batch_.size();
+    std::replace(end - body.size(), end, '\n', ' ');  // In valid JSON, that is only ever white space.
+    batch_.append("}\n");
+}
+
+void PartitionFeeder::note_applied(const Input& input) {
+    std::uint64_t& latest = applied_[input.to];
+    latest = std::max(latest, input.number());
+}
+
+void PartitionFeeder::note_perhaps_refused(const rd_kafka_message_t& record) {
+    log("A handler has had {}, and may have refused it.", place_of_record(options_, record));
+    if (!options_.refused_to.empty())
+        refusals_.push_back({&record, "perhaps: a handler has had it, and its answer is forgotten"});
+}
+
+bool PartitionFeeder::settle(Input& input, std::string_view answer) {
+    if (const Taken taken = taken_in(answer); taken != Taken::no) {
+        if (!input.why_refused.empty()) {
+            refusals_.push_back({input.record, input.why_refused});
+        } else if (taken == Taken::parked) {
+            parked_[input.to].push_back({input.record->offset, std::string(input.line)});
+        } else if (taken == Taken::perhaps_refused) {
+            note_perhaps_refused(*input.record);
+        }
+        note_applied(input);
         return true;
     }
     const boost::json::object line = rest::parse_json(answer).as_object();
     const std::string_view status = line.at("status").as_string();
     if (status == "gap" && !input.follows_unanswered) throw WentBack();
-    if (status == "gap" || status == "unknown") return false;
-    const std::string detail(line.contains("detail") ? std::string_view(line.at("detail").as_string()) : status);
-    if (line.contains("reused")) {
-        throw std::runtime_error(fmt::format(
-            "the cluster has applied something else as {}. If the topic has been made anew, give another --name",
-            place_of_record(options_, *input.record)));
+    return status != "gap" && status != "unknown" && settle_refusal(input, line);
+}
+
+bool PartitionFeeder::settle_refusal(Input& input, const boost::json::object& answer) {
+    const std::string detail = detail_in(answer);
+    const bool is_blank = !input.why_refused.empty();
+    if (answer.contains("reused")) {
+        if (input.follows_unanswered) return false;  // That may be said of an earlier line.
+        if (is_blank && input.has_used_number) {
+            throw std::runtime_error(fmt::format(
+                "the cluster has applied something else as {}. If the topic has been made anew, give another --name",
+                place_of_record(options_, *input.record)));
+        }
+        if (is_blank) {
+            note_applied(input);
+            refusals_.push_back({input.record, "perhaps: its number has been used, but now " + input.why_refused});
+            return true;
+        }
+        input.has_used_number = true;
+        input.why_refused = "it was invalid, or did not start its process, when it was first read";
+        return false;
     }
+    const bool is_by_handler = answer.contains("by_handler");
     // These are no fault of the record's.
-    if (status != "refused" || (!line.contains("by_handler") && detail.starts_with("the token")))
+    if (answer.at("status") != "refused" || (!is_by_handler && detail.starts_with("the token")))
         throw std::runtime_error(fmt::format("cannot send {}: {}", place_of_record(options_, *input.record), detail));
-    if (line.contains("by_handler")) note_applied();
-    refusals_.push_back({input.record, detail});
+    if (is_by_handler) {
+        note_applied(input);
+    } else if (!is_blank && !options_.refused_to.empty()) {
+        input.why_refused = detail;
+        return false;
+    }
+    refusals_.push_back({input.record, is_blank && !is_by_handler ? input.why_refused : detail});
     return true;
 }
 
+bool PartitionFeeder::settle_parked(const ParkedInput& input, std::string_view answer) {
+    const Taken taken = taken_in(answer);
+    if (answer.empty() || taken == Taken::parked) return false;
+    if (taken == Taken::applied) return true;
+    const boost::json::object line = rest::parse_json(answer).as_object();
+    if (line.at("status") == "unknown") return false;
+    if (taken == Taken::no && !line.contains("by_handler")) throw WentBack();  // It was no repeat.
+    const Record record = finder_.find(partition_, input.offset, client_);
+    if (!record || record->offset != input.offset) {
+        log("Kafka no longer has the record at offset {} of partition {} of {}, which its handler may have refused: {}",
+            input.offset, partition_, options_.topic, answer);
+        return true;
+    }
+    taken == Taken::no ? refusals_.push_back({record.get(), detail_in(line)}) : note_perhaps_refused(*record);
+    refused_.take(std::exchange(refusals_, {}), client_);
+    return true;
+}
+
+// A repeat gets the handler's answer. A process's later inputs are asked after only once its first has run.
+void PartitionFeeder::ask_after_parked() {
+    const auto ask_after = [&](std::vector<ParkedInput*> inputs) {
+        for (auto next = inputs.begin(), first = next; first != inputs.end();) {
+            batch_.clear();
+            while (next != inputs.end() && batch_.size() <= most_batch_bytes) batch_.append((*next++)->line);
+            const std::string body = post(batch_.view());
+            for (std::string_view answers = body; first != next; ++first) {
+                if (settle_parked(**first, take_answer(answers))) (*first)->line.clear();
+            }
+        }
+    };
+    std::vector<ParkedInput*> asked;
+    asked.reserve(parked_.size());
+    for (auto& [process, inputs] : parked_) asked.push_back(&inputs.front());
+    ask_after(std::exchange(asked, {}));
+    for (auto& [process, inputs] : parked_) {
+        if (!inputs.front().line.empty()) continue;
+        for (ParkedInput& later : std::span(inputs).subspan(1)) asked.push_back(&later);
+    }
+    ask_after(asked);
+    for (auto& [process, inputs] : parked_) std::erase_if(inputs, [](const auto& each) { return each.line.empty(); });
+    std::erase_if(parked_, [](const auto& named) { return named.second.empty(); });
+}
+
 void PartitionFeeder::store_position() {
-    if (fed_through_ == position_) return check_while_idle();
-    raise_position(client_, producer_, position_, fed_through_, timeline_);
-    position_ = fed_through_;
-    applied_.clear();
+    ask_after_parked();
+    std::uint64_t settled = fed_through_;
+    for (const auto& [process, inputs] : parked_)
+        settled = std::min(settled, static_cast<std::uint64_t>(inputs.front().offset));
+    if (settled == position_) return check_while_idle();
+    raise_position(client_, producer_, position_, settled, timeline_);
+    position_ = settled;
+    boost::unordered::erase_if(applied_, [&](const auto& named) { return named.second <= settled; });
     last_asked_ = steady_now();
 }
 

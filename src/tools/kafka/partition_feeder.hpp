@@ -2,73 +2,76 @@
 // process knows a repeat by itself, whichever bridge sends it. The position only says where to start reading.
 #pragma once
 
+#include <boost/json/object.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <mutex>
+#include <map>
 
 #include "base/buffer.hpp"
 #include "tools/kafka/positions.hpp"
+#include "tools/kafka/refused_topic.hpp"
 
 namespace tandem::kafka {
-
-// Where bad records go. Any thread may use it.
-class RefusedTopic {
-public:
-    struct Refusal {
-        const rd_kafka_message_t* record;
-        std::string why;
-    };
-
-    explicit RefusedTopic(const InOptions& options);
-
-    // Returns once Kafka has them. Without such a topic, it throws std::runtime_error with the first one's offset.
-    void take(const std::vector<Refusal>& refusals, const PatientClient& client);
-
-private:
-    // Returns how many of the first Kafka has. A bare one says only where the record lies, which is too large to copy.
-    std::size_t write(std::span<const Refusal> refusals, bool is_bare, const PatientClient& client);
-
-    const InOptions& options_;
-    std::mutex mutex_;
-    std::optional<Writer> writer_;
-};
 
 class PartitionFeeder {
 public:
     PartitionFeeder(const InOptions& options, std::int32_t partition, const PositionRead& from, PatientClient& client,
-                    RefusedTopic& refused);
+                    RefusedTopic& refused, const RecordFinder& finder);
 
-    // Returns once each is applied, or is in the topic for bad records. They must follow those of the last call.
+    // Returns once each is applied, waits at a parked process, or is in the topic for bad records. They must follow
+    // those of the last call.
     void feed(const std::vector<Record>& records);
+    // It passes no record that waits at a parked process, whose handler may yet refuse it.
     void store_position();
     [[nodiscard]] std::uint64_t position() const { return position_; }
+    [[nodiscard]] bool has_stored_all() const { return position_ == fed_through_; }
 
 private:
     struct Input {
         const rd_kafka_message_t* record = nullptr;
         std::string to;
         std::string_view body;
+        // Once this is set, a blank is sent in its place. Otherwise a later reading could find the record valid.
+        std::string why_refused;
+        bool has_used_number = false;     // By something else, which may be an earlier bridge's blank.
         bool follows_unanswered = false;  // In the latest batch.
+        std::string_view line;            // In that batch. Empty if it was left out.
 
         [[nodiscard]] std::uint64_t number() const { return static_cast<std::uint64_t>(record->offset) + 1; }
     };
 
+    struct ParkedInput {
+        std::int64_t offset = 0;
+        std::string line;
+    };
+
     void check_while_idle();
     void add_input(const rd_kafka_message_t& record);
-    [[nodiscard]] std::string next_batch();
-    // False if it must be sent again.
-    bool settle(const Input& input, std::string_view answer);
+    void fill_batch();
+    void append_line(const Input& input, std::uint64_t after);
+    [[nodiscard]] std::string post(std::string_view batch);
+    void note_applied(const Input& input);
+    void note_perhaps_refused(const rd_kafka_message_t& record);
+    // These three return false if it must be sent again.
+    bool settle(Input& input, std::string_view answer);
+    bool settle_refusal(Input& input, const boost::json::object& answer);
+    bool settle_parked(const ParkedInput& input, std::string_view answer);
+    void ask_after_parked();
 
     const InOptions& options_;
     std::int32_t partition_;
     std::string producer_;
     std::string line_start_;
+    std::string blank_start_;
     PatientClient& client_;
     RefusedTopic& refused_;
+    const RecordFinder& finder_;
     std::string timeline_;
     Instant last_asked_ = steady_now();
     std::uint64_t position_;  // As it is stored.
     std::uint64_t fed_through_;
     std::vector<Input> open_;
+    Buffer batch_;
+    std::map<std::string, std::vector<ParkedInput>> parked_;  // By process, in order.
     std::vector<RefusedTopic::Refusal> refusals_;
     boost::unordered_flat_map<std::string, std::uint64_t> applied_;  // Each process's latest number past the position.
 };

@@ -1,0 +1,9 @@
+# `kafka in` lost the refusal of a record that had waited at a parked process
+
+- **Found by** a model testing the connectors.
+- **How it showed.** After `resume`, the handler refused the record. It was in no topic and in no log, and the bridge ran on.
+- **Cause.** The bridge took every `saved` for final, also one with `parked`.
+- **Fix.** It keeps such a record's line, repeats it each second until the handler has had it, and treats that answer as any other. The position stays before the record, so a bridge that starts meanwhile finds it again. Other records flow on.
+- **What else was weighed.** Holding the partition would let one parked process stop all others. Reporting each such record as `perhaps:` would fill the topic for bad records with good ones.
+- **Cost.** One repeat a second for each parked process with records, and their lines in memory. A bridge that starts reads again from the first of them, and stops at a gap if Kafka has deleted it.
+- **Test.** `KafkaRefusals.AreReportedOfRecordsThatWaitedAtAParkedProcess`.

@@ -1,0 +1,58 @@
+// Records that are refused later than they are sent, or that would be valid at a second reading.
+#include <gmock/gmock.h>
+
+#include "kafka/plant_rig.hpp"
+
+namespace tandem::support {
+namespace {
+
+struct KafkaRefusals : testing::Test {
+    KafkaRefusals() {
+        for (const char* shop : {"shop/burnt", "shop/sound"}) cluster.send(shop, "Open", "{}");
+        cluster.send("shop/burnt", "Fire", "{}");
+    }
+
+    static KafkaRecord sale(const std::string& shop, int cents) {
+        return {shop, fmt::format(R"({{"cents":{}}})", cents)};
+    }
+    std::unique_ptr<Program> start() {
+        return start_bridge(cluster, kafka,
+                            {"in", "--topic", "sales", "--to", "shop/$key", "--message", "Sale", "--name", "tills",
+                             "--refused-to", "bad"});
+    }
+    std::int64_t cents_of(const std::string& shop) {
+        return cluster.client().get("/v1/processes/shop/" + shop).at("state").at("cents").as_int64();
+    }
+
+    MockKafka kafka{{{"sales", 1}, {"bad", 1}}, 1};
+    TestCluster cluster{{.module = SHOPS, .boxes = 3}};
+};
+
+TEST_F(KafkaRefusals, AreReportedOfRecordsThatWaitedAtAParkedProcess) {
+    kafka.write("sales", {sale("burnt", 1), sale("burnt", 0), sale("burnt", 2), sale("sound", 5)});
+    const auto bridge = start();
+    ASSERT_TRUE(eventually([&] { return cents_of("sound") == 5; }));
+    run(cluster, {"resume", "shop/burnt", "--skip"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 4; }));
+    const std::vector<KafkaRecord> bad = kafka.read("bad");
+    ASSERT_EQ(bad.size(), 1U);
+    EXPECT_EQ(bad[0].headers.at("tandem-offset"), "1");
+    EXPECT_EQ(bad[0].headers.at("tandem-refusal"), "it has no worth");
+    EXPECT_EQ(cents_of("burnt"), 3);
+}
+
+// The record for the parked shop keeps the position back, so the second bridge reads them all again.
+TEST_F(KafkaRefusals, StandThoughTheRecordWouldBeValidWhenItIsReadAgain) {
+    kafka.write("sales", {sale("burnt", 1), sale("new", 1), sale("new", 2)});
+    auto bridge = start();
+    ASSERT_TRUE(eventually([&] { return kafka.count("bad") >= 2; }));
+    bridge.reset();
+    cluster.send("shop/new", "Open", "{}");
+    kafka.write("sales", {sale("new", 100)});
+    bridge = start();
+    ASSERT_TRUE(eventually([&] { return cents_of("new") >= 100; }));
+    EXPECT_EQ(cents_of("new"), 100);
+}
+
+}  // namespace
+}  // namespace tandem::support

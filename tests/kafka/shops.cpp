@@ -1,0 +1,27 @@
+// A shop takes sales only once it has been opened, and refuses one of no worth. A fire parks it.
+#include <tandem/tandem.hpp>
+
+struct Open {};
+TANDEM_FIELDS(Open)
+struct Fire {};
+TANDEM_FIELDS(Fire)
+struct Sale {
+    std::int64_t cents = 0;
+};
+TANDEM_FIELDS(Sale, cents)
+
+struct Shop {
+    std::int64_t cents = 0;
+
+    static void on(tandem::Context& /*ctx*/, const Open& /*open*/) {}
+    static void on(tandem::Context& /*ctx*/, const Fire& /*fire*/) { throw std::runtime_error("it burns"); }
+    void on(tandem::Context& ctx, const Sale& sale) {
+        if (sale.cents == 0) return ctx.refuse("it has no worth");
+        cents += sale.cents;
+    }
+};
+TANDEM_FIELDS(Shop, cents)
+
+TANDEM_MODULE(types) {
+    types.process<Shop, Open, Fire, Sale>("shop").starts_on<Open>();
+}
