@@ -164,7 +164,7 @@ void Copy::report_as_primary(Buffer& out) {
         proposal_due_ = never;
         workspace_.encoded.clear();
         wire::put(workspace_.encoded, NoteKind::digests);
-        state_.digests.propose(workspace_.encoded, state_.protocol);
+        state_.digests.propose(workspace_.encoded);
         reports_.put(out, from_node::Propose{state_.id, generation_, workspace_.encoded.view()});
     }
     if (const bool closed = state_.keys.should_be_closed(); closed != state_.keys.is_closed()) {

@@ -280,15 +280,6 @@ void step_broadcasts_of_0_5(Turn& turn, std::optional<WallTime> finish_through) 
     shard.broadcasts->stepped = shard.now;
 }
 
-std::optional<WallTime> latest_small_broadcast(const ShardState& shard) {
-    std::optional<WallTime> latest;
-    for (const Pending& broadcast : shard.broadcasts->pending) {
-        if (!is_small(broadcast)) return latest == broadcast.arrived ? std::nullopt : latest;
-        latest = broadcast.arrived;
-    }
-    return latest;
-}
-
 bool has_untried_broadcast(const ShardState& shard) {
     const std::deque<Pending>& pending = shard.broadcasts->pending;
     return std::ranges::any_of(pending, [&](const Pending& broadcast) {
@@ -301,8 +292,7 @@ bool has_untried_broadcast(const ShardState& shard) {
 }
 
 WallTime next_broadcast_step(const ShardState& shard) {
-    const bool has_small = shard.protocol >= protocol_of_0_6 ? std::ranges::any_of(shard.broadcasts->pending, is_small)
-                                                             : latest_small_broadcast(shard).has_value();
+    const bool has_small = std::ranges::any_of(shard.broadcasts->pending, is_small);
     return has_small ? shard.now : shard.broadcasts->stepped + step_interval;
 }
 

@@ -79,8 +79,6 @@ bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most
 [[nodiscard]] WallTime next_broadcast_step(const ShardState& shard);
 // Before protocol 9 the time alone set the pace, but for those that arrived by `finish_through`.
 void step_broadcasts_of_0_5(Turn& turn, std::optional<WallTime> finish_through);
-// The primary's choice of that, for those that have few receivers.
-[[nodiscard]] std::optional<WallTime> latest_small_broadcast(const ShardState& shard);
 
 void save_broadcasts(const ShardState& shard, Buffer& out);
 void load_broadcasts(ShardState& shard, wire::Reader& in);

@@ -195,25 +195,21 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
         ++name;
     }
     if (agenda.backlogs.size() > preferred) last_named_ = agenda.backlogs.back();
-    if (shard.protocol >= protocol_of_true_answers) {
-        if (steps_.size() <= most_backlogs || steps_.size() > 2 * waiting.size())
-            std::erase_if(steps_, [&](const auto& known) { return !waiting.contains(known.first); });
-        for (const ByteView process : agenda.backlogs)
-            agenda.later.most_steps.push_back(steps_for(*shard.processes.find(process)));
-    }
+    if (steps_.size() <= most_backlogs || steps_.size() > 2 * waiting.size())
+        std::erase_if(steps_, [&](const auto& known) { return !waiting.contains(known.first); });
+    for (const ByteView process : agenda.backlogs)
+        agenda.later.most_steps.push_back(steps_for(*shard.processes.find(process)));
     agenda.calls_roll = shard.roll_call && next_roll_call(shard) <= at;
     std::vector<Broadcasts::Share>& shares = agenda.later.since_9.broadcasts;
-    if (shard.broadcasts && shard.protocol >= protocol_of_0_6) {
+    if (shard.broadcasts) {
         const Duration age = shard.now - shard.broadcasts->pending.front().arrived;
         is_behind |= share_out_broadcasts(shard, at, pace_.runs(age, patience_of_broadcasts),
                                           affordable(TickWork::broadcasts), shares);
         if (shard.protocol >= protocol_of_0_6_1 && !has_untried_broadcast(shard))
             agenda.later.since_9.since_10.early_broadcasts = affordable(TickWork::broadcasts);
-    } else if (shard.broadcasts) {
-        agenda.last_broadcast = latest_small_broadcast(shard);
     }
     pace_.on_asked(at, shard.now, is_behind);
-    if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll || agenda.last_broadcast ||
+    if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll ||
         agenda.later.since_9.added() != AgendaOfProtocol9{})
         wire::put(out, agenda);
 }

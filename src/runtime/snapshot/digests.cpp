@@ -32,7 +32,7 @@ std::uint64_t Digests::digest_between(wire::Fixed64 total_before, wire::Fixed64 
            std::rotl(static_cast<std::uint64_t>(total_before), rotation);
 }
 
-void Digests::propose(Buffer& note, Protocol protocol) {
+void Digests::propose(Buffer& note) {
     const std::uint64_t first = std::max(std::exchange(proposed_, count_), forgotten());
     const std::size_t events = count_ - first;
     std::string digests(2 * events, '\0');
@@ -47,7 +47,7 @@ void Digests::propose(Buffer& note, Protocol protocol) {
     }
     wire::put(note, Note{parks_, first, wire::Fixed64{total_}, ByteView(digests).substr(0, events)});
     wire::put(note, total_of(first));
-    if (protocol >= protocol_of_0_6) note.append(ByteView(digests).substr(events));
+    note.append(ByteView(digests).substr(events));
     owes_note_ = false;
 }
 

@@ -50,7 +50,7 @@ public:
 
     [[nodiscard]] bool has_unproposed() const { return (proposed_ < count_ && !trail_.empty()) || owes_note_; }
     // Appends a note's payload, for the events since the last one.
-    void propose(Buffer& note, Protocol protocol);
+    void propose(Buffer& note);
     // For a new primary: its predecessor may not have logged the last digests.
     void propose_again() {
         proposed_ = 0;
