@@ -40,27 +40,27 @@ protected:
     std::uint64_t last_request = 1'000'000;
 };
 
-TEST_F(ManyLoops, ComeFourAtATimeAndTheShardServesInBetween) {
+TEST_F(ManyLoops, ComeAFewAtATimeAndTheShardServesInBetween) {
     foresee_loops();
-    ASSERT_EQ(give_each_an_input(/*alike=*/true), 4);
+    ASSERT_EQ(give_each_an_input(/*alike=*/true), 2);
     rig.pass(4s);
-    log_parks(4);
+    log_parks(2);
     rig.jump(1s);  // The copies are loaded again, and the gateways then send everything once more.
     restart_from_snapshots();
     EXPECT_EQ(give_each_an_input(/*alike=*/true), 0);
     EXPECT_TRUE(is<answer::Saved>(rig.run(bystander, {{add, 2}})));
     EXPECT_FALSE(rig.summary(name_on(0, 4)).parked);
     rig.pass(500ms);
-    EXPECT_EQ(give_each_an_input(/*alike=*/true), loopers - 4);
+    EXPECT_EQ(give_each_an_input(/*alike=*/true), loopers - 2);
 }
 
 TEST_F(ManyLoops, OnMessagesThatDifferPutOffThatHandlerAloneAndLoseNothing) {
     foresee_loops();
-    ASSERT_EQ(give_each_an_input(/*alike=*/false), 4);
+    ASSERT_EQ(give_each_an_input(/*alike=*/false), 2);
     EXPECT_TRUE(is<answer::Saved>(rig.input(bystander, AddEven{{2}})));
     rig.run(b, {{send_each, 3, bystander}, {add, 1}});
     EXPECT_EQ(rig.state(bystander).total, 2);
-    log_parks(4);
+    log_parks(2);
     rig.fail_over();
     rig.pass(1s);
     EXPECT_EQ(rig.state(bystander).total, 5);

@@ -197,10 +197,7 @@ TEST_F(LongTranscripts, SoAreTheTimersOfManyProcesses) {
     for (int nth = 0; nth < 10; ++nth) EXPECT_EQ(rig.state(name_on(0, nth)).total, 1);
 }
 
-using KnownBugSlowInputs = SlowProcesses;
-
-// A limit on slow inputs holds for one process.
-TEST_F(KnownBugSlowInputs, OneForEachOfHundredsOfProcessesHoldUpTheirShardForUnderFiveSeconds) {
+TEST_F(SlowProcesses, HundredsWithOneInputEachHoldUpTheirShardForUnderFiveSeconds) {
     const std::string message = encode_message(Script{{{toil, 50'000}}});
     Buffer events;
     for (int nth = 0; nth < 200; ++nth) {
@@ -208,7 +205,13 @@ TEST_F(KnownBugSlowInputs, OneForEachOfHundredsOfProcessesHoldUpTheirShardForUnd
         wire::put_frame<request::Any>(input, request::Input{name_on(0, nth), producer_id("p"), 1, message});
         wire::put_frame<event::Any>(events, event::Request{{}, 1'000'000, input.view()});
     }
-    EXPECT_LT(time_of([&] { rig.append(0, events.view()); }) / 1ms, 5000);
+    for (int round = 0; round < 12; ++round) {
+        EXPECT_LT(time_of([&] { rig.append(0, events.view()); }) / 1ms, 5000);
+        EXPECT_TRUE(is<answer::Saved>(rig.run(name_on(0, 200), {})));
+        if (round == 0) rig.restart(0);
+        rig.pass(2s);
+    }
+    for (int nth = 0; nth < 200; ++nth) EXPECT_EQ(rig.summary(name_on(0, nth)).events, 1);
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace {
 using testing::Each;
 using testing::Gt;
 
-enum class Chore : std::uint8_t { count, defer, reply, beat, end, watch };
+enum class Chore : std::uint8_t { count, defer, reply, beat, beat_in_a_minute, end, watch };
 
 struct Errand {
     Chore chore = Chore::count;
@@ -43,6 +43,9 @@ struct Clerk {
             case Chore::beat:
                 ++tally.beats;
                 ctx.after(100ms, errand);
+                return;
+            case Chore::beat_in_a_minute:
+                ctx.after(1min, Errand{Chore::beat});
                 return;
             case Chore::end:
                 return ctx.exit();
@@ -145,6 +148,25 @@ TEST(Keeping, TimeGoesOnFromABackupInAClusterWhoseClockIsBehind) {
     fresh.cluster.run_for(5s);
     EXPECT_THAT(fresh.ask_all(Chore::count, "after", 0, &Tally::now), Each(Gt(latest)));
     EXPECT_THAT(fresh.ask_all(Chore::count, "after", 0, &Tally::beats), Each(Gt(40)));
+}
+
+TEST(Keeping, AStepOfTheClocksPutsATimerOffOnceThroughASplitAndARestore) {
+    Office old(1);
+    old.step_clocks(1h);
+    old.cluster.run_for(1s);
+    old.ask_all(Chore::beat_in_a_minute, "start");
+    old.step_clocks(1h);
+    old.cluster.run_for(1s);
+    old.split_to(2);
+    old.settle();
+    Office fresh(3, World::first_day);
+    fresh.step_clocks(2h + 10s);
+    fresh.cluster.run_for(1s);
+    fresh.restore(old);
+    fresh.cluster.run_for(40s);
+    EXPECT_THAT(fresh.ask_all(Chore::count, "early", 0, &Tally::beats), Each(0));
+    fresh.cluster.run_for(15s);
+    EXPECT_THAT(fresh.ask_all(Chore::count, "due", 0, &Tally::beats), Each(Gt(0)));
 }
 
 TEST(Keeping, ARestoreHasTheRepliesThatCameAfterASplit) {

@@ -417,6 +417,8 @@ private:
         if ((!reply.empty() || process_->is_behind()) && input_.seq != 0 && shard_.protocol >= protocol_of_0_6_1)
             process_->producers.note_replied_to(input_.producer, notes_.caller);
         if (process_->ties && !process_->ties->waiters.empty()) forget_waiter(*process_->ties, waiter_id_of(input_));
+        if (!had_slow_inputs_ && process_->has_slow_inputs()) [[unlikely]]
+            shard_.respite().on_slow_input(input_.process, input_.message, shard_.now);
         if (process_->ties) count_if_held_back(*process_->ties);
         acknowledge(answer::Saved{reply});
         shard_.processes.tidy(*process_);
@@ -431,6 +433,7 @@ private:
     ByteView limits_ = notes_.limits.value_or(ByteView());
     BatchLine line_;
     Process* process_;
+    bool had_slow_inputs_ = process_ != nullptr && process_->has_slow_inputs();
     KeyId key_;  // For a numbered input, the low half is its producer.
     InputDigest digest_ = 0;
     bool needs_purge_ = false;

@@ -9,6 +9,7 @@ namespace tandem::runtime {
 namespace {
 
 constexpr std::uint32_t failures_per_respite = 4;
+constexpr std::uint32_t failures_before_first_respite = 2;  // Those get the most time (flow/loops.hpp).
 constexpr std::size_t most_suspects = 64;
 constexpr Duration longest_gap_in_a_row = std::chrono::seconds(10);
 constexpr Duration respite_length = std::chrono::milliseconds(250);
@@ -19,20 +20,28 @@ Respite::Suspect as_suspect(std::string_view process, ByteView message) {
 
 }  // namespace
 
-void Respite::on_failure(const event::Park& park, std::string_view process, ByteView message, WallTime now) {
-    const auto says = [&](std::string_view words) { return park.reason.find(words) != std::string::npos; };
-    if (!says(over_cpu_limit) && !says(over_memory_limit)) return;
+bool Respite::count(std::string_view process, ByteView message, WallTime now) {
     if (!lasts() && now >= until) *this = {};
-    if (const wire::Fixed64 name{hash64(process)}; std::exchange(last_process, name) == name) return;
+    if (const wire::Fixed64 name{hash64(process)}; std::exchange(last_process, name) == name) return false;
     const Suspect suspect = as_suspect(process, message);
     if (const auto known = std::ranges::find(suspects, suspect.handler, &Suspect::handler); known != suspects.end()) {
         if (known->message != suspect.message) known->message.reset();
     } else if (suspects.size() < most_suspects) {
         suspects.push_back(suspect);
     }
-    last_failure = park.step;
     until = now + longest_gap_in_a_row;
-    if (++failures % failures_per_respite == 0 || lasts()) phase = Phase::awaits_park;
+    return ++failures % failures_per_respite == failures_before_first_respite || lasts();
+}
+
+void Respite::on_failure(const event::Park& park, std::string_view process, ByteView message, WallTime now) {
+    const auto says = [&](std::string_view words) { return park.reason.find(words) != std::string::npos; };
+    if (!(says(over_cpu_limit) || says(over_memory_limit)) || !count(process, message, now)) return;
+    last_failure = park.step;
+    phase = Phase::awaits_park;
+}
+
+void Respite::on_slow_input(std::string_view process, ByteView message, WallTime now) {
+    if ((!lasts() || phase == Phase::catching_up) && count(process, message, now)) phase = Phase::catching_up;
 }
 
 void Respite::on_park(const event::Park& park) {
@@ -48,7 +57,7 @@ bool Respite::on_tick(WallTime now) {
         phase = Phase::serving;
         until = now + respite_length;
     }
-    if (!lasts() || now < until) return false;
+    if (now < next_tick(now)) return false;
     phase = Phase::none;
     until = now + longest_gap_in_a_row;
     return true;
@@ -64,7 +73,7 @@ bool Respite::covers(std::string_view process, ByteView message) const {
 
 WallTime Respite::next_tick(WallTime now) const {
     if (!lasts()) return WallTime::max();
-    return phase == Phase::awaits_tick ? now : until;
+    return phase == Phase::awaits_tick || phase == Phase::catching_up ? now : until;
 }
 
 }  // namespace tandem::runtime

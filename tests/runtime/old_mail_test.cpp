@@ -1,0 +1,31 @@
+// Mail that a parked process has kept since before an upgrade.
+#include "runtime/fixture.hpp"
+
+namespace tandem::rig {
+namespace {
+
+struct Doorman {
+    std::string last_caller;
+    void on(Context& context, const Report& /*knock*/) { last_caller = context.caller(); }
+};
+TANDEM_FIELDS(Doorman, last_caller)
+
+void define_doorman(Types& types) {
+    types.process<Doorman, Report>("doorman");
+}
+
+// The gateways of 0.5.1 logged the same bytes whichever token had sent an input.
+TEST(KnownBugOldMail, HasItsCaller) {
+    Rig rig(add_test_module(&module_entry<&define_doorman>), false, protocol_of_true_answers);
+    const std::string name = name_on(0, 0, "doorman");
+    rig.input(name, Report{});
+    rig.log(0, event::Divergence{name, "it parks"});
+    rig.input(name, Report{});
+    rig.log(0, event::UseProtocol{newest_protocol});
+    rig.ask(request::Resume{name, false, rig.fresh_key()});
+    ASSERT_EQ(rig.summary(name).events, 2);
+    EXPECT_EQ(rig.state<Doorman>(name).last_caller, "admin");
+}
+
+}  // namespace
+}  // namespace tandem::rig
