@@ -173,8 +173,8 @@ void LaneThread::begin_turn() {
     if (world().now() - std::exchange(last_turn_, world().now()) > node_watch_interval) {
         watch_nodes_at_ = world().now() + stuck_node;
     }
-    lane_.begin_turn(site_.steady(),
-                     {WallTime(site_.steady().time_since_epoch() + agent_.clock_offset()), agent_.clock_stepped()});
+    const Duration stepped = site_.machine.skips_time ? Duration{} : agent_.clock_stepped();
+    lane_.begin_turn(site_.steady(), {WallTime(site_.steady().time_since_epoch() + agent_.clock_offset()), stepped});
 }
 
 Instant LaneThread::end_turn() {

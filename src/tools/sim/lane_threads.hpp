@@ -16,6 +16,7 @@ namespace tandem::sim {
 struct Machine {
     Disk disk;
     Duration clock_error{};
+    bool skips_time = false;  // Steps of its clock stand for time that has passed.
     bool lacks_room = false;
     std::optional<Protocol> protocol;  // What its next host claims as its newest, in place of `Options::program`.
 };

@@ -195,7 +195,10 @@ void TestCluster::skip(std::chrono::microseconds time) {
     run_until_saved();
     sim::Cluster& cluster = simulation_->cluster;
     const Duration step = std::max(time - for_boxes_to_agree, Duration{});
-    for (BoxId box = 0; box < cluster.box_count(); ++box) cluster.machine(box).clock_error += step;
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        cluster.machine(box).skips_time = true;
+        cluster.machine(box).clock_error += step;
+    }
     run_for(time - step);
 }
 
