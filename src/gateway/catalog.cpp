@@ -44,7 +44,7 @@ void Catalog::add_lacking() {
         const std::optional<std::string> description = source_(name);
         if (!description) return false;
         last_record_json_.clear();
-        const Schema& added = known_.emplace_back(Known{hash, Schema(*description)}).schema;
+        const Schema& added = *known_.emplace_back(Known{hash, schema::shared_schema(*description)}).schema;
         for (const schema::Message& message : added.messages()) by_fingerprint_[message.fingerprint] = &added;
         return true;
     });
@@ -86,7 +86,7 @@ void Catalog::choose_running() {
 
 const Schema* Catalog::find(ModuleHash module) const {
     const auto found = std::ranges::find(known_, module, &Known::hash);
-    return found == known_.end() ? nullptr : &found->schema;
+    return found == known_.end() ? nullptr : found->schema.get();
 }
 
 const Schema* Catalog::schema_of(ByteView message) const {
@@ -134,7 +134,7 @@ ByteView Catalog::convert_input(std::string_view process, ByteView original, Con
     }
     if (!problem) return message_in(converted_);
     const auto accepts = [&](const Known& known) {
-        return &known.schema != current_ && !attempt(known.schema, converted_);
+        return known.schema.get() != current_ && !attempt(*known.schema, converted_);
     };
     if (std::ranges::any_of(known_, accepts)) throw OutdatedInput(*problem);
     throw UnfitInput(*problem);

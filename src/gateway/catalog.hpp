@@ -58,7 +58,7 @@ public:
 private:
     struct Known {
         ModuleHash hash;
-        schema::Schema schema;
+        std::shared_ptr<const schema::Schema> schema;
     };
 
     void add_lacking();

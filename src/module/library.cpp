@@ -30,6 +30,12 @@ const abi::Rehearsing* rehearsing_of(void* handle) {
     return entry == nullptr ? nullptr : entry();
 }
 
+bool is_loaded(const std::filesystem::path& file) {
+    void* const handle = dlopen(file.c_str(), RTLD_NOW | RTLD_NOLOAD);
+    if (handle != nullptr) dlclose(handle);
+    return handle != nullptr;
+}
+
 char* base_of(void* handle) {
     const link_map* library = nullptr;
     TANDEM_CHECK(dlinfo(handle, RTLD_DI_LINKMAP, &library) == 0);

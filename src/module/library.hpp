@@ -17,6 +17,9 @@ abi::Entry entry_of(void* handle);
 // Null unless the module has TypeScript, and was built with 0.6.1 or later.
 const abi::Rehearsing* rehearsing_of(void* handle);
 
+// The loader knows a library by its path, and may keep one that has been closed.
+bool is_loaded(const std::filesystem::path& file);
+
 // What to add to a symbol's address in the file.
 char* base_of(void* handle);
 

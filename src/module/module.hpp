@@ -50,6 +50,8 @@ public:
     static std::shared_ptr<const Module> linked(abi::Entry entry);
 
     [[nodiscard]] const schema::Schema& schema() const { return schema_; }
+    // It may outlive the module.
+    [[nodiscard]] const std::shared_ptr<const schema::Schema>& shared_schema() const { return shared_schema_; }
     // `process` is one of schema().processes().
     [[nodiscard]] const abi::ProcessType& code(const schema::Process& process) const {
         return code_[static_cast<std::size_t>(&process - schema_.processes().data())];
@@ -89,7 +91,8 @@ private:
     Library library_;
     const abi::Rehearsing* rehearsing_ = library_ ? rehearsing_of(library_.get()) : nullptr;
     abi::Module exports_;
-    schema::Schema schema_;
+    std::shared_ptr<const schema::Schema> shared_schema_ = schema::shared_schema(from_abi(exports_.description));
+    const schema::Schema& schema_ = *shared_schema_;
     std::vector<abi::ProcessType> code_;
     std::map<schema::TypeId, abi::UpgradeMessage> reloads_;
     std::map<schema::TypeId, abi::UpgradeMessage> vettings_;

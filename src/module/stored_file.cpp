@@ -9,6 +9,7 @@
 #include "base/os/error.hpp"
 #include "base/os/file.hpp"
 #include "base/os/shared_mapping.hpp"
+#include "module/library.hpp"
 #include "module/module_file.hpp"
 
 namespace tandem {
@@ -49,6 +50,18 @@ std::filesystem::path keep_for_good(os::Fd copy) {
     return path_of(copy.release());
 }
 
+struct KeptWhileLoaded {
+    explicit KeptWhileLoaded(os::Fd file) : copy(std::move(file)) {}
+    KeptWhileLoaded(const KeptWhileLoaded&) = delete;
+    KeptWhileLoaded& operator=(const KeptWhileLoaded&) = delete;
+    ~KeptWhileLoaded() {
+        if (is_loaded(path)) std::ignore = copy.release();
+    }
+
+    os::Fd copy;
+    std::filesystem::path path = path_of(copy.get());
+};
+
 // Returns how much could be copied.
 std::size_t copy_file(const std::filesystem::path& file, int to) {
     constexpr std::size_t step = std::size_t{1} << 30U;
@@ -77,16 +90,17 @@ std::filesystem::path copy_to_memory(ByteView content) {
     return keep_for_good(std::move(copy));
 }
 
-std::optional<std::filesystem::path> copy_stored_module_to_memory(const std::filesystem::path& folder,
+CopyInMemory copy_stored_module_to_memory(const std::filesystem::path& folder,
                                                                   const std::string& name, DebugInformation debug) {
     os::Fd copy = create_in_memory(name);
     const std::size_t size = copy_file(stored_module_file(folder, name), copy.get());
-    if (size == 0) return std::nullopt;
+    if (size == 0) return nullptr;
     const auto mapped = os::map_shared<char>(copy.get(), 0, size, "a module");
     const ByteView content(mapped.get(), size);
-    if (module_hash(content) != name) return std::nullopt;
+    if (module_hash(content) != name) return nullptr;
     if (debug == DebugInformation::dropped) drop_debug_information(content, copy.get());
-    return keep_for_good(std::move(copy));
+    const auto kept = std::make_shared<KeptWhileLoaded>(std::move(copy));
+    return {kept, &kept->path};
 }
 
 }  // namespace tandem

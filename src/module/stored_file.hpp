@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -34,8 +35,10 @@ std::filesystem::path copy_to_memory(ByteView content);
 
 enum class DebugInformation : bool { dropped, kept };  // It is most of a file, and a box has many nodes.
 
-// The same for a stored file, which does not pass through the heap. Empty if it is missing, unreadable or damaged.
-std::optional<std::filesystem::path> copy_stored_module_to_memory(const std::filesystem::path& folder,
+// The same for a stored file, which does not pass through the heap. Null if it is missing, unreadable or damaged.
+// This copy ends with the pointer, unless a library is still loaded from it then.
+using CopyInMemory = std::shared_ptr<const std::filesystem::path>;
+CopyInMemory copy_stored_module_to_memory(const std::filesystem::path& folder,
                                                                   const std::string& name, DebugInformation debug);
 
 }  // namespace tandem

@@ -155,6 +155,19 @@ private:
     void begin_round() {
         ++round_;
         round_time_ = {};
+        if (workspace_.programs.may_have_idle_code()) [[unlikely]]
+            unload_idle_code();
+    }
+
+    void unload_idle_code() {
+        std::set<const runtime::Program*> in_use;
+        for (const auto& [shard, slot] : slots_) {
+            if (const auto& copy = slot.loading ? slot.loading->copy : slot.copy)
+                in_use.insert({copy->state().program, copy->state().prepared});
+        }
+        const auto is_in_use = [&](const runtime::Program& program) { return in_use.contains(&program); };
+        workspace_.table_values.keep_initial_values_of(is_in_use);
+        workspace_.programs.unload_idle_code(is_in_use);
     }
 
     // False if some of its backlog is left.

@@ -164,15 +164,15 @@ void unseal(SealedModule* module) {
     module->seal(writable);
 }
 
-// What a library allocated for itself while the table was loaded may still be in use.
-void release_table(SealedModule* table) {
-    if (table->heap.is_empty()) delete table;
+// What a library allocated for itself while the module or the table was loaded may still be in use.
+void release(SealedModule* module) {
+    if (module->heap.is_empty()) delete module;
 }
 
 void unload(SealedModule* module, void* handle) {
     unseal(module);  // For the destructors of its globals.
     ::dlclose(handle);
-    delete module;
+    release(module);
 }
 
 }  // namespace
@@ -199,7 +199,7 @@ Library open_sealed(const std::filesystem::path& file) {
 }
 
 std::shared_ptr<const void> make_sealed(const std::function<std::shared_ptr<const void>()>& make) {
-    const std::shared_ptr<SealedModule> table(new SealedModule, release_table);
+    const std::shared_ptr<SealedModule> table(new SealedModule, release);
     std::shared_ptr<const void> made;
     {
         const auto end_filling = [](SealedModule* /*table*/) {

@@ -1,6 +1,7 @@
 #include "module/schema/schema.hpp"
 
 #include <algorithm>
+#include <mutex>
 #include <cctype>
 
 #include "module/schema/walk.hpp"
@@ -172,6 +173,19 @@ void check_services(const Schema& schema) {
 }
 
 }  // namespace
+
+std::shared_ptr<const Schema> shared_schema(ByteView description) {
+    static std::mutex mutex;
+    static std::vector<std::weak_ptr<const Schema>> in_use;
+    const std::lock_guard lock(mutex);
+    std::erase_if(in_use, [](const auto& each) { return each.expired(); });
+    for (const auto& each : in_use) {
+        if (auto known = each.lock(); known && known->encoded() == description) return known;
+    }
+    auto made = std::make_shared<const Schema>(description);
+    in_use.push_back(made);
+    return made;
+}
 
 bool is_valid_type_name(std::string_view name) {
     const auto allowed = [](unsigned char letter) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -115,6 +116,9 @@ private:
     bool has_remarks_ = false;
     bool reads_caller_ = false;
 };
+
+// The one Schema of this program for that description. Most deploys change no type, and a box has many threads.
+std::shared_ptr<const Schema> shared_schema(ByteView description);
 
 // Of a type of process, a table or a service.
 bool is_valid_type_name(std::string_view name);

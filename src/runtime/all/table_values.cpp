@@ -28,6 +28,10 @@ const TableValue& TableValues::initial(const ProcessType& type) {
     return value;
 }
 
+void TableValues::keep_initial_values_of(const std::function<bool(const Program&)>& is_in_use) {
+    std::erase_if(initial_, [&](const auto& each) { return !is_in_use(*each.first->program); });
+}
+
 schema::Problem TableValues::decode(const TableValue& value, bool is_sealed, const void*& object) const {
     std::shared_ptr<const void>& decoded = is_sealed ? value.sealed : value.unsealed;
     if (!decoded && is_sealed && seal_ != nullptr) {

@@ -23,6 +23,8 @@ public:
     std::shared_ptr<const TableValue> share(const ProcessType* type, ByteView message);
     // For a table that has never been set. It has no message.
     const TableValue& initial(const ProcessType& type);
+    // Between entries. An initial value keeps its module's code loaded.
+    void keep_initial_values_of(const std::function<bool(const Program&)>& is_in_use);
     // Within a handler's step. Sets `object` to the decoded value.
     [[nodiscard]] schema::Problem decode(const TableValue& value, bool is_sealed, const void*& object) const;
 

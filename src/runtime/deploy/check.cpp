@@ -183,7 +183,7 @@ private:
 
     ModuleHash last_to_accept(std::string_view receiver, ByteView message) {
         for (const ModuleHash hash : turn_.shard.ran | std::views::reverse) {
-            const ProcessType* const type = turn_.workspace.programs.get(hash).type_of(receiver);
+            const ProcessType* const type = turn_.workspace.programs.described(hash).type_of(receiver);
             if (type != nullptr && type->find_accepted(message) != nullptr) return hash;
         }
         return source_of(message).hash();

@@ -62,6 +62,7 @@ void switch_to_prepared(Turn& turn) {
     while (!convert_more_states(turn)) continue;
     keep_forms_of_names(turn, *shard.prepared);
     shard.program = std::exchange(shard.prepared, nullptr);
+    turn.workspace.programs.note_switch();
     shard.losses.running = std::exchange(shard.losses.prepared, {});
     std::erase(shard.ran, shard.program->hash());
     shard.ran.push_back(shard.program->hash());

@@ -41,14 +41,18 @@ SearchStarts starts_in(const auto& items, const auto& key_of) {
     return starts;
 }
 
+Chore destroying_globals(ModuleHash module) {
+    return {Chore::Kind::destroying, module, "(none, but the globals of an earlier module)"};
+}
+
 }  // namespace
 
-Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& chores)
-    : hash_(hash), module_(std::move(module)) {
+Program::Program(ModuleHash hash, const ModuleSource& source, Chores& chores)
+    : hash_(hash), source_(source), chores_(chores) {
+    types_.reserve(schema().processes().size());
     for (const schema::Process& process : schema().processes()) {
         ProcessType& type = types_.emplace_back();
         type.name = process.name;
-        type.code = module_->code(process);
         for (const schema::Message& message : process.accepts) {
             type.accepts.push_back({message.fingerprint, schema().is_only_for_asks(process, message),
                                     module_->may_arrive_changed(message.type), message.name});
@@ -70,12 +74,34 @@ Program::Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& 
     for (const schema::Table& table : schema().tables()) {
         tables_.push_back(
             {.name = table.name,
-             .code = module_->table_code(tables_.size()),
              .accepts = {ProcessType::Accepted{.fingerprint = table.value.fingerprint, .name = table.value.name}},
              .program = this,
              .module = hash,
              .chores = &chores});
     }
+    take_code(module_);
+}
+
+void Program::take_code(std::shared_ptr<const Module> module) const {
+    if (module->shared_schema() != schema_) throw std::runtime_error("a module describes itself differently each time");
+    for (const ProcessType& type : types_) type.code = module->code(*type.description);
+    for (std::size_t place = 0; place < tables_.size(); ++place) tables_[place].code = module->table_code(place);
+    module_ = std::move(module);
+}
+
+bool Program::has_idle_code() const {
+    const auto has_objects = [](const ProcessType& type) { return type.objects != 0; };
+    return module_ && !keeps_code_ && std::ranges::none_of(types_, has_objects) &&
+           std::ranges::none_of(tables_, has_objects) && !chores_.distrusts(destroying_globals(hash_));
+}
+
+void Program::unload_code() const {
+    for (const auto* const list : {&types_, &tables_}) {
+        for (const ProcessType& type : *list) type.code = {.size = type.code.size, .alignment = type.code.alignment};
+    }
+    fits_.clear();
+    const RunningChore chore(chores_.activity, destroying_globals(hash_), 0);
+    module_.reset();
 }
 
 std::uint64_t Program::weigh_state(std::string_view process, std::uint64_t bytes) const {
@@ -109,9 +135,27 @@ Program::Fit Program::fit_of(const ProcessType& earlier) const {
     return known->second;
 }
 
+const Program& Programs::described(ModuleHash hash) {
+    const auto [known, is_new] = known_.try_emplace(hash, hash, source_, chores_);
+    may_have_idle_code_ |= is_new;
+    return known->second;
+}
+
 const Program& Programs::get(ModuleHash hash) {
-    if (const auto found = loaded_.find(hash); found != loaded_.end()) return found->second;
-    return loaded_.try_emplace(hash, hash, source_(hash), chores_).first->second;
+    const Program& program = described(hash);
+    program.load_code();
+    auto* const place = std::find(latest_.begin(), latest_.end() - 1, &program);
+    *place = &program;
+    std::rotate(latest_.begin(), place, place + 1);
+    return program;
+}
+
+void Programs::unload_idle_code(const std::function<bool(const Program&)>& is_in_use) {
+    may_have_idle_code_ = false;
+    for (const auto& [hash, program] : known_) {
+        if (!program.has_idle_code() || std::ranges::count(latest_, &program) != 0 || is_in_use(program)) continue;
+        program.unload_code();
+    }
 }
 
 bool is_process_name(std::string_view name) {

@@ -34,7 +34,7 @@ struct ProcessType {
     };
 
     std::string name;
-    abi::ProcessType code{};
+    mutable abi::ProcessType code{};  // It has no functions while its program's code is unloaded.
     boost::container::small_vector<Accepted, 8> accepts;
     SearchStarts accepts_before{};  // By fingerprint.
     Retention retention;
@@ -43,6 +43,7 @@ struct ProcessType {
     const schema::Rules* rules = nullptr;
     ModuleHash module{};
     Chores* chores = nullptr;
+    mutable std::uint64_t objects = 0;  // Of this node. They keep the code loaded.
     bool may_fail_to_load = false;
     bool is_vetted_slowly = false;
 
@@ -70,16 +71,33 @@ struct ProcessType {
     }
 };
 
+// It lasts as long as its node, since a process or a message of any age may refer to it. Its code comes and goes.
 class Program {
 public:
-    Program(ModuleHash hash, std::shared_ptr<const Module> module, Chores& chores);
+    Program(ModuleHash hash, const ModuleSource& source, Chores& chores);
     Program(const Program&) = delete;
     Program& operator=(const Program&) = delete;
     ~Program() = default;
 
     [[nodiscard]] ModuleHash hash() const { return hash_; }
-    [[nodiscard]] const Module& module() const { return *module_; }
-    [[nodiscard]] const schema::Schema& schema() const { return module_->schema(); }
+    // These two throw whatever the source throws.
+    void load_code() const {
+        if (!module_) [[unlikely]]
+            take_code(source_(hash_));
+    }
+    [[nodiscard]] const Module& module() const {
+        load_code();
+        return *module_;
+    }
+    // For code that has no objects, and may be needed at any time.
+    void keep_code_for_good() const {
+        load_code();
+        keeps_code_ = true;
+    }
+    [[nodiscard]] bool has_idle_code() const;
+    void unload_code() const;
+
+    [[nodiscard]] const schema::Schema& schema() const { return *schema_; }
     // What converting so many bytes of that process's state to this program costs, in the bytes of a usual state.
     [[nodiscard]] std::uint64_t weigh_state(std::string_view process, std::uint64_t bytes) const;
     [[nodiscard]] bool has_enums() const { return has_enums_; }
@@ -114,27 +132,40 @@ private:
     // Remembered, since comparing two types takes longer than loading a small state.
     [[nodiscard]] Fit fit_of(const ProcessType& earlier) const;
 
+    void take_code(std::shared_ptr<const Module> module) const;
+
     std::vector<ProcessType> types_;
     SearchStarts types_before_{};  // By the first letter.
     std::vector<ProcessType> tables_;
     ModuleHash hash_;
-    std::shared_ptr<const Module> module_;
+    const ModuleSource& source_;
+    Chores& chores_;
+    mutable std::shared_ptr<const Module> module_ = source_(hash_);
+    std::shared_ptr<const schema::Schema> schema_ = module_->shared_schema();
+    mutable bool keeps_code_ = false;
     bool has_enums_ = !schema().enums().empty();  // Asked for each record, and the schema lies in cold memory.
     mutable std::map<const ProcessType*, Fit> fits_;
 };
 
-// Loads each module once and keeps it, since processes and old messages may refer to it at any later time.
 class Programs {
 public:
     Programs(ModuleSource source, Chores& chores) : source_(std::move(source)), chores_(chores) {}
 
-    // Throws whatever the source throws.
+    // These two throw whatever the source throws. The second is for a caller that runs none of the module's code.
     const Program& get(ModuleHash hash);
+    const Program& described(ModuleHash hash);
+
+    void note_switch() { may_have_idle_code_ = true; }
+    [[nodiscard]] bool may_have_idle_code() const { return may_have_idle_code_; }
+    // Between entries. It spares the few that were got last, which a deploy is about to need.
+    void unload_idle_code(const std::function<bool(const Program&)>& is_in_use);
 
 private:
     ModuleSource source_;
     Chores& chores_;
-    std::map<ModuleHash, Program> loaded_;
+    std::map<ModuleHash, Program> known_;
+    std::array<const Program*, 3> latest_{};  // The last first.
+    bool may_have_idle_code_ = false;
 };
 
 // Whether the name is "type/key" with a key that is short enough and UTF-8.

@@ -11,7 +11,7 @@ namespace tandem::runtime {
 
 const Program* program_knowing(const ShardState& shard, Programs& programs, std::uint32_t fingerprint) {
     for (const ModuleHash hash : shard.ran | std::views::reverse) {
-        const Program& program = programs.get(hash);
+        const Program& program = programs.described(hash);
         if (program.schema().find_message(fingerprint) != nullptr) return &program;
     }
     if (shard.prepared != nullptr && shard.prepared->schema().find_message(fingerprint) != nullptr) {
@@ -102,7 +102,7 @@ StrayReply judge_stray_reply(Turn& turn, ByteView asker, ByteView reply) {
     if (shard.prepared != nullptr && turn.shard_of(asker) != shard.id &&
         (is_accepted_in(*shard.prepared) || is_converted_in(*shard.prepared)))
         return StrayReply::can_arrive;
-    const auto was_accepted_in = [&](ModuleHash hash) { return is_accepted_in(turn.workspace.programs.get(hash)); };
+    const auto was_accepted_in = [&](ModuleHash hash) { return is_accepted_in(turn.workspace.programs.described(hash)); };
     // Newest first, since a module may have to be loaded for this.
     if (std::ranges::none_of(shard.ran | std::views::reverse, was_accepted_in)) return StrayReply::is_a_mistake;
     return is_converted_in(*shard.program) ? StrayReply::can_arrive : StrayReply::is_late;
@@ -128,9 +128,10 @@ schema::Problem vet_delivery(Turn& turn, const ProcessType& type, ByteView sent,
     if (!problem) return std::nullopt;
     // If every module that can have saved it reads it so, no deploy is to blame, and the check lets it pass too.
     const auto reads_otherwise = [&](ModuleHash hash) {
-        const ProcessType* const other = turn.workspace.programs.get(hash).type_of(type.name + '/');
-        return other != nullptr && other != &type && other->find_accepted(sent) != nullptr &&
-               check_decodable(turn, *other, sent, rules) != problem;
+        const ProcessType* const other = turn.workspace.programs.described(hash).type_of(type.name + '/');
+        if (other == nullptr || other == &type || other->find_accepted(sent) == nullptr) return false;
+        other->program->keep_code_for_good();  // Or each such message could load every module again.
+        return check_decodable(turn, *other, sent, rules) != problem;
     };
     const bool is_misread = std::ranges::any_of(shard.ran, reads_otherwise) ||
                             (shard.prepared != nullptr && reads_otherwise(shard.prepared->hash()));

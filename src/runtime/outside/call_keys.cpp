@@ -28,7 +28,7 @@ CallKey key_from(const auto&... parts) {
 }
 
 std::optional<NameType> name_type_in(Programs& programs, const NameForm& form) {
-    const schema::Schema& schema = programs.get(form.module).schema();
+    const schema::Schema& schema = programs.described(form.module).schema();
     const schema::Message* const request = schema.find_message(form.fingerprint);
     const std::optional<schema::TypeId> id = request == nullptr ? std::nullopt : type_of_call_name(schema, *request);
     return id ? std::optional(NameType{&schema, *id}) : std::nullopt;

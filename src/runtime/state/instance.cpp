@@ -32,12 +32,14 @@ Instance& Instance::operator=(Instance&& other) noexcept {
 }
 
 schema::Problem Instance::start(const ProcessType& type) {
+    type.program->load_code();
     const std::align_val_t alignment{type.code.alignment};
     void* const object = ::operator new(type.code.size, alignment);
     schema::Problem problem = attempt([&](abi::Output* error) { return type.code.construct(object, error); });
     if (problem) {
         ::operator delete(object, alignment);
     } else {
+        ++type.objects;
         data_ = object;
         type_ = &type;
         size_ = 0;
@@ -61,6 +63,7 @@ schema::Problem Instance::migrate(const ProcessType& type, ByteView state, const
 
 schema::Problem Instance::load(const Saved& saved) {
     const ProcessType& type = *saved.type;
+    type.program->load_code();  // Outside the chore, whose time is limited.
     schema::Problem problem;
     {
         const RunningChore chore(type.chores->activity, type.loading(), saved.state.size());
@@ -123,6 +126,7 @@ void Instance::save(std::string_view process, Buffer& out) const {
 }
 
 void Instance::abandon() {
+    --type_->objects;
     ::operator delete (std::exchange(data_, nullptr), std::align_val_t{std::exchange(type_, nullptr)->code.alignment});
 }
 
@@ -136,6 +140,7 @@ void Instance::reset() {
             type_->code.destroy(data_);
         }
         ::operator delete (data_, std::align_val_t{type_->code.alignment});
+        --type_->objects;
     }
     data_ = nullptr;
     type_ = nullptr;
