@@ -4,9 +4,9 @@
 
 **Cause.** A restored cluster knows an id of the backup's history by the consumer's birth. An id also has a hash of the recoveries so far, but the backup had none to compare it with.
 
-**Fix.** `tandem backup` puts that hash into the unused half of each birth that it stores, and the gateway compares it. Only the map knows the hash, so a shard could not write it without a new request and a new item.
+**Fix.** `tandem backup` ends shard 0's part with the item `Recoveries`, since only the map knows that hash. The restored shard tells it to each reader's gateway, which compares it. A backup from before `tandem upgrade` has no such item, since 0.6.0 must be able to restore it.
 
-**What failed.** The first version stored the sum of the two. An id from before the recovery then looked like a stranger's, and a model testing the fix got its records twice.
+**What failed.** The first version stored the sum of the two. An id from before the recovery then looked like a stranger's, and a model testing the fix got its records twice. The second packed the hash into the unused half of each birth. That needed no new item or frame, but the command had to rewrite items, and one field had two meanings.
 
 **Cost.** None. An earlier release's backup has no hash, so its readers still get no `reset`.
 

@@ -209,7 +209,8 @@ void acknowledge(Services& services, const Token& token, std::string_view consum
     };
     if (!through.issuer) return ask_all();
     const auto judge = [&services, issuer = *through.issuer, through, done, ask_all, part](const answer::Any& answer) {
-        const auto* const found = std::get_if<answer::Followed>(&answer);
+        const auto* const noted = std::get_if<answer::FollowedWithNotes>(&answer);
+        const auto* const found = noted != nullptr ? &noted->followed : std::get_if<answer::Followed>(&answer);
         if (found == nullptr) return done(no_such_consumer());
         const Issuer own = issuer_of(services.map(), found->birth);
         const answer::Backlog& page = found->page;

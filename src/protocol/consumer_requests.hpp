@@ -169,11 +169,13 @@ struct Followed {
     Stamp restored_birth = 0;
 };
 
-// In place of Followed from `protocol_of_0_6_1` on, if some of the stream's processes lie in a part that has been
-// acknowledged beyond `from`. The stream goes on from there all the same, for the sake of the others.
-struct FollowedBehindPart {
+// In place of Followed from `protocol_of_0_6_1` on, if the shard has more to say.
+struct FollowedWithNotes {
     Followed followed;
-    StreamPosition furthest;  // Of those parts' acknowledgements.
+    // The furthest acknowledgement beyond `from` of a part in which some of the stream's processes lie. The stream goes
+    // on from `from` all the same, for the sake of the others.
+    StreamPosition furthest;
+    std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
 };
 
 struct Backlogs {

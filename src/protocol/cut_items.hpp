@@ -88,15 +88,6 @@ struct ConsumerBirth {
     Stamp birth = 0;
 };
 
-// Ids have only a birth's low 32 bits. In a backup of a recovered cluster, the others hold its `Issuer::recoveries`.
-constexpr Stamp mark_of_recoveries = Stamp{1} << 63U;
-constexpr Stamp with_recoveries(Stamp birth, std::uint16_t recoveries) {
-    return mark_of_recoveries | Stamp{recoveries} << 32U | static_cast<std::uint32_t>(birth);
-}
-constexpr std::optional<std::uint16_t> recoveries_in(Stamp birth) {
-    return birth < mark_of_recoveries ? std::nullopt : std::optional(static_cast<std::uint16_t>(birth >> 32U));
-}
-
 // From `protocol_of_0_6` on, it follows each Consumer that has had an acknowledgement.
 struct Acknowledged {
     ByteView consumer;
@@ -129,9 +120,14 @@ struct ClockSteps {
     Duration stepped{};
 };
 
+// From `protocol_of_0_6_1` on, it ends shard 0's part of a backup. Only the map knows it, so the command adds it.
+struct Recoveries {
+    std::uint16_t hash = 0;  // As the ids of consumers' records have it.
+};
+
 using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
                          ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts, CallKeyBasis,
-                         LeastProtocol, IdsAbove, ClockSteps>;
+                         LeastProtocol, IdsAbove, ClockSteps, Recoveries>;
 
 }  // namespace item
 

@@ -454,7 +454,7 @@ using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, S
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
                          CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
                          TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken,
-                         CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedBehindPart, NeedsPurge>;
+                         CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge>;
 
 }  // namespace answer
 }  // namespace tandem

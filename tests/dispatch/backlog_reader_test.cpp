@@ -31,7 +31,7 @@ TEST(Bookmarks, AreGoodOnlyInTheirOwnLineOfHistory) {
 }
 
 TEST(Bookmarks, FromBeforeARecoveryThatTheBackupHasAreResetAndKeepTheirPlace) {
-    const ConsumerHistory here{2, Issuer{2, 20}, item::with_recoveries(restored + 10, 3), restored + 100, 2 * restored};
+    const ConsumerHistory here{2, Issuer{2, 20}, restored + 10, restored + 100, 2 * restored, 3};
     for (const std::uint16_t recoveries : {0, 3}) {
         const Standing standing = standing_of({{restored + 50}, 1, Issuer{1, 10, recoveries}}, here);
         EXPECT_TRUE(standing.is_position_good);

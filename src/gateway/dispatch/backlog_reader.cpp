@@ -87,7 +87,8 @@ void BacklogReader::leave_out_other_shards() {
 void BacklogReader::open() {
     is_open_ = true;
     leave_out_other_shards();
-    const ConsumerHistory here{latest_ / stamps_per_restore, issuer_, restored_birth_, restored_from_, least_latest_};
+    const ConsumerHistory here{latest_ / stamps_per_restore, issuer_, restored_birth_, restored_from_, least_latest_,
+                               restored_recoveries_};
     const Standing standing = after_ ? standing_of(*after_, here) : Standing{};
     if (!standing.is_position_good) {
         // An id of an earlier consumer of this name stands for this one's start.
@@ -205,10 +206,11 @@ void BacklogReader::on_answer(std::uint64_t tag, const answer::Any& answer) {
     Source* const source = answered_source(tag);
     if (source == nullptr) return;
     const auto* page = std::get_if<answer::Backlog>(&answer);
-    const auto* const behind = std::get_if<answer::FollowedBehindPart>(&answer);
-    if (const auto* const followed = behind != nullptr ? &behind->followed : std::get_if<answer::Followed>(&answer)) {
+    const auto* const noted = std::get_if<answer::FollowedWithNotes>(&answer);
+    if (noted != nullptr && noted->restored_recoveries) restored_recoveries_ = noted->restored_recoveries;
+    if (const auto* const followed = noted != nullptr ? &noted->followed : std::get_if<answer::Followed>(&answer)) {
         if (const auto end =
-                check(static_cast<ShardId>(tag), *followed, behind != nullptr ? behind->furthest : StreamPosition{}))
+                check(static_cast<ShardId>(tag), *followed, noted != nullptr ? noted->furthest : StreamPosition{}))
             return std::exchange(sink_, nullptr)->on_end(*end);
         page = &followed->page;
     }

@@ -80,6 +80,7 @@ private:
     MapPtr map_;  // As it was when `issuer_` was last checked.
     std::optional<Issuer> issuer_;
     Stamp restored_birth_ = 0;
+    std::optional<std::uint16_t> restored_recoveries_;
     std::vector<std::optional<Stamp>> births_;  // As each shard first said. A consumer that is made again has another.
     StreamPosition acknowledged_;               // The furthest that any shard told before the stream opened.
     StreamPosition furthest_part_;              // The same for the parts that have some of its processes.

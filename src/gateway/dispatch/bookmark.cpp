@@ -1,7 +1,5 @@
 #include "gateway/dispatch/bookmark.hpp"
 
-#include "protocol/cut_items.hpp"
-
 namespace tandem {
 
 std::uint64_t accepted_losses_in(const Map& map) {
@@ -30,7 +28,7 @@ Standing standing_of(const Bookmark& bookmark, const ConsumerHistory& here) {
     const bool is_past_cut = bookmark.position.stamp > here.restored_from;
     if (!issuer || !here.issuer) return {true, bookmark.restores != here.restores && (!is_of_parent || is_past_cut)};
     is_of_parent = is_of_parent && issuer->birth == static_cast<std::uint32_t>(here.restored_birth);
-    const std::optional<std::uint16_t> recoveries = item::recoveries_in(here.restored_birth);
+    const std::optional<std::uint16_t> recoveries = here.restored_recoveries;
     if (is_of_parent) return {true, is_past_cut || (recoveries && recoveries != issuer->recoveries)};
     // Every restored cluster descends from the first, but any other may be a branch beside this one's line.
     return {bookmark.restores == 0 && here.restores > 0, true};

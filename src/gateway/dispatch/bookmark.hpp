@@ -30,7 +30,8 @@ struct ConsumerHistory {
     std::optional<Issuer> issuer;
     Stamp restored_birth = 0;  // As in item::ConsumerBirth.
     Stamp restored_from = 0;
-    Stamp reached = 0;  // By every shard.
+    Stamp reached = 0;                                 // By every shard.
+    std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
 };
 
 struct Standing {

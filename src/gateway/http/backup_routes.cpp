@@ -103,12 +103,16 @@ void post_cut(Exchange& exchange) {
                  for (const Erasure& erasure : services.map().erasures) {
                      if (erasure.shard < erasures.size()) erasures[erasure.shard] = erasure.number;
                  }
+                 json::value recoveries;
+                 if (const std::uint16_t hash = issuer_of(services.map(), {}).recoveries;
+                     hash != 0 && services.calls().speaks(protocol_of_0_6_1))
+                     recoveries = hash;
                  json::array modules;
                  for (const ModuleHash module : cut.modules) modules.emplace_back(name_of_module(module));
                  reply.json(json::serialize(json::object{{"cut", static_cast<std::uint64_t>(cut.id)},
                                                          {"splits", rest::splits_json(cut.layout)},
                                                          {"origin", origin},
-                                                         {"recoveries", issuer_of(services.map(), {}).recoveries},
+                                                         {"recoveries", recoveries},
                                                          {"taken_ms", rounded_up_ms(cut.time)},
                                                          {"box_clock_ms", rounded_up_ms(services.control.now())},
                                                          {"erasures", json::value_from(erasures)},

@@ -61,8 +61,10 @@ StreamPosition furthest_acknowledged(const ShardState& shard, const Consumer& co
 void answer_stream(Turn& turn, Subscriber client, const Consumer& consumer, Range part,
                    const answer::Followed& followed) {
     const StreamPosition furthest = furthest_acknowledged(turn.shard, consumer, part);
-    furthest > followed.from ? turn.answer(client, answer::FollowedBehindPart{followed, furthest})
-                             : turn.answer(client, followed);
+    const answer::FollowedWithNotes noted{followed, furthest > followed.from ? furthest : StreamPosition{},
+                                          turn.shard.later.since_9.since_10.restored_recoveries};
+    const bool has_notes = noted.furthest != StreamPosition{} || noted.restored_recoveries;
+    has_notes ? turn.answer(client, noted) : turn.answer(client, followed);
 }
 
 // It goes by the records, since a part that has none never acknowledges anything.

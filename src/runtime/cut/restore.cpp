@@ -68,6 +68,12 @@ public:
         return true;
     }
 
+    bool operator()(const item::Recoveries& recoveries) {
+        if (shard_.protocol < protocol_of_0_6_1) return false;
+        shard_.later.since_9.since_10.restored_recoveries = recoveries.hash;
+        return true;
+    }
+
     bool operator()(const item::Clock& clock) {
         if (shard_.protocol < protocol_of_true_answers) return false;
         shard_.skip_to(bounded(clock.now));

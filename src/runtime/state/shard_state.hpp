@@ -64,6 +64,7 @@ struct StateOfProtocol10 {
     ShownStates shown_states;
     Respite respite;
     std::uint64_t bytes_on_full_disks = 0;  // Of the messages that it has handled since they filled.
+    std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 

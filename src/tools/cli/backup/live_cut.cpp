@@ -23,19 +23,6 @@ std::string target_of_cut(Following following) {
     return fmt::format("/v1/cuts?follows=true&owner={}", following.owner);
 }
 
-// Only the map knows of recoveries, and only shard 0 of births.
-Cut::UseItem adding_recoveries(std::uint64_t recoveries, const Cut::UseItem& use) {
-    return [recoveries, &use](ByteView bytes) {
-        std::optional<item::Any> item = recoveries == 0 ? std::nullopt : decode_item(bytes);
-        auto* const born = item ? std::get_if<item::ConsumerBirth>(&*item) : nullptr;
-        if (born == nullptr) return use(bytes);
-        born->birth = item::with_recoveries(born->birth, static_cast<std::uint16_t>(recoveries));
-        Buffer changed;
-        put_item(changed, *born);
-        use(changed.view());
-    };
-}
-
 }  // namespace
 
 ConnectionPool<rest::Client> clients_of(Session& session) {
@@ -106,11 +93,15 @@ void LiveCut::read_shard(ShardId shard, const Cut::UseItem& use) {
         const auto page = wire::decode<answer::CutPage>(response.body);
         if (!page) throw std::runtime_error("a page of the cut is malformed");
         partial_item.append(page->bytes);
-        take_whole_items(partial_item, shard == 0 ? adding_recoveries(count_at(taken_, "recoveries"), use) : use);
+        take_whole_items(partial_item, use);
         if (progress_) progress_->advance((page->next ? page->next->unit : units_[shard]) - at->unit);
         at = page->next;
     }
     if (!partial_item.empty()) throw CutLost("a shard's part of the cut ends in the middle of an item");
+    if (shard != 0 || field(taken_, "recoveries").is_null()) return;
+    Buffer last;
+    put_item(last, item::Recoveries{static_cast<std::uint16_t>(count_at(taken_, "recoveries"))});
+    use(last.view());
 }
 
 }  // namespace tandem::cli
