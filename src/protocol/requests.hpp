@@ -226,6 +226,14 @@ struct KeepCheck {
     bool is_kept = true;
 };
 
+// From protocol 10 on. As the Prepare, but a shard whose check has lapsed first checks again, and may answer
+// Unfinished. If that fails, it answers this and every repeat by Modules that lack the module, so no shard can ever
+// switch.
+struct PrepareIfFit {
+    Prepare prepare;
+    std::uint64_t began = 0;  // As in the map, so the same for every gateway.
+};
+
 // From protocol 9 on, and never answered. A copy's lane sends it when a snapshot has met a state that cannot be loaded.
 struct TryLoading {
     LogIndex since{};  // It does nothing if the states have been tried after this entry.
@@ -238,7 +246,7 @@ using Any =
                  ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
                  FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded, RunAgain, DryCheck,
                  KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition, FollowPart,
-                 AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices>;
+                 AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {

@@ -68,5 +68,38 @@ TEST_F(Deployers, BeginNoDeployWhoseCheckHasLapsed) {
     EXPECT_EQ(agreed.modules.deploying, "");
 }
 
+// The map has granted a deploy whose own gateway had given up.
+struct LateDeploys : Deployers {
+    LateDeploys() {
+        agreed = *dispatcher.map();
+        agreed.protocol = protocol_of_0_6_1;
+        agreed.version = 7;
+        agreed.modules = {.current = current, .deploying = next, .known = {current, next}, .began = 5};
+        deploy();
+    }
+
+    const std::string current = name_of_module(ModuleHash{1});
+    const answer::Modules unprepared{ModuleHash{1}, {}, {ModuleHash{1}}};
+};
+
+TEST_F(LateDeploys, AreTurnedBackIfAShardNoLongerFits) {
+    const SentRequest first = sent().at(0);
+    ASSERT_TRUE(first.is<request::PrepareIfFit>());
+    answer(first.id, unprepared);
+    const SentRequest second = sent().at(0);
+    EXPECT_EQ(second.as<request::Prepare>().module, ModuleHash{1});
+    answer(second.id, unprepared);
+    answer(sent().at(0).id, unprepared);
+    EXPECT_THAT(results, testing::ElementsAre(DeployResult::Kind::unknown));
+    EXPECT_EQ(agreed.modules, (Modules{.current = current, .known = {current}, .began = 7}));
+}
+
+TEST_F(LateDeploys, TurnNoLaterOneBack) {
+    agreed.modules.began = 6;
+    answer(sent().at(0).id, unprepared);
+    EXPECT_EQ(agreed.modules.deploying, next);
+    EXPECT_THAT(sent(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tandem

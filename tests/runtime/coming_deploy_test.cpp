@@ -56,6 +56,24 @@ TEST_F(AfterTheCheck, TheLeaseOutlastsAnOutageAndRunsOutUnlessItIsRenewed) {
     EXPECT_TRUE(is<answer::NotFound>(rig.ask(0, request::KeepCheck{next.module})));
 }
 
+TEST_F(AfterTheCheck, AShardWhoseCheckHasLapsedPreparesOnlyIfTheModuleStillFits) {
+    const auto prepares = [&](std::uint64_t began) {
+        const request::PrepareIfFit order{{next.module, began, next.drops}, began};
+        return std::get<answer::Modules>(rig.ask(0, order)).prepared.has_value();
+    };
+    rig.ask(0, next);
+    rig.pass(check_lease + 1s);
+    overdraw();
+    EXPECT_FALSE(prepares(1));
+    rig.input(account, v1::Pay{100});
+    restart_from_snapshots();
+    EXPECT_FALSE(prepares(1)) << "since some gateway may be turning that deploy back";
+    EXPECT_TRUE(prepares(2));
+    EXPECT_TRUE(is<answer::Busy>(overdraw()));
+    rig.ask(0, request::Prepare{first_version, 3});
+    EXPECT_TRUE(is<answer::Saved>(overdraw()));
+}
+
 TEST_F(AfterTheCheck, AnErasureTakesTheTextOfARefusalAlong) {
     overdraw();
     ASSERT_THAT(refusal(rig.ask(0, next)), HasSubstr("overdrawn"));
@@ -230,9 +248,7 @@ TEST_F(RepliesAcrossASwitch, OneForWhichAnAskerThatHasSwitchedFirstHasAHookArriv
     EXPECT_EQ(rig.state<Desk>(p).totals, 7);
 }
 
-using KnownBugEarlyReply = RepliesAcrossASwitch;
-
-TEST_F(KnownBugEarlyReply, ThatIsRenamedWithNoHookParksNobody) {
+TEST_F(RepliesAcrossASwitch, OneThatIsRenamedWithNoHookParksNobody) {
     const ModuleHash next = version<renamed::with_meters>();
     deploy(idle);
     prepare(next);
@@ -240,6 +256,24 @@ TEST_F(KnownBugEarlyReply, ThatIsRenamedWithNoHookParksNobody) {
     rig.input(p, Ask{meter});
     EXPECT_FALSE(rig.summary(p).parked);
     EXPECT_FALSE(rig.summary(meter).parked);
+    restart_from_snapshots();
+    rig.ask(1, request::Switch{next, deploys});
+    rig.pass(1s);
+    EXPECT_EQ(rig.state<renamed::Desk>(p).totals, 1);
+}
+
+TEST_F(RepliesAcrossASwitch, OneThatIsAMistakeUnderBothModulesParksAfterTheSwitch) {
+    const auto asking_in_vain = [](Types& types) {
+        types.process<renamed::Desk, Ask, Sum>("p");
+        types.process<Meter, Question>("meter");
+    };
+    deploy(add_test_module(&module_entry<+asking_in_vain>));
+    const ModuleHash next = add_test_module(&module_entry<+asking_in_vain>);
+    prepare(next);
+    rig.input(p, Ask{meter});
+    rig.ask(1, request::Switch{next, deploys});
+    rig.pass(1s);
+    EXPECT_TRUE(rig.summary(meter).parked);
 }
 
 template <class Cents>

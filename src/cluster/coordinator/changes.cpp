@@ -277,6 +277,18 @@ Refusal make(Map& map, const change::EndDeploy& end) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const change::TurnDeployBack& turn) {
+    Modules& modules = map.modules;
+    if (modules.deploying.empty() || turn.began != modules.began) return "that deploy is not under way";
+    // A recovery that finds no sound shard takes each known module for one that has run.
+    if (!turn.has_run_before && modules.known.back() == modules.deploying && modules.previous != modules.deploying)
+        modules.known.pop_back();
+    modules.deploying = modules.current;
+    modules.drops.clear();
+    modules.began = map.version;
+    return std::nullopt;
+}
+
 Refusal make(Map& map, const change::SplitShards& split) {
     if (split.to > most_shards) return fmt::format("a cluster has {} shards at most", most_shards);
     map.shards_wanted = std::max(map.shards_wanted, split.to);

@@ -58,6 +58,13 @@ struct EndDeploy {
     std::optional<std::uint64_t> version;
 };
 
+// From protocol 10 on, for a deploy that some shard has failed to prepare for. It becomes a deploy of the current
+// module, which ends the waiting of the other shards.
+struct TurnDeployBack {
+    std::uint64_t began = 0;
+    bool has_run_before = false;  // Its module.
+};
+
 // Shards split, in rounds, until there are at least so many.
 struct SplitShards {
     std::uint32_t to = 0;
@@ -150,10 +157,10 @@ struct ListKeyHolder {
     KeyHolder holder;
 };
 
-using Any =
-    std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy, SplitShards,
-                 Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession, SetSpares, SetService,
-                 RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken, RevokeFirstToken, ListKeyHolder>;
+using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
+                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
+                         SetSpares, SetService, RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken,
+                         RevokeFirstToken, ListKeyHolder, TurnDeployBack>;
 
 }  // namespace change
 

@@ -20,6 +20,9 @@ constexpr Duration renew_checks_after = std::chrono::seconds(2);
 // What is left of the leases then lets another gateway take the deploy over in time.
 constexpr Duration must_begin_within = check_lease - abandoned_after - std::chrono::seconds(1);
 
+constexpr const char* has_lapsed =
+    "nothing has switched, because the check took too long or another deploy came in between. Try again";
+
 }  // namespace
 
 std::string name_of_module(ModuleHash hash) {
@@ -52,10 +55,26 @@ public:
     // `map` names the module as deploying.
     void prepare(const Map& map) {
         version_ = map.version;
-        ask_all(request::Prepare{hash_, version_, map.modules.drops}, &Rollout::on_prepared);
+        began_ = map.modules.began;
+        order_.drops = map.modules.drops;
+        running_.clear();
+        is_conditional_ = map.protocol >= protocol_of_0_6_1 && order_.module != map.modules.current;
+        ask_to_prepare();
     }
 
 private:
+    void ask_to_prepare() {
+        const request::Prepare prepare{hash_, version_, order_.drops};
+        ask_all(is_conditional_ ? request::Any(request::PrepareIfFit{prepare, began_}) : prepare,
+                &Rollout::on_prepared);
+    }
+
+    void note(const answer::Modules& modules) {
+        running_.insert(modules.current);
+        if (is_conditional_ && modules.current != hash_ && modules.prepared != hash_)
+            turning_back_ = {began_, std::ranges::count(modules.known, hash_) != 0};
+    }
+
     void ask_all(const request::Any& request, void (Rollout::*next)(std::size_t silent)) {
         ask(gateway::every_shard(deployer_.dispatcher_.calls()), request, next);
     }
@@ -66,7 +85,7 @@ private:
             deployer_.dispatcher_.calls(), shards, request,
             [this](ShardId /*shard*/, const answer::Any& answer) {
                 if (const auto* refused = std::get_if<answer::Refused>(&answer)) refusal_ = refused->detail;
-                if (const auto* modules = std::get_if<answer::Modules>(&answer)) running_.insert(modules->current);
+                if (const auto* modules = std::get_if<answer::Modules>(&answer)) note(*modules);
                 has_lapsed_ |= std::holds_alternative<answer::NotFound>(answer);
             },
             [self = shared_from_this(), next](const std::vector<ShardId>& silent) { (*self.*next)(silent.size()); },
@@ -136,10 +155,7 @@ private:
     }
 
     void check_on_or_begin(std::size_t silent) {
-        if (has_lapsed_)
-            return call_off(
-                {Kind::unknown,
-                 "nothing has switched, because the check took too long or another deploy came in between. Try again"});
+        if (has_lapsed_) return call_off({Kind::unknown, has_lapsed});
         if (!refusal_ && silent == 0 && checked_ < deployer_.dispatcher_.calls().shard_count()) return check();
         if (is_outdated())
             return call_off({Kind::outdated, "this box has not yet heard of the latest deploy: try again"});
@@ -159,32 +175,55 @@ private:
                    consent_while_checks_stand());
     }
 
+    [[nodiscard]] Instant latest_beginning() const {
+        return is_binding_ ? renewed_ + must_begin_within : Instant::max();
+    }
+
     // A pause of this box, a slow client or a slow map can each outlast the leases.
     [[nodiscard]] Consent consent_while_checks_stand() const {
         Consent consent = order_.consent;
-        if (!is_binding_) return consent;
-        consent.is_wanted = [by_client = consent.is_wanted, clock = deployer_.clock_,
-                             until = renewed_ + must_begin_within] { return by_client() && clock() < until; };
+        consent.is_wanted = [by_client = consent.is_wanted, clock = deployer_.clock_, until = latest_beginning()] {
+            return by_client() && clock() < until;
+        };
         return consent;
     }
 
     void on_begun(const ChangeResult& begun) {
         if (begun.kind == ChangeResult::Kind::refused) return call_off({Kind::conflict, begun.detail});
         if (begun.kind != ChangeResult::Kind::made) {
-            const bool is_late = is_binding_ && deployer_.clock_() >= renewed_ + must_begin_within;
+            const bool is_late = deployer_.clock_() >= latest_beginning();
             return done_(
                 {Kind::unknown,
                  is_late ? "the map did not answer while the check stood, so the deploy may not have begun. Try again"
                          : begun.detail});
         }
-        // A deploy leaves the map only once it is done.
-        if (begun.map->modules.deploying != order_.module) return done_({});
+        // A deploy leaves the map only once it is done, or has been turned back.
+        const Modules& modules = begun.map->modules;
+        if (modules.deploying != order_.module) {
+            const bool has_run = modules.current == order_.module || modules.previous == order_.module;
+            return done_(has_run ? DeployResult{}
+                                 : DeployResult{Kind::unknown, "another deploy came in between; try again"});
+        }
         prepare(*begun.map);
     }
 
     void on_prepared(std::size_t silent) {
         if (refusal_ || silent > 0) return leave_unfinished(silent);
-        ask_all(request::Switch{hash_, version_}, &Rollout::on_switched);
+        if (!turning_back_) return ask_all(request::Switch{hash_, version_}, &Rollout::on_switched);
+        if (!running_.contains(hash_)) return change_map(*turning_back_, &Rollout::on_turned_back, {});
+        // A shard's disks have gone back, and others have switched since.
+        is_conditional_ = false;
+        turning_back_.reset();
+        ask_to_prepare();
+    }
+
+    void on_turned_back(const ChangeResult& turned) {
+        // The next try's check names the state.
+        const auto report = [done = done_](const DeployResult& /*of_going_back*/) {
+            done({Kind::unknown, has_lapsed});
+        };
+        if (turned.kind != ChangeResult::Kind::made || turned.map->modules.deploying.empty()) return report({});
+        std::make_shared<Rollout>(deployer_, DeployOrder{turned.map->modules.deploying}, report)->prepare(*turned.map);
     }
 
     void on_switched(std::size_t silent) {
@@ -213,6 +252,9 @@ private:
     Instant renewed_;
     bool has_lapsed_ = false;
     std::uint64_t version_ = 0;
+    std::uint64_t began_ = 0;
+    bool is_conditional_ = false;  // Its preparing.
+    std::optional<change::TurnDeployBack> turning_back_;
     std::optional<std::string> refusal_;
     std::set<ModuleHash> running_;
 };

@@ -1,7 +1,7 @@
 // Moves every shard to another module, or none. First each shard checks the module twice, which switches nothing. Only
-// if all agree does the map name it as `deploying`, and from then on nothing can refuse it: every shard prepares, and
-// then every shard switches. Those steps can be repeated, by any gateway and by several at once, so a deploy whose
-// gateway dies is finished by another. Does no I/O.
+// if all agree does the map name it as `deploying`, and then every shard prepares, and then every shard switches.
+// Those steps can be repeated, by any gateway and by several at once, so a deploy whose gateway dies is finished by
+// another. It is turned back only if a shard's check has lapsed before it prepares, and now fails. Does no I/O.
 #pragma once
 
 #include <functional>

@@ -90,6 +90,8 @@ std::vector<request::Any> RevivalSurvey::missed_steps(ShardId shard) const {
         if (steps.empty() && own.current == deploying()) return {};
         version = std::max(version, since);
         if (deploying()) prepare({*deploying(), version, map->modules.drops});
+        // Its deploy was turned back.
+        if (steps.empty() && !deploying() && own.prepared) steps.emplace_back(request::Prepare{own.current, version});
     }
     // The deploy's own gateway waits for the shards that are set back, so sound ones may need this step too.
     if (deploying() && std::ranges::any_of(modules, [&](const auto& other) { return has_switched(other.first); }))

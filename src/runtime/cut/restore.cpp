@@ -333,7 +333,8 @@ bool admit_while_held(Turn& turn, Subscriber client, ByteView request) {
         return false;
     }
     if (turn.shard.hold->phase == Phase::loaded || is_any_of<Restore, RestorePart, WhichModules>(request)) return true;
-    if (awaits_backup(turn.shard) && is_any_of<Check, DryCheck, KeepCheck, Prepare, Switch>(request)) return true;
+    if (awaits_backup(turn.shard) && is_any_of<Check, DryCheck, KeepCheck, Prepare, PrepareIfFit, Switch>(request))
+        return true;
     turn.answer(client, answer::Busy{});  // Half a shard would give wrong answers.
     return false;
 }

@@ -5,6 +5,7 @@
 #include "base/hash.hpp"
 #include "runtime/deploy/check.hpp"
 #include "runtime/deploy/coming.hpp"
+#include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/walk.hpp"
 
 namespace tandem::runtime {
@@ -19,6 +20,13 @@ bool is_survey_of(const Survey& survey, const request::Check& check) {
 
 bool was_bound_by(const ComingDeploy& deploy, const Survey& survey) {
     return deploy.lease && deploy.gateway == survey.gateway && deploy.request == survey.binding;
+}
+
+bool is_kept_true(const StateOfProtocol9& state, const request::Check& check) {
+    return std::ranges::any_of(state.coming_deploys, [&](const ComingDeploy& deploy) {
+        return deploy.module == check.module && deploy.drops == check.drops &&
+               std::ranges::none_of(state.surveys, [&](const Survey& open) { return was_bound_by(deploy, open); });
+    });
 }
 
 // Only an event changes a running process that has no ties, and each is counted in the second in which it runs.
@@ -130,6 +138,20 @@ CheckOutcome check_deploy(Turn& turn, Subscriber client, const request::Check& c
     CheckOutcome outcome = run_check(turn, client, check, purpose);
     if (!outcome.is_unfinished)
         latest = {client.gateway, client.id, check.module, check.drops, outcome.problem, turn.shard.served()};
+    return outcome;
+}
+
+CheckOutcome check_again_if_lapsed(Turn& turn, Subscriber client, const request::PrepareIfFit& order) {
+    ShardState& shard = turn.shard;
+    const request::Check check{order.prepare.module, order.prepare.drops};
+    const auto is_it = [&](const Program* program) { return program != nullptr && program->hash() == check.module; };
+    if (shard.protocol < protocol_of_0_6_1 || is_it(shard.program) || is_it(shard.prepared)) return {};
+    std::uint64_t& unfit = shard.later.since_9.since_10.unfit_deploy;
+    if (unfit == order.began) return {"the module did not fit"};
+    if (order.prepare.version < shard.latest_deploy.version || is_kept_true(shard.later.since_9, check)) return {};
+    if (!convert_more_states(turn)) return {.is_unfinished = true};
+    CheckOutcome outcome = check_deploy(turn, client, check, CheckFor::deploy);
+    if (outcome.problem) unfit = order.began;
     return outcome;
 }
 

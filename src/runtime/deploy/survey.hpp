@@ -16,4 +16,7 @@ struct CheckOutcome {
 
 [[nodiscard]] CheckOutcome check_deploy(Turn& turn, Subscriber client, const request::Check& check, CheckFor purpose);
 
+// The map may have granted the deploy late, when states were free to change again.
+[[nodiscard]] CheckOutcome check_again_if_lapsed(Turn& turn, Subscriber client, const request::PrepareIfFit& order);
+
 }  // namespace tandem::runtime

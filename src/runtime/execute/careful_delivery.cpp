@@ -19,9 +19,23 @@
 namespace tandem::runtime {
 namespace {
 
+constexpr std::string_view a_switch = "a deploy to switch";
+
+[[gnu::cold]] void make_wait(Turn& turn, Process& process, std::string_view awaited) {
+    park(turn, process, Parked::Why::deploy, fmt::format("it waits for {}, and then goes on by itself", awaited));
+}
+
+// Its sender may have switched already, and may count on the prepared module's handler, as for the type of a reply.
+bool may_be_ahead_of_switch(const Turn& turn, const Event& event) {
+    const ShardState& shard = turn.shard;
+    return shard.protocol >= protocol_of_0_6_1 && shard.prepared != nullptr && shard.expects_deploy() &&
+           turn.rerun == nullptr && event.is_from_process() && turn.shard_of(event.sender) != shard.id;
+}
+
 [[gnu::cold]] void park_on(Turn& turn, Process& process, const Event& event, std::string reason) {
     TANDEM_RARE("parked on an event");
-    if (!turn.workspace.transcriber.note_failure(turn, process, reason)) {
+    const bool has_run = !turn.workspace.transcriber.note_failure(turn, process, reason);
+    if (has_run) {
         note_earlier_run(turn.shard, process);
         reason += event_has_run;
     }
@@ -29,6 +43,7 @@ namespace {
     park(turn, process, Parked::Why::event, std::move(reason));
     keep_mail(turn, process, event, MailEnd::front);
     raise_caution(turn.shard, *process.ties);
+    if (!has_run && may_be_ahead_of_switch(turn, event)) make_wait(turn, process, a_switch);
     if (turn.shard.in_format_2) return;
     // So that a process which parks on some copies only is the one that is found to differ.
     turn.shard.digests.record(hash64("parked"), process.name, schema::fingerprint_in(opened(event.message)),
@@ -43,14 +58,14 @@ namespace {
 }
 
 [[gnu::cold]] void put_off(Turn& turn, Process& process, const Event& event, std::string_view awaited) {
-    park(turn, process, Parked::Why::deploy, fmt::format("it waits for {}, and then goes on by itself", awaited));
+    make_wait(turn, process, awaited);
     keep_mail(turn, process, event, MailEnd::front);
 }
 
 [[gnu::cold]] void put_off_until_deploy(Turn& turn, Process& process, const Event& event) {
     TANDEM_RARE("an event waits for a deploy");
     if (process.events == 0) undo_start(turn, process);
-    put_off(turn, process, event, "a deploy to switch");
+    put_off(turn, process, event, a_switch);
 }
 
 // A reply, or word of a message that was turned down, is for a life that has ended.

@@ -147,6 +147,12 @@ public:
     }
     void operator()(const request::PrepareFormat2& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
     void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
+    void operator()(const request::PrepareIfFit& order) {
+        const CheckOutcome outcome =
+            awaits_backup(shard_) ? CheckOutcome{} : check_again_if_lapsed(turn_, client_, order);
+        if (outcome.is_unfinished) return answer(answer::Unfinished{});
+        answer_deploy(outcome.problem ? std::nullopt : prepare_module(turn_, order.prepare));
+    }
     void operator()(const request::Switch& next) {
         const schema::Problem problem = switch_module(turn_, next);
         problem || convert_more_states(turn_) ? answer_deploy(problem) : answer(answer::Unfinished{});

@@ -63,8 +63,9 @@ struct StateOfProtocol10 {
     Duration restored_clock_stepped{};  // That of the shard whose processes a restore is loading.
     ShownStates shown_states;
     Respite respite;
-    std::uint64_t bytes_on_full_disks = 0;  // Of the messages that it has handled since they filled.
+    std::uint64_t bytes_on_full_disks = 0;             // Of the messages that it has handled since they filled.
     std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
+    std::uint64_t unfit_deploy = 0;  // The `began` of the latest request::PrepareIfFit that failed its check.
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 
