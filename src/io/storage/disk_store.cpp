@@ -8,6 +8,7 @@
 #include "io/storage/commit_marks.hpp"
 #include "io/storage/due_snapshots.hpp"
 #include "io/storage/entry_finder.hpp"
+#include "io/storage/forward_copies.hpp"
 #include "io/storage/journal.hpp"
 #include "io/storage/paced_saves.hpp"
 #include "io/storage/purge.hpp"
@@ -140,17 +141,13 @@ public:
 
     [[nodiscard]] StoreCounters counters() const {
         StoreCounters counters = counters_;
+        counters.bytes_copied_forward = copies_.total_bytes();
         counters.replay_since = past_.since();
         for (const auto& [serial, lease] : segments_) counters.journal_bytes += lease->bytes;
         return counters;
     }
 
 private:
-    struct Copy {
-        Retention::Overdue from;
-        std::optional<WriteNumber> write;  // Known once the entries have been read and appended again.
-    };
-
     [[nodiscard]] bool keeps_up_with_saves() const { return saves_.unsaved_bytes() < most_unsaved_bytes; }
 
     void save(SnapshotFiles::Save save) {
@@ -180,7 +177,7 @@ private:
         if (bytes == 0) return;
         counters_.journal_bytes_written += bytes;
         // Copies do not age the journal, or they could keep each other going for ever.
-        retention_.note_written(bytes - std::min(bytes, std::exchange(copied_into_next_write_, 0)));
+        retention_.note_written(bytes - std::min(bytes, copies_.take_unwritten_bytes()));
         if (journal_.segment() != segment) begin_segment();
         slack_.set_least_share(retention_.least_share());
     }
@@ -212,9 +209,9 @@ private:
         for (const auto& completion : completions) completion(listener);
         ask_for_snapshots(listener);
         reads_.advance();
-        advance_copy();
+        copies_.advance();
         retire_segments();
-        purge_.advance(surveyed_ && !copy_, segments_.begin()->first);
+        purge_.advance(surveyed_ && !copies_.is_copying(), segments_.begin()->first);
     }
 
     // Until it ends, nobody knows which shards need the inherited segments, and they all stay.
@@ -253,46 +250,6 @@ private:
         if (!damaged_segments_.insert(segment).second) return;
         spdlog::warn("{} is damaged; the rest of it is used", folder_.segment(segment).native());
         if (segment == journal_.segment()) journal_.leave_segment();
-    }
-
-    [[nodiscard]] std::optional<Retention::Overdue> next_to_copy() const {
-        for (const auto& [serial, lease] : segments_) {
-            if (!purge_.awaits(serial) || serial >= journal_.oldest_open_segment()) break;
-            if (auto shards = retention_.shards_that_need(serial); !shards.empty())
-                return {{serial, std::move(shards)}};
-        }
-        return purge_.is_active() ? std::nullopt : retention_.overdue();
-    }
-
-    void advance_copy() {
-        if (copy_) {
-            if (!copy_->write || *copy_->write > synced_) return;
-            retention_.note_copied(copy_->from);
-            copy_.reset();
-        }
-        auto overdue = next_to_copy();
-        if (!overdue) return;
-        Selection selection;
-        for (const ShardId shard : overdue->shards) {
-            const Position unwanted = std::min(purge_.unwanted_through(shard), tips_.of(shard).outline.position);
-            selection.shards[shard] = {unwanted, first_write_[shard]};
-        }
-        reader_.post([this, selection, lease = segments_.at(overdue->segment)]() mutable {
-            auto found = scan_segment(folder_, *std::exchange(lease, nullptr), selection).found;
-            completions_.post([this, found = std::move(found)](StoreListener&) { append_copies(found); });
-        });
-        copy_ = {std::move(*overdue)};
-    }
-
-    void append_copies(const ByShard<Found>& copies) {
-        if (!copy_) return;
-        copy_->write = synced_;
-        for (const auto& [shard, found] : copies) {
-            if (!retention_.needs(shard, copy_->from.segment)) continue;
-            copy_->write = append(shard, found.highest, found.entries);
-            copied_into_next_write_ += found.entries.size();
-            counters_.bytes_copied_forward += found.entries.size();
-        }
     }
 
     void retire_segments() {
@@ -334,12 +291,12 @@ private:
     DueSnapshots due_{std::random_device{}()};
     ShardReads reads_{
         {segments_, retention_, tips_, high_water_, shelf_, completions_, keeper_, snapshots_, reader_, finder_}};
-    std::optional<Copy> copy_;
-    std::size_t copied_into_next_write_ = 0;
     std::set<Serial> damaged_segments_;
     ScrubRounds scrub_rounds_{{folder_, segments_, retention_, tips_, [this](Serial serial) { note_damage(serial); },
                                completions_, scrubber_, keeper_, snapshots_, past_}};
     Purge purge_{{folder_, journal_, completions_, keeper_, segment_files_, snapshots_, past_}};
+    ForwardCopies copies_{{folder_, segments_, retention_, tips_, purge_, journal_, synced_, first_write_,
+                           std::bind_front(&Parts::append, this), completions_, reader_}};
     CommitMarker marker_{folder_, past_, keeper_};
     SpaceWatch space_;
     StoreCounters counters_;
