@@ -7,10 +7,6 @@
 namespace tandem::schema {
 namespace {
 
-bool is_varint(const Type& integer, Width width) {
-    return width == Width::compact && integer.size > 1;
-}
-
 const Enum* enum_to_check(const Schema& schema, TypeId id, const Path& path) {
     return path.origin() == Origin::client ? schema.enum_of(id) : nullptr;
 }
@@ -59,26 +55,8 @@ std::string Path::explain(std::string_view root, std::string_view cause) const {
     return fmt::format("{}: {}", where, cause);
 }
 
-std::uint64_t read_integer(Input& in, const Type& type, Width width) {
-    const bool is_signed = type.kind == Kind::signed_integer;
-    if (is_varint(type, width)) {
-        const std::uint64_t raw = in.varint();
-        if (type.size < 8 && raw >> (8 * type.size) != 0) in.fail();
-        return is_signed ? static_cast<std::uint64_t>(detail::unzigzag(raw)) : raw;
-    }
-    std::uint64_t bits = 0;
-    in.copy_to(&bits, type.size);
-    return is_signed && bits > highest(type) ? bits | ~highest(type) : bits;
-}
-
-void write_integer(Buffer& out, const Type& type, Width width, std::uint64_t bits) {
-    if (is_varint(type, width)) {
-        const bool is_signed = type.kind == Kind::signed_integer;
-        wire::put_varint(out, is_signed ? detail::zigzag(static_cast<std::int64_t>(bits)) : bits);
-    } else {
-        std::memcpy(out.reserve(sizeof bits), &bits, sizeof bits);
-        out.grow(type.size);
-    }
+void Path::refuse_depth() const {
+    throw BadValue(fmt::format("nested more than {} deep", max_depth_));
 }
 
 double read_floating(Input& in, const Type& type) {
@@ -107,8 +85,8 @@ void write_alternative(Buffer& out, const Type& variant, const description::Part
     wire::put_varint(out, static_cast<std::uint64_t>(&alternative - variant.parts.data()));
 }
 
-void require_ok(const Input& in) {
-    if (!in.ok()) throw BadValue("the bytes are cut short or out of range");
+void refuse_bytes() {
+    throw BadValue("the bytes are cut short or out of range");
 }
 
 void require_finished(const Input& in) {

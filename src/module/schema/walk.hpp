@@ -50,12 +50,13 @@ private:
         bool is_key = false;  // Then `place` is in keys_.
     };
     void push(Step step) {
-        const std::size_t max_depth = origin_ == Origin::client ? max_input_depth : max_trusted_depth;
-        if (steps_.size() == max_depth) throw BadValue(fmt::format("nested more than {} deep", max_depth));
+        if (steps_.size() == max_depth_) refuse_depth();
         steps_.push_back(step);
     }
+    [[noreturn]] void refuse_depth() const;
 
     Origin origin_;
+    std::size_t max_depth_ = origin_ == Origin::client ? max_input_depth : max_trusted_depth;
     boost::container::small_vector<Step, 8> steps_;
     std::vector<std::string> keys_;
 };
@@ -100,9 +101,33 @@ inline std::int64_t lowest(const Type& integer) {
     return integer.kind == Kind::signed_integer ? ~static_cast<std::int64_t>(highest(integer)) : 0;
 }
 
+inline bool is_varint(const Type& integer, Width width) {
+    return width == Width::compact && integer.size > 1;
+}
+
 // A signed integer travels through these in two's complement.
-std::uint64_t read_integer(Input& in, const Type& type, Width width);
-void write_integer(Buffer& out, const Type& type, Width width, std::uint64_t bits);
+inline std::uint64_t read_integer(Input& in, const Type& type, Width width) {
+    const bool is_signed = type.kind == Kind::signed_integer;
+    if (is_varint(type, width)) {
+        const std::uint64_t raw = in.varint();
+        if (type.size < 8 && raw >> (8 * type.size) != 0) in.fail();
+        return is_signed ? static_cast<std::uint64_t>(detail::unzigzag(raw)) : raw;
+    }
+    std::uint64_t bits = 0;
+    in.copy_to(&bits, type.size);
+    return is_signed && bits > highest(type) ? bits | ~highest(type) : bits;
+}
+
+inline void write_integer(Buffer& out, const Type& type, Width width, std::uint64_t bits) {
+    if (is_varint(type, width)) {
+        const bool is_signed = type.kind == Kind::signed_integer;
+        wire::put_varint(out, is_signed ? detail::zigzag(static_cast<std::int64_t>(bits)) : bits);
+    } else {
+        std::memcpy(out.reserve(sizeof bits), &bits, sizeof bits);
+        out.grow(type.size);
+    }
+}
+
 double read_floating(Input& in, const Type& type);
 void write_floating(Buffer& out, const Type& type, double value);
 
@@ -115,7 +140,10 @@ inline std::size_t read_count(Input& in, const Type& type) {
 const description::Part& read_alternative(Input& in, const Type& variant);
 void write_alternative(Buffer& out, const Type& variant, const description::Part& alternative);
 
-void require_ok(const Input& in);
+[[noreturn]] void refuse_bytes();
+inline void require_ok(const Input& in) {
+    if (!in.ok()) refuse_bytes();
+}
 void require_finished(const Input& in);
 
 // Checks one value and passes over it. Returns its bytes.
