@@ -14,12 +14,14 @@ class CountingFile final : public HeapSpillFile {
 public:
     void read(std::uint64_t offset, std::span<char> into) override {
         ++reads;
+        bytes_read += into.size();
         unannounced += announced_.erase(offset) == 0 ? 1 : 0;
         HeapSpillFile::read(offset, into);
     }
     void prefetch(std::uint64_t offset, std::size_t /*length*/) override { announced_.insert(offset); }
 
     std::size_t reads = 0;
+    std::size_t bytes_read = 0;
     std::size_t unannounced = 0;
 
 private:
@@ -127,6 +129,47 @@ TEST_F(ColdShard, IsSweptListedAndSplitWithoutBeingRead) {
     cold.inherit();
     EXPECT_LE(file->reads, 5);
     EXPECT_GT(cold.child.processes.size(), count / 3);
+}
+
+// These count bytes, since the pauses that they stand for need gigabytes, or cores that run short.
+using KnownBugLargeShard = ColdShard;
+
+TEST_F(KnownBugLargeShard, SplitsWithoutRewritingAWholeBacklogInOneEntry) {
+    request(request::PutConsumer{{"c"}});
+    for (std::size_t place = 0; place < 4000; ++place) run(names[place], {{emit, 1, std::string(ballast, 'x')}});
+    const runtime::Backlog& backlog = warm.parent.consumers->by_name.at("c").backlog;
+    warm.divide();
+    std::size_t rewritten = 0;
+    for (const runtime::BlockPtr& block : backlog.blocks())
+        rewritten += block->made_in == warm.parent.position.index ? block->bytes : 0;
+    EXPECT_LT(rewritten, backlog.bytes() / 2);
+}
+
+TEST_F(KnownBugLargeShard, WakesALargeStateOverSeveralEntries) {
+    run(names[0], {{grow, 12'000'000}});
+    pass(10s, 200ms);
+    file->bytes_read = 0;
+    run(names[0], {{add, 1}});
+    EXPECT_LT(file->bytes_read, 6'000'000);
+}
+
+using KnownBugLargeState = ColdShard;
+
+TEST_F(KnownBugLargeState, IsConvertedOverSeveralEntries) {
+    run(names[0], {{grow, 12'000'000}});
+    request(request::Prepare{second_version, 1});
+    EXPECT_TRUE(is<answer::Unfinished>(ask(request::Switch{second_version, 1})));
+}
+
+TEST_F(KnownBugLargeShard, IsBackedUpWithoutASecondCopyInMemoryThoughEveryStateChanges) {
+    for (const std::string& name : names) run(name, {{grow, ballast}});
+    pass(10s, 200ms);
+    const ProcessMemory& used = warm.workspace.records.memory();
+    const std::uint64_t before = used.resident();
+    request(request::OpenCut{CutId{1}});
+    request(request::AdvanceCut{CutId{1}, CutStep::take});
+    for (const std::string& name : names) run(name, {{add, 1}});
+    EXPECT_LT(used.resident(), before + count * ballast / 2);
 }
 
 TEST_F(ColdShard, LetsProcessesRestThatAreHeldAndFiresTheirTimersAfterwards) {
