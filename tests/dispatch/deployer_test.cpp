@@ -38,7 +38,7 @@ TEST_F(Deployers, JoinADeployThatHasBegunThoughItsCheckNowFails) {
     agreed.modules.deploying = next;
     deploy();
     EXPECT_EQ(results.size(), 1);
-    EXPECT_TRUE(sent().at(0).is<request::Prepare>());
+    EXPECT_TRUE(sent().at(0).is<request::PrepareIfFit>());
 }
 
 TEST_F(Deployers, BeginNoDeployWhoseCheckLapsesOnTheWayToTheMap) {

@@ -262,13 +262,13 @@ TEST_F(RepliesAcrossASwitch, OneThatIsRenamedWithNoHookParksNobody) {
     EXPECT_EQ(rig.state<renamed::Desk>(p).totals, 1);
 }
 
+void asking_in_vain(Types& types) {
+    with_meters<renamed::Desk, Ask, Sum>(types);
+}
+
 TEST_F(RepliesAcrossASwitch, OneThatIsAMistakeUnderBothModulesParksAfterTheSwitch) {
-    const auto asking_in_vain = [](Types& types) {
-        types.process<renamed::Desk, Ask, Sum>("p");
-        types.process<Meter, Question>("meter");
-    };
-    deploy(add_test_module(&module_entry<+asking_in_vain>));
-    const ModuleHash next = add_test_module(&module_entry<+asking_in_vain>);
+    deploy(add_test_module(&module_entry<asking_in_vain>));
+    const ModuleHash next = add_test_module(&module_entry<asking_in_vain>);
     prepare(next);
     rig.input(p, Ask{meter});
     rig.ask(1, request::Switch{next, deploys});

@@ -150,7 +150,9 @@ CheckOutcome check_again_if_lapsed(Turn& turn, Subscriber client, const request:
     if (unfit == order.began) return {"the module did not fit"};
     if (order.prepare.version < shard.latest_deploy.version || is_kept_true(shard.later.since_9, check)) return {};
     if (!convert_more_states(turn)) return {.is_unfinished = true};
-    CheckOutcome outcome = check_deploy(turn, client, check, CheckFor::deploy);
+    // A check cannot judge a table's coming value, nor wait for it, since the shards that are prepared may hold it up.
+    CheckOutcome outcome = is_changing_a_table(shard) ? CheckOutcome{"a table is being set"}
+                                                      : check_deploy(turn, client, check, CheckFor::deploy);
     if (outcome.problem) unfit = order.began;
     return outcome;
 }
