@@ -40,5 +40,20 @@ TEST(CutTaker, DatesACutByItsShardsAndNotByItsSeal) {
     EXPECT_EQ(taken, WallTime(seconds(200)));
 }
 
+TEST(CutTaker, WaitsForASlowHandOverAndNamesOneThatNeverEnds) {
+    for (const int seconds : {9, 60}) {
+        Rig rig;
+        rig.begin_split();
+        std::string problem = "it has not ended";
+        gateway::take_cut(rig.dispatcher, {}, {}, [&](const gateway::TakenCut& cut) { problem = cut.problem; });
+        rig.turn_all_away_for(std::chrono::seconds(seconds));
+        for (int step = 0; step < 20; ++step) {
+            for (const SentRequest& request : rig.sent()) rig.answer(request.id, answer::Cut{});
+            rig.pass(std::chrono::milliseconds(50));
+        }
+        EXPECT_THAT(problem, testing::MatchesRegex(seconds == 9 ? "^$" : "shard 0 is in a split.*"));
+    }
+}
+
 }  // namespace
 }  // namespace tandem

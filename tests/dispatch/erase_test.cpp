@@ -72,5 +72,14 @@ TEST_F(Erasures, FailTogetherBehindAStoppedShard) {
     EXPECT_EQ(rig.sent().size(), 1);
 }
 
+TEST_F(Erasures, NameTheSplitThatHoldsThemUp) {
+    rig.begin_split();
+    std::string why;
+    queue.add({"w/1", {}, {}, [&](const ErasedFromState& erased) { why = erased.why_unanswered; }});
+    rig.answer(rig.sent().at(0).id, Fence{});
+    rig.turn_all_away_for(11s);
+    EXPECT_THAT(why, testing::HasSubstr("shard 0 is in a split"));
+}
+
 }  // namespace
 }  // namespace tandem::gateway

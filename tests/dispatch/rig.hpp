@@ -41,6 +41,18 @@ public:
         for (ShardId shard = 0; shard < shards_; ++shard) dispatcher.deliver(frame_of(to_gateway::Led{shard, primary}));
     }
 
+    // Shard 0 becomes the child of a split, which goes on until the next failover.
+    void begin_split() {
+        Map map = *dispatcher.map();
+        map.shards[0].birth = Birth::awaited;
+        dispatcher.set_map(std::make_shared<const Map>(std::move(map)));
+    }
+    void turn_all_away_for(Duration time) {
+        for (const Instant end = now_ + time; now_ < end; pass(std::chrono::milliseconds(10))) {
+            for (const SentRequest& request : sent()) answer(request.id, answer::Busy{});
+        }
+    }
+
     void pass(Duration time) {
         for (const Instant end = now_ + time; now_ < end;) {
             now_ += std::chrono::milliseconds(10);

@@ -51,6 +51,7 @@ Response Client::call(const Request& request, Duration expected) {
         } catch (const Unreachable& error) {
             // A try that the deadline cut short says less than the one before it.
             if (trouble.empty() || steady_now() < deadline) trouble = error.what();
+            last_trouble_ = trouble;
             refusals_in_a_row = 0;
             repeated_ = true;
         }
@@ -66,9 +67,13 @@ Response Client::call(const Request& request, Duration expected) {
 Response Client::command(Request request, Duration expected) {
     constexpr unsigned precondition_failed = 412;
     request.headers["If-Match"] = R"("unknown")";
+    last_trouble_.clear();
     Response response = call(request, expected);
     for (const Instant deadline = steady_now() + patience_; response.status == precondition_failed;) {
-        if (steady_now() >= deadline) throw Unreachable("other commands kept changing the same thing");
+        if (steady_now() >= deadline) {
+            // A try that failed half way changes the version too.
+            throw Unreachable(last_trouble_.empty() ? "other commands kept changing the same thing" : last_trouble_);
+        }
         const bool was_repeated = repeated_;
         request.headers["If-Match"] = response.headers.at("etag");
         response = call(request, expected);

@@ -43,6 +43,7 @@ private:
     Duration patience_;
     std::size_t endpoint_ = 0;
     std::unique_ptr<Connection> connection_;
+    std::string last_trouble_;  // Why a box could not answer, in any try of the latest command.
     bool repeated_ = false;
 };
 

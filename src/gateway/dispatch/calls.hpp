@@ -41,6 +41,7 @@ public:
     [[nodiscard]] const Layout& layout() const { return layout_; }
     [[nodiscard]] ShardId shard_of(ByteView process) const { return layout_.shard_of(process); }
     [[nodiscard]] std::uint32_t shard_count() const { return layout_.size(); }
+    [[nodiscard]] bool has_primary(ShardId shard) const { return shards_[shard].primary.has_value(); }
     [[nodiscard]] std::size_t pending() const { return slots_.size(); }
     [[nodiscard]] bool awaits_replies() const { return !awaited_.empty() || !undescribed_.empty(); }
     // Some call is pending, or has been until lately.
@@ -130,7 +131,6 @@ private:
     void join_series(Slot slot);
     void leave_series(const Call& call);
     std::shared_ptr<Caller> release(Slot slot);
-    [[nodiscard]] bool has_primary(ShardId shard) const { return shards_[shard].primary.has_value(); }
 
     // Credit (calls_sending.cpp).
     void offer(Slot slot);

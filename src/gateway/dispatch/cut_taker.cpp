@@ -25,6 +25,7 @@ public:
           taken_(calls_.shard_count()),
           cut_{id, calls_.layout()} {
         cut_.units.resize(calls_.shard_count());
+        for (const ShardId shard : every_shard(calls_)) was_amid_split_.push_back(is_amid_split(calls_, shard));
     }
 
     void open() {
@@ -46,7 +47,12 @@ public:
 
     void on_failure(std::uint64_t shard, Failure failure) override {
         is_lost_ |= failure == Failure::split;
-        cut_.problem = fmt::format("shard {} is not serving. See tandem status, and try again", shard);
+        if (failure == Failure::busy &&
+            (was_amid_split_[shard] || is_amid_split(calls_, static_cast<ShardId>(shard)))) {
+            splitting_ = static_cast<ShardId>(shard);
+        } else {
+            cut_.problem = fmt::format("shard {} is not serving. See tandem status, and try again", shard);
+        }
         count_one();
     }
 
@@ -65,6 +71,11 @@ private:
     void count_one() {
         if (--waiting_ != 0) return;
         if (is_lost_) cut_.problem = cut_is_lost;
+        if (cut_.problem.empty() && splitting_) {
+            cut_.problem = explain_unended_split(*splitting_) + ". See tandem status, and try again";
+            is_lost_ = true;
+            tries_left_ -= std::min(tries_left_, 2);  // Each such try has taken seconds.
+        }
         if (cut_.problem.empty()) return (this->*next_)();
         tell_every_shard(calls_, cut_.id, CutStep::drop);
         if (!is_lost_ || tries_left_ == 0) return finish();
@@ -131,6 +142,8 @@ private:
     std::function<void(const TakenCut&)> done_;
     int tries_left_;
     bool is_lost_ = false;
+    std::vector<bool> was_amid_split_;            // By shard.
+    std::optional<ShardId> splitting_;            // One that has turned the cut away for that.
     std::vector<std::vector<SendNumber>> taken_;  // By sender, and then by receiver.
     TakenCut cut_;
     bool has_parts_ = false;

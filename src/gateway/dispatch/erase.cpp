@@ -26,6 +26,8 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
     const auto on_end = [result, change, &calls, report = std::move(done)](const std::vector<ShardId>& silent) {
         result->purge = calls.speaks(protocol_of_0_6) ? change::Any(*change) : change->purge;
         if (!silent.empty() && result->outcome != Outcome::withdrawn) result->outcome = Outcome::unanswered;
+        if (!silent.empty() && std::ranges::all_of(silent, std::bind_front(is_amid_split, std::cref(calls))))
+            result->why_unanswered = explain_unended_split(silent.front());
         report(*result);
     };
     // The process's last records may be logged only after its erasure (protocol/transcript.hpp). A shard's first answer
@@ -63,7 +65,8 @@ void ErasureQueue::send_first() {
 void ErasureQueue::on_end(const ErasedFromState& erased) {
     // Each asks every shard, so the rest would only wait as long for the same failure.
     if (erased.outcome == ErasedFromState::Outcome::held || erased.outcome == ErasedFromState::Outcome::unanswered) {
-        for (const Item& item : std::exchange(items_, {})) item.done({erased.outcome});
+        for (const Item& item : std::exchange(items_, {}))
+            item.done({.outcome = erased.outcome, .why_unanswered = erased.why_unanswered});
         return;
     }
     const Item ended = std::move(items_.front());

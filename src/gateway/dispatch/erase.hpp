@@ -16,6 +16,7 @@ struct ErasedFromState {
     Outcome outcome = Outcome::done;
     bool was_running = false;
     change::Any purge;  // The second half.
+    std::string why_unanswered = "some shards did not answer";
 };
 
 void erase_from_state(Calls& calls, const request::Erase& erase, std::function<void(const ErasedFromState&)> done,

@@ -1,5 +1,7 @@
 #include "gateway/dispatch/fan_out.hpp"
 
+#include <fmt/format.h>
+
 #include <deque>
 #include <numeric>
 
@@ -64,6 +66,18 @@ std::vector<ShardId> every_shard(const Calls& calls) {
     std::vector<ShardId> shards(calls.shard_count());
     std::iota(shards.begin(), shards.end(), 0);
     return shards;
+}
+
+bool is_amid_split(const Calls& calls, ShardId shard) {
+    const auto is_unfinished = [&](ShardId each) {
+        return each < calls.map()->shards.size() && calls.map()->shards[each].birth != Birth::whole;
+    };
+    return calls.map() && calls.has_primary(shard) &&
+           (is_unfinished(shard) || is_unfinished(calls.layout().edition_of(shard)));
+}
+
+std::string explain_unended_split(ShardId shard) {
+    return fmt::format("shard {} is in a split, whose new shard has yet to take over or to be saved", shard);
 }
 
 void ask_shards(Calls& calls, const std::vector<ShardId>& shards, const request::Any& request,

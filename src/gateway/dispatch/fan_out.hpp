@@ -19,4 +19,9 @@ void ask_shards(Calls& calls, const std::vector<ShardId>& shards, const request:
                 std::function<void(ShardId, const answer::Any&)> on_answer,
                 std::function<void(std::vector<ShardId> silent)> on_done, Haste haste = Haste::few_for_each_box);
 
+// Whether the map shows the shard as a parent or a child in a split that has not ended. It then takes inputs, but may
+// turn away what concerns both halves.
+bool is_amid_split(const Calls& calls, ShardId shard);
+std::string explain_unended_split(ShardId shard);
+
 }  // namespace tandem::gateway

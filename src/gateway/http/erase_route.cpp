@@ -34,7 +34,7 @@ void erase_process(Exchange& exchange) {
             case ErasedFromState::Outcome::held:
                 return reply.problem(Status::service_unavailable, is_held);
             case ErasedFromState::Outcome::unanswered:
-                return reply_unfinished(reply, "some shards did not answer");
+                return reply_unfinished(reply, erased.why_unanswered);
             case ErasedFromState::Outcome::withdrawn:
                 return reply_unfinished(reply, no_longer_wanted);
             case ErasedFromState::Outcome::may_be_repeat:
