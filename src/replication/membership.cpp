@@ -78,8 +78,8 @@ void Membership::doubt_disk() {
 // Whether this disk may be the third bad one of a line-up, and has yet to hear if it is.
 bool Membership::awaits_witnesses() const {
     return std::ranges::any_of(plan().line_ups, [&](const LineUp& line_up) {
-        return line_up.since < voter_.first_epoch() && may_have_three_bad_disks(*lane_.map, line_up) &&
-               !lane_.own_disk.may_vote_in(line_up);
+        return line_up.since < voter_.first_epoch() && line_up.find(lane_.self.box) != nullptr &&
+               may_have_three_bad_disks(*lane_.map, line_up) && !lane_.own_disk.may_vote_in(line_up);
     });
 }
 

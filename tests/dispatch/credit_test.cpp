@@ -204,6 +204,13 @@ TEST_F(CreditTest, APressedProcessIsOnlyProbedAndThenGetsItsBacklogInGrowingBurs
     EXPECT_THAT(flood->seen, SizeIs(5000));
 }
 
+TEST_F(CreditTest, ASlowShardIsSentNoFurtherBurstThatWouldOnlyMeetAGap) {
+    send(flood, 1000);
+    rig.answer(rig.sent().front().id, answer::Busy{});
+    for (int round = 0; round < 20; ++round) rig.pass(20ms);
+    EXPECT_THAT(rig.sent(), SizeIs(64));
+}
+
 TEST(Room, TheLastOfItIsKeptForLightCallers) {
     Rig rig{{.calls = 4096}};
     const auto flood = std::make_shared<Outcomes>();

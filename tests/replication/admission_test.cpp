@@ -1,6 +1,8 @@
 // Inputs that come faster than a primary's node runs them.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "protocol/requests.hpp"
 #include "replication/stepped_shard.hpp"
 
@@ -74,6 +76,31 @@ TEST_F(AdmissionTest, ABacklogFarBeyondItsCreditGoesBackToItsGateway) {
     for (stepped::Box& box : shard.boxes) box.node_stuck = false;
     shard.run(100);
     EXPECT_EQ(run_so_far(), std::string(allowance, 'a') + "b");
+}
+
+TEST_F(AdmissionTest, AGatewayThatOverflowsWhatCanBeHeldLosesItsCreditAtOnce) {
+    for (stepped::Box& box : shard.boxes) box.node_stuck = true;
+    send(allowance, "a");
+    send(40, std::string(1U << 20U, 'a'));
+    shard.run(150);
+    ASSERT_THAT(heard<peer::Busy>(), testing::Not(IsEmpty()));
+    EXPECT_LT(heard<peer::Credit>().back().inputs, 32);
+}
+
+TEST_F(AdmissionTest, AMessageThatFindsTheLogFullIsTakenWithoutBeingSentAgain) {
+    std::string noise(Tuning().tail_that_stops + 1, '\1');
+    std::generate(noise.begin() + 1, noise.end(), std::minstd_rand(1));
+    for (stepped::Box& box : shard.boxes) box.disk_stuck = true;
+    SendNumber number = 0;
+    for (const ByteView parcel : {ByteView(noise), ByteView("\1the next letter")}) {
+        Buffer packet;
+        wire::put_frame<peer::Any>(packet, peer::Message{0, 0, ++number, 0, parcel});
+        shard.boxes[0].inbox.emplace_back(0, packet.view());
+        shard.run(10);
+    }
+    for (stepped::Box& box : shard.boxes) box.disk_stuck = false;
+    shard.run(500);
+    EXPECT_NE(shard.boxes[0].disk.entries.rfind("the next letter"), std::string::npos);
 }
 
 TEST_F(AdmissionTest, AfterALongTranscriptTheOtherProcessesHaveAnEntryToThemselves) {

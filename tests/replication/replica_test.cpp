@@ -59,6 +59,17 @@ TEST_P(NewPrimary, GivesAChildNoHalfUntilWhatShapedItIsCommitted) {
     EXPECT_TRUE(replica.has_settled_half());
 }
 
+// The node may replace the half before the order reaches it, and the child's copy would then be taken for damaged.
+TEST_P(NewPrimary, GivesAChildNoHalfOnceTheLogHasTheNextSplit) {
+    Buffer split;
+    wire::put_frame<event::Any>(split, event::SplitInPlace{.child = 2});
+    append({first.term, first.index + 2}, split.view());
+    run_log();
+    replica.commit_through(replica.log().last());
+    replica.on(from_node::Divided{0, replica.load_generation(), 1, first});
+    EXPECT_FALSE(replica.has_settled_half());
+}
+
 TEST_P(NewPrimary, HandsOutNoCheckpointUntilWhatShapedItIsCommitted) {
     ASSERT_TRUE(replica.request_checkpoint(first.index, {}));
     run_log();

@@ -239,4 +239,24 @@ private:
     Instant now_{std::chrono::hours(1)};
 };
 
+inline constexpr BoxId outsider = 4;
+
+// What the outsider's gateway hears of one more request.
+inline std::vector<std::string> answers_to(Shard& shard, ByteView text, int milliseconds = 500) {
+    shard.boxes[outsider].heard.clear();
+    shard.submit(outsider, text);
+    shard.run(milliseconds);
+    return shard.boxes[outsider].heard;
+}
+
+inline std::uint64_t bytes_copied(Shard& shard, BoxId box) {
+    return shard.boxes[box].lane->take_figures().bytes_copied;
+}
+
+inline bool is_lost(const Shard& shard) {
+    return std::ranges::any_of(shard.boxes, [](const Box& box) {
+        return std::ranges::any_of(box.petitions, [](const Petition& petition) { return petition.is_lost; });
+    });
+}
+
 }  // namespace tandem::stepped

@@ -66,6 +66,27 @@ TEST(NarrowLinks, CarryABurstFirstToThoseThatCommitItAndThenToTheRest) {
     }
 }
 
+TEST(NarrowLinks, ToABackupThatCatchesUpDelayNoVerdictOnAFailedHandler) {
+    for (const std::size_t place : {1, 2}) {
+        Options options = one_shard_on_narrow_links(2);
+        options.lane_tuning.entry_bytes = 1;
+        options.lane_tuning.window_bytes = 1000;
+        options.entries_per_snapshot = 100'000;
+        Story story(options);
+        const BoxId laggard = story.member(place);
+        story.cluster.crash(laggard);
+        log_a_burst(story, 3);
+        story.cluster.run_for(3s);
+        story.cluster.network().set_link_speed(500'000);
+        story.cluster.start(laggard);
+        story.cluster.run_for(1s);
+        story.workload.start();
+        story.workload.poison();
+        story.cluster.run_for(2s);
+        EXPECT_LT(story.finish(), 1s) << place;
+    }
+}
+
 TEST(KnownBugNarrowLinks, ABurstInTheLogHoldsUpNoOtherProcessForFiveSeconds) {
     Options options = one_shard_on_narrow_links(2);
     options.link_bytes_per_second /= 4;

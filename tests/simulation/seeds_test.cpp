@@ -26,18 +26,10 @@ INSTANTIATE_TEST_SUITE_P(Fixed, Seeds, testing::Range<std::uint64_t>(0, fixed_se
 // Each of these once failed for a fault of its own. A change in the product's timing may lead one elsewhere.
 TEST(Simulator, KeepsEveryPromiseOnTheSeedsThatOnceFailed) {
     for (const std::uint64_t seed :
-         {910473,  910809,  133155644, 140960574, 150008685, 160313038, 180019558, 510923,  504360,  37000692,
-          1303778, 2009068, 3007449,   3014449,   5004393,   902842,    7215614,   7235902, 7243676, 7256331})
+         {910473,   910809,  133155644, 140960574, 150008685, 160313038, 180019558, 510923,  504360,
+          37000692, 1303778, 2009068,   3007449,   3014449,   5004393,   902842,    7215614, 7235902,
+          7243676,  7256331, 7283206,   11017328,  11024578,  12003842,  12032683})
         EXPECT_THAT(run_trial(seed).problems, IsEmpty()) << "tandem-simulate --replay " << seed;
-}
-
-// Or the expected failure below could hide a loss.
-TEST(Simulator, FindsNothingButWaitsOnTheSeedWithFullWindows) {
-    EXPECT_THAT(run_trial(7283206).problems, testing::Each(testing::HasSubstr(" waited ")));
-}
-
-TEST(KnownBugFullWindows, ClientsThatRepeatTheirInputsDoNotProlongAnOverload) {
-    EXPECT_THAT(run_trial(7283206).problems, IsEmpty());
 }
 
 // The rarest are met once in several hundred seeds, so this goes on past the fixed ones for as long as it must.

@@ -44,7 +44,10 @@ void Calls::retry_deferred(Queue& queue) {
         const auto [earlier, later] = call.in_series;
         if ((earlier != no_slot && slots_[earlier].stage == Stage::deferred) || call.caller->is_full()) continue;
         if (call.left_of_burst == 0) {
-            call.left_of_burst = call.burst;
+            // Until the last burst has been taken, this one is likely to meet a gap, and so only to fill the log.
+            const bool is_on_trial = earlier != no_slot && call.burst <= Call::first_burst &&
+                                     now_ - slots_[earlier].sent < limits_.first_timeout;
+            if (!is_on_trial) call.left_of_burst = call.burst;
             continue;
         }
         if (call.burst == 1 && probes == 0) continue;

@@ -19,10 +19,16 @@ constexpr std::uint32_t always_held = 256;  // So many inputs of a gateway may w
 
 bool Admission::hold(Endpoint from, const peer::Request& input) {
     // A gateway of 0.5.1 knows nothing of credit, and would send all again after a second.
-    if (lane_.map->protocol < protocol_of_0_6 || held_bytes_ > lane_.tuning.tail_that_stops) return false;
-    TANDEM_RARE("an input waits at its primary");
+    if (lane_.map->protocol < protocol_of_0_6) return false;
     Line& line = lines_[place_of(input.kind)];
     Account& account = line.accounts[from];
+    if (held_bytes_ > lane_.tuning.tail_that_stops) {
+        // With its old credit the gateway would overflow this again at once, and leave gaps among what is taken.
+        account.credit = std::min(account.credit, std::max(account.held_count / 2, 1U));
+        account.has_overflowed = true;
+        return false;
+    }
+    TANDEM_RARE("an input waits at its primary");
     Buffer& held = account.held;
     if (held.empty()) line.turns.push_back(from);
     held_bytes_ -= held.size();
@@ -129,8 +135,9 @@ void Admission::grant(RequestKind kind, bool holds_acknowledgements, bool ends_p
         if (ends_period) {
             // It falls only by halves, so that a short stall of the node does not slow the catching up.
             const std::uint32_t scaled = account.ran_dry ? 2 * account.credit : account.credit / 2;
-            account.credit = std::clamp(std::max(scaled, std::exchange(account.taken_in_period, 0)),
-                                        lane_.tuning.least_inputs, full_credit);
+            const std::uint32_t earned = std::max(scaled, std::exchange(account.taken_in_period, 0));
+            if (!std::exchange(account.has_overflowed, false))
+                account.credit = std::clamp(earned, std::min(lane_.tuning.least_inputs, account.credit), full_credit);
             account.ran_dry = !is_waiting;
             if (account.held_count > std::max(always_held, 3 * account.credit)) hand_back(line, gateway, account);
         }

@@ -53,6 +53,7 @@ private:
         std::uint32_t credit = full_credit;
         std::uint32_t taken_in_period = 0;
         bool ran_dry = true;                 // In this period.
+        bool has_overflowed = false;         // Likewise.
         std::optional<std::uint64_t> taken;  // The id of the latest, until the gateway has been told.
     };
     // Each kind of input has the whole allowance, so neither can starve the other.

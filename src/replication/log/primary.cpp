@@ -5,13 +5,10 @@
 #include "base/planted.hpp"
 #include "base/rare.hpp"
 #include "cluster/health.hpp"
-#include "protocol/parcel.hpp"
 #include "protocol/requests.hpp"
 
 namespace tandem {
 namespace {
-
-using Deferred = std::variant<peer::Message, peer::ChannelProbe, peer::Request>;
 
 // What the shard is to log of a request, if it may take it. One that is set back would answer from a state that others
 // have left behind, so it takes only what revives it. Once it has caught up, a late copy of that could set it back.
@@ -26,12 +23,6 @@ std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer:
     const auto revive = reader.get<request::Revive>();
     const bool is_due = std::ranges::count(map.later.set_back, SetBack{shard, revive.since}) != 0;
     return is_due ? std::optional(revive.command) : std::nullopt;
-}
-
-// Before protocol 10 an orphan sends itself a seed, which it then ignores. Until that is taken, the shard's channel to
-// itself is blocked and its split does not end. Nothing else that a child sends itself lacks an edition.
-bool is_own_seed(const peer::Message& message, const Parcel& parcel, const Ownership& ownership) {
-    return message.from == message.to && ownership.edition == message.to && message.to != 0 && parcel.edition == 0;
 }
 
 }  // namespace
@@ -97,14 +88,6 @@ bool Primary::holds_acknowledgements() const {
 
 bool Primary::full() const {
     return tail_bytes() > lane_.tuning.tail_that_stops || replica_.lag() > lane_.tuning.lag_that_stops;
-}
-
-template <class Event>
-void Primary::log(const Event& event, std::uint64_t count) {
-    if (events_.size() >= lane_.tuning.entry_bytes) seal();
-    wire::put_frame<event::Any>(events_, event);
-    lane_.figures.events_logged += count;
-    event_count_ += count;
 }
 
 void Primary::log_draft() {
@@ -185,17 +168,6 @@ void Primary::ship() {
     }
 }
 
-template <class Frame>
-void Primary::defer(Endpoint from, const Frame& frame) {
-    if (deferred_.size() > lane_.tuning.tail_that_slows) {
-        TANDEM_RARE("too much deferred");
-        ++lane_.figures.frames_dropped;
-        return;
-    }
-    wire::put(deferred_, from);
-    wire::put_frame<Deferred>(deferred_, frame);
-}
-
 void Primary::on(const from_node::Leading& leading) {
     note_own_difference();
     if (leading.generation != lead_generation_) return;
@@ -231,66 +203,6 @@ void Primary::follow_protocol() {
     if (protocol_ >= protocol_of_0_6_1) log(event::OfferSalt{wire::Fixed64{lane_.map->origin}});
 }
 
-void Primary::on(Endpoint from, const peer::Message& message) {
-    Service* serving = service();
-    if (serving == nullptr || !deferred_.empty() || !serving->window.has_room(lane_.tuning.window_letters, lane_.now)) {
-        return defer(from, message);
-    }
-    take(*serving, message);
-}
-
-void Primary::take(Service& service, const peer::Message& message) {
-    SendNumber& highest = service.highest_taken[message.from];
-    if (message.number <= highest) return confirm_highest(service, message.from);
-
-    const Parcel parcel = Parcel::open(message.payload);
-    // In each case the sender keeps the message, and its next probe brings it again. Execution never waits for a
-    // send, so leaving messages with their senders cannot deadlock a cycle.
-    const bool gap = message.since_previous != 0 && message.number - message.since_previous > highest;
-    const ShardId shard = replica_.shard();
-    const bool is_untimely = (lane_.map->stands_still(shard) && !service.ownership.is_unborn) ||
-                             (parcel.edition != service.ownership.edition && !TANDEM_PLANTED("any-edition-is-taken"));
-    if (gap || full() || (is_untimely && !is_own_seed(message, parcel, service.ownership))) {
-        TANDEM_RARE("message left with its sender");
-        ++lane_.figures.frames_dropped;
-        return;
-    }
-    highest = message.number;
-    log(event::Message{message.from, message.number, message.payload}, parcel.count);
-    const LogIndex cause = TANDEM_PLANTED("confirmation-before-commit") ? LogIndex{} : open_index();
-    service.gate.hold(cause, Gate::Confirmation{message.from, message.number});
-    const std::uint64_t letters = parcel.count;
-    service.window.on_logged(open_index(), letters);
-    lane_.figures.messages_taken += letters;
-}
-
-void Primary::confirm_highest(Service& service, ShardId sender) {
-    const LogIndex latest = open_index() - (events_.empty() ? 1 : 0);
-    service.gate.hold(latest, Gate::Confirmation{sender, service.highest_taken[sender]});
-}
-
-void Primary::on(Endpoint from, const peer::ChannelProbe& probe) {
-    Service* serving = service();
-    if (serving == nullptr) return;
-    // If it overtook the messages that wait, they would all be sent again, and lengthen the queue that they are in.
-    if (!deferred_.empty()) return defer(from, probe);
-    answer(*serving, from, probe);
-}
-
-void Primary::answer(Service& service, Endpoint from, const peer::ChannelProbe& probe) {
-    confirm_highest(service, probe.from);
-    if (service.highest_taken[probe.from] < probe.last_sent)
-        lane_.send(from, peer::Resend{probe.from, probe.to, probe.stamp});
-}
-
-void Primary::on(Endpoint /*from*/, const peer::Confirm& confirm) {
-    if (Service* serving = service()) serving->channels.on(confirm);
-}
-
-void Primary::on(Endpoint /*from*/, const peer::Resend& resend) {
-    if (Service* serving = service()) serving->channels.on(resend);
-}
-
 void Primary::on(Endpoint from, const peer::Request& request) {
     if (!request.is_input() && places_cut(from, request)) return;
     Service* serving = service();
@@ -307,6 +219,7 @@ void Primary::on(Endpoint from, const peer::Request& request) {
 void Primary::admit_inputs() {
     Service* serving = service();
     if (serving == nullptr) return;
+    take_deferred_messages(*serving);
     log_owed_tick(*serving);
     if (!serving->admission.is_holding()) return;
     serving->admission.admit([&] { return door(*serving); },
@@ -357,16 +270,7 @@ void Primary::on(const from_node::Executed& executed) {
     serving->admission.on_executed(executed.index);
     tick_alarm_.on_executed(executed.index);
     note_long_transcripts(*serving, executed.transcripts);
-    while (!deferred_.empty() && serving->window.has_room(lane_.tuning.window_letters, lane_.now)) {
-        TANDEM_RARE("a message waited for the node");
-        wire::Reader reader(deferred_.view());
-        const auto from = reader.get<Endpoint>();
-        wire::read_frame<std::variant<peer::Message, peer::ChannelProbe>>(
-            reader, wire::Overloaded{[&](const peer::Message& message) { take(*serving, message); },
-                                     [&](const peer::ChannelProbe& probe) { answer(*serving, from, probe); }});
-        deferred_.consume(deferred_.size() - reader.rest().size());
-        if (deferred_.empty()) deferred_ = Buffer();
-    }
+    take_deferred_messages(*serving);
 }
 
 // Digests must not overtake the pieces of a long transcript. A copy that ran ahead of those would be judged by them.
@@ -525,50 +429,6 @@ void Primary::on(Endpoint from, const peer::Status& status, bool is_hurried) {
     if (status.difference && !status.fault)
         inherited_differences_.note(from.box, *status.difference, replicator_->first_of_term());
     judge_own_fault();
-}
-
-void Primary::note_own_difference() {
-    if (const auto& own = replica_.difference(); own && !replica_.fault())
-        inherited_differences_.note(lane_.self.box, *own, replicator_->first_of_term());
-}
-
-void Primary::judge_differences() {
-    note_own_difference();
-    const std::string* process = find_divergent(replica_, *replicator_, divergence_logged_at_);
-    if (process == nullptr && replicator_->term_has_committed())
-        process = inherited_differences_.find_divergent(std::max(divergence_logged_at_, replica_.latest_verdict()));
-    if (process != nullptr) {
-        TANDEM_RARE("a process that is not deterministic parks");
-        const std::string reason =
-            *process + " is not deterministic: its copies came to differ. The status has an alert that names the event";
-        log(event::Divergence{*process, reason});
-        seal();
-        divergence_logged_at_ = replica_.log().last();
-    }
-    if (replica_.log().committed() < divergence_logged_at_) return;  // A repair from before that might differ again.
-    const std::optional<BoxId> odd = find_odd_copy(lane_, replica_, *replicator_);
-    if (odd == lane_.self.box) {
-        TANDEM_RARE("a primary is outvoted");
-        replica_.mark_damaged("it led, and all the backups agree on another state");
-    } else if (odd) {
-        replicator_->repair(*odd);
-    }
-}
-
-void Primary::judge_own_fault() {
-    const Verdict verdict = judge_fault(lane_, replica_, *replicator_);
-    if (verdict == Verdict::own_copy_is_at_fault) {
-        TANDEM_RARE("fault not reproduced");
-        return replica_.mark_damaged("a handler failed here, and not on a backup");
-    }
-    const auto& fault = replica_.fault();
-    if (verdict != Verdict::park || park_logged_ == fault->step || replica_.retry_what_ran_before()) return;
-    TANDEM_RARE("process parked");
-    park_logged_ = fault->step;
-    const event::Park park = *fault;
-    seal();
-    log(park);
-    seal();
 }
 
 }  // namespace tandem

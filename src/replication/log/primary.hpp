@@ -2,6 +2,7 @@
 // gate. It outlives changes of term that leave this box the primary.
 #pragma once
 
+#include "base/rare.hpp"
 #include "replication/channels/channels.hpp"
 #include "replication/log/admission.hpp"
 #include "replication/log/cut_wait.hpp"
@@ -92,6 +93,7 @@ public:
     }
 
 private:
+    using Deferred = std::variant<peer::Message, peer::ChannelProbe, peer::Request>;
     struct Placing {
         LogIndex entry{};
         Endpoint from;
@@ -123,6 +125,8 @@ private:
     template <class Frame>
     void defer(Endpoint from, const Frame& frame);
     void take(Service& service, const peer::Message& message);
+    [[nodiscard]] bool has_room_for_messages(Service& service) const;
+    void take_deferred_messages(Service& service);
     void take(Service& service, Endpoint from, const peer::Request& request);
     void refuse(Endpoint from, const peer::Request& request);
     void admit_inputs();
@@ -182,7 +186,7 @@ private:
     bool lacks_disk_room_ = false;
     std::optional<Service> service_;
     std::unique_ptr<Replicator> replicator_;
-    // Messages and requests that came before the service began, and messages and probes that wait for the window. Each
+    // Messages and requests that came before the service began, and messages and probes that wait for room. Each
     // is behind its sender.
     Buffer deferred_;
     Fifo<std::pair<LogIndex, WallTime>> uncommitted_requests_;  // The entries that have any.
@@ -203,5 +207,24 @@ private:
     std::vector<CutId> placed_cuts_;  // The latest. The node may have yet to reach them.
     InheritedDifferences inherited_differences_;
 };
+
+template <class Event>
+void Primary::log(const Event& event, std::uint64_t count) {
+    if (events_.size() >= lane_.tuning.entry_bytes) seal();
+    wire::put_frame<event::Any>(events_, event);
+    lane_.figures.events_logged += count;
+    event_count_ += count;
+}
+
+template <class Frame>
+void Primary::defer(Endpoint from, const Frame& frame) {
+    if (deferred_.size() > lane_.tuning.tail_that_slows) {
+        TANDEM_RARE("too much deferred");
+        ++lane_.figures.frames_dropped;
+        return;
+    }
+    wire::put(deferred_, from);
+    wire::put_frame<Deferred>(deferred_, frame);
+}
 
 }  // namespace tandem

@@ -12,6 +12,7 @@ namespace {
 // A member that is still reading its disk is spared a copy, unless commits have waited for it this long.
 constexpr std::chrono::seconds wait_for_opening{1};
 constexpr std::chrono::milliseconds spare_stands_in_for{250};
+constexpr std::chrono::milliseconds vanguard_may_trail_for{500};
 // For so long all followers share a jam, which shows whether one's own link is the narrow place.
 constexpr std::chrono::milliseconds race_in_a_jam{100};
 constexpr std::chrono::milliseconds link_counts_as_full_for{250};
@@ -291,15 +292,20 @@ bool Replicator::wants_another_member() const {
     return log.durable() > log.committed() || std::ranges::any_of(followers_, has_it);
 }
 
-// Not the shard's home, which is the best box to take over.
+// Not one that is still catching up, since a failed primary waits for its word. Nor the shard's home, which is the best
+// box to take over.
 void Replicator::choose_vanguard() {
-    vanguard_.reset();
+    const auto drawbacks = [&](const Follower& follower) {
+        return std::pair(follower.behind_since < lane_.now - vanguard_may_trail_for,
+                         follower.box == lane_.plan_of(replica_.shard()).home);
+    };
+    const Follower* best = nullptr;
     for (const Follower& follower : followers_) {
         if (lane_.peers.misses(follower.box, lane_.now)) continue;
         if (follower.fault && follower.knows_committed >= replica_.latest_verdict()) return vanguard_.reset();
-        if (follower.is_live() && (!vanguard_ || vanguard_ == lane_.plan_of(replica_.shard()).home))
-            vanguard_ = follower.box;
+        if (follower.is_live() && (best == nullptr || drawbacks(follower) < drawbacks(*best))) best = &follower;
     }
+    vanguard_ = best == nullptr ? std::nullopt : std::optional(best->box);
 }
 
 // Entries of earlier terms are not held back, or after a blackout most copies would replay at the pace of the probes.

@@ -26,6 +26,9 @@ std::optional<ShardId> Replica::half_set_aside() const {
 
 // A half is as a snapshot is. It may be of a tail that will be cut, or have other records than the log will.
 bool Replica::has_settled_half() const {
+    // The node keeps only its latest half, and may have run the next split by the time that it is asked for this one.
+    const auto& latest = lineage_.division();
+    if (latest && latest->child != half_.child) return false;
     return half_set_aside() && half_.at.index <= settled_through();
 }
 

@@ -59,6 +59,7 @@ public:
     }
     void on_failure(std::uint64_t id, Failure /*failure*/) override { on_answer(id, answer::Busy{}); }
     [[nodiscard]] bool waits_for_reply(std::uint64_t id) const override { return !client.impatient_.contains(id); }
+    [[nodiscard]] bool has_left() const override { return !open; }
 
     void subscribe(Stream& stream);
     void subscribe(Consumption& consumption);
