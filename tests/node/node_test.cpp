@@ -48,7 +48,14 @@ public:
         index_ = index_ + 1;
         Buffer events;
         wire::put_frame<event::Any>(events, event);
-        order(to_node::Execute{wire::encode(Entry{0, {Term{1}, index_}, {}, {}, events.view()})});
+        order(to_node::Execute{wire::encode(Entry{0, {Term{1}, index_}, {}, now_, events.view()})});
+    }
+    // As a host would. The shard puts off further loops until then.
+    void end_respite_after(const event::Park& park) {
+        log(park);
+        log(event::Tick{});
+        now_ += std::chrono::seconds(1);
+        log(event::Tick{});
     }
 
     bool has_executed_all() {
@@ -97,6 +104,7 @@ private:
     support::TempFolder modules_;
     HostPipe pipe_;
     std::optional<os::Child> child_;
+    WallTime now_;
     LogIndex index_{};
     LogIndex executed_{};
     std::optional<event::Park> fault_;
@@ -205,12 +213,15 @@ TEST(Node, ReportsAnEndlessLoop) {
 #ifndef __SANITIZE_ADDRESS__  // It would time the sanitizer's start in each of seven nodes.
 void serve_a_neighbour_of_six_endless_loops() {
     std::chrono::nanoseconds taken{};
-    const auto feed = [](RealNode& node) {
+    std::vector<event::Park> parks;
+    const auto feed = [&](RealNode& node) {
         node.log(event::UseProtocol{newest_protocol});
-        for (int looper = 0; looper < 6; ++looper) node.input("wrecker/" + std::to_string(looper), Way::loops);
+        for (std::size_t looper = 0; looper < 6; ++looper) {
+            node.input("wrecker/" + std::to_string(looper), Way::loops);
+            if (looper < parks.size()) node.end_respite_after(parks[looper]);
+        }
         node.input("wrecker/neighbour", Way::none);
     };
-    std::vector<event::Park> parks;
     while (parks.size() < 6) {
         RealNode node(parks);
         feed(node);

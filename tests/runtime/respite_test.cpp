@@ -58,6 +58,9 @@ TEST_F(ManyLoops, OnMessagesThatDifferPutOffThatHandlerAloneAndLoseNothing) {
     foresee_loops();
     ASSERT_EQ(give_each_an_input(/*alike=*/false), 2);
     EXPECT_TRUE(is<answer::Saved>(rig.input(bystander, AddEven{{2}})));
+    const std::string unstarted = name_on(0, loopers + 1);
+    EXPECT_TRUE(is<answer::Busy>(rig.run(unstarted, {})));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{unstarted})));
     rig.run(b, {{send_each, 3, bystander}, {add, 1}});
     EXPECT_EQ(rig.state(bystander).total, 2);
     log_parks(2);

@@ -53,7 +53,7 @@ bool may_be_ahead_of_switch(const Turn& turn, const Event& event) {
 
 [[gnu::cold]] void park_as_logged(Turn& turn, Process& process, const Event& event, const event::Park& park) {
     if (turn.shard.protocol >= protocol_of_0_6_1)
-        turn.shard.respite().on_failure(park, process.name, opened(event.message), turn.shard.now);
+        turn.shard.respite().on_failure(park, process.name, event.message, turn.shard.now);
     park_on(turn, process, event, park.reason);
 }
 
@@ -283,11 +283,11 @@ bool upgrade_for(Turn& turn, Process& process, const Event& event) {
 }  // namespace
 
 bool run_with_care(Turn& turn, Process& process, const Event& event) {
+    if (!process.instance && !start(turn, process, event)) return true;
     if (must_put_off(turn, process, event)) {
         put_off(turn, process, event, "its shard");
         return true;
     }
-    if (!process.instance && !start(turn, process, event)) return true;
     if (is_left_behind(turn.shard, process) && !upgrade_for(turn, process, event)) return true;
     const ProcessType::Accepted* const accepted = process.instance.type().find_accepted(event.message);
     if (accepted == nullptr || vets_on_delivery(turn.shard, *accepted)) {

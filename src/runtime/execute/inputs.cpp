@@ -171,6 +171,7 @@ private:
 
     [[nodiscard]] bool is_overloaded() const {
         if (transcriber_.bytes_so_far() > limits::transcript_bytes) return true;
+        if (shard_.respite().covers(input_.process, input_.message)) return true;
         return process_ != nullptr &&
                (process_->pressed || process_->awaits_deploy() || must_input_wait(shard_, *process_, input_) ||
                 (process_->ties && process_->ties->has_had_its_inputs()));

@@ -1,7 +1,6 @@
 #include "runtime/flow/putting_off.hpp"
 
 #include "runtime/flow/pressure.hpp"
-#include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -18,9 +17,8 @@ bool lacks_disk_room_for(ShardState& shard, const Event& event) {
 
 bool must_put_off(Turn& turn, const Process& process, const Event& event) {
     if (turn.rerun != nullptr) return false;  // The event has had its effects.
-    const Respite& respite = turn.shard.respite();
-    const bool has_reason = lacks_disk_room_for(turn.shard, event) ||
-                            (respite.lasts() && respite.covers(process.name, opened(event.message)));
+    const bool has_reason =
+        lacks_disk_room_for(turn.shard, event) || turn.shard.respite().covers(process.name, event.message);
     return has_reason && turn.workspace.transcriber.puts_off(turn, process, {.has_run = false}, /*own=*/true);
 }
 

@@ -4,6 +4,7 @@
 
 #include "module/schema/schema.hpp"
 #include "runtime/flow/loops.hpp"
+#include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -14,7 +15,8 @@ constexpr std::size_t most_suspects = 64;
 constexpr Duration longest_gap_in_a_row = std::chrono::seconds(10);
 constexpr Duration respite_length = std::chrono::milliseconds(250);
 
-Respite::Suspect as_suspect(std::string_view process, ByteView message) {
+Respite::Suspect as_suspect(std::string_view process, ByteView sealed) {
+    const ByteView message = opened(sealed);
     return {wire::Fixed64{handler_of(process, schema::fingerprint_in(message))}, wire::Fixed64{hash64(message)}};
 }
 
@@ -63,8 +65,7 @@ bool Respite::on_tick(WallTime now) {
     return true;
 }
 
-bool Respite::covers(std::string_view process, ByteView message) const {
-    if (!lasts()) return false;
+bool Respite::is_suspect(std::string_view process, ByteView message) const {
     const Suspect event = as_suspect(process, message);
     return std::ranges::any_of(suspects, [&](const Suspect& suspect) {
         return suspect.handler == event.handler && (!suspect.message || suspect.message == event.message);

@@ -44,12 +44,15 @@ struct Respite {
     void await_no_park();
 
     [[nodiscard]] bool lasts() const { return phase != Phase::none; }
-    [[nodiscard]] bool covers(std::string_view process, ByteView message) const;
+    [[nodiscard]] bool covers(std::string_view process, ByteView message) const {
+        return lasts() && is_suspect(process, message);
+    }
     [[nodiscard]] WallTime next_tick(WallTime now) const;
 
     friend bool operator==(const Respite&, const Respite&) = default;
 
 private:
+    [[nodiscard]] bool is_suspect(std::string_view process, ByteView message) const;
     // True if that calls for a respite.
     bool count(std::string_view process, ByteView message, WallTime now);
 };
