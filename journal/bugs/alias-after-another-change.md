@@ -1,4 +1,4 @@
-# A lost change went unnoticed if the stored copy had changed too
+# Open: a lost change went unnoticed if the stored copy had changed too
 
 **Found by** a model writing an application. A handler stored an order, and another event added a note to it. The handler then marked its own object as paid. The state never had that, and nothing parked.
 
@@ -17,8 +17,11 @@ A second step covers objects with no `id`. The compiler (`compiler/changes.ts`) 
 
 A handler that is judged by the wider rule would lose the same change if no other event came, unless it looks first. So the rule parks few handlers that did not park before.
 
-**Not caught.** A change to an object whose copy has been moved to another field or key, or that comes after a handler's first 2,000. A third value, if the handler has since run code that can write it.
-`packed.push(open.pop())` and `packed.push({ ...open.pop() })` leave the same state and the same journal, and only the first loses a later change. 
+A model writing an application then lost a change in two more ways. If another event had moved the copy, nothing was found. It is now looked for, by its `id` or its whole value, in the fields into which some code puts an object that it has not just made (`runtime/moved.ts`).
+And any item that equalled the changed object counted as its copy. An object within an item is now known by that item's fixed fields, and a twin excuses nothing if the handler has only read since.
+
+**Not caught.** A copy with no `id` that has been both moved and changed, or moved to another key of a Store. Objects after a handler's first 2,000. A third value, if the handler has since run code that can write it.
+Such a copy has the same bytes as another object that was always there, and only one of the two loses a change.
 We built the rule that needs no identity: park unless some copy equals the handler's object. It parked 8 of the 18 sound handlers in the tests, among them each that takes its object out first. So it was dropped.
 
-**Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown", and "a change to an object with no id". `KnownBugStoredObject.ThatWasMovedLosesNoChangeInSilence` shows what is left.
+**Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown", and "a change to an object with no id". `KnownBugStoredObject.ThatWasMovedAndChangedLosesNoChangeInSilence` shows what is left.

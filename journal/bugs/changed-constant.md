@@ -26,6 +26,8 @@ A `new` of a value now leads to every class that fits its type, and a constructi
 A package's function, or an object of its class, counts by a hash of all that package's code and of what it imports (`compiler/packages.ts`). A hash of the one file would miss lodash's `sortBy`, which a factory in another file makes.
 So upgrading a package waits until no handler has it in a `ctx.state` of its past. Other packages may change at any time.
 
+A model writing an application found five more: a generic base class, a method of a union, `it[name]()`, an unpacked getter and `Enum[name]`. Every way to name a member now goes through one function.
+
 **Cost.** Loading a module hashes those variables once. A marked function reads one more property in each call.
 
 **Tests.** `tests/typescript/constants.test.ts`, and in `pasts.test.ts` "changes how a constant that was used is computed".

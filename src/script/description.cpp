@@ -205,11 +205,18 @@ private:
             const char* const start = reader.input().position();
             reader.read(field);
             std::string value(start, reader.input().position());
-            if (const auto& inner = program_.shapes[field].type; inner.kind == Kind::structure && uses.at(field) == 1)
-                note_values(field, inner.parts.size(), value, uses);
+            note_values_within(field, value, uses);
             if (value.find_first_not_of('\0') == std::string::npos) value.clear();
             module_.types[first_ + type].parts[place].initial = std::move(value);
         }
+    }
+
+    void note_values_within(TypeId id, std::string_view bytes, const std::map<TypeId, int>& uses) {
+        const description::Type& type = program_.shapes[id].type;
+        if (uses.at(id) != 1) return;
+        if (type.kind == Kind::structure) note_values(id, type.parts.size(), bytes, uses);
+        if (type.kind == Kind::optional && bytes.size() > 1)
+            note_values_within(type.parts[0].type, bytes.substr(1), uses);
     }
 
     void add_process(const Class& its_class) {

@@ -1,5 +1,6 @@
 #include "script/program.hpp"
 
+#include "script/errors.hpp"
 #include "script/event.hpp"
 
 namespace tandem::script {
@@ -25,6 +26,9 @@ void find_classes(Program& program, Event& loading, const Engine& engine) {
         for (const Method& handler : plan.handlers)
             found.handlers.push_back(engine.get(handler.is_async ? constructor : found.prototype, handler.name));
         found.sample = engine.call(engine.get(program.runtime, "create"), undefined, constructor);
+        // The compiler refuses those that it sees, which a mixin's or a package's need not be.
+        if (const EngineName field = engine(tandem_engine_private_field_of, found.sample))
+            throw Trap(plan.name + " has the field " + name_of(engine, field) + ", which cannot be stored");
         loading.take_state(found.initial, found.sample);
     }
 }

@@ -189,8 +189,12 @@ void ValueWriter::require_declared(const Shape& shape, Value object) const {
     }
 }
 
-// Such as what `list[-1] = 5` or `list[0.5] = 5` has made, or a field of a subclass of Map.
+// Such as what `list[-1] = 5` or `list[0.5] = 5` has made, a field of a subclass of Map, or a getter.
 void ValueWriter::require_no_strays(const Shape& shape, Value value) const {
+    if (!has_tag(value, engine_tag_object)) return;
+    if (const Value name = engine_(tandem_engine_behaviour_of, value); name != undefined)
+        throw Misfit("plain data",
+                     "one with the accessor or the class " + engine_.text_of(name) + ", which would be forgotten");
     const bool is_collection = !shape.type.parts.empty() && shape.type.kind != Kind::structure;
     if (shape.form == Form::record || (!is_collection && shape.form != Form::date)) return;
     if (const EngineName stray = engine_(tandem_engine_stray_property_of, value)) {
@@ -220,7 +224,7 @@ void ValueWriter::write_items(const Shape& shape, Value value) {
             return place % 2 == 0 ? "'s key" : "[" + spell_value(engine_, engine_.item(items, place - 1)) + "]";
         };
         const Value item = engine_.item(items, place);
-        const auto key = [&] { return kind == Kind::map ? engine_.item(items, place - 1) : null; };
+        const auto key = [&] { return engine_.item(items, kind == Kind::map ? place - 1 : place); };
         Misfit::within(step, [&] { write_part(key, parts[place % parts.size()].type, item, width); });
         engine_.release(item);
     }

@@ -9,6 +9,8 @@ const withBody = (body: string): string => `export class P { onGo(ctx: Context, 
 const withFlow = (body: string): string =>
     `export class P { n = 0; static async onGo(ctx: Flow<P>, go: Go) { ${body} } }`;
 
+const withJobs = (body: string): string => withFlow(body).replace("n = 0", "all: Go[] = []");
+
 /** Each program is one line, the second of its file. */
 const refused: [string, RegExp][] = [
     [withBody("go.n = 'one';"), /\(2,\d+\): error TS2322/],
@@ -49,6 +51,28 @@ const refused: [string, RegExp][] = [
     [`type Stop = Go; ${withBody("ctx.emit<Stop>(go);")}`, /:2: this would go as Go, for which Stop is only/],
     [`type Stop = Readonly<Go>; ${withBody("const stop: Stop = go; ctx.emit(stop);")}`, /:2: this would go as Go,/],
     [`type Stop = Go; ${withBody("ctx.send<Stop>('p/1', go);")}`, /:2: this would go as Go,/],
+    [withField("x = { n: 1, get twice() { return 2 * this.n; } }"), /P\.x must be plain data.* twice, which would/],
+    [
+        `class Mails extends Set<string> { has() { return true; } } ${withField("x: Set<string> = new Mails()")}`,
+        /plain data.* Mails,/,
+    ],
+    [
+        `class Back { n = 1 } ${withField("x: Go = new Back(); is() { return this.x instanceof Back; }")}`,
+        /plain data.* Back,/,
+    ],
+    [
+        `const Base: new () => object = class { #n = 1; n() { return this.#n; } }; export class P extends Base { ${handler} }`,
+        /field #n, which cannot/,
+    ],
+    [withJobs("ctx.state((p) => p.all.indexOf(go));"), /:2: this compares objects by their identity/],
+    [
+        withJobs("const one = ctx.state((p) => p.all[0]); ctx.state((p) => p.all.some((each) => each !== one));"),
+        /their identity/,
+    ],
+    [withJobs("ctx.state((p) => p.all).includes(ctx.state((p) => p.all[0]!));"), /their identity/],
+    [`const usual = { n: 1 }; ${withField("x = usual; is() { return this.x === usual; }")}`, /their identity/],
+    [withField("x: Record<Int, Int> = {}"), /:2: P\.x cannot be stored: an object's keys are strings/],
+    [withField("x: Record<`day${number}`, Int> = {}"), /:2: P\.x cannot be stored: an object's keys are strings/],
     ["export class P {}", /exports no class with a handler/],
 ];
 
@@ -126,6 +150,14 @@ await describe("tandem build", { concurrency: 4 }, () => {
     test("takes lodash, which reads the clock as it loads", async () => {
         write("node_modules/lodash-es/_shortOut.js", "var nativeNow = Date.now; export const stamp = nativeNow();");
         await buildText(`${head} import "lodash-es/_shortOut.js"; ${withField("")}`);
+    });
+
+    test("takes objects of classes, and comparisons of objects, that are as in JavaScript", async () => {
+        const body = `const mine = [go];
+            ctx.state((p) => { const first = p.all[0]!; return p.all.indexOf(first) + mine.indexOf(go); });
+            ctx.state((p) => { p.all.push(go); return p.all.indexOf(go); });
+            ctx.state((p) => p.all.some((each) => each.n === go.n));`;
+        await buildText(`${head} class Made { n = 1 } ${withJobs(body).replace("= []", "= [new Made()]")}`);
     });
 
     test("refuses a file that is missing", () => assert.rejects(buildFile("absent.ts"), /there is no file absent\.ts/));

@@ -208,3 +208,35 @@ test("a deploy cannot move the members that name a union's alternatives", async 
     await lifts.deploy(await build("up, down, sideways"));
     await lifts.close();
 });
+
+test("a union of objects has no default, and keeps the meaning of its tag", async () => {
+    const build = (claim: string, tag = "ok"): Promise<string> =>
+        buildText(`import type { Context } from "tandem";
+            type Review = { kind: "pending" } | { kind: "approved" };
+            interface Claim { ${claim} }
+            interface Decide { review: Review }
+            export class Desk {
+                tries: ({ ${tag}: true } | { ${tag}: false })[] = [];
+                onClaim(ctx: Context, claim: Claim) { ctx.after<Claim>(1e6, claim); }
+                onDecide(ctx: Context, _: Decide) {}
+            }`);
+    const desks = await TestCluster.start(await build(""));
+    assert.match((await desks.whyRefused("desk/1", "Decide")) ?? "", /review.kind .*not given/);
+    await assert.rejects(desks.deploy(await build("review: Review")), /review has no default/);
+    await assert.rejects(desks.deploy(await build("", "failed")), /loses its tag ok/);
+    await desks.close();
+});
+
+test("a field that is added within an optional one takes its initialiser's value", async () => {
+    const build = (limits: string): Promise<string> =>
+        buildText(`import type { Context } from "tandem";
+            interface Go {}
+            const usual = () => ({ ${limits} });
+            export class Card { limits: ReturnType<typeof usual> | null = usual(); onGo(ctx: Context, _: Go) {} }`);
+    const cards = await TestCluster.start(await build("daily: 100"));
+    await cards.submit("card/1", "Go");
+    await cards.runUntilSaved();
+    await cards.deploy(await build("daily: 100, monthly: 3000"));
+    assert.deepEqual(await cards.state("card/1"), { limits: { daily: 100, monthly: 3000 } });
+    await cards.close();
+});

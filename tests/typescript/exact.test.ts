@@ -82,6 +82,10 @@ test("an error's stack that a waiting handler has used does not stop a deploy th
     await cluster.deploy(await buildEdited("exact.ts", ["const rules", "export const added = [1];\n$&"]));
 });
 
+test("a result that TypeScript takes for undefined, and a date that is invalid, outlast a wait", async () => {
+    assert.equal(await attempt("inferred"), "7,NaN");
+});
+
 test("a field that a table lacks is absent", async () => {
     await cluster.setTable("rules", { fee: 20 });
     assert.equal(await attempt("table"), '{"floor":0,"fee":20}');

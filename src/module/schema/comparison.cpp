@@ -238,6 +238,11 @@ std::vector<Difference> unwritten_differences(const Schema& from, TypeId from_id
 }
 
 bool has_default(const Schema& schema, TypeId id) {
+    const auto has_tag = [&](const description::Part& alternative) {
+        const auto is_tag = [&](const description::Part& field) { return choices_of(schema, field.type).size() == 1; };
+        const Type& type = schema.type(alternative.type);
+        return type.kind == Kind::structure && std::ranges::any_of(type.parts, is_tag);
+    };
     std::set<TypeId> seen{id};
     for (std::vector<TypeId> waiting{id}; !waiting.empty();) {
         const TypeId next = waiting.back();
@@ -246,6 +251,7 @@ bool has_default(const Schema& schema, TypeId id) {
         const Type& type = schema.type(next);
         if (choices.size() > 1 && !choices.contains(type.kind == Kind::text ? "" : "0")) return false;
         if (type.kind != Kind::structure && type.kind != Kind::tuple && type.kind != Kind::variant) continue;
+        if (type.kind == Kind::variant && std::ranges::count_if(type.parts, has_tag) > 1) return false;
         // A variant holds its first alternative.
         for (const auto& part : std::span(type.parts).first(type.kind == Kind::variant ? 1 : type.parts.size())) {
             if (seen.insert(part.type).second) waiting.push_back(part.type);

@@ -54,12 +54,16 @@ Problem find_moved_member(const Members& earlier, const Members& later) {
     return std::nullopt;
 }
 
+bool is_numeral(std::string_view name) {
+    return name.find_first_not_of("-0123456789") == std::string_view::npos;
+}
+
 // All that a module of 0.6.0 shows of an enum that only keys a Record is how many members it had.
 bool has_other_keys(const Type& from, const Type& to) {
     const auto numbers_in = [](const Type& type) {
         std::set<std::string_view> keys;
         for (const description::Part& field : type.parts) {
-            if (field.name.find_first_not_of("-0123456789") == std::string::npos) keys.insert(field.name);
+            if (is_numeral(field.name)) keys.insert(field.name);
         }
         return keys;
     };
@@ -81,12 +85,30 @@ private:
         const Type& to = to_.type(to_id);
         if (to.kind == Kind::optional && from.kind != Kind::optional) return compare(from_id, to.parts[0].type, path);
         compare_members(from_id, to_id, path);
+        if (from.kind == Kind::variant && to.kind == Kind::variant) compare_tags(from, to, path);
         for (std::size_t place = 0; place < from.parts.size(); ++place) {
             const description::Part& part = from.parts[place];
             if (part.name.empty()) {
                 if (place < to.parts.size()) compare(part.type, to.parts[place].type, path);
             } else if (const auto* later = find_field(to, part.name); later && !is_dropped(drops_, from, part.name)) {
                 compare(part.type, later->type, path + "." + part.name);
+            }
+        }
+    }
+
+    // A name such as "true" or "1" means nothing without its tag's. Only the tag's value is the default of its field.
+    void compare_tags(const Type& from, const Type& to, const std::string& path) {
+        for (const description::Part& alternative : from.parts) {
+            const description::Part* const later = find_field(to, alternative.name);
+            if (later == nullptr || (alternative.name != "true" && !is_numeral(alternative.name))) continue;
+            const Type& earlier = from_.type(alternative.type);
+            for (const description::Part& field : earlier.parts) {
+                if (field.initial.empty() || from_.type(field.type).kind >= Kind::text ||
+                    find_field(to_.type(later->type), field.name) != nullptr || is_dropped(drops_, earlier, field.name))
+                    continue;
+                problem = fmt::format(
+                    "{} loses its tag {}, so its values could change their meaning. Move them to a new field in a hook",
+                    path, field.name);
             }
         }
     }

@@ -119,6 +119,9 @@ export class Calls {
         const use = {
             result: type,
             form: type === undefined ? type : this.shapes.storedForm(type - typeMark),
+            isUntyped:
+                !ts.isExpressionStatement(call.parent) &&
+                (result.flags & (ts.TypeFlags.Undefined | ts.TypeFlags.Never)) !== 0,
             isOnlyRead: this.isOnlyRead(call),
             ...{ code, constants, reads, changes, enumerators: [...enumerators], mayEnumerate },
         };

@@ -58,3 +58,45 @@ export function findFixedFields(source: Source, shapes: Shape[]): string[] {
     for (const file of source.files) forEachNode(file, visit);
     return [...fixed];
 }
+
+function constantBehind({ checker }: Source, node: TS.Node): TS.Node | undefined {
+    const variable = ts.isShorthandPropertyAssignment(node)
+        ? checker.getShorthandAssignmentValueSymbol(node)?.valueDeclaration
+        : checker.getSymbolAtLocation(node)?.valueDeclaration;
+    const isConstant = variable && ts.isVariableDeclaration(variable) && variable.parent.flags & ts.NodeFlags.Const;
+    return isConstant && variable.end <= node.pos ? variable.initializer : undefined;
+}
+
+/** Whether the expression makes each object that it gives, as `{ ...order, at: 5 }` does. */
+function isFresh(source: Source, wrapped: TS.Node): boolean {
+    const node = withoutWrappers(wrapped);
+    if (ts.isSpreadAssignment(node) || !source.mayBeObject(node)) return true;
+    if (ts.isPropertyAssignment(node)) return isFresh(source, node.initializer);
+    if (ts.isObjectLiteralExpression(node)) return node.properties.every((part) => isFresh(source, part));
+    if (ts.isArrayLiteralExpression(node)) return node.elements.every((part) => isFresh(source, part));
+    if (ts.isNewExpression(node)) return (node.arguments ?? []).every((part) => isFresh(source, part));
+    const constant = constantBehind(source, node);
+    return constant !== undefined && isFresh(source, constant);
+}
+
+/** The properties into which some code may put an object that it has not just made. */
+export function findReceivingFields(source: Source): string[] {
+    const fields = new Set<string>();
+    const addNamesIn = (target: TS.Node): void => {
+        if (ts.isPropertyAccessExpression(target)) fields.add(target.name.text);
+        const constant = ts.isIdentifier(target) && constantBehind(source, target);
+        if (constant) addNamesIn(constant);
+        else if (ts.isCallExpression(target) || ts.isElementAccessExpression(target)) addNamesIn(target.expression);
+        else ts.forEachChild(target, addNamesIn);
+    };
+    const visit = (node: TS.Node): void => {
+        if (ts.isBinaryExpression(node) && assignedBy(node).length > 0 && !isFresh(source, node.right))
+            addNamesIn(node.left);
+        if (!ts.isCallExpression(node) || !ts.isPropertyAccessExpression(node.expression)) return;
+        const { name, expression } = node.expression;
+        if (writingMethods.test(name.text) && !node.arguments.every((value) => isFresh(source, value)))
+            addNamesIn(expression);
+    };
+    for (const file of source.files) forEachNode(file, visit);
+    return [...fields];
+}

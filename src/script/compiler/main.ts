@@ -2,11 +2,13 @@
 // What `tandem build` runs.
 import { existsSync, realpathSync } from "node:fs";
 import type { Outline } from "../runtime/host.js";
+import { markClassesWithBehaviour } from "./behaviour.js";
 import { bundle } from "./bundle.js";
 import { markCallbacks } from "./callbacks.js";
 import { Calls } from "./calls.js";
-import { findFixedFields } from "./changes.js";
+import { findFixedFields, findReceivingFields } from "./changes.js";
 import { Constants } from "./constants.js";
+import { requireNoIdentityOfCopies } from "./identity.js";
 import { link } from "./link.js";
 import { Lookalikes } from "./lookalikes.js";
 import { encodePlan, typeMark, type OwnTypes, type Plan, type ProcessPlan, type TypeId } from "./plan.js";
@@ -81,6 +83,7 @@ function makeOutline(plan: Plan, shapes: Shapes, calls: Calls, callbacks: Outlin
         hookedForms: hookedForms.filter((form) => ![...received].some((type) => formOf(type, type) === form)),
         stateUses: Object.fromEntries([...calls.stateUses.values()].map((use, place) => [typeMark + place, use])),
         callbacks,
+        receivingFields: findReceivingFields(shapes.source),
         fixedFields: findFixedFields(shapes.source, plan.shapes),
         awaited: typeMark + plan.own.awaited,
         undelivered: typeMark + plan.own.undelivered,
@@ -105,6 +108,8 @@ async function build([file = "", output = "", ...cppFiles]: string[]): Promise<v
     const callbacks = calls.stateUses.size > 0 ? markCallbacks(source, constants) : [];
     constants.offerToRuntime();
     protectModuleVariables(source);
+    requireNoIdentityOfCopies(source, new Set(calls.stateUses.keys()));
+    markClassesWithBehaviour(source, plan.shapes);
     const code = await bundle(source, makeOutline(plan, shapes, calls, callbacks), calls.scratchPackages);
     link(encodePlan(plan, code), cppFiles, calls.used.has("zone"), output);
 }

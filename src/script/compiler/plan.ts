@@ -135,21 +135,25 @@ class Writer {
     }
 
     /** The value that a field has if nothing has set it: all zeros, unless its type has only one value. */
-    initial(type: TypeId): void {
-        const { kind, size = 0, parts, choices = [] } = this.shapes[type] as Shape;
-        const only = choices.length === 1 ? choices[0] : undefined;
+    initial(type: TypeId, spoilsTag?: string | true): void {
+        const { kind, size = 0, parts, choices = [], tag } = this.shapes[type] as Shape;
+        let only = choices.length === 1 ? choices[0] : undefined;
+        if (spoilsTag === true)
+            only = typeof only === "number" ? -1 - only : typeof only === "string" ? "(not given)" : !only;
         if (kind === Kind.text) this.text(only as string | undefined);
         else if (kind === Kind.signed && size > 1) this.signed(Number(only ?? 0));
         else if (kind === Kind.floating && size === 8) this.double(Number(only ?? 0));
         else if (kind === Kind.floating) this.bytes.push(0, 0, 0, 0);
-        else if (kind === Kind.structure || kind === Kind.tuple) this.initialFields(parts);
+        else if (kind === Kind.structure || kind === Kind.tuple) this.initialFields(parts, spoilsTag);
         else this.flag(only === true);
-        if (kind === Kind.variant) this.initial((parts[0] as Part).type);
+        // No alternative is the default, so the first gets a tag that no reader takes.
+        if (kind === Kind.variant) this.initial((parts[0] as Part).type, tag);
     }
 
-    initialFields(fields: Part[]): void {
+    initialFields(fields: Part[], spoilsTag?: string | true): void {
         if (fields.length === 0) this.flag(false);
-        for (const { type } of fields) if (this.shapes[type]?.form !== Form.store) this.initial(type);
+        for (const { name, type } of fields)
+            if (this.shapes[type]?.form !== Form.store) this.initial(type, name === spoilsTag || undefined);
     }
 
     /** Writes as a string whatever `write` writes, unless it is all zeros and may be left out. */

@@ -267,7 +267,8 @@ export class Shapes {
         if (type.getSymbol()?.valueDeclaration && type.symbol.flags & ts.SymbolFlags.Class) {
             this.refuse(place, `${shown} is a class, and only its data would come back. Use an interface`);
         }
-        if (type.getNumberIndexType()) this.refuse(place, "an object's keys are strings. Use a Map");
+        if (this.checker.getIndexInfosOfType(type).length > 0)
+            this.refuse(place, "an object's keys are strings of any kind. Use a Map, or Record<string, ...>");
         const name = this.nameOf(type);
         this.at(id).kind = Kind.structure;
         this.structPlaces.set(id, place);
@@ -322,7 +323,9 @@ export class Shapes {
     private fieldsOf(type: TS.Type, place: Place, shapeOf: (type: TS.Type, place: Place) => TypeId): Part[] {
         const isClass = (type.getSymbol()?.flags ?? 0) & ts.SymbolFlags.Class;
         const isCode = ts.SymbolFlags.Method | ts.SymbolFlags.Accessor;
-        const fields = type.getProperties().filter((property) => !(isClass && property.flags & isCode));
+        const isAutoAccessor = ({ flags, declarations = [] }: TS.Symbol): boolean =>
+            (flags & ts.SymbolFlags.Accessor) !== 0 && declarations.some(ts.isPropertyDeclaration);
+        const fields = type.getProperties().filter((each) => !(isClass && each.flags & isCode) || isAutoAccessor(each));
         return fields.map((field) => {
             const declaration = field.valueDeclaration;
             const isUsers = declaration && this.source.files.includes(declaration.getSourceFile());
@@ -330,6 +333,8 @@ export class Shapes {
             if (/^__[#@]/.test(field.escapedName as string)) {
                 this.refuse(at, "Tandem cannot reach a #private or symbol field. Use the word `private`");
             }
+            if (isAutoAccessor(field))
+                this.refuse(at, "`accessor` hides its value in a #private field. Use a plain one");
             return { name: field.name, type: shapeOf(this.source.typeOf(field), at) };
         });
     }

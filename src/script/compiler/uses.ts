@@ -107,6 +107,8 @@ export class Use {
             this.words.push(nameOfKind(node.operator));
         if (node.kind === ts.SyntaxKind.ThisKeyword) this.noteThis(node);
         if (ts.isCallExpression(node)) this.spellMessageTypes(node);
+        if (ts.isElementAccessExpression(node))
+            this.followMembersOf(node.expression, this.keysOf(node.argumentExpression));
         if (ts.isNewExpression(node)) this.followClassesBehind(node.expression);
         this.mayEnumerate ||=
             ts.isForInStatement(node) ||
@@ -123,8 +125,11 @@ export class Use {
             this.spellName(node.name, this.source.checker.getShorthandAssignmentValueSymbol(node));
             return;
         }
-        if (ts.isBindingElement(node) && ts.isObjectBindingPattern(node.parent))
-            this.spellProperty((node.propertyName ?? node.name).getText());
+        if (ts.isBindingElement(node) && ts.isObjectBindingPattern(node.parent)) {
+            const name = (node.propertyName ?? node.name).getText();
+            this.spellProperty(name);
+            this.followMembersOf(node.parent, [name]);
+        }
         const isMember = ts.isObjectLiteralElement(node) || ts.isClassElement(node);
         ts.forEachChild(node, (child) => {
             if (isMember && child === node.name && ts.isIdentifier(child)) this.words.push(child.text);
@@ -156,12 +161,43 @@ export class Use {
             return;
         }
         this.spell(access.expression);
-        if (!declaration) return;
+        if (symbol) this.followMember(symbol);
+    }
+
+    /** That of a union has a declaration in each of the union's types. */
+    private followMember(symbol: TS.Symbol): void {
+        const first = this.declarationOf(symbol);
+        const isOwn = (each: TS.Node): boolean => this.source.files.includes(each.getSourceFile());
+        const others = this.source
+            .resolve(symbol)
+            .declarations?.filter((each) => each.parent !== first?.parent && isOwn(each));
+        for (const declaration of [...(first ? [first] : []), ...(others ?? [])])
+            this.followDeclared(declaration, symbol);
+    }
+
+    /** As for `it[size]`, or `const { deposit } = it`. With no keys, any member may be meant. */
+    private followMembersOf(object: TS.Node, keys?: string[]): void {
+        const type = this.source.checker.getTypeAtLocation(object);
+        for (const each of type.isUnion() ? type.types : [type]) {
+            for (const member of each.getApparentProperties())
+                if (keys?.includes(member.name) ?? true) this.followMember(member);
+        }
+    }
+
+    private keysOf(key: TS.Node): string[] | undefined {
+        const type = this.source.checker.getTypeAtLocation(key);
+        const members = type.isUnion() ? type.types : [type];
+        if (members.every((each) => each.flags & ts.TypeFlags.NumberLike)) return [];
+        const keys = members.flatMap((each) => (each.isStringLiteral() ? each.value : []));
+        return keys.length === members.length ? keys : undefined;
+    }
+
+    private followDeclared(declaration: TS.Declaration, symbol: TS.Symbol): void {
         for (const override of this.overridesOf(declaration)) this.follow(override);
         const isStatic = ts.getCombinedModifierFlags(declaration) & ts.ModifierFlags.Static;
         const hasOwnValue = ts.isEnumMember(declaration) && declaration.initializer;
         const isExported = ts.isVariableDeclaration(declaration);
-        if (ts.isAccessor(declaration)) for (const each of symbol?.declarations ?? []) this.follow(each);
+        if (ts.isAccessor(declaration)) for (const each of symbol.declarations ?? []) this.follow(each);
         else if (isStatic || hasOwnValue || isExported || "body" in declaration) this.follow(declaration);
     }
 
@@ -178,7 +214,10 @@ export class Use {
                 node.name.getText() !== name
             )
                 return;
-            if (checker.isTypeAssignableTo(this.typeOfOwner(node), this.typeOfOwner(method))) found.push(node);
+            // Nothing is assignable to a type with open parameters.
+            const isGeneric = [node, method].some(({ parent }) => (parent as TS.ClassLikeDeclaration).typeParameters);
+            if (isGeneric || checker.isTypeAssignableTo(this.typeOfOwner(node), this.typeOfOwner(method)))
+                found.push(node);
         };
         const isMethod = ts.isTypeElement(method) || (ts.isClassElement(method) && "body" in method);
         if (isMethod) for (const file of files) forEachNode(file, visit);

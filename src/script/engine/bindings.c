@@ -283,6 +283,27 @@ EngineName engine_stray_property_of(EngineValue value) {
     return JS_ATOM_NULL;
 }
 
+EngineValue engine_behaviour_of(EngineValue value) {
+    const JSObject* const object = JS_VALUE_GET_OBJ(value);
+    const JSShape* const shape = object->shape;
+    for (int place = 0; place < shape->prop_count; ++place) {
+        if ((shape->prop[place].flags & JS_PROP_TMASK) == JS_PROP_GETSET)
+            return JS_AtomToString(js, shape->prop[place].atom);
+    }
+    const int is_plain = shape->proto == JS_VALUE_GET_OBJ(js->class_proto[object->class_id]);
+    return is_plain ? JS_UNDEFINED : JS_GetPropertyStr(js, value, "__tandemClass");
+}
+
+EngineName engine_private_field_of(EngineValue object) {
+    const JSShape* const shape = JS_VALUE_GET_OBJ(object)->shape;
+    for (int place = 0; place < shape->prop_count; ++place) {
+        const JSAtom name = shape->prop[place].atom;
+        if (name == JS_ATOM_NULL || JS_AtomGetKind(js, name) != JS_ATOM_KIND_PRIVATE) continue;
+        if (string_get(js->rt->atom_array[name], 0) == '#') return name;  // A brand is named otherwise.
+    }
+    return JS_ATOM_NULL;
+}
+
 void engine_copy_brands(EngineValue object, EngineValue sample) {
     const JSShape* const shape = JS_VALUE_GET_OBJ(sample)->shape;
     for (int place = 0; place < shape->prop_count; ++place) {

@@ -102,6 +102,10 @@ EXPORT(uint32_t, rank_of_property, EngineValue object, EngineName name);
 EXPORT(uint32_t, count_defined, EngineValue object);  // Its own properties that are not undefined.
 // Of an array, a map, a set, a date or a typed array: a property that it has beside its contents, or zero.
 EXPORT(EngineName, stray_property_of, EngineValue object);
+// What it would lose as mere data: the name of an accessor of its own, or of its class if compiler/behaviour.ts has
+// marked that. Otherwise undefined.
+EXPORT(EngineValue, behaviour_of, EngineValue object);
+EXPORT(EngineName, private_field_of, EngineValue object);  // Zero if it has none.
 // Lets a new object call the #private methods that the sample can. The sample has no #private fields.
 EXPORT(void, copy_brands, EngineValue object, EngineValue sample);
 EXPORT(void, add_brands, EngineValue object);  // Likewise for those of its classes, with no sample.

@@ -1,8 +1,9 @@
 // The process gets a copy of an object that a handler puts into it. In JavaScript it would have the object itself, so a
 // later change to the handler's object is lost unless the handler brings the process up to date. That is an error as soon
 // as the handler has no way left to do so.
-import { isAnother, isAnyStale, isLikelyStale, type MayBeOwn } from "./copies.js";
-import { host, type StateUse, type TakenObject } from "./host.js";
+import { areAllStale, findLikely, hasFields, isAnother, isAnyStale, type MayBeOwn } from "./copies.js";
+import { host, type Outline, type StateUse, type TakenObject } from "./host.js";
+import { MovedCopies } from "./moved.js";
 import { pack, unpack, type Packed } from "./packed.js";
 import { Store } from "./store.js";
 
@@ -14,13 +15,15 @@ export interface Alias {
     from: Label[];
     /** The keys from the process to its copy. Null stands for any item of an array, since those move. */
     to: Packed[];
+    /** If it lies within an array's item: some fixed fields of that, by the item's place in `to`. */
+    within?: Record<number, Record<string, Packed>>;
     /** The process still lacks changes that the handler has made since it had this many results. */
     behindSince?: number;
     /** The handler fills the object afresh for each place, and so means each to keep what it got. */
     isReused?: true;
 }
 
-export function describeAliases(use: object, taken: TakenObject[]): Alias[] {
+export function describeAliases(use: object, taken: TakenObject[], fixedFields: string[]): Alias[] {
     const missing = new Set<unknown>(taken.map(([object]) => object));
     const ways = new Map<unknown, Label[]>([[use, []]]);
     for (const [holder, way] of ways) {
@@ -35,8 +38,24 @@ export function describeAliases(use: object, taken: TakenObject[]): Alias[] {
     }
     return taken.flatMap(([object, ...keys]) => {
         const from = ways.get(object);
-        return from ? { from, to: keys.reverse().map(pack) } : [];
+        if (!from) return [];
+        const alias: Alias = { from, to: keys.reverse().map((key) => (typeof key === "object" ? null : pack(key))) };
+        keys.forEach((item, place) => {
+            if (typeof item === "object" && item !== object)
+                (alias.within ??= {})[place] = marksOf(item as object, fixedFields);
+        });
+        return alias;
     });
+}
+
+/** They go into the journal, so they are few and short. */
+function marksOf(item: object, fixedFields: string[]): Record<string, Packed> {
+    const [most, longest] = [3, 64];
+    const isShort = (value: unknown): boolean =>
+        Number.isFinite(value) || (typeof value === "string" && value.length <= longest);
+    const marks = Object.entries(item).filter(([name, value]) => fixedFields.includes(name) && isShort(value));
+    const id = marks.find(([name]) => name === "id");
+    return Object.fromEntries(id ? [id] : marks.slice(0, most));
 }
 
 function partOf(holder: unknown, label: Label): unknown {
@@ -48,14 +67,32 @@ function partOf(holder: unknown, label: Label): unknown {
 }
 
 /** The values that the keys lead to. */
-function follow(holder: unknown, [key, ...rest]: unknown[]): unknown[] {
+function follow(holder: unknown, [key, ...rest]: unknown[], within?: Alias["within"], place = 0): unknown[] {
     if (typeof holder !== "object" || holder === null) return [];
     let values = [(holder as Record<string, unknown>)[key as string]];
     if (holder instanceof Store || holder instanceof Map) values = [holder.get(key as string)];
     else if (Array.isArray(holder)) values = holder;
     if (rest.length === 0) return values;
+    const marks = within?.[place] && Object.entries(within[place]);
+    const marked = marks && values.filter((item) => hasFields(item, marks));
+    // Otherwise a new item may have taken the object over, as by a spread.
+    if (marked?.length) values = marked;
+    const onwards = (value: unknown): unknown[] => follow(value, rest, within, place + 1);
     // Each of an array's items may come this way, so the array must not be copied.
-    return values.length === 1 ? follow(values[0], rest) : values.flatMap((value) => follow(value, rest));
+    return values.length === 1 ? onwards(values[0]) : values.flatMap(onwards);
+}
+
+function names({ reads }: StateUse, name: string | undefined): boolean {
+    return name === undefined || (reads?.includes(name) ?? true);
+}
+
+function mayBeDoneBy(uses: StateUse[]): MayBeOwn {
+    return (name, isPlain) =>
+        uses.some(
+            (use) =>
+                !use.changes ||
+                (isPlain ? use.changes.includes(name ?? "") : use.changes.length > 0 && names(use, name)),
+        );
 }
 
 /** Each costs every later event of its handler some work, and one that stores a large batch must still get through. */
@@ -84,13 +121,14 @@ export class Aliases {
     #offered = new Map<unknown, unknown>();
     /** When the handler last passed each `ctx.state`, by its counts of such calls and of results. */
     #passed = new Map<StateUse, { calls: number; results: number }>();
+    #moved: MovedCopies | undefined;
     #calls = 0;
     #given = 0;
 
     /** Takes the journal's results, which will have that of this event. */
     constructor(
         private readonly results: unknown[],
-        private readonly fixedFields: string[],
+        private readonly outline: Outline,
     ) {}
 
     get room(): number {
@@ -163,14 +201,15 @@ export class Aliases {
             const canCatchUp = inReach?.includes(field) ?? true;
             // Searching an array for each of its items would use up the event.
             if (!canCatchUp || !isItem) {
-                const copies = follow((process ??= host.loadState()), alias.to.map(unpack));
+                const copies = follow((process ??= host.loadState()), alias.to.map(unpack), alias.within);
                 const now = host.snapshot(object);
                 // An array's items were mostly stored in their order.
                 if (!host.areAlike(copies[++found], now)) found = copies.findIndex((copy) => host.areAlike(copy, now));
-                if (found >= 0 || !this.#isStale(watched, copies, now)) continue;
+                if (found >= 0 && !(isItem && this.#hasOnlyLooked(watched))) continue;
                 // The handler has seen that another object has taken the place, and has left that there.
                 const wasOffered = !isItem && host.areAlike(this.#offered.get(object), now);
-                if (wasOffered && copies.every((copy) => isAnother(copy, before, now))) continue;
+                const isLeft = wasOffered && copies.every((copy) => isAnother(copy, before, now));
+                if (isLeft || !this.#isStale(watched, process, copies, now)) continue;
             }
             alias.behindSince = watched.since;
             if (canCatchUp) continue;
@@ -181,20 +220,28 @@ export class Aliases {
         }
     }
 
-    #isStale({ alias, before, since = 0, storedAt }: Watched, copies: unknown[], now: unknown): boolean {
-        const names = ({ reads }: StateUse, name: string | undefined): boolean =>
-            name === undefined || (reads?.includes(name) ?? true);
-        const later = [...this.#passed].filter(
-            ([use, { calls }]) => calls > storedAt && names(use, alias.to[0] as string),
-        );
-        const mayBeOwn: MayBeOwn = (name, isPlain) =>
-            later.some(([use, { results }]) => {
-                if (results < since || !use.changes) return results >= since;
-                return isPlain ? use.changes.includes(name ?? "") : use.changes.length > 0 && names(use, name);
-            });
+    /** An item that has the change is then a twin, if another still lacks it. */
+    #hasOnlyLooked({ storedAt }: Watched): boolean {
+        return [...this.#passed].every(([use, { calls }]) => calls <= storedAt || use.changes?.length === 0);
+    }
+
+    #isStale(
+        { alias, before, since = 0, storedAt }: Watched,
+        process: object,
+        copies: unknown[],
+        now: unknown,
+    ): boolean {
+        const later = [...this.#passed].filter(([, { calls }]) => calls > storedAt);
+        const recent = later.flatMap(([use, { results }]) => (results >= since ? use : []));
+        const reachesIt = (use: StateUse): boolean => names(use, alias.to[0] as string);
+        const mayBeOwn = mayBeDoneBy(recent.filter(reachesIt));
         if (isAnyStale(copies, before, now, alias.to.includes(null), mayBeOwn)) return true;
-        const mayHaveDropped = later.some(([use]) => !use.changes);
-        return !mayHaveDropped && isLikelyStale(copies, before, now, this.fixedFields, mayBeOwn);
+        const { fixedFields, receivingFields } = this.outline;
+        const mayHaveDropped = later.some(([use]) => reachesIt(use) && !use.changes);
+        const likely = findLikely(copies, before, now, fixedFields);
+        if (likely.length > 0) return !mayHaveDropped && areAllStale(likely, before, now, mayBeOwn);
+        const moved = (this.#moved ??= new MovedCopies(receivingFields)).find(process, alias.to.map(unpack), before);
+        return areAllStale(moved, before, now, mayBeDoneBy(recent));
     }
 
     #isReused({ object, use }: Watched): boolean {

@@ -57,7 +57,7 @@ function lacksChange(copy: unknown, before: unknown, now: unknown, mayBeOwn: May
     );
 }
 
-function hasFields(copy: unknown, fields: [string, unknown][]): boolean {
+export function hasFields(copy: unknown, fields: [string, unknown][]): boolean {
     return fields.every((field) => (copy as Record<string, unknown> | undefined)?.[field[0]] === field[1]);
 }
 
@@ -76,15 +76,12 @@ export function isAnyStale(
     });
 }
 
-/** Other events may have changed all but its fixed fields. Whether some copy can then be its own, and none has the change. */
-export function isLikelyStale(
-    copies: unknown[],
-    before: unknown,
-    now: unknown,
-    fixedFields: string[],
-    mayBeOwn: MayBeOwn,
-): boolean {
+/** Those that can be the object's own, given that other events may have changed all but its fixed fields. */
+export function findLikely(copies: unknown[], before: unknown, now: unknown, fixedFields: string[]): unknown[] {
     const telling = tellingFields(before, now).filter(([field]) => field === "id" || fixedFields.includes(field));
-    const likely = copies.filter((copy) => typeof copy === "object" && copy !== null && hasFields(copy, telling));
-    return likely.length > 0 && likely.every((copy) => lacksChange(copy, before, now, mayBeOwn));
+    return copies.filter((copy) => typeof copy === "object" && copy !== null && hasFields(copy, telling));
+}
+
+export function areAllStale(copies: unknown[], before: unknown, now: unknown, mayBeOwn: MayBeOwn): boolean {
+    return copies.length > 0 && copies.every((copy) => lacksChange(copy, before, now, mayBeOwn));
 }

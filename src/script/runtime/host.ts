@@ -9,7 +9,7 @@ export type Key = string | number;
 
 /** The path of each field, with a line break after it, and a hash for each. A hash has six characters. */
 export type Digest = [paths: string, hashes: string];
-/** An object of an async handler that the process now holds, and the keys from it up to the process. */
+/** An object of an async handler that the process now holds, and the keys from it up to the process. An array's item is its own key. */
 export type TakenObject = [object: object, ...keys: unknown[]];
 
 type Schedule = (type: TypeMark, when: number | Date, message: unknown) => Timer;
@@ -109,6 +109,8 @@ export interface Code {
 export interface StateUse extends Code {
     /** Undefined if nothing uses the result. */
     result?: TypeMark;
+    /** The handler uses the result, and TypeScript takes that for `undefined`, perhaps wrongly. */
+    isUntyped: boolean;
     /** A hash of how that type is stored. */
     form?: string;
     /** The handler only reads plain values out of the result. */
@@ -146,6 +148,8 @@ export interface Outline {
     callbacks: (Code & { isInner: boolean })[];
     /** The fields of structs that no code assigns to once the process has them. They tell one object from another. */
     fixedFields: string[];
+    /** The properties into which some code may put an object that it has not just made. */
+    receivingFields: string[];
     awaited: TypeMark;
     undelivered: TypeMark;
 }

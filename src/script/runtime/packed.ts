@@ -24,7 +24,7 @@ export function pack(value: unknown): Packed {
     }
     if (value === undefined) return ["undefined"];
     if (typeof value === "bigint") return ["bigint", String(value)];
-    if (value instanceof Date) return ["Date", value.getTime()];
+    if (value instanceof Date) return ["Date", pack(value.getTime())];
     if (Symbol.iterator in (value as object))
         return [value.constructor.name, ...Array.from(value as Iterable<unknown>, pack)];
     return mapFields(value as Record<string, unknown>, pack);

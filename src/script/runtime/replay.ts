@@ -70,7 +70,7 @@ export class Replay {
         readonly journal: Journal,
         readonly rehearsal?: Rehearsal,
     ) {
-        this.aliases = new Aliases(journal.results, outline.fixedFields);
+        this.aliases = new Aliases(journal.results, outline);
     }
 
     /** Whether the handler has passed all that it did in earlier events. */

@@ -21,7 +21,7 @@ function run(replay: Replay, use: UseFunction, context: object, call: Call): Out
     });
     try {
         const taken = host.saveState(process, replay.aliases.room);
-        if (taken.length > 0) call.aliases = describeAliases(use, taken);
+        if (taken.length > 0) call.aliases = describeAliases(use, taken, replay.outline.fixedFields);
     } catch (misfit) {
         throw "error" in outcome ? outcome.error : misfit;
     }
@@ -64,6 +64,10 @@ function keepOutcome(replay: Replay, use: StateUse, call: Call, outcome: Outcome
         noteUntyped(replay, use, call);
     } else if (use.result !== undefined) {
         keepResult(replay, use, use.result, call, outcome.result);
+    } else if (use.isUntyped && outcome.result !== undefined) {
+        if (!isData(outcome.result)) throw new TypeError("the result of ctx.state must be plain data");
+        call.whole = pack(outcome.result);
+        noteUntyped(replay, use, call);
     }
 }
 
@@ -89,7 +93,8 @@ function requireSameMeaning(replay: Replay, use: StateUse, call: Call): void {
     )
         replay.stray("it holds a result of ctx.state that did not fit its type, and that type has changed");
     const rewritten = replay.rehearsal?.rewrittenFields;
-    if (!rewritten || (use.result === undefined && !call.thrown)) return;
+    if (!rewritten || (use.result === undefined && !call.thrown && !(use.isUntyped && call.whole !== undefined)))
+        return;
     // Without the hash of the function that was run, nothing tells which fields its result came from.
     const read = rewritten.find((field) => call.given === undefined || (use.reads?.includes(field) ?? true));
     if (read !== undefined) replay.stray(`it holds a result of ctx.state, and the hook may change what ${read} means`);
@@ -127,8 +132,9 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
         if (error instanceof Error && outcome && "error" in outcome) error.stack = (outcome.error as Error).stack;
         throw error;
     }
-    if (use.result === undefined) return undefined;
-    const declared = call.missed === undefined ? replay.recall(use.result, call.value) : undefined;
+    if (use.result === undefined && !use.isUntyped) return undefined;
+    const hasType = use.result !== undefined && (call.value !== undefined || call.whole === undefined);
+    const declared = hasType ? replay.recall(use.result as TypeMark, call.value) : undefined;
     const copy = call.whole === undefined ? declared : unpack(call.whole);
     if (call.whole !== undefined) replay.unseenFields.add(declared, copy);
     if (typeof copy === "object") host.watchResult(copy);

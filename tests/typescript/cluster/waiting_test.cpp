@@ -29,8 +29,8 @@ TEST(WaitingHandlers, OfOneProcessAreRehearsedInSlices) {
     EXPECT_THAT(cluster.tandem({"deploy", build_planner(folder, "second"), "--timeout", "20"}), prints());
 }
 
-// A stored object has no identity, so one that was moved looks like a copy of one that was dropped.
-TEST(KnownBugStoredObject, ThatWasMovedLosesNoChangeInSilence) {
+// A stored object has no identity, so one that was moved and changed looks like another one.
+TEST(KnownBugStoredObject, ThatWasMovedAndChangedLosesNoChangeInSilence) {
     const TempFolder folder;
     const std::string source = R"(
         import type { Flow } from "tandem";
@@ -41,13 +41,32 @@ TEST(KnownBugStoredObject, ThatWasMovedLosesNoChangeInSilence) {
             static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> {
                 const order = { status: "new" };
                 ctx.state((shop) => { shop.open.push(order); });
-                ctx.state((shop) => { shop.packed.push(shop.open.pop()!); });
+                ctx.state((shop) => { shop.packed.push(shop.open.pop()!); shop.packed[0]!.status = "packed"; });
                 order.status = "paid";
             }
         })";
     TestCluster cluster({.module = build(folder, "shop", source), .boxes = 3});
     cluster.send("shop/1", "Buy", "{}");
     EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), AnyOf(prints("paid"), prints("an object was changed")));
+}
+
+// The build sees such a comparison only where it can tell whose the two objects are.
+TEST(KnownBugStoredObject, IsFoundByAHelperThatComparesIdentities) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Flow, Int } from "tandem";
+        interface Job { id: string }
+        interface Queued { place: Int }
+        const placeOf = (job: Job, jobs: Job[]) => jobs.indexOf(job);
+        export class Yard {
+            jobs: Job[] = [];
+            static async onJob(ctx: Flow<Yard>, job: Job): Promise<Queued> {
+                ctx.state((yard) => { yard.jobs.push(job); });
+                return { place: ctx.state((yard) => placeOf(job, yard.jobs)) };
+            }
+        })";
+    TestCluster cluster({.module = build(folder, "yard", source), .boxes = 3});
+    EXPECT_EQ(cluster.send("yard/1", "Job", R"({"id":"a"})").at_pointer("/reply/place"), 0);
 }
 
 // A cache, which may be forgotten, looks like a counter, which may not.

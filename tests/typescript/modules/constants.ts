@@ -35,6 +35,10 @@ const rules: { cost: () => number }[] = [new Flat()];
 class Silver { fee: number; constructor() { this.fee = prices.fee; } }
 class Bronze { static levy() { return 101; } }
 class Coin { valueOf() { return 101; } }
+abstract class Tariff<Use> { abstract of(use: Use): number; twice(use: Use) { return 2 * this.of(use); } }
+class Night extends Tariff<string> { of(_: string) { return 101; } }
+class Truck { axles = 3; toll() { return 900; } }
+class Van { seats = 3; toll() { return 101; } }
 const kinds = { gold: Gold, silver: Silver };
 const open = (ctx: Flow<Account>, Kind: new () => Terms) => { ctx.state((account) => (account.balance -= new Kind().fee)); };
 const levy = (ctx: Flow<Account>, kind: { levy(): number }) => { ctx.state((account) => (account.balance -= kind.levy())); };
@@ -68,6 +72,11 @@ const ways: Record<string, (ctx: Flow<Account>) => unknown> = {
         const duty = new taxes.Duty();
         ctx.state((account) => (account.balance -= duty.due()));
     },
+    "an override of a generic class": (ctx) => ctx.state((account) => (account.balance -= new Night().twice(""))),
+    "a method of a union": (ctx) => ctx.state((account) => (account.balance -= (account.balance ? new Truck() : new Van()).toll())),
+    "a method that is looked up": (ctx) => ctx.state((account) => (account.balance -= account["fee"]())),
+    "a getter that is unpacked": (ctx) => ctx.state(({ deposit }) => deposit),
+    "an enumerator that is looked up": (ctx) => ctx.state((account) => (account.balance -= Deposit["usual"])),
     "an export that is looked up": (ctx) => ctx.state((account) => (account.balance -= sum(named["all"]))),
     "a JSON file": (ctx) => ctx.state((account) => (account.balance -= rates.fee)),
     "a default export": (ctx) => ctx.state((account) => (account.balance -= settings.fee)),
@@ -92,6 +101,7 @@ const ways: Record<string, (ctx: Flow<Account>) => unknown> = {
 
 export class Account {
     balance = 0;
+    get deposit() { return 101; }
     fee() { return 101; }
 
     static async onHold(ctx: Flow<Account>, { way }: Hold): Promise<void> {

@@ -186,6 +186,12 @@ const attempts: Record<string, Attempt> = {
         ctx.state((shop) => { shop.notes.set(1n, { notes: [text] }); });
         await ctx.sleep(3_600_000);
     },
+    inferred: async (ctx) => {
+        const floor = ctx.state((shop) => { let found: number | undefined = undefined; [shop].forEach(() => (found = 7)); return found; });
+        const due = ctx.state(() => new Date(""));
+        await ctx.sleep(1);
+        return [floor, due.getTime()];
+    },
     misfit: async (ctx) => ctx.ask<Try, Order>("bank/pay", { what: "" }, 9000).catch((error: AskError) => error.kind),
     exit: async (ctx) => { void Promise.reject(new Error("nobody sees me")); void ctx.sleep(1); ctx.exit(); },
     table: async (ctx) => ctx.state((_, plain) => JSON.stringify({ floor: 0, fee: 10, ...plain.table(rules) })),

@@ -1,5 +1,5 @@
 // A handler stores an object that has no id, another event meddles with the process, and the handler changes its object.
-import type { Context, Flow, Int } from "tandem";
+import { Store, type Context, type Flow, type Int } from "tandem";
 
 interface Try { what: string }
 interface Meddle { what: string }
@@ -19,6 +19,25 @@ const cases: Record<string, [(desk: Desk) => unknown, Update]> = {
         job.status = "paid";
         ctx.state((desk) => desk.jobs.push({ ref: "c", status: "new", tries: 0 }));
     }],
+    "lost after a move": [(desk) => desk.done.push({ job: desk.jobs.pop()!, at: 5 }), pay],
+    "lost beside a twin": [(desk) => desk.jobs.push({ ref: "b", status: "paid", tries: 0 }), pay],
+    "lost within an item": [() => 0, (ctx, job) => {
+        const [own, twin] = [{ ...job }, { ...job, status: "paid" }];
+        ctx.state((desk) => { desk.done.push({ job: twin, at: 1 }, { job: own, at: 2 }); });
+        ctx.state((desk) => desk.done[0]!.job.tries = 0);
+        own.status = "paid";
+    }],
+    "lost after a move to a Store": [() => 0, (ctx) => {
+        const bill = { id: "x", isPaid: false };
+        ctx.state((desk) => desk.open.set(bill.id, bill));
+        ctx.state((desk) => { desk.sent.set("x", desk.open.get("x")!); desk.open.delete("x"); });
+        bill.isPaid = true;
+    }],
+    "copied and dropped by the other": [(desk) => desk.past.push({ ...desk.jobs.pop()! }), pay],
+    "changed in both after a move": [(desk) => desk.done.push({ job: desk.jobs.pop()!, at: 5 }), (ctx, job) => {
+        job.status = "paid";
+        ctx.state((desk) => (desk.done[0]!.job.status = "paid"));
+    }],
     "dropped by the other": [(desk) => desk.jobs.pop(), pay],
     "changed in both": [retry, (ctx, job) => { job.status = "paid"; ctx.state((desk) => (desk.jobs[1]!.status = "paid")); }],
     "left alone on purpose": [hold, (ctx, job) => {
@@ -35,6 +54,10 @@ const cases: Record<string, [(desk: Desk) => unknown, Update]> = {
 export class Desk {
     jobs: Job[] = [{ ref: "a", status: "new", tries: 0 }];
     notes: string[] = [];
+    done: { job: Job; at: Int }[] = [];
+    past: Job[] = [];
+    open = new Store<string, { id: string; isPaid: boolean }>();
+    sent = new Store<string, { id: string; isPaid: boolean }>();
 
     static async onTry(ctx: Flow<Desk>, { what }: Try): Promise<Try> {
         const job = { ref: "b", status: "new", tries: 0 }, notes = ["first"];

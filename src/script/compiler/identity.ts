@@ -1,0 +1,120 @@
+// Each event, and each `ctx.state`, gets new copies of the process's objects. So none is identical to a handler's object or
+// the module's, though in JavaScript it would be. `jobs.splice(jobs.indexOf(job), 1)` would then remove another job.
+import type TS from "typescript";
+import { forEachNode, withoutWrappers, type Source } from "./source.js";
+import { ts } from "./tools.js";
+import { assignedBy, writingMethods } from "./writes.js";
+
+/** Whose an object is, and the variable or the call through which it was reached. */
+interface Origin {
+    owner: "process" | "result" | "other";
+    root: TS.Node;
+}
+
+function isOfProcess(member: TS.Node | undefined): boolean {
+    if (!member || !ts.isClassElement(member) || ts.getCombinedModifierFlags(member) & ts.ModifierFlags.Static)
+        return false;
+    return ts.isClassLike(member.parent) && member.parent.members.some(isHandler);
+}
+
+function isHandler(member: TS.ClassElement): boolean {
+    const context = ts.isMethodDeclaration(member) ? member.parameters[0]?.type?.getText() : undefined;
+    return /^on[A-Z]/.test(member.name?.getText() ?? "") && /^(Context$|Flow<)/.test(context ?? "");
+}
+
+class Identities {
+    constructor(
+        private readonly source: Source,
+        private readonly stateCalls: Set<TS.Node>,
+    ) {}
+
+    visit = (node: TS.Node): void => {
+        if (ts.isBinaryExpression(node) && /^[!=]==?$/.test(node.operatorToken.getText())) {
+            this.compare(node, node.left, node.right);
+        } else if (ts.isCallExpression(node) && ts.isPropertyAccessExpression(node.expression) && node.arguments[0]) {
+            const { name, expression } = node.expression;
+            if (/^(indexOf|lastIndexOf|includes)$/.test(name.text) && this.isOfCollection(node))
+                this.compare(node, expression, node.arguments[0]);
+        }
+    };
+
+    private compare(node: TS.Node, ...sides: [TS.Node, TS.Node]): void {
+        if (!sides.every((side) => this.source.mayBeObject(side))) return;
+        const [one, other] = sides.map((side) => this.originOf(side));
+        if (!one || !other || one.root === other.root || (one.owner === other.owner && one.owner !== "result")) return;
+        if (this.isStoredBefore(node, (one.owner === "process" ? other : one).root)) return;
+        this.source.fail(
+            node,
+            "this compares objects by their identity, but the process has only copies. Compare a field, such as an id",
+        );
+    }
+
+    /** Until the function that stores an object returns, the process has that very object. */
+    private isStoredBefore(comparison: TS.Node, root: TS.Node): boolean {
+        const isScope = (node: TS.Node): boolean => this.stateCalls.has(node) || isOfProcess(node);
+        const scope = ts.findAncestor(comparison, isScope);
+        const stored: TS.Node[] = [];
+        const visit = (node: TS.Node): void => {
+            if (node.end > comparison.pos) return;
+            if (ts.isBinaryExpression(node) && assignedBy(node).length > 0) stored.push(node.right);
+            if (ts.isCallExpression(node) && writingMethods.test(node.expression.getLastToken()?.getText() ?? ""))
+                stored.push(...node.arguments);
+        };
+        if (scope) forEachNode(scope, visit);
+        return stored.some((value) => this.originOf(value)?.root === root);
+    }
+
+    /** Undefined unless it is plain to see. */
+    private originOf(wrapped: TS.Node, seen = new Set<TS.Node>()): Origin | undefined {
+        const node = withoutWrappers(wrapped);
+        if (seen.has(node)) return undefined;
+        seen.add(node);
+        if (this.stateCalls.has(node)) return { owner: "result", root: node };
+        if (ts.isPropertyAccessExpression(node) || ts.isElementAccessExpression(node)) {
+            const isGetter = (this.source.checker.getSymbolAtLocation(node)?.flags ?? 0) & ts.SymbolFlags.Accessor;
+            return isGetter ? undefined : this.originOf(node.expression, seen);
+        }
+        if (ts.isCallExpression(node) && ts.isPropertyAccessExpression(node.expression)) {
+            const picks = /^(get|at|find|findLast|filter|slice|values|pop|shift)$/.test(node.expression.name.text);
+            return picks && this.isOfCollection(node) ? this.originOf(node.expression, seen) : undefined;
+        }
+        if (node.kind === ts.SyntaxKind.ThisKeyword) {
+            const member = ts.findAncestor(node, (each) => ts.isFunctionLike(each) && !ts.isArrowFunction(each));
+            return isOfProcess(member) ? { owner: "process", root: node } : undefined;
+        }
+        const symbol = ts.isIdentifier(node) ? this.source.checker.getSymbolAtLocation(node) : undefined;
+        const declaration = symbol && this.source.resolve(symbol).valueDeclaration;
+        return declaration && this.originOfVariable(declaration, node, seen);
+    }
+
+    private isOfCollection(call: TS.CallExpression): boolean {
+        const called = this.source.checker.getResolvedSignature(call)?.declaration;
+        return called !== undefined && !this.source.files.includes(called.getSourceFile());
+    }
+
+    private originOfVariable(declaration: TS.Node, use: TS.Node, seen: Set<TS.Node>): Origin | undefined {
+        const variable = ts.isBindingElement(declaration)
+            ? ts.walkUpBindingElementsAndPatterns(declaration)
+            : declaration;
+        const callAround = (node: TS.Node): TS.Node | undefined =>
+            ts.findAncestor(node, (each) => this.stateCalls.has(each));
+        const isOutside = callAround(use) !== callAround(variable) || !ts.findAncestor(variable, ts.isFunctionLike);
+        if (isOutside) return { owner: "other", root: declaration };
+        if (ts.isParameter(variable)) {
+            const call = variable.parent.parent;
+            if (variable !== variable.parent.parameters[0] || !ts.isCallExpression(call)) return undefined;
+            if (this.stateCalls.has(call)) return { owner: "process", root: variable };
+            const getsItems = /\.(filter|find\w*|some|every|map|flatMap|forEach)$/.test(call.expression.getText());
+            return getsItems && this.isOfCollection(call) ? this.originOf(call.expression, seen) : undefined;
+        }
+        if (!ts.isVariableDeclaration(variable) || !(variable.parent.flags & ts.NodeFlags.Const)) return undefined;
+        const [loop, { initializer }] = [variable.parent.parent, variable];
+        if (ts.isForOfStatement(loop)) return this.originOf(loop.expression, seen);
+        return initializer && this.originOf(initializer, seen);
+    }
+}
+
+export function requireNoIdentityOfCopies(source: Source, stateCalls: Set<TS.Node>): void {
+    const { visit } = new Identities(source, stateCalls);
+    for (const file of source.files) forEachNode(file, visit);
+}
