@@ -149,6 +149,17 @@ TEST_F(Lives, ASkipOfTheFirstEventTellsItsWatchers) {
     EXPECT_THAT(rig.records(b), ElementsAre(Report{0, job}));
 }
 
+TEST_F(Lives, AWatchBehindItsSendersMessagesIsForTheLifeThatRunsThem) {
+    rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
+    rig.run(c, {{watch, 0, a}});
+    ASSERT_GT(rig.summary(a).mail, 1000);
+    for (const std::size_t exits_told : {0, 1}) {
+        ASSERT_TRUE(is<answer::Saved>(rig.run(a, {{exit}})));
+        rig.pass(10s, 15ms);
+        EXPECT_THAT(rig.records(c), SizeIs(exits_told));
+    }
+}
+
 TEST_F(Lives, AnInputThatOvertakesAWatchAndEndsTheProcessTellsTheWatcherOnce) {
     rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
     rig.run(b, {{watch, 0, a}});

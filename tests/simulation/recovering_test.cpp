@@ -133,23 +133,36 @@ struct Disaster {
     Client& client = cluster.add_client("operator");
 };
 
+PlainId next_plain_id(Disaster& disaster) {
+    const auto id = std::make_shared<PlainId>();
+    disaster.client.call(0, request::Subscribe{"cell/a"}, [id](const answer::Any& answer) {
+        *id = PlainIds(std::get<answer::Subscribed>(answer).eras).id_of(1);
+    });
+    EXPECT_TRUE(disaster.cluster.run_until([&] { return disaster.client.unanswered() == 0; }));
+    return *id;
+}
+
 TEST(Recovering, MakesPlainIdsJumpOnce) {
     Disaster disaster(11);
-    const auto next_id = [&] {
-        const auto id = std::make_shared<PlainId>();
-        disaster.client.call(0, request::Subscribe{"cell/a"}, [id](const answer::Any& answer) {
-            *id = PlainIds(std::get<answer::Subscribed>(answer).eras).id_of(1);
-        });
-        EXPECT_TRUE(disaster.cluster.run_until([&] { return disaster.client.unanswered() == 0; }));
-        return *id;
-    };
-    EXPECT_EQ(next_id(), 1);
+    EXPECT_EQ(next_plain_id(disaster), 1);
     disaster.cluster.run_for(1s);
     disaster.destroy(Members(disaster.cluster.map().shards[0].members()));
-    const PlainId recovered = next_id();
+    const PlainId recovered = next_plain_id(disaster);
     EXPECT_GT(recovered, 1'000'000);
     disaster.cluster.power_off(disaster.story.member(0));
-    EXPECT_EQ(next_id(), recovered);
+    EXPECT_EQ(next_plain_id(disaster), recovered);
+}
+
+// The two clusters are the two sides of one cut. The operator recovers the first, and later returns to the second.
+TEST(KnownBugKeptMajority, GivesHigherPlainIdsThanTheClusterThatWasGivenUp) {
+    Disaster given_up(11);
+    Disaster kept(11);
+    const Members members = given_up.cluster.map().shards[0].members();
+    given_up.destroy(members);
+    kept.cluster.partition({kept.story.outsider()});
+    kept.cluster.run_for(10s);
+    kept.cluster.end_faults();
+    EXPECT_GT(next_plain_id(kept), next_plain_id(given_up));
 }
 
 TEST(Recovering, WaitsForAFormerMemberThatHasTheLastCopy) {

@@ -163,8 +163,8 @@ std::string Response::problem() const {
 }
 
 boost::json::value parse_json(std::string_view text) {
-    // A message may be nested 64 deep, and answers wrap it further.
-    constexpr std::size_t deepest = 256;
+    // A state is shown to a depth of 1,000, and answers wrap it further.
+    constexpr std::size_t deepest = 1024;
     boost::json::parse_options options;
     options.max_depth = deepest;
     error_code error;

@@ -28,8 +28,10 @@ public:
 class Path {
 public:
     explicit Path(Origin origin) : origin_(origin) {}
+    Path(Origin origin, std::size_t max_depth) : origin_(origin), max_depth_(max_depth) {}
 
     [[nodiscard]] Origin origin() const { return origin_; }
+    [[nodiscard]] bool is_at_its_limit() const { return steps_.size() == max_depth_; }
 
     void enter(std::string_view field) { push({field, 0, false}); }
     void enter(std::size_t place) { push({{}, place, false}); }

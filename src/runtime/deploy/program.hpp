@@ -12,6 +12,7 @@
 
 #include "base/version.hpp"
 #include "module/module.hpp"
+#include "module/schema/nesting.hpp"
 #include "module/schema/utf8.hpp"
 #include "runtime/execute/chores.hpp"
 #include "runtime/node_core.hpp"
@@ -101,6 +102,9 @@ public:
     // What converting so many bytes of that process's state to this program costs, in the bytes of a usual state.
     [[nodiscard]] std::uint64_t weigh_state(std::string_view process, std::uint64_t bytes) const;
     [[nodiscard]] bool has_enums() const { return has_enums_; }
+    [[nodiscard]] bool is_too_deep_for_clients(ByteView message) const {
+        return has_recursive_message_ && schema::is_nested_too_deeply(schema(), message);
+    }
 
     // Of the process named "type/key", or null.
     [[nodiscard, gnu::always_inline]] const ProcessType* type_of(std::string_view process) const {
@@ -144,6 +148,7 @@ private:
     std::shared_ptr<const schema::Schema> schema_ = module_->shared_schema();
     mutable bool keeps_code_ = false;
     bool has_enums_ = !schema().enums().empty();  // Asked for each record, and the schema lies in cold memory.
+    bool has_recursive_message_ = schema::has_recursive_message(schema());
     mutable std::map<const ProcessType*, Fit> fits_;
 };
 

@@ -336,6 +336,9 @@ private:
         if (message.size() > limits::message_bytes || handled_.effect_bytes > limits::event_effect_bytes) [[unlikely]] {
             return refuse_size(message);
         }
+        if ((effect == Effect::emitted || effect == Effect::replied) && shard_.protocol >= protocol_of_0_6_1 &&
+            shard_.program->is_too_deep_for_clients(message)) [[unlikely]]
+            return refuse_depth();
         handled_.digest = hash64(message, handled_.digest + static_cast<std::uint64_t>(effect));
         return nullptr;
     }
@@ -362,6 +365,10 @@ private:
         }
         return refuse(fmt::format("one event may send, emit and schedule at most {} MiB",
                                   limits::event_effect_bytes / limits::mib));
+    }
+
+    [[gnu::cold]] abi::Refusal refuse_depth() {
+        return refuse(fmt::format("a record or reply is nested more than {} deep", schema::max_output_depth));
     }
 
     [[gnu::cold]] abi::Refusal refuse_name(std::string_view action, ByteView name) {

@@ -63,10 +63,14 @@ void end_watches(Turn& turn, Process& process) {
 
 void end_overtaken_watches(Turn& turn, Process& process) {
     if (turn.shard.protocol < protocol_of_0_6_1 || process.is_running() || !process.is_behind()) return;
+    // A watch stays behind its own sender's messages, and so is for the life that they start.
+    Names senders_ahead;
     remove_mail_if(turn, process, [&](const Event& mail) {
         const bool is_told = mail.cause == Cause::watch && wire::Reader(mail.message).get<Life>() == Life::latest &&
+                             !senders_ahead.contains(mail.sender) &&
                              turn.shard.endings.is_news(process.name, std::string(mail.sender));
         if (is_told) tell_watcher(turn, process, mail.sender, mail.seq);
+        if (mail.cause == Cause::message) senders_ahead.emplace(mail.sender);
         return is_told;
     });
 }
