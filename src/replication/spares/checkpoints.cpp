@@ -13,6 +13,11 @@ constexpr std::size_t most_unmatched = 4;
 constexpr std::size_t most_awaited = 3;
 constexpr std::chrono::seconds between_wakes{5};
 
+// A parent takes no snapshot until its child has saved, and its acknowledgements may be waiting for one.
+bool holds_up_a_repair(const Map& map, ShardId shard) {
+    return map.is_being_born(shard) && map.shards[map.parent_of(shard)].complete_count() < copies_per_shard;
+}
+
 }  // namespace
 
 void Checkpoints::follow(std::optional<Term> term) {
@@ -30,6 +35,11 @@ void Checkpoints::sweep() {
         tries_ = 0;
         ask_at_ = {};
         return replica_.take_wanted_snapshot();
+    }
+    if (tries_ > 1 && tries_ < most_tries && lane_.now >= lane_.wake_for_snapshot_at &&
+        holds_up_a_repair(*lane_.map, replica_.shard())) {
+        tries_ = most_tries;
+        ask_at_ = {};
     }
     if (fetched_ || lane_.now < ask_at_ || !lane_.has_room_for_snapshot_of(replica_.shard())) return;
     // Under overload every checkpoint is late, and waking all the spares at once would make that much worse.
