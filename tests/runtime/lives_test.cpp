@@ -69,6 +69,21 @@ TEST_F(Lives, ABroadcastThatBeginsATrialComesBeforeAnExit) {
     EXPECT_THAT(rig.records(job), SizeIs(1));
 }
 
+TEST_F(Lives, ABroadcastThatWasPutOffStillComesBeforeALaterInput) {
+    rig.run(job, {});
+    rig.log(0, event::FullDisks{true});
+    std::int64_t broadcasts = 0;
+    for (; rig.summary(job).mail == 0; ++broadcasts) {
+        rig.run(c, {{broadcast, 0, "job/"}, {add, 1, std::string(500'000, 'x')}});
+        rig.tick(0);
+    }
+    rig.log(0, event::FullDisks{false});
+    while (is<answer::Busy>(rig.run(job, {{emit, 1}, {exit}}))) rig.tick(0);
+    rig.work_off();
+    EXPECT_THAT(rig.records(job), ElementsAre(Report{broadcasts, ""}));
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{job})));
+}
+
 TEST_F(Lives, BeforeTheUpgradeThatExitOvertakesItAndItStartsNothing) {
     Rig old(first_version, false, protocol_of_0_6);
     begin_trial_by_broadcast(old);

@@ -8,7 +8,7 @@
 namespace tandem::runtime {
 
 abi::Asker Call::defer() {
-    if (event_.cause == Cause::message) return {to_abi(event_.sender), false, 0, question()};
+    if (event_.is_from_process()) return {to_abi(event_.sender), false, 0, question()};
     if (event_.cause != Cause::input) return {};
     digest("defer");
     if (Buffer& reply = turn_.workspace.reply; reply.empty()) {
@@ -38,7 +38,7 @@ abi::Refusal Call::reply_to(const abi::Asker& asker, ByteView message) {
 
 abi::Refusal Call::turn_down(ByteView why) {
     why = why.substr(0, limits::refusal_bytes);
-    if (event_.cause == Cause::message && cannot_omit_send(event_.sender)) return rerun_is_unsafe;
+    if (event_.is_from_process() && cannot_omit_send(event_.sender)) return rerun_is_unsafe;
     if (const abi::Refusal refusal = admit(Effect::refused, why)) return refusal;
     // A client's answer is no effect until the event is over, and a later reply replaces it.
     event_.cause == Cause::input ? do_turn_down(why) : perform<&Call::do_turn_down>(why);

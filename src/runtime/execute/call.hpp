@@ -116,7 +116,7 @@ public:
 
     // Nobody waits for an answer to a timer or an exit. Of several replies to an input, the last counts.
     abi::Refusal reply(ByteView message) {
-        if (event_.cause == Cause::message) return reply_to_process(event_.sender, question(), message);
+        if (event_.is_from_process()) return reply_to_process(event_.sender, question(), message);
         if (event_.cause != Cause::input) return nullptr;
         if (const abi::Refusal refusal = admit(Effect::replied, message)) return refusal;
         turn_.workspace.reply.clear();

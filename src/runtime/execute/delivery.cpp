@@ -49,7 +49,7 @@ bool admit_mail(Turn& turn, Process& process, Mail& mail) {
     if (mail.cause == Cause::exit && mail.seq != 0) {
         return accept_exit(turn, process, mail.sender, std::exchange(mail.seq, 0));
     }
-    if (mail.cause == Cause::broadcast) mail.cause = Cause::message;
+    if (mail.cause == Cause::broadcast && turn.shard.protocol < protocol_of_0_6_1) mail.cause = Cause::message;
     return process.instance || turn.shard.protocol < protocol_of_true_answers;
 }
 

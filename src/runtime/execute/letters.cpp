@@ -88,8 +88,9 @@ void receive_letter(Turn& turn, ByteView frame) {
 
 void receive_broadcast(Turn& turn, const letter::Message& message) {
     Process& process = receiver_of(turn, message);
-    const bool is_marked =
-        turn.shard.protocol >= protocol_of_true_answers && will_keep(turn, process, Cause::broadcast);
+    const bool is_kept = turn.shard.protocol >= protocol_of_true_answers && will_keep(turn, process, Cause::broadcast);
+    // One that runs at once can still end in the mail, if it fails or is put off.
+    const bool is_marked = is_kept || turn.shard.protocol >= protocol_of_0_6_1;
     deliver(turn, process, {is_marked ? Cause::broadcast : Cause::message, message.from, message.message});
     turn.shard.processes.tidy(process);
 }

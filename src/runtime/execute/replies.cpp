@@ -158,7 +158,7 @@ void turn_down(Turn& turn, Process& receiver, const Event& event, std::string_vi
     }
     // Returning one that was itself returned could go on for ever.
     const std::uint32_t fingerprint = schema::fingerprint_in(opened(event.message));
-    if (event.cause != Cause::message || fingerprint == fingerprint_of<Undelivered>) return;
+    if (!event.is_from_process() || fingerprint == fingerprint_of<Undelivered>) return;
     const std::string undelivered = encode_message(Undelivered{
         receiver.name, name_of_message(turn.shard, turn.workspace.programs, fingerprint), std::string(why)});
     const std::string sealed = seal(Envelope{Envelope::Kind::returned, undelivered});

@@ -17,13 +17,13 @@ namespace tandem::runtime {
     shard.last_active = process.place + 1;
     Tally& tally = shard.tallies[process.tally];
     tally.inputs += event.cause == Cause::input ? 1 : 0;
-    tally.messages += event.cause == Cause::message ? 1 : 0;
+    tally.messages += event.is_from_process() ? 1 : 0;
     ++process.events;
     process.instance.note_run();
     process.rate.count(shard.now);
     if (handled.fed_congestion) [[unlikely]] {
         if (handled.filled_backlog) reconsider(turn, process);
-        if (event.cause == Cause::message) press_feeder(turn, process, event.sender);
+        if (event.is_from_process()) press_feeder(turn, process, event.sender);
     }
     if (handled.exits) {
         --tally.processes;

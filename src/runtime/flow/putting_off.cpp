@@ -7,7 +7,7 @@ namespace {
 
 // Inputs and timers are held back already, but processes can keep each other busy without those.
 bool lacks_disk_room_for(ShardState& shard, const Event& event) {
-    if (!shard.has_full_disks() || event.cause != Cause::message) return false;
+    if (!shard.has_full_disks() || !event.is_from_process()) return false;
     if (shard.holds_messages()) return true;
     shard.later.since_9.since_10.bytes_on_full_disks += limits::bytes_beside_a_message + event.message.size();
     return false;
