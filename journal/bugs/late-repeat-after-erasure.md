@@ -11,6 +11,6 @@ A first cure remembered the erasure for 12 to 24 hours, and took any repeat to t
 For keys the shard remembers the erasure for 23 to 24 hours, and a key itself lasts 24.
 
 **Cost, and what is left.** An erased process's producer takes about 200 bytes. A keyed repeat to a new life of that name causes a purge too, which shortens the past that `replay` has of its shard.
-A repeat whose gateway dies before it has asked for the purge stays until the journal is trimmed. The shard would have to keep that debt until the map shows it paid, and no request tells a shard of the map's erasures yet. That was not tried.
+At first the purge was lost [if that gateway died](repeat-outlives-its-gateway.md).
 
 **Test.** `LateRepeats.*` and `LatePurges.*`.

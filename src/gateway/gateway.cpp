@@ -56,7 +56,9 @@ public:
             return catalog.can_describe(message);
         });
         services_.dispatcher.set_on_switched(std::bind_front(&gateway::Catalog::note_switch, &services_.catalog));
-        services_.dispatcher.late_purges().set_ask([this](const auto& erasures) { ask_for_purge(erasures); });
+        services_.dispatcher.late_purges().set_ask([&control](const auto& erasures) {
+            control.change(change::Purge{erasures}, [](const ChangeResult& /*unheeded*/) {});
+        });
         services_.access.set_clock([&control] { return control.now(); });
         services_.dispatcher.service_callers().start({config.self, lane}, outside_);
         watch_waits();
@@ -216,14 +218,6 @@ private:
             services_.deployer.tend(services_.config.self);
             services_.reviver.tend(services_.config.self);
         }
-    }
-
-    void ask_for_purge(const std::vector<Erasure>& erasures) {
-        const auto on_result = [this, erasures](const ChangeResult& result) {
-            if (result.kind == ChangeResult::Kind::made) return;
-            for (const Erasure& each : erasures) services_.dispatcher.late_purges().add(each.shard, each.through);
-        };
-        services_.control.change(change::Purge{erasures}, services_.back_here<ChangeResult>(on_result));
     }
 
     // On a timer of its own, since a box that sends every client away has nothing else to tick for.

@@ -449,7 +449,7 @@ struct Switched {
 };
 
 // From protocol 10 on, it comes first in the payload if the request has put something of an erased process back into
-// that shard's log.
+// that shard's log. The latest also comes before each answer to WhichModules.
 struct NeedsPurge {
     ShardId shard = 0;
     Position through;

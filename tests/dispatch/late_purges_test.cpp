@@ -23,5 +23,25 @@ TEST(LatePurges, BeginAtOnceAndThenGrowRarerButCoverEveryRequest) {
     EXPECT_EQ(asked.back(), latest);
 }
 
+TEST(LatePurges, AreAskedForUntilTheMapHasOrderedThem) {
+    using namespace std::chrono_literals;
+    Rig rig;
+    int asked = 0;
+    rig.dispatcher.late_purges().set_ask([&](const auto& /*erasures*/) { ++asked; });
+    const Position trace{Term{1}, LogIndex{7}};
+    const auto probe = [&] {
+        rig.answer(0, answer::NeedsPurge{0, trace});
+        rig.pass(5s);
+    };
+    probe();
+    probe();
+    EXPECT_EQ(asked, 2);
+    Map map = *rig.dispatcher.map();
+    map.erasures.push_back({0, trace, 1});
+    rig.dispatcher.set_map(std::make_shared<const Map>(map));
+    probe();
+    EXPECT_EQ(asked, 2);
+}
+
 }  // namespace
 }  // namespace tandem

@@ -34,6 +34,27 @@ TEST_F(LateRepeats, AnErasedInputIsPurgedHoweverLateItsRepeatIs) {
     EXPECT_TRUE(needs_purge(numbered));
 }
 
+TEST_F(LateRepeats, AreToldToEveryProbeSinceTheirGatewayMayHaveDied) {
+    const auto told_to_a_probe = [&] {
+        rig.ask(0, request::WhichModules{});
+        std::optional<Position> through;
+        wire::for_each_frame<answer::Any>(
+            rig.heard.back().payload,
+            wire::Overloaded{[&](const answer::NeedsPurge& told) { through = told.through; }, [](const auto&) {}});
+        return through;
+    };
+    const std::string message = encode_message(Script{{{add, 1}}});
+    const request::Input numbered{a, producer_id("p"), 1, message};
+    rig.ask(numbered);
+    const auto erased = std::get<answer::Erased>(rig.ask(0, request::Erase{a, rig.fresh_key()}));
+    EXPECT_FALSE(told_to_a_probe());
+    rig.ask(numbered);
+    const std::optional<Position> first = told_to_a_probe();
+    EXPECT_GT(first, erased.through);
+    restart_from_snapshots();
+    EXPECT_EQ(told_to_a_probe(), first);
+}
+
 TEST_F(LateRepeats, OfANewLifeNeedNoPurge) {
     const std::string message = encode_message(Script{{{add, 1}}});
     rig.ask(request::Input{a, producer_id("p"), 1, message});

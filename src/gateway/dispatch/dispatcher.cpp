@@ -45,6 +45,7 @@ void Dispatcher::set_map(MapPtr map) {
     const std::uint32_t shards = calls_.shard_count();
     calls_.set_map(map_);
     history_.on_map(*map_);
+    late_purges_.set_map(map_);
     if (calls_.shard_count() != shards) feeds_.follow_splits();
     service_callers_.on_map();
 }

@@ -4,7 +4,19 @@
 
 namespace tandem {
 
+bool LatePurges::is_ordered(ShardId shard, Position through) const {
+    if (!map_) return false;
+    const auto order = std::ranges::find(map_->erasures, shard, &Erasure::shard);
+    return order != map_->erasures.end() && order->through >= through;
+}
+
+void LatePurges::set_map(MapPtr map) {
+    map_ = std::move(map);
+    std::erase_if(owed_, [&](const auto& owed) { return is_ordered(owed.first, owed.second); });
+}
+
 void LatePurges::add(ShardId shard, Position through) {
+    if (is_ordered(shard, through)) return;
     Position& owed = owed_[shard];
     owed = std::max(owed, through);
 }

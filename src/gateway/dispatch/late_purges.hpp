@@ -1,12 +1,13 @@
 // Has the boxes purge their files again when a late request has put something of an erased process back into a log.
 // Any sender can cause that, and a purge is costly, so the pause between two doubles while they keep coming.
+// A shard tells of its latest such entry for ever, so nothing here need outlast a failure.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <vector>
 
-#include "protocol/erasure.hpp"
+#include "cluster/map/map.hpp"
 
 namespace tandem {
 
@@ -14,13 +15,16 @@ class LatePurges {
 public:
     using Ask = std::function<void(const std::vector<Erasure>&)>;
 
-    // If it fails, it should add those erasures again.
     void set_ask(Ask ask) { ask_ = std::move(ask); }
+    void set_map(MapPtr map);
     void add(ShardId shard, Position through);
     void tick(Instant now);
     [[nodiscard]] bool has_any() const { return !owed_.empty(); }
 
 private:
+    [[nodiscard]] bool is_ordered(ShardId shard, Position through) const;
+
+    MapPtr map_;
     Ask ask_ = [](const std::vector<Erasure>& /*unheeded*/) {};
     std::map<ShardId, Position> owed_;
     Instant asked_at_;

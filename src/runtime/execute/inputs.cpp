@@ -241,6 +241,7 @@ private:
 
     bool has_next_number() {
         const std::uint64_t next = 1 + (process_ == nullptr ? 0 : process_->producers.numbering(input_.producer).seq);
+        if (input_.seq < next) note_repeat();
         if (!limits_.empty() && is_anothers_producer()) [[unlikely]] {
             answer(answer::Refused{producer_is_anothers});
         } else if (input_.seq >= next && has_expired(shard_, input_.producer, notes_.producer)) {
@@ -312,10 +313,10 @@ private:
         if (input_.message.empty()) return;
         needs_purge_ = input_.seq == 0 ? lately_erased_at(shard_, input_.process).has_value()
                                        : process_->producers.was_erased(input_.producer, input_.seq);
+        if (needs_purge_) turn_.note_erased_trace();
     }
 
     void answer_for_used_number(std::uint64_t next) {
-        note_repeat();
         Producers& producers = process_->producers;
         const std::optional<bool> is_other = had_other_input();
         producers.set_disputed(input_.producer, is_other.value_or(false));

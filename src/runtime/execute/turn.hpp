@@ -87,14 +87,18 @@ struct Turn {
         shard.outbox.add(letter);
     }
 
+    // This entry holds something of an erased process.
+    void note_erased_trace() { shard.later.since_9.since_10.latest_trace = {shard.id, shard.position}; }
+
     template <class Answer>
-    void answer(Subscriber to, const Answer& answer, bool needs_purge = false) {
+    void answer(Subscriber to, const Answer& answer, bool tells_of_trace = false) {
         if (outputs == nullptr) return;
         constexpr bool acknowledges =
             std::is_same_v<Answer, answer::Saved> || std::is_same_v<Answer, answer::Duplicate> ||
             std::is_same_v<Answer, answer::Uncompared> || std::is_same_v<Answer, answer::Done>;
         workspace.encoded.clear();
-        if (needs_purge) wire::put_frame<answer::Any>(workspace.encoded, answer::NeedsPurge{shard.id, shard.position});
+        if (const auto& trace = shard.later.since_9.since_10.latest_trace; tells_of_trace && trace)
+            wire::put_frame<answer::Any>(workspace.encoded, answer::NeedsPurge{trace->shard, trace->at});
         if (has_messages(answer)) name_running_module(shard, workspace.encoded);
         wire::put_frame<answer::Any>(workspace.encoded, answer);
         wire::put_frame<output::Any>(*outputs,

@@ -278,7 +278,10 @@ void serve_calls(Turn& turn, Subscriber client, const request::TakeCalls& take) 
 void serve_calls(Turn& turn, Subscriber client, const request::AnswerCall& outcome) {
     ShardState& shard = turn.shard;
     if (shard.protocol < protocol_of_0_6 || shard.program == nullptr) return turn.answer(client, answer::Busy{});
-    if (is_for_erased_life(shard, outcome)) return turn.answer(client, answer::Done{}, /*needs_purge=*/true);
+    if (is_for_erased_life(shard, outcome)) {
+        turn.note_erased_trace();
+        return turn.answer(client, answer::Done{}, /*tells_of_trace=*/true);
+    }
     if (outcome.module != shard.program->hash()) return turn.answer(client, answer::Modules{shard.program->hash()});
     turn.answer(client, answer::Done{});
     Process* const asker = shard.processes.find(outcome.process);

@@ -372,7 +372,8 @@ private:
             modules.prepared = prepared;
             if (std::ranges::count(modules.known, prepared) == 0) modules.known.push_back(prepared);
         }
-        answer(modules);
+        // Some gateway asks for these every few seconds, whereas the one that brought the trace may have died.
+        turn_.answer(client_, modules, /*tells_of_trace=*/true);
     }
 
     Turn& turn_;

@@ -65,7 +65,8 @@ struct StateOfProtocol10 {
     Respite respite;
     std::uint64_t bytes_on_full_disks = 0;             // Of the messages that it has handled since they filled.
     std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
-    std::uint64_t unfit_deploy = 0;  // The `began` of the latest request::PrepareIfFit that failed its check.
+    std::uint64_t unfit_deploy = 0;           // The `began` of the latest request::PrepareIfFit that failed its check.
+    std::optional<ErasureMark> latest_trace;  // The last entry that has put something erased back into a log.
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 
