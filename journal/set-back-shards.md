@@ -34,4 +34,4 @@ The list costs about 25 bytes for each hash, in every version of the map. It has
 ## What is left
 
 Before protocol 10 the map [did not keep](bugs/set-back-past-a-drop.md) what an ended deploy was allowed to drop. After a rollback, the modules are run in the order in which they last ran.
-Three disks that are put back from before the remembered erasures bring those processes back, as an old backup does.
+Erasures that the map no longer lists come from [the boxes' ledgers](bugs/erasure-older-than-the-maps-list.md).

@@ -1,9 +1,9 @@
-# Open: an erased process returns from an earlier backup, or from very old disks
+# Open: an erased process returns from an earlier backup
 
 - **Found by** a model that checked the limits which the manual admits.
-- **How it shows.** A backup from before an erasure is restored into a new cluster, and the process runs again. Or three of a shard's disks go back past the last 256 erasures, and `tandem recover` goes on from them.
-- **Why the first has no fix.** The restore reads only the backup, and may run after the first cluster is gone. That backup is the same whether or not an erasure followed, so the restore must do the same in both cases.
-  Only something outside both could tell, such as a key for each process in a store that erasures can reach and that outlives the cluster. That would be a new service. A later backup into the same place does remove the process.
-- **Options for the second, all reasoned.** The map could keep every hash, but each takes about 25 bytes in every version that etcd keeps, so 50,000 erasures would pass etcd's limit for a value.
-  The process's shard could, but it is what goes back. Another shard could, but among five boxes it has the same disks.
+- **How it shows.** A backup from before an erasure is restored into a new cluster, and the process runs again.
+- **No fix is possible.** Take two histories. In both, a backup is made and carried off, and the cluster is later destroyed. In one the process was erased in between, and in the other it was not.
+  The restore reads the same bytes in both, and nothing else is left to ask. It must drop the process in the first, and must keep it in the second.
+  Only something outside both could tell, such as a key for each process in a store that erasures can reach and that outlives the cluster. A backup would then be useless without that store. A later backup into the same place does remove the process.
+- **Old disks** in a cluster that still has a later one [were mended](erasure-older-than-the-maps-list.md).
 - **Test.** `KnownBugEarlierBackup.BringsNoErasedProcessBack`.

@@ -105,6 +105,10 @@ void Control::history(WallTime since, std::function<void(std::string)> done) {
     plane_->errands().history(since, std::move(done));
 }
 
+void Control::gather_erasures(std::uint64_t map_version, OnErasures done) {
+    plane_->errands().gather_erasures(map_version, std::move(done));
+}
+
 void Control::drain(Duration limit, std::function<void()> done) {
     plane_->drain(limit, std::move(done));
 }

@@ -101,6 +101,9 @@ public:
     // A JSON object, described in docs/history.md. It is read from this box's own copy, so it needs no other box.
     void history(WallTime since, std::function<void(std::string json)> done);
 
+    // As LedgerKeeper::gather.
+    void gather_erasures(std::uint64_t map_version, OnErasures done);
+
     // Moves every copy off this box ahead of a stop. Ends when that is done, when it cannot be done (too few boxes
     // would be left, or the cluster is out of reach), or at the limit. The box serves again once it is restarted.
     void drain(Duration limit, std::function<void()> done);

@@ -4,6 +4,7 @@
 #include <string>
 #include <variant>
 
+#include "cluster/erasure_ledger.hpp"
 #include "control/history/historian.hpp"
 #include "control/history/symptoms.hpp"
 #include "control/status.hpp"
@@ -46,7 +47,7 @@ struct CannotKeepModule {
 };
 
 using Any = std::variant<AskFigures, Figures, OfferModule, WantModule, ModuleFile, HaveModule, TellHistory, HistoryNews,
-                         CannotKeepModule, Load, TellSymptoms, SymptomsKept>;
+                         CannotKeepModule, Load, TellSymptoms, SymptomsKept, AskLedger, LedgerPage>;
 
 }  // namespace errand
 

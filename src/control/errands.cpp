@@ -13,6 +13,7 @@ Errands::Errands(const BoxConfig& config, const std::filesystem::path& data, std
       links_(loop_, listener, net::Service::transfer),
       exchange_(config.self, modules, loop_, links_, std::move(wiring.on_module_arrival)),
       history_(config.self, data, links_, disk_),
+      ledger_({config.self, incarnation}, data, links_, disk_),
       machine_(data),
       own_{.incarnation = incarnation, .lanes = std::vector<LaneFigures>(config.lanes)},
       waits_(config.lanes),
@@ -40,6 +41,7 @@ void Errands::on_newest_map(MapPtr map, WallTime now) {
         history_.historian().on_milestones(timeline_.on_map(map, now), {steady_now(), now});
         protocol_ = map->protocol;
         history_.set_map(map);
+        ledger_.set_map(map);
         exchange_.set_map(map);
     });
 }
@@ -116,6 +118,10 @@ void Errands::history(WallTime since, std::function<void(std::string)> done) {
     });
 }
 
+void Errands::gather_erasures(std::uint64_t map_version, OnErasures done) {
+    loop_.post([this, map_version, done = std::move(done)] { done(ledger_.gather(map_version)); });
+}
+
 void Errands::raise_alert(std::string text) {
     const std::lock_guard lock(own_mutex_);
     alerts_.insert(std::move(text));
@@ -130,6 +136,7 @@ void Errands::tick() {
         for (const LaneFigures& lane : own_.lanes) readings.events_logged += lane.events_logged;
     }
     history_.tick(readings);
+    ledger_.tick(readings.coordinator);
     disk_.post([this] { read_gauges(); });
     run_after(tick_timer_, Historian::interval, [this] { tick(); });
 }
@@ -151,6 +158,8 @@ void Errands::on_packet(Endpoint from, ByteView packet) {
     const auto on_other = [&](const auto& frame) {
         if constexpr (requires { history_.on_frame(from.box, frame); }) {
             history_.on_frame(from.box, frame);
+        } else if constexpr (requires { ledger_.on_frame(from.box, frame); }) {
+            ledger_.on_frame(from.box, frame);
         } else {
             exchange_.on_frame(from.box, frame);
         }

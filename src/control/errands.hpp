@@ -1,5 +1,6 @@
 // The control plane's slow work, on a thread and links of its own so that no heartbeat waits for it: gathering the
-// cluster's status, keeping its history, and moving modules. Every public method may be called from any thread.
+// cluster's status, keeping its history and its erasures, and moving modules. Every public method may be called from
+// any thread.
 #pragma once
 
 #include <atomic>
@@ -7,6 +8,7 @@
 #include <set>
 
 #include "control/history/history_keeper.hpp"
+#include "control/ledger_keeper.hpp"
 #include "control/module_exchange.hpp"
 #include "control/status_rounds.hpp"
 #include "control/timeline.hpp"
@@ -48,6 +50,7 @@ public:
     void record(OperatorAction action, std::function<void()> done);
     void note_backup(LastBackup backup);
     void history(WallTime since, std::function<void(std::string)> done);
+    void gather_erasures(std::uint64_t map_version, OnErasures done);
 
 private:
     struct LaneLoad {
@@ -73,6 +76,7 @@ private:
     ErrandLinks links_;
     ModuleExchange exchange_;
     HistoryKeeper history_;
+    LedgerKeeper ledger_;
     MachineGauge machine_;  // These two are the disk's.
     ThreadGauge thread_gauge_;
     boost::asio::steady_timer tick_timer_{loop_.context()};

@@ -39,7 +39,9 @@ struct Services {
     Catalog catalog;
     Deployer::ChangeMap change_map = [this](const auto&... given) { change_with_consent(given...); };
     Deployer deployer{dispatcher, change_map};
-    Reviver reviver{dispatcher, change_map};
+    Reviver reviver{dispatcher, change_map, [this](std::uint64_t map_version, const OnErasures& done) {
+                        control.gather_erasures(map_version, back_here<AllErasures>(done));
+                    }};
     ErasureQueue erasures{dispatcher.calls()};
     std::size_t arriving_body_bytes = 0;
     std::size_t large_answer_bytes = 0;  // Of answers over limits::unsent_bytes that their clients have yet to read.

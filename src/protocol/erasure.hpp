@@ -1,6 +1,10 @@
 // What the map and a lane's disk say to each other about erased processes (journal/erasing.md).
 #pragma once
 
+#include <functional>
+#include <optional>
+#include <vector>
+
 #include "base/ids.hpp"
 #include "base/wire.hpp"
 
@@ -32,5 +36,9 @@ struct ErasedProcess {
     ErasureMark mark;  // In the shard that owned it.
     friend bool operator==(const ErasedProcess&, const ErasedProcess&) = default;
 };
+
+// All that the cluster has ever erased, or nothing if that is not known yet.
+using AllErasures = std::optional<std::vector<ErasedProcess>>;
+using OnErasures = std::function<void(AllErasures)>;
 
 }  // namespace tandem

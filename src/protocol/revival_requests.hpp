@@ -50,6 +50,12 @@ struct RepeatErasures {
     std::vector<ErasedProcess> processes;
 };
 
+// The same for those that the map no longer lists, in as many of these as it takes before the RepeatErasures. Answered
+// by Done or Busy. From `protocol_of_0_6_1` on.
+struct RepeatEarlierErasures {
+    std::vector<ErasedProcess> processes;
+};
+
 }  // namespace request
 
 namespace answer {

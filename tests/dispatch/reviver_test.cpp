@@ -7,9 +7,14 @@
 namespace tandem {
 namespace {
 
+void gather_no_erasures(std::uint64_t /*map_version*/, const OnErasures& done) {
+    done(std::vector<ErasedProcess>());
+}
+
 TEST(Reviver, CopiesNothingFromAShardThatWasEmptiedWhileItWasBeingAsked) {
     Dispatcher dispatcher(2, 1000);
-    Reviver reviver(dispatcher, [](const auto&... /*change*/) {});
+    Reviver reviver(
+        dispatcher, [](const auto&... /*change*/) {}, gather_no_erasures);
     Map map{.boxes = {{.state = BoxState::up}}, .shards = std::vector<ShardPlan>(2)};
     map.later.set_back = {{1, 7}};
     dispatcher.set_map(std::make_shared<Map>(map));
@@ -32,7 +37,8 @@ TEST(Reviver, GivesAConsumerItsStampsBeforeTheShardRunsAgain) {
     Dispatcher dispatcher(2, 1000);
     std::array<Stamp, 2> latest{stamps_per_restore + 5, 0};
     std::optional<Stamp> when_caught_up;
-    Reviver reviver(dispatcher, [&](const auto&... /*change*/) { when_caught_up = latest[1]; });
+    Reviver reviver(
+        dispatcher, [&](const auto&... /*change*/) { when_caught_up = latest[1]; }, gather_no_erasures);
     Map map{.boxes = {{.state = BoxState::up}}, .shards = std::vector<ShardPlan>(2)};
     map.protocol = newest_protocol;
     map.later.set_back = {{1, 7}};

@@ -343,6 +343,29 @@ TEST_F(ErasuresAndRecoveries, AnErasureOutlastsARecoveryOfAShardThatIsSplitting)
     }
 }
 
+TEST_F(ErasuresAndRecoveries, AnErasureThatTheMapNoLongerListsOutlastsARecoveryAndALaterLifeIsKept) {
+    start(0, secret_of(0));
+    erase(1);
+    start(1, secret_of(1));
+    const BoxId keeper = story.member(1);
+    const Disk::Files earlier = cluster.machine(keeper).disk.shards.at(0);
+    erase(0);
+    for (std::size_t other = 2; other < 260; ++other) erase(other);
+    ASSERT_EQ(cluster.map().later.since_9.erased.size(), 256);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        cluster.power_off(box);
+        cluster.machine(box).disk.shards.erase(0);
+    }
+    cluster.machine(keeper).disk.shards[0] = earlier;
+    cluster.end_faults();
+    cluster.run_for(5s);
+    ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
+    cluster.run_for(30s);
+    EXPECT_THAT(cluster.map().later.set_back, testing::IsEmpty());
+    for (BoxId box = 0; box < cluster.box_count(); ++box) EXPECT_FALSE(holds(cluster.machine(box).disk, secret_of(0)));
+    EXPECT_TRUE(holds(cluster.machine(keeper).disk, secret_of(1)));
+}
+
 TEST_F(ErasuresAndRecoveries, ALifeThatBeganAfterAnErasureIsKept) {
     start(0, secret_of(0));
     erase(0);

@@ -341,6 +341,8 @@ bool has_old_copy(const Map& map, const ShardPlan& plan) {
 
 std::vector<ErasedProcess> erasures_still_needed(const Map& map) {
     const std::vector<ErasedProcess>& all = map.later.since_9.erased;
+    // The boxes' ledgers learn from the maps, so none may come and go within one version.
+    if (std::ranges::count(map.erasures, map.version, &Erasure::number) != 0) return all;
     const Layout layout = map.layout();
     std::vector<ErasedProcess> needed;
     for (std::size_t place = 0; place < all.size(); ++place) {

@@ -150,8 +150,9 @@ struct MapOfProtocol10 {
 
 // A coordinator of 0.5.1 would drop this, so it keeps its defaults until the upgrade.
 struct MapOfProtocol9 {
-    std::vector<ErasedProcess> erased;  // The latest, and those that an absent box may still hold. Oldest first.
-    std::uint32_t recoveries = 0;       // That have named boxes.
+    // The latest, and those that an absent box may still hold. Oldest first. An ErasureLedger has the rest.
+    std::vector<ErasedProcess> erased;
+    std::uint32_t recoveries = 0;  // That have named boxes.
     Parting parting;
     Revocations revocations;
     std::vector<std::uint64_t> command_versions;  // For `version_for` in coordinator/changes.hpp.

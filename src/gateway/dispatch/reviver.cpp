@@ -1,9 +1,13 @@
 #include "gateway/dispatch/reviver.hpp"
 
+#include <set>
+
 #include "gateway/dispatch/revival_survey.hpp"
 
 namespace tandem {
 namespace {
+
+constexpr std::size_t erasures_per_request = 8192;
 
 using OnRevivalAnswer = std::function<void(const answer::Any*)>;  // Null if the call has failed.
 
@@ -40,12 +44,25 @@ public:
         return sources;
     }
 
+    // Those that the map no longer lists. Only a restore takes anything of a process beyond the shards that stem from
+    // its first one.
+    [[nodiscard]] std::vector<ErasedProcess> earlier_erasures(ShardId shard) const {
+        const Layout layout = map().layout();
+        const auto stem = [&](Point point) { return first_shard_at(point, layout.first_count()); };
+        const ShardId own = stem(static_cast<Point>(layout.range_of(shard).from));
+        const bool was_restored = map().later.since_9.restore != RestoreStage::none;
+        std::vector<ErasedProcess> kin;
+        std::ranges::copy_if(earlier_erasures_, std::back_inserter(kin),
+                             [&](const ErasedProcess& process) { return was_restored || stem(process.point) == own; });
+        return kin;
+    }
+
     void ask(ShardId shard, const request::Any& request, OnRevivalAnswer next) {
         Calls& calls = reviver_.dispatcher_.calls();
         const auto caller = std::make_shared<RevivalCaller>(
             [self = shared_from_this(), next = std::move(next)](const answer::Any* answer) { next(answer); });
         const auto set_back = std::ranges::find(map().later.set_back, shard, &SetBack::shard);
-        if (set_back == map().later.set_back.end() || map().protocol < protocol_of_0_6) {
+        if (set_back == map().later.set_back.end()) {
             calls.call(shard, request, caller);
             return;
         }
@@ -89,7 +106,6 @@ private:
             if (std::ranges::binary_search(level, set_back.shard)) ready_.push_back(set_back);
         }
         if (ready_.empty()) return;
-        if (map().protocol < protocol_of_0_6) return revive_each();
         gather(level, request::ListTables{}, survey_.tables, &Round::on_tables);
     }
 
@@ -105,15 +121,30 @@ private:
         std::optional<RevivalSurvey::TablePlan> plan = survey_.plan_tables();
         if (!plan) return;
         tables_ = std::move(*plan);
-        if (!tables_.keep.coming) return revive_each();
+        if (!tables_.keep.coming) return gather_erasures();
         ask(tables_.holder_of_coming, request::ListTables{.with_coming_value = true},
             [this](const answer::Any* answer) {
                 const auto* const listed = std::get_if<answer::TableList>(answer);
                 if (listed == nullptr || !listed->coming || listed->coming->change != tables_.keep.coming->change)
                     return;
                 tables_.keep.coming = listed->coming;
-                revive_each();
+                gather_erasures();
             });
+    }
+
+    void gather_erasures() {
+        reviver_.gather_erasures_(map().version, [self = shared_from_this()](AllErasures all) {
+            if (!all) return;
+            self->keep_unlisted(std::move(*all));
+            self->revive_each();
+        });
+    }
+
+    void keep_unlisted(std::vector<ErasedProcess> all) {
+        std::set<std::pair<wire::Fixed64, ErasureMark>> listed;
+        for (const ErasedProcess& process : map().later.since_9.erased) listed.emplace(process.hash, process.mark);
+        std::erase_if(all, [&](const ErasedProcess& process) { return listed.contains({process.hash, process.mark}); });
+        earlier_erasures_ = std::move(all);
     }
 
     void revive_each();
@@ -122,6 +153,7 @@ private:
     RevivalSurvey survey_;
     std::vector<SetBack> ready_;  // These have the right modules.
     RevivalSurvey::TablePlan tables_;
+    std::vector<ErasedProcess> earlier_erasures_;
 };
 
 // Gives one shard its tables, consumers and erasures. It makes one call at a time, and ends at the first answer that it
@@ -132,7 +164,6 @@ public:
         : round_(std::move(round)), set_back_(set_back), sources_(round_->fewest_sources()) {}
 
     void begin() {
-        if (round_->map().protocol < protocol_of_0_6) return copy_tables(0, {});
         expect<answer::Done>(set_back_.shard, round_->tables().keep, [this](const auto&) { adopt_table(0); });
     }
 
@@ -147,21 +178,6 @@ private:
                 expect<answer::Done>(set_back_.shard, request::AdoptTable{table.name, read.version, read.message},
                                      [=, this](const auto&) { adopt_table(place + 1); });
             });
-    }
-
-    // All that protocol 8 allows: it deletes no table, and misses a change that is under way.
-    void copy_tables(std::size_t source, const std::string& after) {
-        if (source == sources_.size()) return compare_consumers();
-        round_->ask(sources_[source], request::NextTable{after},
-                    [=, this, self = shared_from_this()](const answer::Any* answer) {
-                        if (std::get_if<answer::NotFound>(answer) != nullptr) return copy_tables(source + 1, {});
-                        const auto* const found = std::get_if<answer::NamedTable>(answer);
-                        if (found == nullptr) return;
-                        expect<answer::Done>(set_back_.shard, found->table,
-                                             [this, source, name = std::string(found->table.name)](const auto&) {
-                                                 copy_tables(source, name);
-                                             });
-                    });
     }
 
     // The fence comes first, so that a client's change to a consumer meanwhile is not undone.
@@ -216,7 +232,7 @@ private:
     // Stamps count the restores behind them, and the shard may have lost that count. Its next records would then lie
     // before every reader's position.
     void copy_stamps(std::size_t place) {
-        if (place == stamps_to_copy_.size()) return repeat_erasures();
+        if (place == stamps_to_copy_.size()) return repeat_earlier_erasures();
         const auto read_with = [=, this](Stamp latest) {
             return request::ReadBacklog{.consumer = stamps_to_copy_[place].second, .latest = latest, .page_bytes = 1};
         };
@@ -224,6 +240,14 @@ private:
             expect<answer::Backlog>(set_back_.shard, read_with(read.latest),
                                     [=, this](const auto&) { copy_stamps(place + 1); });
         });
+    }
+
+    void repeat_earlier_erasures() {
+        if (earlier_erasures_.empty()) return repeat_erasures();
+        const auto page = std::span(earlier_erasures_).last(std::min(earlier_erasures_.size(), erasures_per_request));
+        const request::RepeatEarlierErasures repeat{{page.begin(), page.end()}};
+        earlier_erasures_.resize(earlier_erasures_.size() - page.size());
+        expect<answer::Done>(set_back_.shard, repeat, [this](const auto&) { repeat_earlier_erasures(); });
     }
 
     void repeat_erasures() {
@@ -271,6 +295,7 @@ private:
     std::shared_ptr<Round> round_;
     SetBack set_back_;
     std::vector<ShardId> sources_;
+    std::vector<ErasedProcess> earlier_erasures_ = round_->earlier_erasures(set_back_.shard);  // Yet to be repeated.
     Fence fence_;
     std::map<std::string, ConsumerSpec> wanted_;
     std::vector<std::string> deleted_;
@@ -285,8 +310,6 @@ void Reviver::tend(BoxId self) {
     if (!has_work() || !round_.expired()) return;
     const Map& map = *dispatcher_.map();
     if (std::ranges::find_if(map.boxes, &Box::serves) - map.boxes.begin() != self) return;
-    // Under protocol 8 a deploy switches these shards too, and must end first.
-    if (!map.modules.deploying.empty() && map.protocol < protocol_of_0_6) return;
     const auto round = std::make_shared<Round>(*this);
     round_ = round;
     round->begin();

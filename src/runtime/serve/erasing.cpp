@@ -62,6 +62,24 @@ bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes) {
     return was_running;
 }
 
+bool holds_childs_seed(const ShardState& shard) {
+    return shard.splitting && shard.splitting->bequest && !shard.splitting->bequest->seed.empty();
+}
+
+// The hashes, in order, of those of which this shard may have something again.
+std::vector<std::uint64_t> lost_erasures(const Turn& turn, const std::vector<ErasedProcess>& processes) {
+    const Range own = turn.layout().range_of(turn.shard.id);
+    std::vector<std::uint64_t> hashes;
+    for (const ErasedProcess& process : processes) {
+        // A process whose erasure is still in the log may have begun a new life. Of another shard's there are only
+        // keys.
+        if (process.mark > turn.shard.later.since_9.latest_erasure || !own.contains(process.point))
+            hashes.push_back(static_cast<std::uint64_t>(process.hash));
+    }
+    std::ranges::sort(hashes);
+    return hashes;
+}
+
 // The time of a name's erasure is kept as one of its keys. A key lasts a day from its first use, so each hour has its
 // own.
 KeyId key_of_erasure_time(WallTime served) {
@@ -125,21 +143,16 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
 
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& repeat) {
     ShardState& shard = turn.shard;
-    if (shard.splitting && shard.splitting->bequest && !shard.splitting->bequest->seed.empty())
-        return turn.answer(client, answer::Busy{});
-    ErasureMark& latest = shard.later.since_9.latest_erasure;
-    const Range own = turn.layout().range_of(shard.id);
-    std::vector<std::uint64_t> hashes;
-    for (const ErasedProcess& process : repeat.processes) {
-        // A process whose erasure is still in the log may have begun a new life. Of another shard's there are only
-        // keys.
-        if (process.mark > latest || !own.contains(process.point))
-            hashes.push_back(static_cast<std::uint64_t>(process.hash));
-    }
-    std::ranges::sort(hashes);
-    const bool was_running = erase_traces(turn, hashes);
-    latest = {shard.id, shard.position};
+    if (holds_childs_seed(shard)) return turn.answer(client, answer::Busy{});
+    const bool was_running = erase_traces(turn, lost_erasures(turn, repeat.processes));
+    shard.later.since_9.latest_erasure = {shard.id, shard.position};
     turn.answer(client, answer::Erased{shard.position, was_running});
+}
+
+void serve_erase(Turn& turn, Subscriber client, const request::RepeatEarlierErasures& repeat) {
+    if (holds_childs_seed(turn.shard)) return turn.answer(client, answer::Busy{});
+    erase_traces(turn, lost_erasures(turn, repeat.processes));
+    turn.answer(client, answer::Done{});
 }
 
 }  // namespace tandem::runtime

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "cluster/erasure_ledger.hpp"
 #include "protocol/ages_told.hpp"
 #include "protocol/store.hpp"
 #include "tools/sim/options.hpp"
@@ -32,6 +33,7 @@ struct Disk {
         AgesTold told;
     };
     Blob map;
+    ErasureLedger erasures{0, 0};  // It learns only from this box's maps.
     std::map<LaneId, Ages> ages;
     std::map<ShardId, Files> shards;
     bool is_full = false;

@@ -19,10 +19,13 @@ Host::Host(const Site& site, MapStore& map_store, std::size_t known_boxes)
         lanes_.push_back(std::make_unique<LaneThread>(site_, lane, *this, agent_));
     }
     GatewayThread& first = lanes_.front()->gateway();
-    first.revive_shards([this, &first](const change::Any& change, const auto& done, const Consent& /*always*/) {
+    const auto change_map = [this, &first](const change::Any& change, const auto& done, const Consent& /*always*/) {
         request(change, [this, &first, done](const std::optional<std::string>& refusal) {
             first.post_soon([done, result = ChangeResult::of(refusal, agent_.newest())] { done(result); });
         });
+    };
+    first.revive_shards(change_map, [this](std::uint64_t /*map_version*/, const OnErasures& done) {
+        done(site_.machine.disk.erasures.entries());
     });
     if (site.machine.disk.map) agent_.on_map(*site.machine.disk.map, site.steady());
     wake(world().now());
@@ -127,6 +130,7 @@ void Host::finish_journal() {
 }
 
 void Host::adopt(MapPtr map) {
+    site_.machine.disk.erasures.on_map(map);
     for (const auto& lane : lanes_) lane->adopt(map);
 }
 

@@ -44,7 +44,9 @@ public:
     // For jobs on this thread.
     Dispatcher& dispatcher() { return dispatcher_; }
     void on_link_broke(BoxId peer);
-    void revive_shards(Deployer::ChangeMap change_map) { reviver_.emplace(dispatcher_, std::move(change_map)); }
+    void revive_shards(Deployer::ChangeMap change_map, Reviver::GatherErasures gather) {
+        reviver_.emplace(dispatcher_, std::move(change_map), std::move(gather));
+    }
 
 private:
     void begin_turn() override { dispatcher_.set_time(site_.steady()); }

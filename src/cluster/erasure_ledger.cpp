@@ -1,0 +1,72 @@
+#include "cluster/erasure_ledger.hpp"
+
+#include <utility>
+
+#include "base/box_ids.hpp"
+#include "base/hash.hpp"
+
+namespace tandem {
+
+void ErasureLedger::add(std::span<const ErasedProcess> erased) {
+    for (const ErasedProcess& process : erased) {
+        const auto name = static_cast<std::uint64_t>(process.hash);
+        const auto [known, is_new] = latest_.try_emplace(name, process.mark);
+        if (!is_new) {
+            if (process.mark <= known->second) continue;
+            digest_ ^= hash64(wire::encode(std::exchange(known->second, process.mark)), name);
+        }
+        digest_ ^= hash64(wire::encode(process.mark), name);
+        entries_.push_back(process);
+    }
+}
+
+void ErasureLedger::on_map(MapPtr map) {
+    map_ = std::move(map);
+    if (map_->protocol >= protocol_of_0_6_1) add(map_->later.since_9.erased);
+}
+
+std::set<BoxId> ErasureLedger::take_boxes_to_ask(std::optional<BoxId> coordinator) {
+    if (!is_shared()) return {};
+    if (coordinator && coordinator != self_) differing_.insert(*coordinator);
+    return std::exchange(differing_, {});
+}
+
+std::set<BoxId> ErasureLedger::unread_boxes() const {
+    std::set<BoxId> unread;
+    if (!is_shared() || map_->later.set_back.empty()) return unread;
+    const std::uint64_t since = std::ranges::max(map_->later.set_back, {}, &SetBack::since).since;
+    for (const BoxId box : box_ids(map_->boxes.size())) {
+        const bool is_read = box == self_ || (sources_.contains(box) && sources_.at(box).whole_in >= since);
+        if (map_->boxes[box].serves() && !is_read) unread.insert(box);
+    }
+    return unread;
+}
+
+errand::AskLedger ErasureLedger::question_for(BoxId box) const {
+    return {incarnation_, map_ ? map_->version : 0, wire::Fixed64{digest_},
+            sources_.contains(box) ? sources_.at(box).read : LedgerPlace{}};
+}
+
+errand::LedgerPage ErasureLedger::answer(BoxId asker, const errand::AskLedger& ask) {
+    std::size_t first = entries_.size();
+    if (ask.digest != wire::Fixed64{digest_}) {
+        differing_.insert(asker);
+        first = ask.from.incarnation == incarnation_ ? std::min<std::size_t>(ask.from.entries, first) : 0;
+    }
+    const auto page = std::span(entries_).subspan(first, std::min(entries_.size() - first, page_entries));
+    const std::size_t end = first + page.size();
+    return {ask, {page.begin(), page.end()}, {incarnation_, end}, end == entries_.size()};
+}
+
+bool ErasureLedger::on_page(BoxId from, const errand::LedgerPage& page) {
+    if (page.asked.asker != incarnation_) return false;  // That run had the entries before these.
+    add(page.entries);
+    Source& source = sources_[from];
+    // Each regular question would otherwise begin another chain of them.
+    const bool is_further = page.end.incarnation != source.read.incarnation || page.end.entries > source.read.entries;
+    if (is_further) source.read = page.end;
+    if (page.is_last) source.whole_in = std::max(source.whole_in, page.asked.map_version);
+    return is_further && !page.is_last;
+}
+
+}  // namespace tandem

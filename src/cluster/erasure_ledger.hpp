@@ -1,0 +1,75 @@
+// Every erasure that the cluster has made, with no I/O. The map has room only for the latest, but a recovery may go on
+// from disks of any age. So each box notes those that its maps show, and fetches from others what it has missed.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <set>
+
+#include "cluster/map/map.hpp"
+
+namespace tandem {
+
+// How far one run of a host has been read. Its ledger only grows at the end.
+struct LedgerPlace {
+    std::uint64_t incarnation = 0;
+    std::uint64_t entries = 0;
+};
+
+namespace errand {
+
+// From `protocol_of_0_6_1` on. Answered by LedgerPage.
+struct AskLedger {
+    std::uint64_t asker = 0;  // Its incarnation.
+    std::uint64_t map_version = 0;
+    wire::Fixed64 digest{};  // Of the asker's own.
+    LedgerPlace from;
+};
+
+struct LedgerPage {
+    AskLedger asked;
+    std::vector<ErasedProcess> entries;
+    LedgerPlace end;
+    bool is_last = false;
+};
+
+}  // namespace errand
+
+class ErasureLedger {
+public:
+    static constexpr std::size_t page_entries = 8192;
+
+    ErasureLedger(BoxId self, std::uint64_t incarnation) : self_(self), incarnation_(incarnation) {}
+
+    void add(std::span<const ErasedProcess> erased);
+    void on_map(MapPtr map);
+    [[nodiscard]] const std::vector<ErasedProcess>& entries() const { return entries_; }
+
+    // Whom to ask now: the coordinator, and those who have asked with another digest. Call it regularly.
+    [[nodiscard]] std::set<BoxId> take_boxes_to_ask(std::optional<BoxId> coordinator);
+    // The serving boxes that have not been read to the end since a shard was last set back.
+    [[nodiscard]] std::set<BoxId> unread_boxes() const;
+    [[nodiscard]] errand::AskLedger question_for(BoxId box) const;
+    [[nodiscard]] errand::LedgerPage answer(BoxId asker, const errand::AskLedger& ask);
+    // Returns whether to ask that box for more.
+    [[nodiscard]] bool on_page(BoxId from, const errand::LedgerPage& page);
+
+private:
+    struct Source {
+        LedgerPlace read;
+        std::uint64_t whole_in = 0;  // The version of the map in which it was last read to the end.
+    };
+
+    [[nodiscard]] bool is_shared() const { return map_ && map_->protocol >= protocol_of_0_6_1 && !entries_.empty(); }
+
+    BoxId self_;
+    std::uint64_t incarnation_;
+    MapPtr map_;
+    std::vector<ErasedProcess> entries_;
+    boost::unordered_flat_map<std::uint64_t, ErasureMark> latest_;  // By the name's hash.
+    std::uint64_t digest_ = 0;                                      // Of those, in any order.
+    std::map<BoxId, Source> sources_;
+    std::set<BoxId> differing_;
+};
+
+}  // namespace tandem

@@ -1,0 +1,53 @@
+// Gives an ErasureLedger its links and its file. It belongs to the errands' thread.
+#pragma once
+
+#include <filesystem>
+
+#include "control/errand_frames.hpp"
+
+namespace tandem {
+
+// Every call blocks. The other boxes have what a failure costs, so that is logged and never thrown.
+class LedgerFile {
+public:
+    explicit LedgerFile(const std::filesystem::path& data) : path_(data / "erasures") {}
+
+    // All up to the first damage, which the next save overwrites.
+    [[nodiscard]] std::vector<ErasedProcess> load();
+    // It also saves what earlier calls could not.
+    void append(const std::vector<ErasedProcess>& entries);
+
+private:
+    std::filesystem::path path_;
+    std::uint64_t end_ = 0;
+    std::vector<ErasedProcess> unsaved_;
+    bool has_failed_ = false;
+};
+
+class LedgerKeeper {
+public:
+    // `disk` runs what may wait for the disk, and must stop before this is destroyed.
+    LedgerKeeper(ErasureLedger empty, const std::filesystem::path& data, ErrandLinks& links, Loop& disk);
+
+    void set_map(MapPtr map);
+    void tick(std::optional<BoxId> coordinator);
+    // All that the serving boxes knew when that version of the map, or a later one, last set a shard back. Empty while
+    // they are being asked.
+    [[nodiscard]] AllErasures gather(std::uint64_t map_version);
+
+    void on_frame(BoxId from, const errand::AskLedger& ask) { links_.send(from, ledger_.answer(from, ask)); }
+    void on_frame(BoxId from, const errand::LedgerPage& page);
+
+private:
+    void ask(const std::set<BoxId>& boxes);
+    void save();
+
+    ErrandLinks& links_;
+    Loop& disk_;
+    LedgerFile file_;  // The disk's, once it is loaded.
+    ErasureLedger ledger_;
+    std::size_t given_to_file_ = 0;
+    std::uint64_t map_version_ = 0;
+};
+
+}  // namespace tandem

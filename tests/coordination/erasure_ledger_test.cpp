@@ -1,0 +1,93 @@
+#include "cluster/erasure_ledger.hpp"
+
+#include <gmock/gmock.h>
+
+#include "cluster/coordinator/changes.hpp"
+
+namespace tandem {
+namespace {
+
+class ErasureLedgers : public testing::Test {
+protected:
+    ErasureLedgers() { spread_map(); }
+
+    static ErasedProcess erased(std::uint64_t name, std::uint64_t at = 1) {
+        return {wire::Fixed64{name}, 0, {0, {Term{1}, LogIndex{at}}}};
+    }
+    void spread_map() {
+        for (ErasureLedger& ledger : ledgers) ledger.on_map(std::make_shared<const Map>(map));
+    }
+    // Returns how many entries were sent.
+    std::size_t read(BoxId asker, BoxId source) {
+        for (std::size_t sent = 0;;) {
+            const errand::LedgerPage page = ledgers[source].answer(asker, ledgers[asker].question_for(source));
+            sent += page.entries.size();
+            if (!ledgers[asker].on_page(source, page)) return sent;
+        }
+    }
+    std::size_t tick() {
+        std::size_t sent = 0;
+        for (const BoxId box : {0, 1, 2}) {
+            for (const BoxId source : ledgers[box].take_boxes_to_ask(0)) sent += read(box, source);
+        }
+        return sent;
+    }
+
+    Map map{.version = 1, .boxes = std::vector<Box>(3, {.state = BoxState::up}), .shards = std::vector<ShardPlan>(1)};
+    std::vector<ErasureLedger> ledgers{{0, 10}, {1, 11}, {2, 12}};
+};
+
+TEST_F(ErasureLedgers, WhatOneBoxKnowsReachesAllThroughTheCoordinatorAndIsThenSentNoMore) {
+    constexpr std::size_t count = 2 * ErasureLedger::page_entries + 5;
+    for (std::size_t name = 1; name <= count; ++name) ledgers[2].add(std::array{erased(name)});
+    map.later.since_9.erased = {erased(count)};
+    spread_map();
+    tick();
+    tick();
+    for (const ErasureLedger& ledger : ledgers) EXPECT_EQ(ledger.entries().size(), count);
+    ErasureLedger restarted(1, 21);
+    restarted.add(ledgers[1].entries());
+    ledgers[1] = restarted;
+    spread_map();
+    EXPECT_EQ(tick(), 0);
+}
+
+TEST_F(ErasureLedgers, ALaterErasureOfTheSameNameSpreadsToo) {
+    map.later.since_9.erased = {erased(1, 5)};
+    spread_map();
+    ledgers[0].add(std::array{erased(1, 9), erased(1, 7)});
+    tick();
+    EXPECT_THAT(ledgers[1].entries(), testing::ElementsAre(erased(1, 5), erased(1, 9)));
+}
+
+TEST_F(ErasureLedgers, ASetBackNeedsAFreshReadingOfEveryServingBox) {
+    map.later.since_9.erased = {erased(1)};
+    spread_map();
+    read(0, 1);
+    map.later.set_back = {{0, ++map.version}};
+    spread_map();
+    EXPECT_THAT(ledgers[0].unread_boxes(), testing::ElementsAre(1, 2));
+    read(0, 1);
+    map.boxes[2].state = BoxState::down;
+    spread_map();
+    EXPECT_THAT(ledgers[0].unread_boxes(), testing::IsEmpty());
+}
+
+TEST_F(ErasureLedgers, NothingIsKeptOrAskedBeforeTheUpgrade) {
+    map.protocol = protocol_of_0_6;
+    map.later.since_9.erased = {erased(1)};
+    map.later.set_back = {{0, 1}};
+    spread_map();
+    EXPECT_THAT(ledgers[1].entries(), testing::IsEmpty());
+    EXPECT_THAT(ledgers[1].take_boxes_to_ask(0), testing::IsEmpty());
+    EXPECT_THAT(ledgers[1].unread_boxes(), testing::IsEmpty());
+}
+
+TEST_F(ErasureLedgers, AMapListsAllThatWereMadeInItsVersion) {
+    for (std::uint64_t name = 1; name <= 300; ++name)
+        ASSERT_EQ(apply_change(map, change::PurgeProcess{{{Erasure{}}}, erased(name)}), std::nullopt);
+    EXPECT_EQ(map.later.since_9.erased.size(), 300);
+}
+
+}  // namespace
+}  // namespace tandem
