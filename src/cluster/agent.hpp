@@ -30,8 +30,8 @@ public:
     // to `on_map`: these bytes if the swap won, the stored ones if it lost. After an error or a timeout do nothing,
     // except to use another seat next time: the agent retries by itself, so several attempts may be in flight.
     virtual void try_swap(std::uint64_t expected, std::uint64_t version, Blob bytes) = 0;
-    // Make these bytes durable in place of the last, then call `on_journaled`. One at a time.
-    virtual void journal(Blob bytes) = 0;
+    // Make the map's bytes durable in place of the last, then call `on_journaled`. One at a time.
+    virtual void journal(MapPtr map, Blob bytes) = 0;
     // Hand this map to the lanes and gateways. It is journaled and carries this host's incarnation. Versions rise,
     // but some may be skipped. None comes once the box has been removed.
     virtual void adopt(MapPtr map) = 0;

@@ -14,7 +14,7 @@ bool Expulsions::is_due(BoxId box, Instant now) {
 
 // If this box still served after all those that are left had been taken down, its side went on without them.
 void Expulsions::on_map(const Map& own, const Map& other) {
-    if (own.origin != other.origin || !is_removed(other, self_) || std::exchange(expelled_, true)) return;
+    if (own.origin != other.origin || !other.has_removed(self_) || std::exchange(expelled_, true)) return;
     if (self_ >= own.boxes.size() || !own.boxes[self_].serves()) return;
     std::optional<WallTime> since;
     for (const BoxId box : box_ids(std::min(own.boxes.size(), other.boxes.size()))) {
@@ -23,6 +23,21 @@ void Expulsions::on_map(const Map& own, const Map& other) {
         since = std::max(since.value_or(WallTime()), own.boxes[box].since);
     }
     if (since) ran_apart_[self_] = *since;
+}
+
+Map map_for_removed_box(const Map& map) {
+    if (map.protocol < protocol_of_0_6_1) return map;  // A box of 0.6.0 would take a part for the whole.
+    Map told = map;
+    told.tokens.clear();
+    const MapOfProtocol9& whole = map.later.since_9;
+    MapOfProtocol9& part = told.later.since_9;
+    part = {.recoveries = whole.recoveries,
+            .parting = whole.parting,
+            .has_one_backup = whole.has_one_backup,
+            .children = whole.children};
+    part.revocations.first_tokens = whole.revocations.first_tokens;
+    told.since_10().is_for_removed_box = true;
+    return told;
 }
 
 }  // namespace tandem

@@ -31,8 +31,7 @@ private:
     std::map<BoxId, WallTime> ran_apart_;
 };
 
-inline bool is_removed(const Map& map, BoxId box) {
-    return box < map.boxes.size() && map.boxes[box].state == BoxState::removed;
-}
+// Tells a box that it was removed. Anybody may have its keys by now, so this has no token, salt or service.
+Map map_for_removed_box(const Map& map);
 
 }  // namespace tandem

@@ -28,13 +28,26 @@ std::uint64_t draw_incarnation() {
     return std::uniform_int_distribution<std::uint64_t>(1)(entropy);
 }
 
-// A cluster that has run gets its modules by the map, so the configuration's file may be long gone.
-MapPtr prepare_first_map(const BoxConfig& config, std::uint64_t incarnation, const MapJournal& journal, bool marked,
-                         ModuleStore& modules) {
-    if (const MapPtr stored = decode_map(journal.found())) {
-        require_protocol(*stored, config.self, incarnation);
-        require_agreement(config, *stored);
+// One that was named as gone may have run on, and opened epochs above ours. And anybody may have its keys.
+void shut_out_removed_boxes(net::Listener& listener, const MapPtr& map) {
+    for (const BoxId box : box_ids(map->boxes.size())) {
+        if (map->has_removed(box)) listener.shut_out(box, true);
     }
+}
+
+// Before any link opens. Null if there is none, or it is damaged.
+MapPtr take_up_stored_map(const BoxConfig& config, std::uint64_t incarnation, const MapJournal& journal,
+                          net::Listener& listener) {
+    MapPtr stored = decode_map(journal.found());
+    if (!stored) return nullptr;
+    require_protocol(*stored, config.self, incarnation);
+    require_agreement(config, *stored);
+    shut_out_removed_boxes(listener, stored);
+    return stored;
+}
+
+// A cluster that has run gets its modules by the map, so the configuration's file may be long gone.
+MapPtr prepare_first_map(const BoxConfig& config, const MapJournal& journal, bool marked, ModuleStore& modules) {
     std::string module;
     const bool has_module = marked ? std::filesystem::exists(config.module) : !config.module.empty();
     if (journal.found().empty() && has_module && config.self < config.founders) {
@@ -51,10 +64,6 @@ MapPtr prepare_first_map(const BoxConfig& config, std::uint64_t incarnation, con
     map.spares = config.spares;
     map.site_etcd = !config.etcd.urls.empty();
     return std::make_shared<const Map>(std::move(map));
-}
-
-bool has_run(const BoxConfig& config, const MapJournal& journal, const FoundingMark& mark) {
-    return mark.find() || journal.damaged() || !journal.found().empty() || config.boxes.size() > config.founders;
 }
 
 // Whether the folder is the one in which the box last ran. In a cluster that has not run, any will do.
@@ -77,13 +86,15 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
       listener_(listener),
       incarnation_(draw_incarnation()),
       journal_(data, config),
+      last_known_map_(take_up_stored_map(config, incarnation_, journal_, listener)),
       mark_(config),
       found_mark_(mark_.find()),
-      cannot_mark_(!has_run(config, journal_, mark_) && !mark_.can_be_left()),
+      has_run_(found_mark_ || journal_.damaged() || !journal_.found().empty() || config.boxes.size() > config.founders),
+      cannot_mark_(!has_run_ && !mark_.can_be_left()),
       data_(data),
-      is_stamped_(settle_in(data, has_run(config, journal_, mark_))),
+      is_stamped_(settle_in(data, has_run_)),
       modules_(data / "modules", "/proc/self/exe"),
-      first_map_(prepare_first_map(config, incarnation_, journal_, found_mark_.has_value(), modules_)),
+      first_map_(prepare_first_map(config, journal_, found_mark_.has_value(), modules_)),
       links_(loop_, listener, net::Service::control),
       agent_({.self = config.self,
               .incarnation = incarnation_,
@@ -94,7 +105,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
              {.self = config.self,
               .incarnation = incarnation_,
               .first_map = *first_map_,
-              .had_map = cannot_mark_ || has_run(config, journal_, mark_),
+              .had_map = cannot_mark_ || has_run_,
               .site_etcd = first_map_->site_etcd,
               .is_in_other_folder = !is_stamped_},
              listener, agent_,
@@ -111,7 +122,6 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
                 .on_module_arrival = [this] { post([] {}); },
                 .ping = [this](BoxId box, Instant stamp) { ping(box, stamp); },
                 .answered_ping = [this](BoxId box) { return answered_ping(box); }}),
-      last_known_map_(decode_map(journal_.found())),
       reports_(config.lanes),
       clock_offset_(own_clock().time_since_epoch() - steady_now().time_since_epoch()) {
     if (!cannot_mark_) return;
@@ -188,23 +198,22 @@ void Control::Plane::try_swap(std::uint64_t expected, std::uint64_t version, Blo
     store_.try_swap(expected, version, std::move(bytes));
 }
 
-void Control::Plane::journal(Blob bytes) {
-    disk_.post([this, bytes = std::move(bytes)] {
+void Control::Plane::journal(MapPtr map, Blob bytes) {
+    disk_.post([this, map = std::move(map), bytes = std::move(bytes)] {
         const Instant began = steady_now();
         journal_.write(*bytes);
         if (const Duration took = steady_now() - began; took > slow_sync)
             spdlog::info("syncing the map took {} ms", took / 1ms);
         if (!std::exchange(marked_, true)) leave_mark();
-        stamp_once_admitted(*bytes);
+        stamp_once_admitted(*map);
         post([this] { agent_.on_journaled(steady_now()); });
-        overwrite_clear_headers(*bytes);
+        overwrite_clear_headers(*map, *bytes);
     });
 }
 
 // Any sooner, and a restart before the founding would hide that the folder is a copy.
-void Control::Plane::stamp_once_admitted(ByteView journaled) {
-    const MapPtr map = is_stamped_ ? nullptr : decode_map(journaled);
-    if (!map || !map->has_admitted(config_.self, incarnation_)) return;
+void Control::Plane::stamp_once_admitted(const Map& journaled) {
+    if (is_stamped_ || !journaled.has_admitted(config_.self, incarnation_)) return;
     try {
         stamp_folder(data_);
         is_stamped_ = true;
@@ -214,13 +223,11 @@ void Control::Plane::stamp_once_admitted(ByteView journaled) {
 }
 
 // The journal also keeps the map before, which may have had services' headers in the clear.
-void Control::Plane::overwrite_clear_headers(ByteView journaled) {
-    const auto map = decode_map(journaled);
-    if (!map) return;
+void Control::Plane::overwrite_clear_headers(const Map& journaled, ByteView bytes) {
     std::ptrdiff_t sealed = 0;
-    for (const ServicePlace& place : map->later.since_9.services)
+    for (const ServicePlace& place : journaled.later.since_9.services)
         sealed += std::ranges::count_if(place.headers, ServicePlace::is_sealed);
-    if (std::exchange(sealed_headers_, sealed) < sealed) journal_.write(journaled);
+    if (std::exchange(sealed_headers_, sealed) < sealed) journal_.write(bytes);
 }
 
 // After the first map, or a crash between the two would bar the first start. Before acting on it, so that nothing is
@@ -249,7 +256,7 @@ void Control::Plane::note(std::string_view line) {
 void Control::Plane::on_packet(Endpoint from, ByteView packet) {
     const Instant now = steady_now();
     if (from.box >= config_.founders) store_.seats().on_added_box_heard();
-    if (agent_.newest() && is_removed(*agent_.newest(), from.box)) return on_removed_box(from.box, packet, now);
+    if (agent_.newest() && agent_.newest()->has_removed(from.box)) return on_removed_box(from.box, packet, now);
     wire::for_each_frame<control_frame::Any>(
         packet,
         wire::Overloaded{[&](const control_frame::ForAgent& inner) {
@@ -276,7 +283,8 @@ void Control::Plane::on_removed_box(BoxId box, ByteView packet, Instant now) {
     }
     const auto on_ran_apart = [&](const control_frame::RanApart& apart) { expulsions_.on_ran_apart(box, apart.since); };
     wire::for_each_frame<control_frame::Any>(packet, wire::Overloaded{on_ran_apart, [](const auto& /*ignored*/) {}});
-    if (expulsions_.is_due(box, now)) links_.send(box, control_frame::Expelled{encode_map(*agent_.newest())});
+    if (expulsions_.is_due(box, now))
+        links_.send(box, control_frame::Expelled{encode_map(map_for_removed_box(*agent_.newest()))});
 }
 
 // The agent refuses the map if this box's side has since founded a later etcd. The box stops serving all the same.
@@ -376,9 +384,8 @@ void Control::Plane::notice_newest_map() {
     if (noticed_) expulsions_.on_map(*noticed_, *map);
     for (const BoxId box : box_ids(map->boxes.size())) {
         if (!noticed_ || box >= noticed_->boxes.size()) listener_.set_address(box, etcd::address_of(map->boxes[box]));
-        // A box that was named as gone may have run on, and opened epochs above ours.
-        if (map->boxes[box].state == BoxState::removed) listener_.shut_out(box, true);
     }
+    shut_out_removed_boxes(listener_, map);
     map_time_ = {};
     for (const Box& box : map->boxes) map_time_ = std::max(map_time_, box.since);
     noticed_ = map;
@@ -466,7 +473,7 @@ ClusterView Control::Plane::view() {
                      .has_run_before = store_.seats().has_run_before(moment),
                      .mark = found_mark_,
                      .in_touch = agent_.in_touch(moment) && !began_again_ && !is_out_for_its_links &&
-                                 !(map && is_removed(*map, config_.self)),
+                                 !(map && map->has_removed(config_.self)),
                      .coordinator = agent_.coordinator(),
                      .roster = store_.seats().roster(),
                      .quorum = store_.seats().has_quorum(moment),

@@ -49,7 +49,7 @@ public:
 private:
     void send(BoxId to, ByteView frame) override;
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob bytes) override;
-    void journal(Blob bytes) override;
+    void journal(MapPtr map, Blob bytes) override;
     void adopt(MapPtr map) override;
     void on_change_done(std::uint64_t id, std::optional<std::string> refusal) override;
     void on_pong(BoxId from, Instant stamp) override { answered_pings_[from] = std::max(stamp, answered_ping(from)); }
@@ -66,8 +66,8 @@ private:
     void on_removed_box(BoxId box, ByteView packet, Instant now);
     void on_expelled(BoxId by, ByteView map, Instant now);
     void leave_mark();
-    void stamp_once_admitted(ByteView journaled);
-    void overwrite_clear_headers(ByteView journaled);
+    void stamp_once_admitted(const Map& journaled);
+    void overwrite_clear_headers(const Map& journaled, ByteView bytes);
     void turn();
     void take_lane_reports(Instant now);
     void notice_newest_map();
@@ -84,8 +84,11 @@ private:
     net::Listener& listener_;
     std::uint64_t incarnation_;
     MapJournal journal_;
+    mutable std::mutex last_known_mutex_;
+    MapPtr last_known_map_;
     FoundingMark mark_;
     std::optional<std::filesystem::path> found_mark_;  // At the start.
+    bool has_run_;                                     // The cluster, before this start.
     bool cannot_mark_;                                 // And nothing else says whether the cluster has run.
     std::filesystem::path data_;
     bool is_stamped_;      // For the disk's thread.
@@ -116,8 +119,6 @@ private:
     std::uint64_t adopted_version_ = 0;
     std::vector<std::function<void()>> on_drained_;
 
-    mutable std::mutex last_known_mutex_;
-    MapPtr last_known_map_;
     std::mutex reports_mutex_;
     std::vector<std::optional<LaneReport>> reports_;  // By lane.
     std::atomic<Duration> clock_offset_;  // Without the steps, so that no thread sees the time jump before the step.

@@ -149,7 +149,7 @@ const TokenLimits* limits_of(const Map& map, const Token& token) {
 bool is_listed_in(const Map* map, const Grant& grant) {
     if (map == nullptr) return grant.is_first_token;
     if (!grant.is_first_token && std::ranges::count(map->tokens, grant.hash, &Token::hash) == 0) return false;
-    if (grant.session && grant.pass_salt != map->since_10().pass_salt) return false;
+    if (grant.session && (grant.pass_salt != map->since_10().pass_salt || map->needs_new_pass_salt())) return false;
     const Revocations& revocations = map->later.since_9.revocations;
     return std::ranges::count(revocations.first_tokens, grant.hash) == 0 &&
            !(grant.session && revocations.has_ended(grant.hash, *grant.session));
@@ -217,7 +217,8 @@ bool Access::take_revocations() {
     if (map == revocations_taken_) return false;
     const MapPtr before = std::exchange(revocations_taken_, map);
     // A token may have come and gone in between, so a map with the same tokens can still have revoked one.
-    return !before || before->tokens != map->tokens || before->changes_made != map->changes_made;
+    return !before || before->tokens != map->tokens || before->changes_made != map->changes_made ||
+           map->needs_new_pass_salt();
 }
 
 void Access::require_still_valid(const Grant& grant, Judging judging) const {
@@ -240,6 +241,7 @@ void Access::require_valid_in(const View& seen, const Grant& grant, Judging judg
 // Like a secret, the key names a map that lists its token.
 SessionPass Access::pass_for(const Token& token) const {
     const MapPtr map = newest_map_();
+    if (map && map->needs_new_pass_salt()) throw CannotJudge("a box has just been removed: try again");
     SessionId session;
     if (map && map->protocol >= protocol_of_0_6) {
         std::random_device random;

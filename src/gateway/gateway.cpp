@@ -179,7 +179,7 @@ private:
         services_.dispatcher.set_map(std::move(map));
         if (!tends_deploys_) return;
         services_.deployer.tend(services_.config.self);
-        services_.tend_sealing();
+        services_.tend_secrets();
     }
 
     void pass_on_requests() {

@@ -1,8 +1,18 @@
 #include "gateway/services.hpp"
 
 #include "gateway/service_secrets.hpp"
+#include "io/config/keys.hpp"
 
 namespace tandem::gateway {
+namespace {
+
+std::optional<change::Any> next_step_for_secrets(const Map& map, const BoxConfig& config) {
+    const bool is_first_serving = std::ranges::find_if(map.boxes, &Box::serves) - map.boxes.begin() == config.self;
+    if (is_first_serving && map.needs_new_pass_salt()) return change::RenewPassSalt{make_token(), map.removed_count()};
+    return next_sealing_step(map, config);
+}
+
+}  // namespace
 
 CommandVersion Services::version_for(const change::Any& change) const {
     const MapPtr newest = control.last_known_map();
@@ -24,15 +34,15 @@ void Services::change_with_consent(const change::Any& change, const std::functio
 }
 
 // Each request is good only for the version that was read, so it cannot undo an operator's.
-void Services::tend_sealing() {
-    if (is_sealing) return;
+void Services::tend_secrets() {
+    if (is_tending_secrets) return;
     const MapPtr newest = control.last_known_map();
-    const std::optional<change::Any> step = next_sealing_step(*newest, config);
+    const std::optional<change::Any> step = next_step_for_secrets(*newest, config);
     if (!step) return;
-    is_sealing = true;
+    is_tending_secrets = true;
     const auto go_on = [this](const ChangeResult& result) {
-        is_sealing = false;
-        if (result.kind != ChangeResult::Kind::refused) tend_sealing();
+        is_tending_secrets = false;
+        if (result.kind != ChangeResult::Kind::refused) tend_secrets();
     };
     control.change(*step, back_here<ChangeResult>(go_on), {.version = tandem::version_for(*newest, *step)});
 }

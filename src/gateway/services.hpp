@@ -46,7 +46,7 @@ struct Services {
     std::size_t arriving_body_bytes = 0;
     std::size_t large_answer_bytes = 0;  // Of answers over limits::unsent_bytes that their clients have yet to read.
     std::size_t listings = 0;
-    bool is_sealing = false;
+    bool is_tending_secrets = false;
     std::set<std::string> witnesses_of_loss;  // The tokens whose clients have been turned away for what they had seen.
 
     Calls& calls() { return dispatcher.calls(); }
@@ -72,8 +72,8 @@ struct Services {
     void change_with_consent(const change::Any& change, const std::function<void(const ChangeResult&)>& done,
                              const Consent& consent, bool needs_majority = false);
 
-    // Takes the steps of gateway/service_secrets.hpp, one at a time. Call it for each new map.
-    void tend_sealing();
+    // Renews the salt of sessions and seals services' headers, a step at a time. Call it for each new map.
+    void tend_secrets();
 
     // Turns a continuation into a callback for Control, which calls back on a thread of its own.
     template <class Result, class Continuation>

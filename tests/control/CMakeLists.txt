@@ -1,5 +1,5 @@
-tandem_test(control tandem_client tandem_control tandem_test_cluster
-            UNITS BoxSearchTest.*:DepartureTest.*:ExpulsionTest.*:MapJournalTest.*:StatusTest.*:StatusRoundsTest.*:LoadMeterTest.*)
+tandem_test(control tandem_client tandem_control tandem_gateway tandem_test_cluster
+            UNITS BoxSearchTest.*:DepartureTest.*:ExpulsionTest.*:LedgerFile.*:MapJournalTest.*:StatusTest.*:StatusRoundsTest.*:LoadMeterTest.*)
 tandem_shim(silent_names)
 add_dependencies(control_test tally tally_doubling silent_names)
 tandem_give_strings(control_test TALLY_MODULE="$<TARGET_FILE:tally>"

@@ -40,7 +40,7 @@ TEST(MapCodec, RefusesAShardThatNamesNoBox) {
 struct RecordingShell final : AgentShell {
     void send(BoxId /*to*/, ByteView frame) override { frames.emplace_back(frame); }
     void try_swap(std::uint64_t /*expected*/, std::uint64_t /*version*/, Blob /*bytes*/) override {}
-    void journal(Blob bytes) override { journaled.push_back(std::move(bytes)); }
+    void journal(MapPtr /*map*/, Blob bytes) override { journaled.push_back(std::move(bytes)); }
     void adopt(MapPtr map) override { adopted.push_back(map->version); }
     void on_change_done(std::uint64_t /*id*/, std::optional<std::string> /*refusal*/) override {}
     void on_pong(BoxId /*from*/, Instant /*stamp*/) override {}

@@ -197,6 +197,13 @@ Refusal make(Map& map, const change::RevokeFirstToken& first) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const change::RenewPassSalt& renew) {
+    if (renew.removed <= map.since_10().removed_before_salt) return std::nullopt;
+    map.since_10().pass_salt = renew.pass_salt;
+    map.since_10().removed_before_salt = std::min(renew.removed, map.removed_count());
+    return std::nullopt;
+}
+
 // The token that has ended the most pays, so that a holder of one token cannot end the sessions of another.
 void shorten_list(std::vector<EndedSessions>& of_tokens) {
     std::size_t total = 0;
@@ -316,6 +323,8 @@ Refusal make(Map& map, const change::Upgrade& /*upgrade*/) {
     if (!behind.empty()) {
         return fmt::format("these boxes have not been started with the new program yet: {}", fmt::join(behind, ", "));
     }
+    if (map.protocol < protocol_of_0_6_1 && newest >= protocol_of_0_6_1)
+        map.since_10().removed_before_salt = map.removed_count();  // Sessions outlast the upgrade.
     map.protocol = std::max(map.protocol, newest);
     return std::nullopt;
 }

@@ -157,10 +157,16 @@ struct ListKeyHolder {
     KeyHolder holder;
 };
 
+// Ends every session. From `protocol_of_0_6_1` on.
+struct RenewPassSalt {
+    std::string pass_salt;
+    std::uint64_t removed = 0;  // Boxes, when it was drawn.
+};
+
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
                          SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
                          SetSpares, SetService, RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken,
-                         RevokeFirstToken, ListKeyHolder, TurnDeployBack>;
+                         RevokeFirstToken, ListKeyHolder, TurnDeployBack, RenewPassSalt>;
 
 }  // namespace change
 

@@ -138,13 +138,15 @@ struct PastDrops {
 struct MapOfProtocol10 {
     std::uint64_t tokens_revoked = 0;
     std::vector<SeededToken> seeded_tokens;
-    // Sessions are signed with this and the first token. It is drawn when that token is revoked.
+    // Sessions are signed with this and the first token. It is drawn when that token is revoked or a box is removed.
     std::string pass_salt;
     // By shard: its first epoch after the latest founding in which no box had the folder that it last ran in.
     std::vector<Epoch> epochs_on_copies;
     std::uint64_t start_on_copies = 0;  // Drawn in that founding. Two starts from the same copies have the same epochs.
     std::vector<KeyHolder> key_holders;
     std::vector<PastDrops> past_drops;
+    std::uint64_t removed_before_salt = 0;  // How many boxes had been removed when `pass_salt` was last drawn for that.
+    bool is_for_removed_box = false;        // It lacks all secrets, so no other box may take it.
     friend bool operator==(const MapOfProtocol10&, const MapOfProtocol10&) = default;
 };
 
@@ -237,6 +239,16 @@ struct Map {
     [[nodiscard]] bool has_admitted(BoxId box, std::uint64_t incarnation) const {
         return box < boxes.size() && boxes[box].incarnation == incarnation;
     }
+    [[nodiscard]] bool has_removed(BoxId box) const {
+        return box < boxes.size() && boxes[box].state == BoxState::removed;
+    }
+    [[nodiscard]] std::uint64_t removed_count() const {
+        return static_cast<std::uint64_t>(std::ranges::count(boxes, BoxState::removed, &Box::state));
+    }
+    // A removed box knows the salt of sessions, so none is valid until that has been drawn again.
+    [[nodiscard]] bool needs_new_pass_salt() const {
+        return protocol >= protocol_of_0_6_1 && since_10().removed_before_salt < removed_count();
+    }
     [[nodiscard]] const Parting& parting() const { return later.since_9.parting; }
     [[nodiscard]] bool is_held() const { return parting().is_held; }
     // It takes no message and fires no timer.
@@ -248,7 +260,7 @@ struct Map {
     }
     // Whether that box, whose newest map is `own` or null, is of another cluster, as on the other side of a parting.
     [[nodiscard]] bool is_foreign_to(BoxId box, const Map* own) const {
-        if (has_parted_from(box)) return true;
+        if (has_parted_from(box) || (since_10().is_for_removed_box && !has_removed(box))) return true;
         return own != nullptr && (own->parting().recovery > parting().recovery || has_other_origin_than(*own));
     }
     [[nodiscard]] bool is_born_in_place(ShardId shard) const {

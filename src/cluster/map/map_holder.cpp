@@ -21,7 +21,7 @@ bool MapHolder::offer(MapPtr map, ByteView bytes, Instant now) {
 void MapHolder::journal_newest(Instant now) {
     journaling_ = newest_;
     journal_began_ = now;
-    shell_.journal(bytes_);
+    shell_.journal(newest_, bytes_);
 }
 
 void MapHolder::on_journaled(Instant now) {

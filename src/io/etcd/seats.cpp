@@ -212,7 +212,7 @@ void Seats::on_map_copy(ByteView bytes) {
 }
 
 void Seats::offer_map(BoxId to, MapAge theirs) {
-    if (age_of(newest()) > theirs) shell_.send(to, frame::MapCopy{encode_map(*newest())});
+    if (age_of(newest()) > theirs && !newest()->has_removed(to)) shell_.send(to, frame::MapCopy{encode_map(*newest())});
 }
 
 void Seats::keep_seat(Instant now) {

@@ -115,7 +115,7 @@ void Host::try_swap(std::uint64_t expected, std::uint64_t /*version*/, Blob byte
     map_store_.try_swap(site_.box, *this, expected, std::move(bytes));
 }
 
-void Host::journal(Blob bytes) {
+void Host::journal(MapPtr /*map*/, Blob bytes) {
     journaling_ = std::move(bytes);
     const Duration slowness = disk_slowness_ + map_slowness_;
     if (slowness > Duration{}) journal_slow_until_ = world().now() + slowness;

@@ -45,7 +45,7 @@ private:
 
     void send(BoxId to, ByteView frame) override;
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob bytes) override;
-    void journal(Blob bytes) override;
+    void journal(MapPtr map, Blob bytes) override;
     void adopt(MapPtr map) override;
     void on_change_done(std::uint64_t id, std::optional<std::string> refusal) override;
     void on_pong(BoxId from, Instant stamp) override;
