@@ -11,6 +11,5 @@
   Any gap counted at first, too. But a bridge skips the records that were refused, and its successor sends those again.
 - **Rejected.** Keeping every gap has no bound, since a log's reader skips with each input. Asking whether the earlier token is still valid would refuse a successor until its predecessor is revoked.
 - **Cost.** About 50 bytes for such a producer in each process, and two short hashes for each input of a narrow token.
-- **Still so.** A token that comes first to a process, foresees the first input and sends one for every later number looks just like a predecessor. So does one with the same `--messages`, whenever it comes. Only a digest of each input could tell, as for [old numbers](different-input-under-old-number.md).
-  Against a sender with `after` and the same `--messages`, a skip by a real input does the same. Tokens without `--messages` are not told apart.
-- **Tests.** `Owners.*`, and `KnownBugOwners.*` for what is still so.
+- **Not enough.** Real inputs still [used up another's numbers](twin-token-uses-up-numbers.md).
+- **Tests.** `Owners.*`.

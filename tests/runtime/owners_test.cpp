@@ -112,7 +112,8 @@ TEST_F(Owners, TwoTokensMayTakeTurnsAndRepeatEachOthersInputs) {
     send_through({"twin", boss.limits}, 4, 9);
     push_out_digests();
     EXPECT_TRUE(is<answer::Uncompared>(submit(boss, 3)));
-    EXPECT_TRUE(is<answer::Uncompared>(submit(boss, 4)));
+    EXPECT_TRUE(is<answer::Duplicate>(submit(boss, 4)));
+    EXPECT_TRUE(is<answer::Uncompared>(submit(boss, 5)));
 }
 
 TEST_F(Owners, ATokenWithTheSameLimitsUsesUpNoNumbers) {
@@ -128,6 +129,20 @@ TEST_F(Owners, ALesserTokenThatForesawTheFirstInputUsesUpNoNumbers) {
     EXPECT_TRUE(is<answer::Reused>(submit(plain, 2)));
 }
 
+TEST_F(Owners, NumbersThatATwinHasUsedSincePassForNoRepeats) {
+    send_through(boss, 1, 3);
+    send_through({"twin", boss.limits}, 4, 9);
+    push_out_digests();
+    EXPECT_TRUE(is<answer::Reused>(submit(boss, 4, {{add, 2}})));
+}
+
+TEST_F(Owners, TwinsThatTakeTurnsDoNotHideTheirTakeoverFromAThird) {
+    send_through(boss, 1, 3);
+    for (std::uint64_t seq = 4; seq < 20; ++seq) send_through({seq % 2 == 0 ? "even" : "odd", boss.limits}, seq, seq);
+    push_out_digests();
+    EXPECT_TRUE(is<answer::Reused>(submit(boss, 4, {{add, 2}})));
+}
+
 using KnownBugOwners = Owners;
 
 TEST_F(KnownBugOwners, ATokenThatCameFirstAndSentAnInputForEachNumberUsesUpNone) {
@@ -135,13 +150,6 @@ TEST_F(KnownBugOwners, ATokenThatCameFirstAndSentAnInputForEachNumberUsesUpNone)
     push_out_digests();
     submit(plain, 1);
     EXPECT_FALSE(is<answer::Uncompared>(submit(plain, 2, {{add, 2}})));
-}
-
-TEST_F(KnownBugOwners, NumbersThatATwinHasUsedSincePassForNoRepeats) {
-    send_through(boss, 1, 3);
-    send_through({"twin", boss.limits}, 4, 9);
-    push_out_digests();
-    EXPECT_TRUE(is<answer::Reused>(submit(boss, 4, {{add, 2}})));
 }
 
 TEST_F(Owners, AReplyGoesOnlyToItsCaller) {

@@ -374,7 +374,7 @@ private:
         if (notes_.limits && shard_.protocol >= protocol_of_0_6_1) {
             process_->producers.set_owner(input_.producer, limits_);
             if (!limits_.empty())
-                process_->producers.tenure(input_.producer).note_input(sender(), next, input_.seq, is_blank());
+                process_->producers.tenure(input_.producer).note_input(sender(), next, input_.seq, digest_, is_blank());
         }
         if (shard_.protocol >= protocol_of_0_6)
             process_->producers.note_acknowledged(input_.producer, notes_.acknowledged);

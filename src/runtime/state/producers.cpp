@@ -104,7 +104,7 @@ void Producers::make_room(ProducerId producer, Protocol protocol) {
 std::size_t Producers::bytes_of(const Other& other) {
     constexpr std::size_t bookkeeping = 144;
     return bookkeeping + other.owners_limits.size() + other.all_bytes() + (other.open ? other.open->bytes() : 0) +
-           (other.tenure ? sizeof(Tenure) : 0);
+           (other.tenure ? sizeof(Tenure) + other.tenure->takeovers.size() * sizeof(Tenure::Takeover) : 0);
 }
 
 Producers::Other& Producers::move_to_others(ProducerId producer) {
@@ -152,7 +152,9 @@ InputDigest Producers::digest_of(ProducerId producer, std::uint64_t seq) const {
     if (seq == known.seq) return known.latest_digest;
     if (seq == 1) return known.first_digest;
     const Other* const other = find(producer);
-    return other != nullptr && other->open ? other->open->digest_before_latest(known.seq - seq) : 0;
+    if (other == nullptr) return 0;
+    const InputDigest open = other->open ? other->open->digest_before_latest(known.seq - seq) : 0;
+    return open == 0 && other->tenure ? other->tenure->digest_of(seq) : open;
 }
 
 bool Producers::fits_usual_case() const {
