@@ -34,7 +34,7 @@ In the second run the status counted 919 MiB, since a state that had shrunk kept
 Two small things were seen only in the run that rolled from 0.5.1, and are left:
 
 - Before `tandem upgrade`, a listing by memory can miss the largest process. It did so while every box ran 0.5.1 but one.
-- Twice a deleted snapshot for replays was still open just after `erased_through` had risen. It was gone 5 s later. Later runs did not look at such files.
+- Twice a deleted snapshot for replays was still open just after `erased_through` had risen. It was gone 5 s later. That [was the scrubber](bugs/purged-snapshot-still-open.md), as far as can be told.
 
 ## A wrong guess
 

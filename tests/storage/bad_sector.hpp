@@ -8,6 +8,9 @@ namespace tandem::storage {
 
 // In place of any earlier one.
 void spoil(const std::filesystem::path& path, std::size_t page, int error = EIO);
+// The next read of that page waits, until `mend_sector`. Later ones go through.
+void hold_next_read(const std::filesystem::path& path, std::size_t page);
+bool is_read_held();
 void mend_sector();
 
 }  // namespace tandem::storage

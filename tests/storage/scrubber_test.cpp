@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "base/page.hpp"
+#include "storage/bad_sector.hpp"
 #include "storage/store_fixture.hpp"
 
 namespace tandem::storage {
@@ -68,6 +69,23 @@ TEST_F(ScrubberTest, ASnapshotThatAPurgeHasRemovedIsNotKeptOpen) {
         std::error_code closed;
         EXPECT_THAT(read_symlink(open, closed).filename().native(), testing::Not(testing::HasSubstr("snapshot")));
     }
+}
+
+TEST_F(ScrubberTest, APurgeWaitsForASlowReadOfTheSnapshotThatItRemoves) {
+    save(1, 1, "the state before the erasure");
+    settle();
+    hold_next_read(snapshot_file(1), 0);
+    while (!is_read_held()) store->poll(*this);
+    save(1, 2, "clean");
+    store->purge({{1, at(2), 5}}, 5);
+    for (int turn = 0; turn < 100; ++turn) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(5));
+        store->flush();
+        store->poll(*this);
+    }
+    EXPECT_TRUE(store->is_purging());
+    mend_sector();
+    run_until([&] { return !store->is_purging(); });
 }
 
 TEST_F(ScrubberTest, SoundFilesAreNeverDoubtedWhileTheyAreReplaced) {

@@ -294,7 +294,7 @@ private:
     std::set<Serial> damaged_segments_;
     ScrubRounds scrub_rounds_{{folder_, segments_, retention_, tips_, [this](Serial serial) { note_damage(serial); },
                                completions_, scrubber_, keeper_, snapshots_, past_}};
-    Purge purge_{{folder_, journal_, completions_, keeper_, segment_files_, snapshots_, past_}};
+    Purge purge_{{folder_, journal_, completions_, keeper_, reader_, scrubber_, segment_files_, snapshots_, past_}};
     ForwardCopies copies_{{folder_, segments_, retention_, tips_, purge_, journal_, synced_, first_write_,
                            std::bind_front(&Parts::append, this), completions_, reader_}};
     CommitMarker marker_{folder_, past_, keeper_};

@@ -141,6 +141,8 @@ void Purge::begin() {
 // A job for each file, and each posts the next, so that snapshots are saved in between.
 void Purge::cleanse() {
     phase_ = Phase::cleansing;
+    open_steps_ = 2;
+    parts_.reader.post([this] { end_step(); });  // By then it has dropped its sorted copies of the retired segments.
     parts_.keeper.post([this] {
         parts_.past.note_loss();
         parts_.snapshots.cut_off_all();
@@ -156,13 +158,20 @@ void Purge::cleanse_files(std::deque<PastFiles::File> files) {
         fs::remove(parts_.folder.past().draft(0));
         os::sync_folder(parts_.folder.path);
         parts_.past.set_recycling(true);
-        return parts_.completions.post([this](StoreListener&) { finish(); });
+        parts_.scrubber.await_rest();
+        return end_step();
     }
     if (fs::exists(parts_.past.path_of(files.front()))) {
         parts_.past.note_cleansed(files.front(), cleanse_file(parts_.folder.past(), files.front(), erasures_));
     }
     files.pop_front();
     parts_.keeper.post([this, files = std::move(files)]() mutable { cleanse_files(std::move(files)); });
+}
+
+void Purge::end_step() {
+    parts_.completions.post([this](StoreListener&) {
+        if (--open_steps_ == 0) finish();
+    });
 }
 
 void Purge::finish() {

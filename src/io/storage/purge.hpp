@@ -5,6 +5,7 @@
 //   2. The store copies forward what tainted segments hold and is still needed, which retires them.
 //   3. Each snapshot is cut off at its end, and each past file is written again or removed, unless an earlier
 //      purge has shown that it has nothing of those shards.
+//   4. The reader and the scrubber close what they still have of the files that are gone.
 //
 // It belongs to the lane's thread. After a crash it starts again from the beginning.
 #pragma once
@@ -12,6 +13,7 @@
 #include <boost/container/flat_set.hpp>
 
 #include "io/storage/journal.hpp"
+#include "io/storage/scrubber.hpp"
 #include "io/storage/snapshot_files.hpp"
 
 namespace tandem::storage {
@@ -24,6 +26,8 @@ public:
         Journal& journal;
         Completions& completions;
         os::Worker& keeper;
+        os::Worker& reader;
+        Scrubber& scrubber;
         SegmentFiles& segments;
         SnapshotFiles& snapshots;
         PastFiles& past;
@@ -55,6 +59,7 @@ private:
     void begin();
     void cleanse();
     void cleanse_files(std::deque<PastFiles::File> files);  // On the keeper.
+    void end_step();                                        // On the keeper or the reader.
     void finish();
     void save_note(ErasureNumber number);
 
@@ -65,6 +70,7 @@ private:
     ErasureNumber noted_ = 0;  // In the last note that the keeper was given.
     ErasureNumber finished_ = 0;
     unsigned awaited_notes_ = 0;
+    unsigned open_steps_ = 0;  // Of the cleansing.
     Serial last_tainted_ = 0;
     boost::container::flat_set<ShardId> stored_;
     bool has_new_shards_ = false;

@@ -28,13 +28,15 @@ void Scrubber::check(SnapshotFile file, Answer answer) {
 
 void Scrubber::pause(std::function<void()> then) {
     worker_.post([this, then = std::move(then)] {
+        const std::lock_guard lock(mutex_);
         rest(pace_.pause);
         then();
     });
 }
 
 void Scrubber::run(std::function<bool()> check, Answer answer) {
-    worker_.post([check = std::move(check), answer = std::move(answer)] {
+    worker_.post([this, check = std::move(check), answer = std::move(answer)] {
+        const std::lock_guard lock(mutex_);
         try {
             answer(check());
         } catch (const std::system_error& error) {
@@ -50,8 +52,7 @@ void Scrubber::rest_for(std::uint64_t bytes) {
 }
 
 void Scrubber::rest(std::chrono::duration<double> time) {
-    std::unique_lock lock(mutex_);
-    on_stop_.wait_for(lock, time, [&] { return is_stopping_; });
+    on_stop_.wait_for(mutex_, time, [&] { return is_stopping_; });
 }
 
 }  // namespace tandem::storage

@@ -13,7 +13,7 @@
 
 namespace tandem::storage {
 
-// No call blocks. Checks run in the order of their calls, and each answers on the scrubber's own thread.
+// Only `await_rest` blocks. Checks run in the order of their calls, and each answers on the scrubber's own thread.
 class Scrubber {
 public:
     using Answer = std::function<void(bool is_sound)>;
@@ -29,6 +29,8 @@ public:
     void check(Extent extent, Answer answer);
     void check(SnapshotFile file, Answer answer);
     void pause(std::function<void()> then);
+    // Returns once the scrubber has closed whatever file it had open.
+    void await_rest() { const std::lock_guard lock(mutex_); }
 
 private:
     void run(std::function<bool()> check, Answer answer);
@@ -37,8 +39,8 @@ private:
 
     const Folder folder_;
     const ScrubbingPace pace_;
-    std::mutex mutex_;
-    std::condition_variable on_stop_;
+    std::mutex mutex_;  // Its thread holds this while it works, except when it rests.
+    std::condition_variable_any on_stop_;
     bool is_stopping_ = false;
     os::Worker worker_{"scrubber"};
 };
