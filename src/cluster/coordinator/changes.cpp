@@ -323,9 +323,7 @@ Refusal make(Map& map, const change::Upgrade& /*upgrade*/) {
     if (!behind.empty()) {
         return fmt::format("these boxes have not been started with the new program yet: {}", fmt::join(behind, ", "));
     }
-    if (map.protocol < protocol_of_0_6_1 && newest >= protocol_of_0_6_1)
-        map.since_10().removed_before_salt = map.removed_count();  // Sessions outlast the upgrade.
-    map.protocol = std::max(map.protocol, newest);
+    raise_protocol(map, newest);
     return std::nullopt;
 }
 
@@ -426,6 +424,15 @@ std::optional<std::string> apply_change(Map& map, const change::Any& change) {
         versions[*slot] = map.version;
     }
     return refusal;
+}
+
+void raise_protocol(Map& map, Protocol to) {
+    if (map.protocol < protocol_of_0_6_1 && to >= protocol_of_0_6_1) {
+        map.since_10().removed_before_salt = map.removed_count();  // Sessions outlast the upgrade.
+        // Before 0.6.0 one was the most. Nothing says whether it was chosen since, unless the backups were too.
+        if (map.spares == 1 && !map.later.since_9.has_one_backup) map.spares = most_spares;
+    }
+    map.protocol = std::max(map.protocol, to);
 }
 
 bool is_a_majority(const Map& map, const std::vector<BoxId>& boxes) {

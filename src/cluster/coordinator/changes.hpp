@@ -207,6 +207,9 @@ struct ChangeResult {
 // Returns why the change is refused, in which case the map is untouched. The map must already have its new version.
 [[nodiscard]] std::optional<std::string> apply_change(Map& map, const change::Any& change);
 
+// With all that an upgrade changes in the map. It does nothing if the map has that protocol already.
+void raise_protocol(Map& map, Protocol to);
+
 // Whether it changes which tokens or sessions are valid.
 [[nodiscard]] bool concerns_access(const change::Any& change);
 

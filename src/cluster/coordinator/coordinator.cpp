@@ -161,7 +161,7 @@ bool Coordinator::open_old_data(Draft& draft, const std::vector<Condition>& cond
     const auto renewed = std::ranges::count(roster_.counted(), own, program_of);
     if (!can_run(own, shared) || std::cmp_less_equal(2 * renewed, roster_.counted().size())) return false;
     draft.note(fmt::format("the cluster moves from protocol {} to {}", draft.map().protocol, shared));
-    draft.edit().protocol = shared;
+    raise_protocol(draft.edit(), shared);
     return true;
 }
 
