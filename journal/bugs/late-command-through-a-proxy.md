@@ -8,4 +8,4 @@
 - **Cost.** A client that dials a box directly by one of the cluster's `names` must name versions too.
 - **Still so.** A proxy that adds no header and has no name in the cluster cannot be told from a client. The box gets the same bytes and the same acknowledgements as from a direct client that has just sent that command,
   and must carry that one out. So only the client can supply what is missing, with `If-Match`. A redirect that the client must follow would prove that it still waits, but `curl` follows none by default.
-- **Test.** `BehindAProxy.*`.
+- **Tests.** `BehindAProxy.*`, and `KnownBugSilentProxy.*` for what is still so.

@@ -196,6 +196,28 @@ TEST_F(RestorableEtcd, IsFoundedAfterABlackoutThoughOneBoxCannotReachIt) {
     EXPECT_EQ(stored->founding, 2);
 }
 
+// The four that run in the end cannot tell this story from the next, in which they should not wait.
+TEST_F(RestorableEtcd, AMapFromBehindACutOutlastsItsBackupAndTwoOldDisks) {
+    kill({4});
+    backup = stored;
+    const auto images = disks;
+    without_etcd = cut_off = {0, 1};
+    wanted_revocations = 1;
+    start({4});
+    ASSERT_EQ(disks[4]->since_10().tokens_revoked, 1);
+    kill({2, 3, 4});
+    stored = backup;
+    for (const BoxId box : {2, 3}) disks[box] = images[box];
+    without_etcd = {0, 1, 2, 3};
+    cut_off = {};
+    start({2, 3});
+    without_etcd = {};
+    run_for(20s);
+    start({4});
+    EXPECT_TRUE(records_all());
+    EXPECT_EQ(stored->since_10().tokens_revoked, 1);
+}
+
 using KnownBugOperatorsEtcd = RestorableEtcd;
 
 TEST_F(KnownBugOperatorsEtcd, TwoRestartsInItsOutageNeedNoDeadBox) {

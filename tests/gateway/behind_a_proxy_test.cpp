@@ -17,6 +17,19 @@ TEST_F(BehindAProxy, ACommandMustNameItsVersion) {
     EXPECT_EQ(insist({"GET", target}).status, 404);
 }
 
+using KnownBugSilentProxy = GatewayTest;
+
+TEST_F(KnownBugSilentProxy, ACommandThatItDelaysUndoesNoLaterOne) {
+    const std::string target = "/v1/consumers/billing";
+    const rest::Request creation{"PUT", target, R"({"prefix":"tally/"})"};
+    const rest::Request held_by_proxy{"DELETE", target};
+    ASSERT_TRUE(insist(creation).ok());
+    ASSERT_TRUE(insist(held_by_proxy).ok());  // Its client has given up on the proxy, and gone to a box.
+    ASSERT_TRUE(insist(creation).ok());
+    std::ignore = insist(held_by_proxy);
+    EXPECT_TRUE(insist({"GET", target}).ok());
+}
+
 TEST(Balancers, AreKnownByTheNameThatWasDialled) {
     const auto is_one = [](const char* host) {
         boost::beast::http::fields headers;
