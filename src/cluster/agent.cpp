@@ -329,7 +329,7 @@ void Agent::on_lane_report(LaneId lane, LaneReport report, Instant now) {
 
 void Agent::on_usage(const BoxUsage& usage) {
     const MapPtr& map = newest();
-    if (!map || map->protocol < protocol_of_0_6) return;
+    if (!map) return;
     parts_->usages_in_outage_ = may_need_stand_ins(*map) ? parts_->usages_in_outage_ + 1 : 0;
     const bool has_rates = parts_->usages_in_outage_ > 2;  // Earlier ones may count from before the take-overs.
     // A shard may need a joiner with room in the moment of a death.

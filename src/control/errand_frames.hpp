@@ -21,7 +21,7 @@ struct Figures {
     std::uint64_t round = 0;
     BoxFigures figures;
 };
-// Just before Figures, since protocol 9.
+// Just before Figures.
 struct Load {
     std::uint64_t round = 0;
     LoadFigures load;
@@ -40,7 +40,7 @@ struct ModuleFile {
 struct HaveModule {
     std::string name;
 };
-// In place of HaveModule, since protocol 8.
+// In place of HaveModule.
 struct CannotKeepModule {
     std::string name;
     std::string why;

@@ -39,7 +39,6 @@ void Errands::stop() {
 void Errands::on_newest_map(MapPtr map, WallTime now) {
     loop_.post([this, map = std::move(map), now] {
         history_.historian().on_milestones(timeline_.on_map(map, now), {steady_now(), now});
-        protocol_ = map->protocol;
         history_.set_map(map);
         ledger_.set_map(map);
         exchange_.set_map(map);
@@ -216,7 +215,7 @@ BoxUsage Errands::usage() {
 
 void Errands::answer_figures(BoxId asker, std::uint64_t round) {
     watched_until_ = steady_now() + watched_after_a_status;
-    if (protocol_ >= protocol_of_0_6) links_.send(asker, errand::Load{round, own_load()});
+    links_.send(asker, errand::Load{round, own_load()});
     links_.send(asker, errand::Figures{round, own_figures()});
 }
 

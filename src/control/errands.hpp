@@ -94,7 +94,6 @@ private:
     std::string alert_until_founded_;
     std::atomic<Instant> watched_until_{};
 
-    Protocol protocol_{};
     StatusRounds rounds_;
     boost::asio::steady_timer round_timer_{loop_.context()};
 };

@@ -159,7 +159,7 @@ public:
                 {"takeovers", map_.takeovers},
                 {"processes", total(&TypeCensus::processes)},
                 {"parked", total(&TypeCensus::parked)},
-                {"ended_names_bytes", ended_names_bytes()},
+                {"ended_names_bytes", census_.ended_names_bytes()},
                 {"backup", backup()},
                 {"advice", json::value_from(advice())},
                 {"alerts", alerts_},
@@ -293,16 +293,11 @@ private:
         return sum;
     }
 
-    // Until protocol 9 only one box hears of a backup, and the others would show an older one.
     [[nodiscard]] json::value backup() const {
-        if (!view_.last_backup || map_.protocol < protocol_of_0_6) return {};
+        if (!view_.last_backup) return {};
         const auto [taken, every] = *view_.last_backup;
         return json::object{{"age_ms", milliseconds(std::max(view_.now - taken, Duration{}))},
                             {"every_ms", every == Duration{} ? json::value() : json::value(milliseconds(every))}};
-    }
-    // Until protocol 9 the other boxes do not tell.
-    [[nodiscard]] json::value ended_names_bytes() const {
-        return map_.protocol >= protocol_of_0_6 ? json::value(census_.ended_names_bytes()) : json::value();
     }
     [[nodiscard]] json::value name(BoxId box) const {
         return box < map_.boxes.size() ? json::value(map_.boxes[box].name) : json::value();

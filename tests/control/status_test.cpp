@@ -308,10 +308,7 @@ TEST_F(StatusTest, AnOverloadIsNamedWithItsShardsAndNotBlamedOnAFailingHandler) 
 TEST_F(StatusTest, TheBytesOfEndedNamesAreThoseThatEachShardLastTold) {
     census.add_ended_names({{.shard = 0, .ended_names_bytes = 12}, {.shard = 1, .ended_names_bytes = 120}});
     census.add_ended_names({{.shard = 0, .ended_names_bytes = 24}, {.shard = 1}});
-    map->protocol = protocol_of_0_6;
     EXPECT_EQ(status().at("ended_names_bytes"), 144);
-    map->protocol = protocol_of_0_6 - 1;
-    EXPECT_EQ(status().at("ended_names_bytes"), nullptr);
 }
 
 }  // namespace

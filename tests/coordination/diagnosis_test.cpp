@@ -10,10 +10,9 @@ namespace {
 using namespace std::chrono_literals;
 
 // With no spare, every member is relied on.
-BoxFault verdict_on_a_box_that_names_itself(Protocol protocol) {
+BoxFault verdict_on_a_box_that_names_itself() {
     constexpr BoxId named = 2;
     Map map = placed_map(5, 8);
-    map.protocol = protocol;
     for (ShardPlan& plan : map.shards) plan.line_ups.back().members.resize(copies_per_shard);
     const ClusterTuning tuning;
     Roster roster(0, map.boxes.size(), tuning.out_of_touch);
@@ -29,10 +28,8 @@ BoxFault verdict_on_a_box_that_names_itself(Protocol protocol) {
     return diagnosis.judge(map, now)[named].fault;
 }
 
-// A box of 0.5.1 names itself whenever one of its lanes waits for another.
-TEST(Diagnosis, TakesABoxThatNamesItselfToHaveBadLinksOnlyAfterTheUpgrade) {
-    EXPECT_EQ(verdict_on_a_box_that_names_itself(protocol_of_true_answers), BoxFault::none);
-    EXPECT_EQ(verdict_on_a_box_that_names_itself(protocol_of_0_6), BoxFault::unreachable);
+TEST(Diagnosis, TakesABoxThatNamesItselfToHaveBadLinks) {
+    EXPECT_EQ(verdict_on_a_box_that_names_itself(), BoxFault::unreachable);
 }
 
 }  // namespace

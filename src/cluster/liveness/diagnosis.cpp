@@ -79,8 +79,6 @@ bool Diagnosis::take(BoxId from, agent_frame::Report report, Instant now) {
     if (report.fails_trial) witness.failed_trial = now;
     if (report.fails_trial && report.accused.size() < 2) witness.seemed_lossy = now;
     if (report.ready) witness.was_ready = now;
-    // A box of 0.5.1 never stands aside. It names itself whenever one of its lanes waits for another.
-    if (protocol_ < protocol_of_0_6) std::erase_if(report.stalls, [&](const Stall& each) { return each.box == from; });
     if (std::ranges::count(report.stalls, from, &Stall::box) > 0) witness.stood_aside = now;
     if (report.accused.size() > faulty_at_once) witness.missed_many = now;
     if (report.lane_stall >= tuning_.stall) witness.lane_stalled = now;
@@ -96,7 +94,6 @@ void Diagnosis::take_stuck(const std::vector<ShardId>& shards, Instant now) {
 }
 
 void Diagnosis::on_new_map(const Map* before, const Map& map, Instant now) {
-    protocol_ = map.protocol;
     if (before == nullptr || before->boxes != map.boxes) boxes_changed_at_ = now;
     for (const BoxId box : box_ids(map.boxes.size())) {
         witness_of(box).is_down = map.boxes[box].state == BoxState::down;

@@ -104,7 +104,6 @@ private:
 
     ClusterTuning tuning_;
     const Roster& roster_;
-    Protocol protocol_ = first_rolling_protocol;
     std::vector<Witness> witnesses_;
     ZoneCuts zone_cuts_;
     ZoneVerdict zone_verdict_;

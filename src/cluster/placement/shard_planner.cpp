@@ -135,7 +135,7 @@ void ShardPlanner::add_joiners(ShardId shard, Members& members, std::size_t want
 
 // The first members execute (Map::executes). In the target's order those are the home box and boxes of other zones.
 void ShardPlanner::rank_members(ShardId shard, ShardPlan& plan) const {
-    if (!plan.is_placed() || draft_.map().protocol < protocol_of_0_6) return;
+    if (!plan.is_placed()) return;
     const Members target = target_of(shard);
     std::ranges::stable_sort(plan.line_ups.back().members, {}, [&](const Member& member) {
         return std::ranges::find(target, member.box, &Member::box) - target.begin();

@@ -107,7 +107,6 @@ void add_standbys(Draft& draft) {
     next.standbys = children;
     next.shards.resize(count + children, {.birth = Birth::awaited});
     const std::vector<ShardId> parents = choose_parents(next);
-    if (next.protocol < protocol_of_0_6) return;
     for (const ShardId parent : parents) next.later.since_9.children.push_back({parent, lanes[parent], next.founding});
 }
 

@@ -43,7 +43,7 @@ void HistoryKeeper::tell() {
     const errand::TellHistory told = historian_.tell(events_per_second_);
     if (latest_.coordinator == self_) return historian_.on_answer(historian_.answer(self_, told, steady_now()));
     links_.send(*latest_.coordinator, told);
-    if (map_ && map_->protocol >= protocol_of_0_6) links_.send(*latest_.coordinator, symptoms_.tell());
+    links_.send(*latest_.coordinator, symptoms_.tell());
     links_.flush();
 }
 

@@ -161,8 +161,7 @@ void Seats::on_announce(BoxId from, const Roster& roster, Instant now) {
         shell_.send(from, frame::News{roster_});
     }
     shell_.send(from, frame::Present{standing(now)});
-    if (departs_ && is_needed_beside_silent_seats() && newest() && newest()->protocol >= protocol_of_0_6)
-        shell_.send(from, frame::Stopping{});
+    if (departs_ && is_needed_beside_silent_seats()) shell_.send(from, frame::Stopping{});
 }
 
 void Seats::on_hello(BoxId from, const Standing& other, Instant now) {
