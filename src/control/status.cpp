@@ -9,6 +9,7 @@
 #include "cluster/health.hpp"
 #include "cluster/lost_shard_alert.hpp"
 #include "control/backlog_json.hpp"
+#include "control/figures_json.hpp"
 #include "control/history/milestone_json.hpp"
 #include "control/shard_loads.hpp"
 #include "control/site_advice.hpp"
@@ -24,24 +25,10 @@ constexpr std::size_t most_listed_milestones = 200;
 // A shard that answers nothing for this long has stopped, whatever the cause. A usual failover is shorter.
 constexpr Duration stopped_after = std::chrono::seconds(3);
 
-constexpr std::array counters{std::pair{"events_logged", &LaneFigures::events_logged},
-                              std::pair{"messages_taken", &LaneFigures::messages_taken},
-                              std::pair{"requests_refused", &LaneFigures::requests_refused},
-                              std::pair{"frames_dropped", &LaneFigures::frames_dropped},
-                              std::pair{"journal_bytes", &LaneFigures::journal_bytes},
-                              std::pair{"snapshots_saved", &LaneFigures::snapshots_saved},
-                              std::pair{"bytes_copied", &LaneFigures::bytes_copied},
-                              std::pair{"divergences", &LaneFigures::divergences}};
-constexpr std::array maxima{std::pair{"longest_commit_ms", &LaneFigures::longest_commit},
-                            std::pair{"longest_turn_ms", &LaneFigures::longest_turn}};
 constexpr std::array census_counts{std::pair{"processes", &TypeCensus::processes},
                                    std::pair{"parked", &TypeCensus::parked}, std::pair{"inputs", &TypeCensus::inputs},
                                    std::pair{"messages", &TypeCensus::messages},
                                    std::pair{"records", &TypeCensus::records}};
-
-std::int64_t milliseconds(Duration length) {
-    return std::chrono::duration_cast<std::chrono::milliseconds>(length).count();
-}
 
 json::value text_or_null(const std::string& text) {
     return text.empty() ? json::value() : json::value(text);
@@ -57,53 +44,6 @@ RestoreWords words_for(from_node::Census::Restore restore) {
     if (restore == from_node::Census::Restore::held)
         return {"held", "This cluster has been restored. Nothing runs, and inputs get 503, until `tandem release`."};
     return {"unfinished", "A restore is under way, so nothing runs. If it has broken off, run `tandem restore` again."};
-}
-
-// Zero while a lane has yet to report.
-std::uint64_t erased_through(const BoxFigures& box) {
-    return box.lanes.empty() ? 0
-                             : std::ranges::min_element(box.lanes, {}, &LaneFigures::erased_through)->erased_through;
-}
-
-std::int64_t replay_since_ms(const BoxFigures& box) {
-    WallTime since;
-    for (const LaneFigures& lane : box.lanes) since = std::max(since, lane.replay_since);
-    return milliseconds(since.time_since_epoch());
-}
-
-json::object figures_json(const BoxFigures& box) {
-    json::object figures{{"uptime_ms", milliseconds(box.uptime)},
-                         {"map_version", box.map_version},
-                         {"erased_through", erased_through(box)},
-                         {"replay_since_ms", replay_since_ms(box)},
-                         {"clock_error_ms", milliseconds(box.surroundings.clock_error)},
-                         {"log_lines_dropped", box.surroundings.log_lines_dropped},
-                         {"cpu_percent", box.machine.cpu_percent},
-                         {"memory_bytes", box.machine.memory_bytes},
-                         {"memory_available_bytes", box.machine.memory_available_bytes},
-                         {"disk_bytes", box.machine.disk_bytes},
-                         {"disk_available_bytes", box.machine.disk_available_bytes}};
-    for (const auto& [name, counter] : counters) {
-        std::uint64_t sum = 0;
-        for (const LaneFigures& lane : box.lanes) sum += lane.*counter;
-        figures[name] = sum;
-    }
-    for (const auto& [name, maximum] : maxima) {
-        Duration longest{};
-        for (const LaneFigures& lane : box.lanes) longest = std::max(longest, lane.*maximum);
-        figures[name] = milliseconds(longest);
-    }
-    return figures;
-}
-
-json::array nodes_json(const BoxFigures& box) {
-    json::array nodes;
-    for (const LaneFigures& lane : box.lanes) {
-        for (const LaneFigures::Node& node : lane.nodes) {
-            nodes.push_back({{"primaries", node.primaries}, {"backups", node.backups}, {"restarts", node.restarts}});
-        }
-    }
-    return nodes;
 }
 
 json::array timeline_json(std::span<const Milestone> timeline) {
@@ -142,7 +82,7 @@ public:
         return {{"healthy", is_current() && health_.healthy && has_all_seats()},
                 {"answered_by", name(view_.self)},
                 {"keys", view_.keys},
-                {"now_ms", milliseconds(view_.now.time_since_epoch())},
+                {"now_ms", whole_ms(view_.now.time_since_epoch())},
                 {"in_touch", view_.in_touch},
                 {"map_version", view_.founded ? map_.version : 0},
                 {"coordinator", view_.coordinator ? name(*view_.coordinator) : json::value()},
@@ -153,7 +93,7 @@ public:
                 {"restore", text_or_null(restore_.word)},
                 {"can_lose", can_lose()},
                 {"can_lose_zone", can_lose_zone()},
-                {"longest_wait_ms", milliseconds(longest_wait_)},
+                {"longest_wait_ms", whole_ms(longest_wait_)},
                 {"replay_since_ms", replay_since_ms_},
                 {"failovers", map_.failovers},
                 {"takeovers", map_.takeovers},
@@ -296,8 +236,8 @@ private:
     [[nodiscard]] json::value backup() const {
         if (!view_.last_backup) return {};
         const auto [taken, every] = *view_.last_backup;
-        return json::object{{"age_ms", milliseconds(std::max(view_.now - taken, Duration{}))},
-                            {"every_ms", every == Duration{} ? json::value() : json::value(milliseconds(every))}};
+        return json::object{{"age_ms", whole_ms(std::max(view_.now - taken, Duration{}))},
+                            {"every_ms", every == Duration{} ? json::value() : json::value(whole_ms(every))}};
     }
     [[nodiscard]] json::value name(BoxId box) const {
         return box < map_.boxes.size() ? json::value(map_.boxes[box].name) : json::value();
@@ -462,7 +402,7 @@ private:
                               {"protocol", box.equipment.protocol},
                               {"counts", box.counts()},
                               {"set_aside", box.is_set_aside()},
-                              {"since_ms", milliseconds(box.since.time_since_epoch())},
+                              {"since_ms", whole_ms(box.since.time_since_epoch())},
                               {"reachable", is_heard(id)},
                               {"primaries", mapped_.boxes[id].primaries},
                               {"backups", mapped_.boxes[id].backups}};

@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <deque>
-
 #include "gateway/binary/binary_consumers.hpp"
+#include "gateway/binary/binary_schemas.hpp"
 #include "gateway/binary/binary_subscriptions.hpp"
 #include "gateway/binary/frame_needs.hpp"
 #include "gateway/dispatch/state_reader.hpp"
@@ -144,7 +143,7 @@ public:
         const std::size_t bytes = state->state.size();
         if (schema == nullptr || !services_.has_room_for_answer(bytes)) return on_failure(id, Failure::busy);
         services_.large_answer_bytes += bytes;
-        const to_client::State frame{id, describe(*schema), state->state};
+        const to_client::State frame{id, schemas_.describe(*schema), state->state};
         services_.offload([&services = services_, weak = weak_from_this(), state, frame, bytes] {
             Buffer frames;
             wire::put_frame<to_client::Any>(frames, frame);
@@ -274,16 +273,7 @@ private:
 
     void on_frame(const from_client::Ping& /*ping*/) { send(to_client::Heartbeat{}); }
 
-    void on_frame(const from_client::Describe& describe) {
-        described_bytes_ += describe.schema.size();
-        if (described_bytes_ > limits::described_bytes) throw Refusal("too many types were described");
-        try {
-            const Schema& schema = clients_schemas_.emplace_back(describe.schema, limits::described_names);
-            for (const schema::Message& message : schema.messages()) clients_types_[message.fingerprint] = &schema;
-        } catch (const std::runtime_error& error) {
-            throw Refusal(error.what());
-        }
-    }
+    void on_frame(const from_client::Describe& describe) { schemas_.take(describe); }
 
     void on_frame(const from_client::Input& input) {
         services_.calls().expect_input(input.to);
@@ -322,9 +312,7 @@ private:
             checked_type_of(input.to);
             return {};
         }
-        const auto described = clients_types_.find(schema::fingerprint_in(input.message));
-        const Schema* senders = described == clients_types_.end() ? nullptr : described->second;
-        return services_.catalog.input_from_binary(input.to, input.message, senders);
+        return services_.catalog.input_from_binary(input.to, input.message, schemas_.clients_schema_of(input.message));
     }
 
     void on_frame(const from_client::Received& received) {
@@ -422,7 +410,7 @@ private:
         const std::size_t bytes = state.state.size();
         if (schema == nullptr || !services_.has_room_for_answer(bytes)) return on_failure(id, Failure::busy);
         count_unsent_state(bytes);
-        send(to_client::State{id, describe(*schema), state.state});
+        send(to_client::State{id, schemas_.describe(*schema), state.state});
     }
 
     void count_unsent_state(std::size_t bytes) {
@@ -432,23 +420,7 @@ private:
     }
 
     void describe_type_of(ByteView message) override {
-        if (const Schema* schema = services_.catalog.schema_of(message)) describe(*schema);
-    }
-
-    // Returns its place among the schemas that this client has been sent.
-    std::uint32_t describe(const Schema& schema) {
-        const auto place = std::ranges::find(sent_schemas_, &schema) - sent_schemas_.begin();
-        if (place == std::ssize(sent_schemas_)) send_schema(schema);
-        // The client takes the last for the running one, and so tells a field that an old record lacks from a misspelt
-        // one.
-        const Schema* const running = services_.catalog.current();
-        if (running != nullptr && running != sent_schemas_.back()) send_schema(*running);
-        return static_cast<std::uint32_t>(place);
-    }
-
-    void send_schema(const Schema& schema) {
-        sent_schemas_.push_back(&schema);
-        send(to_client::Describe{schema.encoded()});
+        if (const Schema* schema = services_.catalog.schema_of(message)) schemas_.describe(*schema);
     }
 
     bool note_if_full() override {
@@ -477,12 +449,9 @@ private:
     WallTime producer_expiry_ = WallTime::max();
     std::size_t arriving_bytes_ = 0;  // Its share of Services::arriving_body_bytes.
     std::size_t state_bytes_ = 0;     // Its share of Services::large_answer_bytes.
-    std::deque<Schema> clients_schemas_;
-    boost::unordered_flat_map<std::uint32_t, const Schema*> clients_types_;
-    std::size_t described_bytes_ = 0;
     bool knows_history_ = false;
     std::optional<HistoryMark> told_mark_;  // Empty unless the client keeps marks.
-    std::vector<const Schema*> sent_schemas_;
+    BinarySchemas schemas_{services_.catalog, *this};
     BinarySubscriptions subscriptions_{services_, *this};
     BinaryConsumers consumers_{services_, *this};
     std::shared_ptr<Caller> read_caller_;  // It counts the pending reads, by being shared among them.
