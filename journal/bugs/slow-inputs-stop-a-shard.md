@@ -23,6 +23,9 @@ Halving the limit at every overrun, down to one, brought the old waits back in t
 
 In another seed a backup that had run ahead turned away the input on which its primary failed, so the primary's copy was given up. A backup now bears a debt of 1.5 s, so it limits later than its primary unless their clocks differ by half.
 
-**What is left.** Where they do, as in one simulated seed in 16, that can still cost a failover. One slow input for each of hundreds of processes is bounded only by the primary's admission.
+Where they did, that still cost a failover, until [such a backup ceased to count as a witness](hurried-backup-clears-a-failure.md).
 
-**Tests.** `SlowProcesses.InputsThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds` and `SlowProcesses.InputsThatTurnQuickAreSoonTakenFreelyAgain`.
+**One input for each of many processes.** No limit for one process helps there: 200 of 50 ms took 10 s in one entry. Marks now count towards [a respite](many-loops-stop-a-shard.md), in which like inputs are answered `Busy` until the next Tick.
+Of 3,750 seeds whose clocks disagree, five had a wait of 5 to 7 s without that, and four with it.
+
+**Tests.** `SlowProcesses.InputsThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds`, `SlowProcesses.HundredsWithOneInputEachHoldUpTheirShardForUnderFiveSeconds` and `SlowProcesses.InputsThatTurnQuickAreSoonTakenFreelyAgain`.

@@ -7,6 +7,6 @@ To hold back whole Ticks would need no event, but mail, sweeps and the leases of
 
 **Cost.** Timers, and so the timeouts of asks, are late for as long as the disks are full.
 
-**What is left.** Processes that keep each other busy by messages alone still write to the disks.
+[Messages](messages-fill-the-disks.md) were dealt with later.
 
 **Test.** `OneProcess.TimersWaitWhileEveryDiskIsFull`.
