@@ -65,6 +65,34 @@ TEST(FullDisk, BesideTwoDeathsGetsItsShardAJoinerWithRoomAtOnce) {
     }
 }
 
+TEST(FullDisk, OfASpareGetsRoomFromKills) {
+    Options options = with_spares(2, with_boxes(5));
+    options.shards = 1;
+    Story story(options, {.cells = 20, .ballast = 100'000});
+    Cluster& cluster = story.cluster;
+    story.expect_loss();  // The workload does not know of the kills.
+    Client& client = cluster.add_client("operator");
+    const auto largest_snapshot = [&] {
+        std::size_t largest = 0;
+        for (BoxId box = 0; box < 5; ++box) {
+            if (const Blob& snapshot = cluster.machine(box).disk.shards[0].snapshot)
+                largest = std::max(largest, snapshot->size());
+        }
+        return largest;
+    };
+    for (std::size_t cell = 0; cell < 20; ++cell) story.workload.send(story.workload.client(0), cell_name(cell));
+    cluster.run_for(5s);
+    for (int entry = 0; entry < 200; ++entry) {
+        client.call(0, request::Read{story.cell, false}, [](const answer::Any& /*answer*/) {});
+        cluster.run_for(50ms);
+    }
+    ASSERT_GT(largest_snapshot(), 2'000'000);
+    for (BoxId box = 0; box < 5; ++box) cluster.machine(box).disk.is_full = true;
+    for (std::size_t cell = 0; cell < 15; ++cell)
+        client.call(0, request::Kill{cell_name(cell), ProducerId{cell + 1}}, [](const answer::Any& /*answer*/) {});
+    EXPECT_TRUE(cluster.run_until([&] { return largest_snapshot() < 1'200'000; }, 10s)) << largest_snapshot();
+}
+
 TEST_F(FullDisks, ThatComeAndGoUnderLoadLoseAndRepeatNothing) {
     story.promise_no_pause();
     story.workload.start();
