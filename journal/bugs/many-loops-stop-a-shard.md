@@ -1,11 +1,24 @@
-# Open: over twenty endless loops stop a shard for more than five seconds
+# Over twenty endless loops stopped a shard for more than five seconds
 
-**Found by** a model reading [the bounds on slow handlers](../slow-handlers.md#endless-loops). Thirty loops of one handler take 6 s.
+**Found by** a model reading [the bounds on slow handlers](../slow-handlers.md#endless-loops). On five real boxes of a crowded machine, forty loops of one handler held up a bystander for 17 s.
 
-| Option, all reasoned | Verdict |
+**Cause.** Each loop restarts the node, and the shard answers nobody until it has run its whole log again. The forty inputs are all in the log before the first has run.
+
+**Fix.** From protocol 10 on, the shard takes a *respite* after the second loop in a row, and then after every fourth. It puts off the events that are like those which looped, as it would for a deploy. Overruns of memory count too.
+
+The log's time stands still for entries that are logged already, so no span of it shows that the node has caught up. The respite therefore lasts until the shard has come to the Park's own entry, then to a Tick, and for 250 ms more, in which the gateways send everything again.
+
+| Tried | A bystander's longest wait |
 |---|---|
-| Halve the limit further | It only moves the number, and parks more sound events |
-| Leave the rest of the entry to Ticks, as after a long transcript | Each loop restarts the node, so its clock is lost, but the logged parks could be counted. Yet thirty inputs are usually in thirty entries before the first has run |
-| Put off every event of that handler until the log's time has passed the last loop | This should work. It needs a new reason to park that ends by itself, and the habit in the shard's state. It was not built |
+| After every fourth loop | 6.2 and 7.0 s, since the first loops get the most time |
+| After the second, and then every fourth | 2.4 to 4.6 s in three runs, on a machine that was less crowded |
 
-**Test.** `KnownBugLoops.*`.
+To halve the limit further would only move the number, and park more sound events.
+
+**Cost.** It takes up to a quarter longer until all have parked.
+
+**What cannot be done.** If the loops come on messages that differ, a sound event of that same handler looks like the next loop until it is run. It waited 16 s behind the forty.
+
+**A wrong guess.** Events were first put off before their process had started, and a read then showed an empty state. Two of 3,750 seeds found that. An input is now turned away sooner, and a message starts its process first.
+
+**Tests.** `ManyLoops.*`.

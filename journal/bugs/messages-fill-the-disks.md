@@ -8,6 +8,6 @@ To leave the messages with their senders would write less. But backups, splits a
 
 **Cost.** Messages to such a shard wait for as long as its disks are full, and their senders take no inputs meanwhile. They used to go on.
 
-**What is left.** Kills do not shrink a spare's checkpoint until it is next renewed.
+**Spares.** Kills freed no room on a spare, since its next checkpoint was an increment. A copy that has shrunk now gives it a whole one.
 
-**Test.** `OneProcess.EndlessMessagesWaitWhileEveryDiskIsFull`.
+**Tests.** `OneProcess.EndlessMessagesWaitWhileEveryDiskIsFull` and `FullDisk.OfASpareGetsRoomFromKills`.

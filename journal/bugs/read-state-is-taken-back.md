@@ -1,16 +1,23 @@
-# Open: a state that was read is taken back if its handler is not deterministic
+# Open: a large state that was read is taken back if its handler is not deterministic
 
 **Found by** a model reading [what transcripts leave out](../transcripts.md#what-is-left). A handler uses an address, a client reads the state, and the primary dies before the copies have compared digests.
 
-**What cannot be done.** That state exists only in the primary's memory. Two runs that leave different states can leave the same bytes on every disk, so after a blackout no rule can bring back the right one.
-So any whole fix must log the state before it is shown, and each message before it leaves.
+**Cause.** That state exists only in the primary's memory. Two runs that leave different states can leave the same bytes on every disk, so any whole fix must log the state before it is shown, and each message before it leaves.
 
-| Option, all reasoned | Verdict |
-|---|---|
-| Answer a read once a backup's digest agrees | It covers a failover, at up to 280 ms for each read. Two copies can agree where a later replay does not, and reads would stop while both backups lag |
-| Put each state that is read into the transcript, for the copies to adopt | Sound for single reads. But each read would write up to 80 MiB to five disks, and each scan the whole cluster's state. The timers would still be the copy's own |
-| Log a digest of each event's sends, and park before one that differs | No wrong message would leave, at eight bytes for each event. The right one is still lost |
+**Fix, for states of up to 64 KiB.** From protocol 10 on, a state that is read goes into the transcript, once for each version. A copy that has run as many events and has another state takes the logged one.
+Its own goes into its digests, so the handler is still found. Reads pass no admission, so a shard logs 1 MiB of them in a second at most, and none while its disks are full.
 
-None was built.
+To answer only once a backup's digest agrees was rejected. It costs up to 280 ms for each read, stops reads while the backups lag, and does not cover a blackout.
 
-**Test.** `KnownBugOneProcess.AStateThatWasReadOutlastsItsPrimaryThoughTheHandlerIsNotDeterministic`.
+**Cost.** A read of a changed state is saved on every copy and written to every member's journal.
+
+**Two attempts at the rest**, both built and taken back:
+
+| Attempt | Its test | What it broke |
+|---|---|---|
+| Log every state that is read, with no bound on size or rate | Passed | A box that restarts was sent more than a tenth of its state: 315 kB for 310 kB, with states of 100 kB that compress to almost nothing |
+| Log every message in the transcript, for the copies to send in place of their own | Passed | The same promise, with 327 kB. So did `Pressure.OneThatFloodsItselfLevelsOff`, `Transcripts.AnInputThatWasTurnedAwayIsNotTakenOnAReplayThatHasRoom` and one story of overload, which were not traced |
+
+**What is left.** Larger states, those beyond that rate, those in scans, and messages.
+
+**Tests.** `ShownStates.*` and `OneProcess.AStateThatWasReadOutlastsItsPrimaryThoughTheHandlerIsNotDeterministic`. `KnownBugUnsteadyHandlers.*` show what is left.

@@ -7,6 +7,6 @@
 **Fix.** From protocol 10 on, a scan with `mail=all` lists it with an empty `from`.
 At first `mail=true` did so. That broke two tests whose reader adds up the messages on their way, as users' readers would.
 
-**What is left.** A scan of states alone still shows nothing of such an input.
+**What is left.** A scan of states alone still shows nothing of such an input (`KnownBugScans.*`).
 
 **Test.** `Images.AScanWithMailHasTheInputsThatAParkedProcessHasAcknowledged`.

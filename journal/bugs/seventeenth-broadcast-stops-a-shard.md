@@ -14,6 +14,6 @@ With 20,000 receivers of 0.8 ms on an overloaded machine, all clients then still
 
 To let more be pending would have made every event search them all, and cuts would have needed a new item.
 
-**What is left.** The mail may take 256 MiB, so a large message to very many slow receivers still runs at once until the rest fits.
+**What is left.** The mail may take 256 MiB, so a large message to very many slow receivers still runs at once until the rest fits. `KnownBugStorms.*` shows 18.6 s.
 
 **Tests.** `Storms.ASeventeenthBroadcastHoldsUpItsShardForUnderFiveSeconds` and `Storms.ABackupAmidSlowBroadcastsLeavesTheRestAsMail`.

@@ -1,6 +1,7 @@
 // Each endless loop stops its node until its limit, so the shard must serve its other processes in between.
 #include "runtime/execute/activity.hpp"
 #include "runtime/fixture.hpp"
+#include "runtime/state/ties.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -9,13 +10,19 @@ class ManyLoops : public Story {
 protected:
     static constexpr int loopers = 30;
 
+    static std::string message_for(int nth, bool alike) { return encode_message(Script{{{add, alike ? 1 : nth}}}); }
     // As if the first event of each of the next entries had been found to loop.
-    void foresee_loops() {
+    void foresee_loops(bool alike) {
         for (int nth = 0; nth <= loopers; ++nth) rig.run(name_on(0, nth), {});
         rig.pass(2s);
         Rig::Shard& shard = rig.shards[0];
-        for (std::uint64_t ahead = 1; ahead <= loopers; ++ahead)
-            shard.parks.push_back({{shard.position.index + ahead, 0}, "used 1" + std::string(over_cpu_limit)});
+        for (int nth = 0; nth < loopers; ++nth) {
+            const std::string message = message_for(nth, alike);
+            const runtime::Event input{.message = message, .producer = producer_id("p"), .seq = 1};
+            const Step step{shard.position.index + 1 + static_cast<std::uint64_t>(nth)};
+            shard.parks.push_back({runtime::name_of_step(step, {name_on(0, nth), &input, 1}, newest_protocol),
+                                   "used 1" + std::string(over_cpu_limit)});
+        }
         rig.restart(0);
     }
     // Returns how many were taken.
@@ -23,7 +30,7 @@ protected:
         int taken = 0;
         for (int nth = 0; nth < loopers; ++nth) {
             Buffer input;
-            const std::string message = encode_message(Script{{{add, alike ? 1 : nth}}});
+            const std::string message = message_for(nth, alike);
             wire::put_frame<request::Any>(input, request::Input{name_on(0, nth), producer_id("p"), 1, message});
             Buffer events;
             wire::put_frame<event::Any>(events, event::Request{{}, ++last_request, input.view()});
@@ -41,7 +48,7 @@ protected:
 };
 
 TEST_F(ManyLoops, ComeAFewAtATimeAndTheShardServesInBetween) {
-    foresee_loops();
+    foresee_loops(/*alike=*/true);
     ASSERT_EQ(give_each_an_input(/*alike=*/true), 2);
     rig.pass(4s);
     log_parks(2);
@@ -55,7 +62,7 @@ TEST_F(ManyLoops, ComeAFewAtATimeAndTheShardServesInBetween) {
 }
 
 TEST_F(ManyLoops, OnMessagesThatDifferPutOffThatHandlerAloneAndLoseNothing) {
-    foresee_loops();
+    foresee_loops(/*alike=*/false);
     ASSERT_EQ(give_each_an_input(/*alike=*/false), 2);
     EXPECT_TRUE(is<answer::Saved>(rig.input(bystander, AddEven{{2}})));
     const std::string unstarted = name_on(0, loopers + 1);

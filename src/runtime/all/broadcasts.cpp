@@ -155,11 +155,11 @@ void finish_all_but(Turn& turn, std::size_t latest) {
     const auto has_more = [&] { return turn.shard.broadcasts && turn.shard.broadcasts->pending.size() > latest; };
     if (!has_more()) return;
     TickPart part(turn, TickWork::overdue_broadcasts);
-    for (bool has_time = true; has_more();) {
+    bool has_time = true;
+    for (std::int64_t nth = 0; has_more(); ++nth) {
         const auto oldest = turn.shard.broadcasts->pending.begin();
         const auto ends_before = [&](std::string_view name) {
-            const auto salt = static_cast<std::int64_t>(oldest->salt);
-            const auto place = [&] { return line::PlaceInTick{salt, Receivers::turn_at(point_of(name)), name}; };
+            const auto place = [&] { return line::PlaceInTick{nth, Receivers::turn_at(point_of(name)), name}; };
             return can_keep_rest_as_mail(*oldest) && (!has_time || part.ends_before(place));
         };
         has_time &= hand_out(turn, *oldest, oldest->receivers.size(), ends_before);

@@ -68,7 +68,7 @@ schema::Problem transcode(Turn& turn, const item::SharedTable& table, const Prog
 schema::Problem check_loadable(Turn& turn, const ProcessType& type, ByteView message,
                                const std::optional<schema::Conversion>& rules) {
     if (turn.shard.protocol < protocol_of_true_answers) return std::nullopt;
-    if (const event::Park* const park = turn.take_park()) return park->reason;
+    if (const event::Park* const park = turn.take_park({type.name})) return park->reason;
     const RunningStep step(turn, type.name, "being loaded");
     const ByteView value = message.substr(schema::fingerprint_size);
     Instance loaded;

@@ -92,7 +92,7 @@ schema::Problem convert_state(Turn& turn, const Process& process, const Program&
                               Instance& converted, RehearsalSlice* slice) {
     const ProcessType* const type = program.type_of(process.name);
     if (type == nullptr) return fmt::format("{} is running, and the module does not have its type", process.name);
-    if (const event::Park* const park = turn.take_park()) return park->reason;
+    if (const event::Park* const park = turn.take_park({process.name})) return park->reason;
     const RunningStep step(turn, process.name, "its upgrade");
     Buffer state;
     process.save_state(state);

@@ -41,7 +41,7 @@ schema::Problem convert(Turn& turn, const ProcessType& type, ByteView message, c
     const schema::Message& sent = *from->schema().find_message(schema::fingerprint_in(message));
     const auto hook = schema::find_message_hook(from->schema(), sent, to, *type.description, rules.edition);
     if (!hook) return schema::transcode_message(from->schema(), message, to, *type.description, converted, rules);
-    if (const event::Park* const park = turn.take_park()) return park->reason;
+    if (const event::Park* const park = turn.take_park({sent.name})) return park->reason;
     const RunningStep step(turn, sent.name, "its upgrade");
     return type.program->module().upgrade_message(*hook, message, converted);
 }
@@ -102,7 +102,9 @@ StrayReply judge_stray_reply(Turn& turn, ByteView asker, ByteView reply) {
     if (shard.prepared != nullptr && turn.shard_of(asker) != shard.id &&
         (is_accepted_in(*shard.prepared) || is_converted_in(*shard.prepared)))
         return StrayReply::can_arrive;
-    const auto was_accepted_in = [&](ModuleHash hash) { return is_accepted_in(turn.workspace.programs.described(hash)); };
+    const auto was_accepted_in = [&](ModuleHash hash) {
+        return is_accepted_in(turn.workspace.programs.described(hash));
+    };
     // Newest first, since a module may have to be loaded for this.
     if (std::ranges::none_of(shard.ran | std::views::reverse, was_accepted_in)) return StrayReply::is_a_mistake;
     return is_converted_in(*shard.program) ? StrayReply::can_arrive : StrayReply::is_late;
@@ -111,7 +113,7 @@ StrayReply judge_stray_reply(Turn& turn, ByteView asker, ByteView reply) {
 schema::Problem check_decodable(Turn& turn, const ProcessType& type, ByteView message,
                                 const std::optional<schema::Conversion>& rules) {
     const schema::Message& accepted = *schema::find_accepted(*type.description, schema::fingerprint_in(message));
-    if (const event::Park* const park = turn.take_park()) return park->reason;
+    if (const event::Park* const park = turn.take_park({accepted.name})) return park->reason;
     const RunningStep step(turn, accepted.name, "being decoded");
     // A message of both languages has a type in each. Protocol 9 takes the one that the module lists, for any receiver.
     const schema::Message& described = turn.shard.protocol >= protocol_of_0_6_1

@@ -50,6 +50,7 @@ void run_due_timers(Turn& turn, std::optional<TimerKey> last) {
     Buffer& names = turn.workspace.due_names;
     names.clear();
     for (const Process* const process : turn.shard.timers.take_due(std::min(last.value_or(all_due), all_due))) {
+        if (has_broadcast_to_handle(turn.shard, *process)) turn.shard.waited_at.insert(process->name);
         // Whether one that cannot fire is still queued is in no snapshot, so it must not count. `reconsider` puts it
         // back.
         if (process->pressed || process->is_behind()) continue;
@@ -92,7 +93,11 @@ void run_backlogs(Turn& turn, const Agenda& agenda) {
     const std::vector<std::uint32_t>& bounds = agenda.later.most_steps;
     TickPart part(turn, TickWork::backlogs);
     for (std::size_t place = 0; place < agenda.backlogs.size(); ++place) {
-        if (part.ends_before([&] { return line::PlaceInTick{.minor = place}; })) return;
+        if (part.ends_before([&] { return line::PlaceInTick{.minor = place}; })) {
+            // The entry's later steps must have the same numbers wherever this ends, since a Park may name one.
+            turn.logged_runs += static_cast<std::uint32_t>(agenda.backlogs.size() - place);
+            return;
+        }
         const ByteView process = agenda.backlogs[place];
         const std::int64_t most_steps = place < bounds.size() ? bounds[place] : limits::steps_per_tick;
         const std::uint32_t steps_before = turn.steps;
@@ -165,14 +170,15 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
     Agenda agenda{shard.timers.cut(std::min({timers, limits::timer_runs_per_tick, affordable(TickWork::timers)}),
                                    at + usual_lateness)};
 
-    const std::size_t backlogs = std::min(most_backlogs, affordable(TickWork::backlogs));
+    const std::size_t backlogs =
+        std::clamp<std::size_t>(affordable(TickWork::backlogs), shard.waited_at.empty() ? 1 : 2, most_backlogs);
     Names& waiting = shard.awaiting_tick;
     std::size_t first_letters = 0;  // Each is sent whatever its size.
     const auto add_backlog = [&](const std::string& name, const Process& process) {
         if (process.ties) first_letters += process.ties->first_unsent_weight();
         agenda.backlogs.emplace_back(name);
     };
-    // Up to half of the Tick is for those at which an input waits.
+    // Up to half of the Tick is for those at which an input or a timer waits.
     for (auto name = shard.waited_at.begin(); name != shard.waited_at.end() && agenda.backlogs.size() < backlogs / 2 &&
                                               first_letters < limits::send_bytes_per_entry / 2;) {
         const Process* const process = shard.processes.find_to_read(*name);

@@ -65,9 +65,11 @@ struct Turn {
     }
 
     // Null unless the next step is one that must not run. It then counts as taken.
-    const event::Park* take_park() {
+    const event::Park* take_park(const StepSubject& subject) {
+        const Step next{shard.position.index, ordinal};
         for (const event::Park& park : parks) {
-            if (park.step != Step{shard.position.index, ordinal}) continue;
+            if (park.step.index != next.index || park.step != name_of_step(next, subject, workspace.activity.protocol))
+                continue;
             take_step();
             if (shard.in_format_2) shard.digests.count_park();
             return &park;

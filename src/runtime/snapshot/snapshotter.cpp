@@ -54,7 +54,7 @@ void Snapshotter::end_stretch() {
 
 // Empty if the snapshot must be whole.
 std::optional<Changes> Snapshotter::increment_for(const to_node::TakeSnapshot& order, std::size_t table_bytes) const {
-    if (order.extends == Position{}) return std::nullopt;
+    if (order.extends == Position{} || order.extends.index < shrunk_at_) return std::nullopt;
     if (!order.to_save) return history_.since(order.extends.index, shard_.keys.end_number());
     const std::uint64_t increments = saved_sizes_.increments + unsaved_bytes() + table_bytes;
     const bool has_room = 100 * increments <= options_.most_increments_percent * saved_sizes_.base;
@@ -112,7 +112,9 @@ bool Snapshotter::has_shrunk() const {
 }
 
 bool Snapshotter::take_news_of_shrinking() {
-    return has_shrunk() && !std::exchange(has_told_of_shrinking_, true);
+    if (!has_shrunk() || std::exchange(has_told_of_shrinking_, true)) return false;
+    shrunk_at_ = shard_.position.index;
+    return true;
 }
 
 // A busy process that is also large would otherwise keep the disk busy with nothing but its snapshots.

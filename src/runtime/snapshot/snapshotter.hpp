@@ -64,6 +64,7 @@ private:
 
     std::optional<LayerWriter> writer_;
     from_node::Snapshot taking_;
+    LogIndex shrunk_at_{};  // To extend a spare's snapshot from before this would free nothing.
     bool has_told_of_shrinking_ = false;
     bool is_to_save_ = false;
     bool is_waiting_ = false;

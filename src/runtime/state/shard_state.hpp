@@ -157,7 +157,7 @@ struct ShardState {
     LatestDeploy latest_deploy;
     AllowedLosses losses;
     bool was_restored = false;
-    Names waited_at;  // Inputs may be waiting for the mail of these. It only has a primary name them sooner.
+    Names waited_at;  // Inputs or timers may wait for the mail of these. It only has a primary name them sooner.
     std::uint64_t killed_bytes = 0;  // Of states, since this copy last saved a base. Never affects execution.
     wire::Tail<StateOfProtocol8> later;
     std::unique_ptr<Tables> tables;
