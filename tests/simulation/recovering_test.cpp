@@ -31,11 +31,12 @@ constexpr ModuleHash third_idler{0x33};
 constexpr ModuleHash tableless_idler{0x44};
 
 struct Disaster {
-    explicit Disaster(BoxId boxes, std::uint32_t shards = 1) : story(shaped(boxes, shards)) { story.expect_loss(); }
+    explicit Disaster(BoxId boxes, std::uint32_t shards = 1, Protocol protocol = newest_protocol) : story(shaped(boxes, shards, protocol)) { story.expect_loss(); }
 
-    static Options shaped(BoxId boxes, std::uint32_t shards) {
+    static Options shaped(BoxId boxes, std::uint32_t shards, Protocol protocol) {
         Options options = with_boxes(boxes);
         options.shards = shards;
+        options.protocol = protocol;
         options.module = Module::linked(&module_entry<&define_idler>);
         for (const ModuleHash later : {second_idler, third_idler}) options.modules_to_deploy[later] = options.module;
         options.modules_to_deploy[tableless_idler] = Module::linked(&module_entry<&define_tableless_idler>);
@@ -247,8 +248,8 @@ void define_start_counter(Types& types) {
     types.process<StartCounter, Start>("cell");
 }
 
-TEST(Recovering, AShardThatIsSetBackPastADroppedFieldParksNothing) {
-    Disaster disaster(5);
+void expect_no_parking_past_a_dropped_field(Protocol protocol) {
+    Disaster disaster(5, 1, protocol);
     disaster.deploy(disaster.cluster.add_module(Module::linked(&module_entry<&define_start_counter>)), 1);
     ASSERT_TRUE(disaster.starts("cell/a"));
     const std::vector<Disk> earlier = disaster.copy_disks();
@@ -259,6 +260,25 @@ TEST(Recovering, AShardThatIsSetBackPastADroppedFieldParksNothing) {
         EXPECT_FALSE(std::get<answer::State>(answer).process.parked);
     });
     EXPECT_TRUE(disaster.cluster.run_until([&] { return disaster.client.unanswered() == 0; }));
+}
+
+TEST(Recovering, AShardThatIsSetBackPastADroppedFieldParksNothing) {
+    expect_no_parking_past_a_dropped_field(newest_protocol);
+}
+
+TEST(KnownBugEarlierDrops, ParkNothingInAShardThatIsSetBackPastThem) {
+    expect_no_parking_past_a_dropped_field(protocol_of_0_6);
+}
+
+TEST(Recovering, AShardThatIsSetBackIntoADeployWhichWasTurnedBackNeitherRunsNorAwaitsIt) {
+    Disaster disaster(5);
+    disaster.deploy(second_idler, 0);
+    const std::vector<Disk> earlier = disaster.copy_disks();
+    ASSERT_EQ(disaster.cluster.change(change::TurnDeployBack{disaster.cluster.map().modules.began}), std::nullopt);
+    disaster.deploy(Options::first_module, 1);
+    disaster.lose(0, earlier);
+    disaster.recover();
+    EXPECT_THAT(disaster.modules_after(0, request::WhichModules{}).known, testing::ElementsAre(Options::first_module));
 }
 
 TEST(Recovering, AnEmptiedShardOfARestoredClusterIsHeldIfTheOthersAre) {
