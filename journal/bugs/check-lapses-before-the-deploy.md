@@ -8,6 +8,12 @@
 
 **Fix.** The gateway stops asking the map 11 s after it last renewed them, and says to try again.
 
-**What is left.** A request that is already with a coordinator or in etcd can still be granted late. To close that, shards would have to refuse a `Prepare`, and the map would need a step that calls a deploy off. That was not built.
+That was too little, since a request that is already in etcd can be granted late. With a proxy that held etcd's traffic for 22 s, a process parked in two of four runs.
+From protocol 10 on the gateway sends `PrepareIfFit`. A shard whose check has lapsed checks again, and prepares if that passes. Otherwise it refuses that deploy for good, so that no other gateway can go on to a switch.
+`TurnDeployBack` then makes it a deploy of the running module, whose `Prepare` already frees the other shards. Behind the same proxy the deploy was turned back, and it went through when no state had changed.
 
-**Test.** `Deployers.BeginNoDeployWhoseCheckLapsesOnTheWayToTheMap`.
+To go on renewing the leases while the map is silent was only reasoned. Processes would wait for as long as etcd is away, and the gateway's death would still park them.
+
+**Cost.** A request, a change of the map, and a number in each snapshot.
+
+**Test.** `Deployers.BeginNoDeployWhoseCheckLapsesOnTheWayToTheMap`, `LateDeploys.*`, `AfterTheCheck.AShardWhoseCheckHasLapsed...` and `Recovering.AShardThatIsSetBackIntoADeployWhichWasTurnedBack...`.

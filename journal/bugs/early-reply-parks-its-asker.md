@@ -11,6 +11,9 @@ The same mistake was in the replying shard, which knew a reply only by its name.
 
 Holding every such question until its shard has switched was not tried, since one stopped shard would then stop processes on all others.
 
-**What is left.** A deploy that gives such a reply a new name and no hook still parks the process that replies early. No description says which question gets which reply.
+A reply with a new name and no hook still parked the process that replied early, since no description says which question gets which reply. But the failure itself says so.
+From protocol 10 on, a prepared shard does not park a process that fails on another shard's message. The event waits for the switch, and runs again under the new module.
 
-**Test.** `Precautions.AReplyThatOnlyClientsGotMustFitAProcessThatNowTakesIt` and `RepliesAcrossASwitch.OneForWhichAnAskerThatHasSwitchedFirstHasAHookArrives`. `KnownBugEarlyReply.*` shows what is left.
+**Cost.** A handler that fails under both modules fails twice before it parks.
+
+**Test.** `Precautions.AReplyThatOnlyClientsGotMustFitAProcessThatNowTakesIt` and `RepliesAcrossASwitch.*`.

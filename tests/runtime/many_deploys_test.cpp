@@ -44,12 +44,11 @@ TEST_F(ManyDeploys, AnOldTimerNeedsNoCodeOfItsModuleAndARollbackLoadsThatAgain) 
 TEST_F(ManyDeploys, AProcessThatIsParkedWithAnOldStateCanStillBeWoken) {
     deploy_another(first_version);
     rig.input(account, v1::Pay{-5});
-    for (int count = 0; count < 8; ++count) {
-        const ModuleHash next = add_test_module(test_module(third_version));
-        prepare(next);
-        for (ShardId shard = 0; shard < shard_count; ++shard) rig.ask(shard, request::Switch{next, deploys});
-        rig.pass(5s);
-    }
+    prepare(third_version);
+    for (ShardId shard = 0; shard < shard_count; ++shard) rig.ask(shard, request::Switch{third_version, deploys});
+    rig.pass(15s);
+    for (int count = 0; count < 8; ++count)
+        rig.ask(1, request::DryCheck{{add_test_module(test_module(third_version))}});
     EXPECT_TRUE(rig.summary(account).parked);
     EXPECT_EQ(rig.state<v1::Account>(account).cents, -5);
     EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::Kill{account, rig.fresh_key()})));

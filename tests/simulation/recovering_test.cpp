@@ -31,7 +31,10 @@ constexpr ModuleHash third_idler{0x33};
 constexpr ModuleHash tableless_idler{0x44};
 
 struct Disaster {
-    explicit Disaster(BoxId boxes, std::uint32_t shards = 1, Protocol protocol = newest_protocol) : story(shaped(boxes, shards, protocol)) { story.expect_loss(); }
+    explicit Disaster(BoxId boxes, std::uint32_t shards = 1, Protocol protocol = newest_protocol)
+        : story(shaped(boxes, shards, protocol)) {
+        story.expect_loss();
+    }
 
     static Options shaped(BoxId boxes, std::uint32_t shards, Protocol protocol) {
         Options options = with_boxes(boxes);
