@@ -122,6 +122,18 @@ TEST(KnownBugSpares, ABoxThatRestartsIsSentUnderATenthOfItsStateWithItsCheckpoin
     EXPECT_LT(network.log_bytes_to(4) + network.bulk_bytes_to(4) - before, state / 10);
 }
 
+TEST(KnownBugReturningBox, ReadsItsJournalAtLeisureWhileTheOthersServe) {
+    Story story(with_boxes(5));
+    story.cluster.crash(4);
+    story.cluster.run_for(2s);
+    story.cluster.start(4);
+    Host& host = *story.cluster.host(4);
+    ASSERT_TRUE(story.cluster.run_until([&] { return host.lane(0).store().reads_waiting() != 0; }));
+    story.cluster.set_disk_stuck(4, true);  // So that its reads last until it has heard from the others.
+    story.cluster.run_for(200ms);
+    EXPECT_TRUE(story.cluster.machine(4).disk.is_read_at_leisure);
+}
+
 // A spare is sent checkpoints in any case, so those are held against the same story without the restart.
 TEST(Hiding, ABoxThatRestartsWithItsDiskIsSentUnderATenthOfItsState) {
     Options options = with_boxes(5);

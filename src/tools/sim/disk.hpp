@@ -37,6 +37,7 @@ struct Disk {
     std::map<LaneId, Ages> ages;
     std::map<ShardId, Files> shards;
     bool is_full = false;
+    bool is_read_at_leisure = false;  // Only for tests to see.
     std::map<LaneId, ErasureNumber> purged;
     std::map<ShardId, std::vector<Position>> dropped;  // Entries of dropped copies, which past files still hold.
 
@@ -68,6 +69,7 @@ public:
     void note_committed(ShardId shard, Position position) override;
     void read(ShardId shard, std::uint64_t ticket) override;
     [[nodiscard]] std::optional<Position> inherited_reach(ShardId shard) const override;
+    void read_at_leisure(bool at_leisure) override { disk_.is_read_at_leisure = at_leisure; }
     void drop(ShardId shard) override;
     void follow_protocol(Protocol protocol) override { protocol_ = protocol; }
     [[nodiscard]] DiskAge age() const override { return {age_at_start_, disk_.ages[lane_].own}; }
