@@ -146,6 +146,21 @@ TEST(Changes, ARefusalSaysWhyAndLeavesTheMapAlone) {
     EXPECT_EQ(map.modules, (Modules{"first", "second", "", {"first", "second"}, "first", {}, map.version}));
 }
 
+TEST(RestoredModules, AreToldFromThoseThatRanOnlyBeforeTheRestore) {
+    Map map;
+    map.modules = {.current = "newest", .known = {"backed up", "newest"}};
+    const auto deploy = [&](const std::string& module) {
+        ASSERT_EQ(apply_change(map, change::BeginDeploy{module}), std::nullopt);
+        ASSERT_EQ(apply_change(map, change::EndDeploy{module}), std::nullopt);
+    };
+    ASSERT_EQ(apply_change(map, change::AdvanceRestore{RestoreStage::loading}), std::nullopt);
+    deploy("backed up");
+    ASSERT_EQ(apply_change(map, change::AdvanceRestore{RestoreStage::loaded}), std::nullopt);
+    EXPECT_THAT(map.since_10().modules_before_restore, testing::ElementsAre("newest"));
+    deploy("newest");
+    EXPECT_THAT(map.since_10().modules_before_restore, testing::IsEmpty());
+}
+
 TEST(Zones, NoneHoldsThreeMembersWhileShardsMoveToAnAddedBox) {
     Map map = after(placed_map(6, 42, 1, 24, 3), [](Map& next) {
         next.boxes.push_back(next.boxes.front());

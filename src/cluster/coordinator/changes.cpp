@@ -278,6 +278,7 @@ Refusal make(Map& map, const change::EndDeploy& end) {
     const PastDrops ended{end.module, modules.drops};
     if (map.protocol >= protocol_of_0_6_1 && !ended.drops.empty() && std::ranges::count(past, ended) == 0)
         past.push_back(ended);
+    std::erase(map.since_10().modules_before_restore, end.module);
     if (modules.current != end.module) modules.previous = std::exchange(modules.current, end.module);
     modules.deploying.clear();
     modules.drops.clear();
@@ -307,6 +308,9 @@ Refusal make(Map& map, const change::AdvanceRestore& advance) {
     if (advance.to <= stage) return std::nullopt;
     if (advance.to == RestoreStage::loading && map.standbys != 0) return change::AdvanceRestore::awaits_splits;
     stage = advance.to;
+    if (map.protocol < protocol_of_0_6_1) return std::nullopt;
+    if (stage == RestoreStage::loading) map.since_10().modules_before_restore = map.modules.known;
+    if (stage == RestoreStage::loaded) std::erase(map.since_10().modules_before_restore, map.modules.current);
     return std::nullopt;
 }
 

@@ -102,7 +102,10 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
     };
     std::vector<StoredModulePtr> known;
     known.reserve(modules.known.size());
-    for (const std::string& name : modules.known) known.push_back(services.control.module(name));
+    for (const std::string& name : modules.known) {
+        if (std::ranges::count(services.map().since_10().modules_before_restore, name) == 0)
+            known.push_back(services.control.module(name));
+    }
     std::vector<std::string> served;
     std::ranges::transform(services.map().later.since_9.services, std::back_inserter(served), &ServicePlace::name);
     const bool is_upgraded = services.calls().speaks(protocol_of_0_6_1);
