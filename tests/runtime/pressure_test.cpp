@@ -228,6 +228,61 @@ TEST_F(Pressure, ATimerThatIsASecondLateOvertakesTheMailOfASlowProcess) {
     EXPECT_LT(rig.state(a).total, by_timer + 3050);
 }
 
+struct Canvass {
+    std::int64_t count = 0;
+};
+TANDEM_FIELDS(Canvass, count)
+struct Ballot {};
+TANDEM_FIELDS(Ballot)
+struct ForCanvass {};
+TANDEM_FIELDS(ForCanvass)
+
+struct Canvasser {
+    std::int64_t replies = 0;
+    std::int64_t timeouts = 0;
+
+    static void on(Context& context, const Canvass& canvass) {
+        for (std::int64_t left = canvass.count; left > 0; --left)
+            context.ask(name_on(1, 0, "canvasser"), Ballot{}, 200ms, ForCanvass{});
+    }
+    static void on(Context& context, const Ballot& /*ballot*/) { context.reply(Report{}); }
+    void on(Context& context, const Report& /*report*/, const ForCanvass& /*purpose*/) {
+        Worker().on(context, Script{{{Verb::toil, 5000}}});
+        ++replies;
+    }
+    void on(Context& /*context*/, Timeout /*timeout*/, const ForCanvass& /*purpose*/) { ++timeouts; }
+};
+TANDEM_FIELDS(Canvasser, replies, timeouts)
+
+void define_canvasser(Types& types) {
+    types.process<Canvasser, Canvass, Ballot, Report, ForCanvass>("canvasser");
+}
+
+TEST(SlowAsker, HasNoTimeoutForAReplyThatWaitsInItsMail) {
+    Rig rig(add_test_module(&module_entry<&define_canvasser>));
+    const std::string name = name_on(0, 0, "canvasser");
+    for (const std::int64_t count : {50, 950}) {
+        rig.input(name, Canvass{count});
+        rig.pass(100ms);
+    }
+    rig.reload_backup(0);
+    rig.fail_over();
+    for (int step = 0; step < 300; ++step) rig.pass(100ms);
+    EXPECT_EQ(rig.state<Canvasser>(name).replies, 1000);
+    EXPECT_EQ(rig.state<Canvasser>(name).timeouts, 0);
+}
+
+TEST_F(Pressure, ATimerDoesNotOvertakeTheInputsThatAParkedProcessSaved) {
+    rig.run(a, {{after, 10'000}, {add, 1'000'000}});
+    rig.run(a, {{fail}});
+    for (int count = 0; count < 300; ++count) rig.run(a, {{toil, 1000}, {add, 1}});
+    rig.run(a, {{cancel}});
+    rig.jump(20s);
+    rig.ask(request::Resume{a, true, rig.fresh_key()});
+    rig.pass(5s);
+    EXPECT_EQ(rig.state(a).total, 300);
+}
+
 TEST_F(Pressure, ACopyThatIsLoadedJustBeforeALateTimerFiresItAtTheSamePlace) {
     rig.run(b, {{send_each, 50, a}, {toil, 1000}, {add, 1}});
     rig.run(b, {{send_each, 3000, a}, {toil, 1000}, {add, 1}, {emit, 1, "mail"}});

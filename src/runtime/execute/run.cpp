@@ -39,16 +39,21 @@ bool handle_mail(Turn& turn, Process& process, bool in_tick) {
 }
 
 // A process whose mail never runs out would otherwise get no timer at all.
-bool has_starved_timer(const Process& process, WallTime now) {
+bool has_starved_timer(const ShardState& shard, const Process& process) {
     const std::optional<TimerKey> earliest = process.timers ? process.timers->earliest() : std::nullopt;
-    return earliest && earliest->due <= now - limits::timer_overtakes_mail_after && !process.pressed &&
-           !process.is_parked() && process.ties && process.ties->is_held_back();
+    if (!earliest || earliest->due > shard.now - limits::timer_overtakes_mail_after || process.pressed ||
+        process.is_parked() || !process.ties || !process.ties->is_held_back())
+        return false;
+    // It waits for its own reply, and for the inputs that the process saved while it was parked. Both waits end, since
+    // later mail goes behind them, and new inputs are turned away meanwhile.
+    return shard.protocol < protocol_of_0_6_1 ||
+           !(process.ties->replies_in_mail.has(earliest->id) || process.is_working_off_inputs());
 }
 
 bool fire_timer(Turn& turn, Process& process) {
     const WallTime now = turn.shard.now;
     if (process.timers) process.timers->follow_clock_steps(turn.shard.clock_stepped());
-    if (turn.budget <= 0 || !(process.has_timer_to_fire(now) || has_starved_timer(process, now))) return false;
+    if (turn.budget <= 0 || !(process.has_timer_to_fire(now) || has_starved_timer(turn.shard, process))) return false;
     if (turn.shard.holds_timers()) return false;
     if (has_broadcast_to_handle(turn.shard, process) && must_timer_wait(turn, process)) return false;
     --turn.budget;

@@ -19,6 +19,7 @@ std::uint64_t bytes_of(const Event& mail) {
 
 void uncount(Ties& ties, const Event& mail) {
     ties.mail_bytes -= bytes_of(mail);
+    ties.replies_in_mail.remove(mail.message);
     ties.inputs_in_mail -= mail.cause == Cause::input ? 1 : 0;
     if (mail.cause != Cause::broadcast) return;
     --ties.broadcasts_in_mail;
@@ -147,6 +148,7 @@ void unpark(Turn& turn, Process& process) {
 void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end) {
     Ties& ties = ensure(process.ties);
     ties.mail_bytes += bytes_of(event);
+    ties.replies_in_mail.add(event.message);
     ties.inputs_in_mail += event.cause == Cause::input ? 1 : 0;
     ties.broadcasts_in_mail += event.cause == Cause::broadcast ? 1 : 0;
     if (event.cause == Cause::broadcast || end == MailEnd::front) ties.broadcasts_are_first = false;
@@ -172,6 +174,7 @@ Mail take_mail(Process& process) {
 void drop_mail(Ties& ties) {
     ties.mail.clear();
     ties.waiters.clear();
+    ties.replies_in_mail = {};
     ties.mail_bytes = ties.inputs_in_mail = ties.broadcasts_in_mail = 0;
 }
 

@@ -150,7 +150,10 @@ void load_ties(Process& process, wire::Reader& in, std::uint32_t format, Spill* 
     ties.presses_broadcasters = latest.since_10.presses_broadcasters;
     ties.slow_inputs = latest.since_10.slow_inputs;
     ties.waiters = latest.since_10.waiters;
-    ties.mail.for_each([&](const Event& mail) { ties.broadcasts_in_mail += mail.cause == Cause::broadcast ? 1 : 0; });
+    ties.mail.for_each([&](const Event& mail) {
+        ties.broadcasts_in_mail += mail.cause == Cause::broadcast ? 1 : 0;
+        ties.replies_in_mail.add(mail.message);
+    });
     ties.unsent.for_each([&](const Unsent& unsent) {
         ties.unsent_leaving +=
             std::visit([](const auto& letter) { return leaves_group(letter); }, unsent.letter()) ? 1 : 0;

@@ -13,6 +13,7 @@
 #include "runtime/state/holds.hpp"
 #include "runtime/state/letters.hpp"
 #include "runtime/state/log_lines.hpp"
+#include "runtime/state/replies_in_mail.hpp"
 #include "runtime/state/unsent_age.hpp"
 
 namespace tandem::runtime {
@@ -90,6 +91,7 @@ struct Ties {
     std::uint64_t mail_bytes = 0;
     std::uint64_t inputs_in_mail = 0;
     std::uint64_t broadcasts_in_mail = 0;  // It follows from the mail.
+    RepliesInMail replies_in_mail;         // Likewise.
     bool broadcasts_are_first = false;     // Spares moving them forward again. Never affects execution.
     bool presses_broadcasters = false;     // Until it has none left.
     std::vector<Waiter> waiters;           // Oldest first.
