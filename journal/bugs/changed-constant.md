@@ -27,6 +27,7 @@ A package's function, or an object of its class, counts by a hash of all that pa
 So upgrading a package waits until no handler has it in a `ctx.state` of its past. Other packages may change at any time.
 
 A model writing an application found five more: a generic base class, a method of a union, `it[name]()`, an unpacked getter and `Enum[name]`. Every way to name a member now goes through one function.
+Its leads added a subclass's static field, and an enumerator's number where it is used in arithmetic. The first search for classes crashed the compiler on a mixin, whose type has no symbol.
 
 **Cost.** Loading a module hashes those variables once. A marked function reads one more property in each call.
 

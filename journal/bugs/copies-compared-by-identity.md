@@ -5,6 +5,8 @@
 **Cause.** Each `ctx.state` and each event gets new copies of the process's objects.
 
 **Fix.** The build refuses `===`, `!==`, `indexOf` and `includes` between an object of the process and one of the handler, the module or another `ctx.state` (`compiler/identity.ts`). It allows them in the function that has just stored the object.
-It follows constants, properties and the callbacks of collections. A comparison inside a helper that is given both objects is not seen.
+It follows constants, properties, the callbacks of collections, and helpers three calls deep. `a === b || a.id === b.id` is sound, and is allowed.
 
-**Test.** `tests/typescript/build.test.ts`: the programs made by `withJobs`. `KnownBugStoredObject.IsFoundByAHelperThatComparesIdentities` shows what is left.
+**Still open.** A comparison through a `Set`, a `Map`, a `let` or a package is not seen. Nothing was tried for those. The engine would have to know which copy came from which object, and the state does not say.
+
+**Test.** `tests/typescript/build.test.ts`: the programs made by `withJobs`. `KnownBugStoredObject.IsFoundInASetOfItsHandler` shows what is left.

@@ -14,5 +14,6 @@ name stands in, if any field has that type. Boxes of 0.6.0 pass over the remark.
 Two later testers found gaps. Emitted records were not compared, and now every message is. And if no field of a module of 0.6.0 has the enum's type, nothing stood in. Such a deploy is now refused if the record's keys change.
 
 **Not caught.** Over such a module, members that only swap their numbers, or move within a union. Its description has just the numbers, so that deploy looks like one of unchanged source.
+`enum Band { day, night }` and `enum Band { night, day }` give one description there. A deploy of the second must pass over the second, and be refused over the first. `KnownBugOldEnum.CannotSwapTheKeysOfARecord` shows it.
 
 **Test.** `tests/typescript/deploys.test.ts`, "a deploy cannot move members that are stored by number" and "cannot move the keys of a record that is emitted".

@@ -17,6 +17,7 @@ A switch whose check has lapsed therefore still parks a process that would be st
 | Only the hashes | Handlers that keep changing would keep the first pass at one process for ever |
 
 **Cost.** Eight bytes in the shard's state for each waiting handler, from the check until the switch or the check of another module. Each slice converts the whole state again, so a slice grows with the state, up to about half a second.
-It needs a rebuilt module. Before protocol 10 the shard still pauses, but no node ends.
+It needs a rebuilt module. Before protocol 10 the shard still pauses, but no node ends. A copy that runs 0.6.0 replays the check as one entry, and a module of 0.6.0 offers only the one call, so neither can be sliced.
+`KnownBugManyWaiting.AreReplayedInSlicesBeforeTheUpgrade` shows that.
 
 **Tests.** `ManyWaiting.*`, `WaitingHandlers.OfOneProcessAreRehearsedInSlices`.

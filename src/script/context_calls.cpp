@@ -85,8 +85,13 @@ private:
     Value sender() { return engine_.string({node()->sender.data, node()->sender.size}); }
     Value now() { return engine_.number(event_.now_ms()); }
     Value random() { return engine_.number(static_cast<double>(node()->calls->random(node()) >> 11U) * 0x1p-53); }
-    Value refuse() { return require(node()->calls->refuse(node(), bytes_of(next_text()))); }
     Value watch() { return require(node()->calls->watch(node(), bytes_of(next_text()))); }
+
+    Value refuse() {
+        require(node()->calls->refuse(node(), bytes_of(next_text())));
+        event_.has_refused_ = true;
+        return undefined;
+    }
 
     Value caller() {
         const abi::Bytes name = node()->calls->caller(node());

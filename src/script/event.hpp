@@ -79,6 +79,7 @@ private:
     const Engine engine_;
     abi::Context* node_ = nullptr;
     bool is_loading_ = false;
+    bool has_refused_ = false;  // What the handler then returns is no reply. Its type may demand some value.
     const Class* class_ = nullptr;
     State* state_ = nullptr;
     std::vector<OpenStore> stores_;  // The script knows each by its place. Those of `state_` come first.

@@ -73,6 +73,10 @@ const refused: [string, RegExp][] = [
     [`const usual = { n: 1 }; ${withField("x = usual; is() { return this.x === usual; }")}`, /their identity/],
     [withField("x: Record<Int, Int> = {}"), /:2: P\.x cannot be stored: an object's keys are strings/],
     [withField("x: Record<`day${number}`, Int> = {}"), /:2: P\.x cannot be stored: an object's keys are strings/],
+    [
+        `const has = (all: Go[], one: Go) => all.includes(one); ${withJobs("ctx.state((p) => has(p.all, go));")}`,
+        /their identity/,
+    ],
     ["export class P {}", /exports no class with a handler/],
 ];
 
@@ -153,7 +157,8 @@ await describe("tandem build", { concurrency: 4 }, () => {
     });
 
     test("takes objects of classes, and comparisons of objects, that are as in JavaScript", async () => {
-        const body = `const mine = [go];
+        const body = `const mine = [go], areSame = (one: Go, other: Go) => one === other || one.n === other.n;
+            ctx.state((p) => p.all.some((each) => areSame(each, go)));
             ctx.state((p) => { const first = p.all[0]!; return p.all.indexOf(first) + mine.indexOf(go); });
             ctx.state((p) => { p.all.push(go); return p.all.indexOf(go); });
             ctx.state((p) => p.all.some((each) => each.n === go.n));`;

@@ -101,6 +101,10 @@ test("a client is told at once that a handler has ended without a reply", async 
     assert.ok((await cluster.now()) - began < 5000);
 });
 
+test("a refusal stands though its handler returns a reply", async () => {
+    assert.match((await cluster.whyRefused("clerk/strict", "Order")) ?? "", /not today/);
+});
+
 test("a refusal that was cut inside a character parks nobody", async () => {
     await cluster.submit("clerk/1", "Try", { what: `a${"ż".repeat(5000)}` });
     await cluster.runFor(3000);

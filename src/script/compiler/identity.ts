@@ -22,15 +22,34 @@ function isHandler(member: TS.ClassElement): boolean {
     return /^on[A-Z]/.test(member.name?.getText() ?? "") && /^(Context$|Flow<)/.test(context ?? "");
 }
 
+/** As in `a === b || a.id === b.id`, or `if (a === b) return true`. Copies then take the longer way to the same answer. */
+function isShortcut({ parent, operatorToken }: TS.BinaryExpression): boolean {
+    if (operatorToken.getText().startsWith("!")) return false;
+    if (ts.isIfStatement(parent)) return /^\W*return (true|0)\W*$/.test(parent.thenStatement.getText());
+    return ts.isBinaryExpression(parent) && parent.operatorToken.kind === ts.SyntaxKind.BarBarToken;
+}
+
 class Identities {
+    private readonly callers = new Map<TS.Node | undefined, TS.CallExpression[]>();
+    /** For each helper that is being looked out of, the call that gives its parameters. */
+    private readonly entered = new Map<TS.Node, TS.CallExpression>();
+
     constructor(
         private readonly source: Source,
         private readonly stateCalls: Set<TS.Node>,
-    ) {}
+    ) {
+        const note = (node: TS.Node): void => {
+            if (!ts.isCallExpression(node)) return;
+            const called = source.checker.getResolvedSignature(node)?.declaration;
+            if (!this.callers.has(called)) this.callers.set(called, []);
+            this.callers.get(called)?.push(node);
+        };
+        for (const file of source.files) forEachNode(file, note);
+    }
 
     visit = (node: TS.Node): void => {
         if (ts.isBinaryExpression(node) && /^[!=]==?$/.test(node.operatorToken.getText())) {
-            this.compare(node, node.left, node.right);
+            if (!isShortcut(node)) this.compare(node, node.left, node.right);
         } else if (ts.isCallExpression(node) && ts.isPropertyAccessExpression(node.expression) && node.arguments[0]) {
             const { name, expression } = node.expression;
             if (/^(indexOf|lastIndexOf|includes)$/.test(name.text) && this.isOfCollection(node))
@@ -41,17 +60,34 @@ class Identities {
     private compare(node: TS.Node, ...sides: [TS.Node, TS.Node]): void {
         if (!sides.every((side) => this.source.mayBeObject(side))) return;
         const [one, other] = sides.map((side) => this.originOf(side));
-        if (!one || !other || one.root === other.root || (one.owner === other.owner && one.owner !== "result")) return;
-        if (this.isStoredBefore(node, (one.owner === "process" ? other : one).root)) return;
+        if (!one || !other) {
+            this.compareInCallers(node, sides);
+            return;
+        }
+        if (one.root === other.root || (one.owner === other.owner && one.owner !== "result")) return;
+        const { root } = one.owner === "process" ? other : one;
+        if ([node, ...this.entered.values()].some((place) => this.isStoredBefore(place, root))) return;
         this.source.fail(
             node,
             "this compares objects by their identity, but the process has only copies. Compare a field, such as an id",
         );
     }
 
+    private compareInCallers(node: TS.Node, sides: [TS.Node, TS.Node]): void {
+        const deepest = 3;
+        const helper = ts.findAncestor([...this.entered.values()].at(-1) ?? node, (each) => this.callers.has(each));
+        if (!helper || this.entered.has(helper) || this.entered.size === deepest) return;
+        for (const call of this.callers.get(helper) ?? []) {
+            this.entered.set(helper, call);
+            this.compare(node, ...sides);
+        }
+        this.entered.delete(helper);
+    }
+
     /** Until the function that stores an object returns, the process has that very object. */
     private isStoredBefore(comparison: TS.Node, root: TS.Node): boolean {
-        const isScope = (node: TS.Node): boolean => this.stateCalls.has(node) || isOfProcess(node);
+        const isScope = (node: TS.Node): boolean =>
+            this.stateCalls.has(node) || isOfProcess(node) || this.entered.has(node);
         const scope = ts.findAncestor(comparison, isScope);
         const stored: TS.Node[] = [];
         const visit = (node: TS.Node): void => {
@@ -101,6 +137,8 @@ class Identities {
         const isOutside = callAround(use) !== callAround(variable) || !ts.findAncestor(variable, ts.isFunctionLike);
         if (isOutside) return { owner: "other", root: declaration };
         if (ts.isParameter(variable)) {
+            const given = this.entered.get(variable.parent)?.arguments[variable.parent.parameters.indexOf(variable)];
+            if (given) return this.originOf(given, seen);
             const call = variable.parent.parent;
             if (variable !== variable.parent.parameters[0] || !ts.isCallExpression(call)) return undefined;
             if (this.stateCalls.has(call)) return { owner: "process", root: variable };

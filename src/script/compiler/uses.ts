@@ -35,6 +35,10 @@ function isFunction(node: TS.Node | undefined): boolean {
     return node !== undefined && ts.isFunctionLike(withoutWrappers(node));
 }
 
+function isStaticField(node: TS.Node): node is TS.PropertyDeclaration {
+    return ts.isPropertyDeclaration(node) && (ts.getCombinedModifierFlags(node) & ts.ModifierFlags.Static) !== 0;
+}
+
 /** Whether it runs as its object is made, or whenever the language sees fit. */
 function runsUnnamed(member: TS.ClassElement): boolean {
     const isOfProtocol = /^(toString$|valueOf$|toJSON$|\[)/.test(member.name?.getText() ?? "");
@@ -152,6 +156,14 @@ export class Use {
         const declaration = this.declarationOf(symbol);
         this.spellProperty(access.name.text + (access.questionDotToken ? "?" : ""));
         this.properties.add(access.name.text);
+        // Elsewhere an enumerator counts by its name, since a deploy may give it another number.
+        if (
+            ts.isBinaryExpression(access.parent) &&
+            /^[-+*/%]/.test(access.parent.operatorToken.getText()) &&
+            declaration &&
+            ts.isEnumMember(declaration)
+        )
+            this.words.push(String(this.source.checker.getConstantValue(declaration)));
         // Of a module's constant, only the part that is used counts.
         const isOfConstant = declaration && isPartOfPlainLiteral(declaration) && this.isConstant(access.expression);
         if (isOfConstant) {
@@ -210,7 +222,7 @@ export class Use {
         const visit = (node: TS.Node): void => {
             if (
                 node === method ||
-                !(ts.isMethodDeclaration(node) || ts.isAccessor(node)) ||
+                !(ts.isMethodDeclaration(node) || ts.isAccessor(node) || isStaticField(node)) ||
                 node.name.getText() !== name
             )
                 return;
@@ -219,7 +231,8 @@ export class Use {
             if (isGeneric || checker.isTypeAssignableTo(this.typeOfOwner(node), this.typeOfOwner(method)))
                 found.push(node);
         };
-        const isMethod = ts.isTypeElement(method) || (ts.isClassElement(method) && "body" in method);
+        const isMethod =
+            ts.isTypeElement(method) || (ts.isClassElement(method) && "body" in method) || isStaticField(method);
         if (isMethod) for (const file of files) forEachNode(file, visit);
         overrides.set(method, found);
         return found;
@@ -301,7 +314,9 @@ export class Use {
     }
 
     private typeOfConstructor(itsClass: TS.Node): TS.Type {
-        return this.source.typeOf(this.source.checker.getTypeAtLocation(itsClass).symbol);
+        const type = this.source.checker.getTypeAtLocation(itsClass);
+        const symbol = ts.isClassDeclaration(itsClass) ? type.getSymbol() : undefined;
+        return symbol ? this.source.typeOf(symbol) : type;
     }
 
     private typeOfOwner(member: TS.Declaration): TS.Type {

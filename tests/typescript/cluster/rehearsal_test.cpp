@@ -31,12 +31,13 @@ protected:
         rig.pass(2s);
     }
 
-    answer::Any forecast(char id) {
+    [[nodiscard]] std::string forecast_of(char id) const {
         const std::uint32_t fingerprint =
             schema::find_accepted(test_module(running)->schema().processes().front(), "Forecast")->fingerprint;
-        const std::string message = std::string(reinterpret_cast<const char*>(&fingerprint), sizeof fingerprint) + id;
-        return rig.ask(request::Input{p, rig.fresh_key(), 0, message});
+        return std::string(reinterpret_cast<const char*>(&fingerprint), sizeof fingerprint) + id;
     }
+
+    answer::Any forecast(char id) { return rig.ask(request::Input{p, rig.fresh_key(), 0, forecast_of(id)}); }
 
     // Stops at the first other answer, or once there have been too many.
     int count_slices(
@@ -86,6 +87,15 @@ TEST_F(ManyWaiting, HideNoHandlerThatWouldBeStranded) {
     prepare(binding.module);
     rig.ask(0, request::Switch{binding.module, deploys});
     EXPECT_TRUE(rig.summary(p).parked);
+}
+
+// A copy that runs 0.6.0 replays the check in one entry, so until the upgrade all must.
+using KnownBugManyWaiting = ManyWaiting;
+TEST_F(KnownBugManyWaiting, AreReplayedInSlicesBeforeTheUpgrade) {
+    Rig old(running, false, protocol_of_0_6);
+    for (char id = 0; id < count; ++id) old.ask(request::Input{p, old.fresh_key(), 0, forecast_of(id)});
+    old.pass(2s);
+    EXPECT_TRUE(is<answer::Unfinished>(old.ask(0, request::Check{planner("1000 * 3600")})));
 }
 
 }  // namespace

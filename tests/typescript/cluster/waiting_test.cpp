@@ -1,4 +1,8 @@
 // TypeScript processes on a real cluster, where a node times each step.
+#include <dlfcn.h>
+
+#include "module/module.hpp"
+#include "module/schema/numbered_members.hpp"
 #include "typescript/cluster/building.hpp"
 
 namespace tandem::support {
@@ -51,13 +55,13 @@ TEST(KnownBugStoredObject, ThatWasMovedAndChangedLosesNoChangeInSilence) {
 }
 
 // The build sees such a comparison only where it can tell whose the two objects are.
-TEST(KnownBugStoredObject, IsFoundByAHelperThatComparesIdentities) {
+TEST(KnownBugStoredObject, IsFoundInASetOfItsHandler) {
     const TempFolder folder;
     const std::string source = R"(
         import type { Flow, Int } from "tandem";
         interface Job { id: string }
         interface Queued { place: Int }
-        const placeOf = (job: Job, jobs: Job[]) => jobs.indexOf(job);
+        const placeOf = (job: Job, jobs: Job[]) => jobs.findIndex((each) => new Set([job]).has(each));
         export class Yard {
             jobs: Job[] = [];
             static async onJob(ctx: Flow<Yard>, job: Job): Promise<Queued> {
@@ -67,6 +71,35 @@ TEST(KnownBugStoredObject, IsFoundByAHelperThatComparesIdentities) {
         })";
     TestCluster cluster({.module = build(folder, "yard", source), .boxes = 3});
     EXPECT_EQ(cluster.send("yard/1", "Job", R"({"id":"a"})").at_pointer("/reply/place"), 0);
+}
+
+std::filesystem::path build_tariff(const TempFolder& folder, const std::string& first, const std::string& second) {
+    const std::string source = "enum Band { " + first + ", " + second + R"( }
+        import type { Context } from "tandem";
+        interface Use {}
+        export class Meter {
+            used: Record<Band, number> = { [Band.day]: 0, [Band.night]: 0 };
+            onUse(ctx: Context, _: Use) { this.used[Band.day]++; }
+        })";
+    return build(folder, first, source);
+}
+
+// It made no remark on the members that a module stores by number.
+schema::Schema describe_as_0_6_0(const std::filesystem::path& module) {
+    const std::unique_ptr<void, int (*)(void*)> library(dlopen(module.c_str(), RTLD_NOW), &dlclose);
+    description::Module described;
+    EXPECT_TRUE(decode_value(
+        from_abi(reinterpret_cast<abi::Entry>(dlsym(library.get(), "tandem_module"))()->description), described));
+    std::erase_if(described.types.back().parts,
+                  [](const description::Part& remark) { return remark.name == schema::numbered_member_remark; });
+    return schema::Schema(encode_value(described));
+}
+
+TEST(KnownBugOldEnum, CannotSwapTheKeysOfARecord) {
+    const TempFolder folder;
+    const schema::Schema running = describe_as_0_6_0(build_tariff(folder, "day", "night"));
+    const auto next = Module::load(build_tariff(folder, "night", "day"));
+    EXPECT_TRUE(schema::check_numbered_members(running, next->schema(), {}));
 }
 
 // A cache, which may be forgotten, looks like a counter, which may not.

@@ -39,6 +39,11 @@ abstract class Tariff<Use> { abstract of(use: Use): number; twice(use: Use) { re
 class Night extends Tariff<string> { of(_: string) { return 101; } }
 class Truck { axles = 3; toll() { return 900; } }
 class Van { seats = 3; toll() { return 101; } }
+class Bare { fee = 1; }
+class Zone { static fee = 1; own() { return (this.constructor as typeof Zone).fee; } }
+class City extends Zone { static fee = 101; }
+const taxed = <Base extends new (...all: any[]) => Terms>(base: Base) => class extends base { vat = 101; };
+class Taxed extends taxed(Bare) {}
 const kinds = { gold: Gold, silver: Silver };
 const open = (ctx: Flow<Account>, Kind: new () => Terms) => { ctx.state((account) => (account.balance -= new Kind().fee)); };
 const levy = (ctx: Flow<Account>, kind: { levy(): number }) => { ctx.state((account) => (account.balance -= kind.levy())); };
@@ -77,6 +82,9 @@ const ways: Record<string, (ctx: Flow<Account>) => unknown> = {
     "a method that is looked up": (ctx) => ctx.state((account) => (account.balance -= account["fee"]())),
     "a getter that is unpacked": (ctx) => ctx.state(({ deposit }) => deposit),
     "an enumerator that is looked up": (ctx) => ctx.state((account) => (account.balance -= Deposit["usual"])),
+    "a static field of a subclass": (ctx) => [new City()].map((zone) => ctx.state((account) => (account.balance -= zone.own()))),
+    "a mixin": (ctx) => ctx.state((account) => (account.balance -= new Taxed().vat)),
+    "an enumerator in a sum": (ctx) => ctx.state((account) => (account.balance -= 5 * Reason.fraud)),
     "an export that is looked up": (ctx) => ctx.state((account) => (account.balance -= sum(named["all"]))),
     "a JSON file": (ctx) => ctx.state((account) => (account.balance -= rates.fee)),
     "a default export": (ctx) => ctx.state((account) => (account.balance -= settings.fee)),

@@ -247,6 +247,7 @@ export class Clerk {
         return floor > 0 ? { text: "too high" } : undefined;
     }
     onTry(ctx: Context, { what }: Try) { ctx.send<Done>("clerk/other", { text: what }); }
+    onOrder(ctx: Context, order: Order): Order { ctx.refuse("not today"); return order; }
     onDone(ctx: Context, { text }: Done) { ctx.refuse(text); }
     onUndelivered(_ctx: Context, { why }: Undelivered) { this.told = why; }
 }

@@ -1,0 +1,9 @@
+# A plain handler refused, and its client was told 200
+
+**Found by** a model writing an application in TypeScript, with `ctx.refuse("no"); return reply`. An async handler gave 422.
+
+**Cause.** The returned value was sent as a later reply, which replaces a refusal. The handler's type demands a value, so its author means nothing by it.
+
+**Fix.** After a refusal, what a handler returns is not sent.
+
+**Test.** `tests/typescript/exact.test.ts`: "a refusal stands though its handler returns a reply".
