@@ -169,6 +169,57 @@ TEST(KnownBugKeptMajority, GivesHigherPlainIdsThanTheClusterThatWasGivenUp) {
     EXPECT_GT(next_plain_id(kept), next_plain_id(given_up));
 }
 
+// No survivor's disk is harmed.
+void harry_survivors(Cluster& cluster, const std::vector<BoxId>& survivors) {
+    World& world = cluster.world();
+    for (int fault = 0; fault < 8; ++fault) {
+        cluster.run_for(world.random().between(0ms, world.random().one_of<Duration>({20ms, 500ms})));
+        const BoxId box = world.random().among(survivors);
+        const Duration length = world.random().between(10ms, 1500ms);
+        if (const std::uint64_t kind = world.random().below(3); kind == 0) {
+            cluster.pause(box, length);
+        } else if (kind == 1) {
+            cluster.partition({box});
+            world.after(length, [&cluster, box] { cluster.reconnect(box); });
+        } else if (cluster.host(box) != nullptr) {
+            cluster.power_off(box);
+            world.after(length, [&cluster, box] { cluster.start(box); });
+        }
+    }
+    cluster.run_for(2s);
+}
+
+TEST(Recovering, AmidRandomFaultsEndsWithEveryShardServingAndTheSoundOnesWhole) {
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+        SCOPED_TRACE(seed);
+        Disaster disaster(11, 8);
+        Cluster& cluster = disaster.cluster;
+        cluster.world().random() = Random(seed);
+        const ShardPlan doomed = cluster.map().shards[0];
+        const auto is_doomed = [&](BoxId box) { return doomed.find(box) != nullptr; };
+        std::vector<std::string> must_last;
+        for (std::size_t cell = 0; cell < 40; ++cell) {
+            ASSERT_TRUE(disaster.starts(cell_name(cell)));
+            if (std::ranges::count_if(cluster.plan_of(cell_name(cell)).members(), is_doomed, &Member::box) <= 2)
+                must_last.push_back(cell_name(cell));
+        }
+        change::Recover recover;
+        std::vector<BoxId> survivors;
+        for (BoxId box = 0; box < cluster.box_count(); ++box) {
+            is_doomed(box) ? recover.gone.push_back(cluster.map().boxes[box].name) : survivors.push_back(box);
+            if (is_doomed(box)) cluster.power_off(box);
+        }
+        cluster.run_for(3s);
+        ASSERT_EQ(cluster.change(recover), std::nullopt);
+        harry_survivors(cluster, survivors);
+        // Each box that returns begins the recovery anew, so the operator may be asked again.
+        if (!cluster.run_until([&] { return cluster.healthy(); }, 20s)) disaster.recover();
+        ASSERT_TRUE(cluster.healthy());
+        for (const std::string& cell : must_last) EXPECT_TRUE(disaster.runs(cell)) << cell;
+        for (std::size_t cell = 40; cell < 80; ++cell) ASSERT_TRUE(disaster.starts(cell_name(cell)));
+    }
+}
+
 TEST(Recovering, WaitsForAFormerMemberThatHasTheLastCopy) {
     Disaster disaster(9);
     Cluster& cluster = disaster.cluster;
