@@ -115,9 +115,9 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
     load.is_heavy = options.lane_tuning.window_bytes == tight_window && (load.gap < 100ms || is_contest);
     // Relays lengthen each round trip, and tight windows would then carry less than a heavy load offers.
     if (shape == Shape::small && seed % 5 < 2 && !load.is_heavy) options.lane_tuning.most_direct_boxes = 0;
-    // Between zones that lie apart, they would not even carry a light one.
+    // So do zones that lie apart.
     const bool one_zone_is_far = seed % 11 >= 3;
-    if (seed % 11 < 6 && options.lane_tuning.window_bytes != tight_window)
+    if (seed % 11 < 6 && !load.is_heavy)
         options.zone_distances = {2500us, 2500us, one_zone_is_far ? 10ms : 2500us, 1ms};
     if (seed % 4 == 2) options.lane_tuning.wait_for_node = {};  // Slower nodes then miss their drafts.
     Cluster cluster(options);
