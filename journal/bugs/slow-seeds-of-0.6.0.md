@@ -1,18 +1,16 @@
-# Open: five seeds of 0.6.0 waited 6 to 11 s
+# Open: a few seeds with shrunken bounds wait over 5 s
 
-**Found by** the simulator, among 131,491 seeds.
+**Found by** the simulator: five of 131,491 seeds on 0.6.0, which waited 6 to 11 s. All five pass now, and are among the seeds of `Simulator.KeepsEveryPromiseOnTheSeedsThatOnceFailed`.
 
-| Seed | What its trace on 0.6.0 shows | Now |
-|---|---|---|
-| 7243676, 7256331 | Only two copies were complete, and the third took 5 and 11 s, so acknowledgements waited | Pass |
-| 7215614, 7235902 | The cluster took 8 to 27 s to turn healthy after each fault. That was not traced | Pass |
-| 7283206 | See below | 6.7 to 8.4 s |
+**7215614, 7235902, 7243676 and 7256331** all keep no log for a late member, and copy in chunks of 2 kB. Acknowledgements waited for a third complete copy.
+In the three whose frames were read, the member that fetched it kept missing an entry that the others had committed. Each time it skipped to the log's end, and began its copy anew.
+A real cluster keeps 16 MiB, so a member would have to fall that far behind during every copy. Nothing was changed for this, and the seeds probably pass only because the timing has moved.
 
-The four, and 902842, are now among the seeds of `Simulator.KeepsEveryPromiseOnTheSeedsThatOnceFailed`. Whether a fix or a change of timing made them pass is not known, and none is a story yet.
+Two stories with those bounds, in which three members were paused or lost packets, waited under 2 s on 0.6.0 too. So they would pin nothing, and were not kept.
 
-**7283206.** Its windows have 750 bytes, and with one member down the log carries 25 to 40 kB a second, which is about what the load offers. Once an input has waited 2 s, the clients move to other boxes and send all again.
-The shard then gets up to 1,800 requests a second in place of 40. The gateways that the clients left go on repeating theirs, and each repeat that is admitted takes room in the log.
+**7283206** had windows of 750 bytes, and [retries filled its log](retries-fill-a-full-log.md). That is fixed. What remains is overload: with such windows and syncs of 30 ms, a heavy load offers about as many messages as a channel carries.
+A backlog then takes seconds to drain, and its senders take no inputs meanwhile.
 
-**Fix.** None was built. A primary would have to answer a repeat without logging it.
+With zones that lie apart as well, 10 of 8,611 seeds with such windows waited 5 to 12 s, all under a heavy load. So the seeds combine the two only under a light one.
 
 **Test.** `KnownBugFullWindows.*`.
