@@ -106,7 +106,7 @@ TEST(KnownBugFullWindows, LetNoBacklogOfMessagesGrowBeyondFiveSeconds) {
     options.lane_tuning.window_bytes = 750;
     options.lane_tuning.tail_that_slows = 1500;
     options.lane_tuning.tail_that_stops = 3000;
-    Story story(options, {.cells = 8, .gap = 10ms, .steps = 4});
+    Story story(options, {.cells = 60, .gap = 4ms, .steps = 4});
     story.workload.start();
     story.cluster.run_for(10s);
     EXPECT_LT(story.finish(), 5s);
