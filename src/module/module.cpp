@@ -64,8 +64,7 @@ void BufferOutput::make_room(abi::Output* output, std::size_t count) {
     self.end = self.at + count + spare;
 }
 
-Module::Module(Library library, abi::Entry entry)
-    : library_(std::move(library)), exports_(exports_of(entry)) {
+Module::Module(Library library, abi::Entry entry) : library_(std::move(library)), exports_(exports_of(entry)) {
     for (std::size_t place = 0; place < schema_.processes().size(); ++place)
         code_.push_back(code_at(exports_.processes, place, exports_.sizes));
     std::size_t place = schema_.message_hooks().size();

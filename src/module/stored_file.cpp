@@ -90,8 +90,8 @@ std::filesystem::path copy_to_memory(ByteView content) {
     return keep_for_good(std::move(copy));
 }
 
-CopyInMemory copy_stored_module_to_memory(const std::filesystem::path& folder,
-                                                                  const std::string& name, DebugInformation debug) {
+CopyInMemory copy_stored_module_to_memory(const std::filesystem::path& folder, const std::string& name,
+                                          DebugInformation debug) {
     os::Fd copy = create_in_memory(name);
     const std::size_t size = copy_file(stored_module_file(folder, name), copy.get());
     if (size == 0) return nullptr;

@@ -38,7 +38,7 @@ enum class DebugInformation : bool { dropped, kept };  // It is most of a file, 
 // The same for a stored file, which does not pass through the heap. Null if it is missing, unreadable or damaged.
 // This copy ends with the pointer, unless a library is still loaded from it then.
 using CopyInMemory = std::shared_ptr<const std::filesystem::path>;
-CopyInMemory copy_stored_module_to_memory(const std::filesystem::path& folder,
-                                                                  const std::string& name, DebugInformation debug);
+CopyInMemory copy_stored_module_to_memory(const std::filesystem::path& folder, const std::string& name,
+                                          DebugInformation debug);
 
 }  // namespace tandem

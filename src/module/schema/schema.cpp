@@ -1,8 +1,8 @@
 #include "module/schema/schema.hpp"
 
 #include <algorithm>
-#include <mutex>
 #include <cctype>
+#include <mutex>
 
 #include "module/schema/walk.hpp"
 

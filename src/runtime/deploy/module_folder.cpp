@@ -18,7 +18,7 @@ constexpr Duration fetch_patience = 10s;
 constexpr Duration look_gap = 20ms;
 
 CopyInMemory copy_or_await(const std::filesystem::path& folder, ModuleHash hash, DebugInformation debug,
-                                    Duration patience) {
+                           Duration patience) {
     const std::string name = fmt::format("{:016x}", static_cast<std::uint64_t>(hash));
     for (const Instant deadline = steady_now() + patience;; std::this_thread::sleep_for(look_gap)) {
         if (auto copy = copy_stored_module_to_memory(folder, name, debug)) return copy;
@@ -48,7 +48,9 @@ ModuleSource modules_in(const std::filesystem::path& folder, const LibraryOpener
 }
 
 ModuleSource modules_for_debugging_in(const std::filesystem::path& folder) {
-    return [folder](ModuleHash hash) { return load_from(copy_or_await(folder, hash, DebugInformation::kept, {}), open_library); };
+    return [folder](ModuleHash hash) {
+        return load_from(copy_or_await(folder, hash, DebugInformation::kept, {}), open_library);
+    };
 }
 
 ModuleHash parse_module_hash(std::string_view digits) {
