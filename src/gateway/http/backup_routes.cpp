@@ -10,6 +10,7 @@
 #include "gateway/dispatch/bookmark.hpp"
 #include "gateway/dispatch/cut_taker.hpp"
 #include "gateway/dispatch/fan_out.hpp"
+#include "gateway/http/map_changes.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
 #include "module/stored_file.hpp"
@@ -234,15 +235,12 @@ void post_release(Exchange& exchange) {
     Services& services = exchange.services;
     const Map& map = services.map();
     if (!map.is_held()) return release_restored_shards(services, exchange.reply, /*follows_recovery=*/false);
-    if (map.later.since_9.restore == RestoreStage::none) return release_recovered_cluster(exchange);
-    const auto on_result = [&services, reply = exchange.reply](const ChangeResult& result) {
-        if (result.kind == ChangeResult::Kind::made)
-            return release_restored_shards(services, reply, /*follows_recovery=*/true);
-        reply.problem(result.kind == ChangeResult::Kind::refused ? Status::conflict : Status::service_unavailable,
-                      result.detail);
-    };
-    services.change_with_consent(change::Release{map.parting().recovery}, on_result, exchange.reply.consent(),
-                                 !exchange.token.is_first_token);
+    std::function<void()> go_on;
+    if (map.later.since_9.restore != RestoreStage::none)
+        go_on = [&services, reply = exchange.reply] {
+            release_restored_shards(services, reply, /*follows_recovery=*/true);
+        };
+    make_change(exchange, change::Release{map.parting().recovery}, "released", go_on);
 }
 
 }  // namespace tandem::gateway

@@ -92,10 +92,6 @@ void post_upgrade(Exchange& exchange) {
     });
 }
 
-void release_recovered_cluster(Exchange& exchange) {
-    make_change(exchange, change::Release{exchange.services.map().parting().recovery}, "released");
-}
-
 void post_recover(Exchange& exchange) {
     change::Recover recover;
     read_json_fields(exchange.body, {{"gone", &recover.gone}});

@@ -6,9 +6,12 @@ namespace tandem::gateway {
 
 namespace json = boost::json;
 
-void make_change(const Exchange& exchange, const change::Any& change, std::function<json::object(const Map&)> answer) {
-    const auto on_result = [reply = exchange.reply, answer = std::move(answer)](const ChangeResult& result) {
-        if (result.kind == ChangeResult::Kind::made) return reply.json(json::serialize(answer(*result.map)));
+void make_change(const Exchange& exchange, const change::Any& change, std::function<json::object(const Map&)> answer,
+                 std::function<void()> go_on) {
+    const auto on_result = [reply = exchange.reply, answer = std::move(answer),
+                            go_on = std::move(go_on)](const ChangeResult& result) {
+        if (result.kind == ChangeResult::Kind::made)
+            return go_on ? go_on() : reply.json(json::serialize(answer(*result.map)));
         if (result.is_pending()) {
             json::object pending = answer(*result.map);
             pending["status"] = "pending";
@@ -23,8 +26,13 @@ void make_change(const Exchange& exchange, const change::Any& change, std::funct
     exchange.services.change_with_consent(change, on_result, exchange.reply.consent(), !exchange.token.is_first_token);
 }
 
-void make_change(const Exchange& exchange, const change::Any& change, const char* done) {
-    make_change(exchange, change, [done](const Map& /*map*/) { return json::object{{"status", done}}; });
+void make_change(const Exchange& exchange, const change::Any& change, const char* done, std::function<void()> go_on) {
+    make_change(
+        exchange, change,
+        [done](const Map& /*map*/) {
+            return json::object{{"status", done}};
+        },
+        std::move(go_on));
 }
 
 }  // namespace tandem::gateway

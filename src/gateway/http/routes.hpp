@@ -107,7 +107,6 @@ void put_spares(Exchange& exchange);
 void post_upgrade(Exchange& exchange);
 void remove_box(Exchange& exchange);
 void post_recover(Exchange& exchange);
-void release_recovered_cluster(Exchange& exchange);
 void add_token(Exchange& exchange);
 void list_tokens(Exchange& exchange);
 void revoke_token(Exchange& exchange);
