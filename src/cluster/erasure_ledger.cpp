@@ -1,5 +1,6 @@
 #include "cluster/erasure_ledger.hpp"
 
+#include <array>
 #include <utility>
 
 #include "base/box_ids.hpp"
@@ -7,22 +8,25 @@
 
 namespace tandem {
 
-void ErasureLedger::add(std::span<const ErasedProcess> erased) {
-    for (const ErasedProcess& process : erased) {
-        const auto name = static_cast<std::uint64_t>(process.hash);
-        const auto [known, is_new] = latest_.try_emplace(name, process.mark);
+void ErasureLedger::add(std::span<const LedgerEntry> erased) {
+    for (const LedgerEntry& entry : erased) {
+        const auto name = static_cast<std::uint64_t>(entry.process.hash);
+        const Rank rank{entry.process.mark, !entry.remains.producers.empty()};
+        const auto [known, is_new] = latest_.try_emplace(name, rank);
         if (!is_new) {
-            if (process.mark <= known->second) continue;
-            digest_ ^= hash64(wire::encode(std::exchange(known->second, process.mark)), name);
+            if (rank <= known->second) continue;
+            digest_ ^= hash64(wire::encode(std::exchange(known->second, rank)), name);
         }
-        digest_ ^= hash64(wire::encode(process.mark), name);
-        entries_.push_back(process);
+        digest_ ^= hash64(wire::encode(rank), name);
+        entries_.push_back(entry);
     }
 }
 
 void ErasureLedger::on_map(MapPtr map) {
     map_ = std::move(map);
-    if (map_->protocol >= protocol_of_0_6_1) add(map_->later.since_9.erased);
+    if (map_->protocol < protocol_of_0_6_1) return;
+    add(map_->since_10().for_ledgers);
+    for (const ErasedProcess& process : map_->later.since_9.erased) add(std::array{LedgerEntry{process}});
 }
 
 std::set<BoxId> ErasureLedger::take_boxes_to_ask(std::optional<BoxId> coordinator) {
@@ -53,7 +57,7 @@ errand::LedgerPage ErasureLedger::answer(BoxId asker, const errand::AskLedger& a
         differing_.insert(asker);
         first = ask.from.incarnation == incarnation_ ? std::min<std::size_t>(ask.from.entries, first) : 0;
     }
-    const auto page = std::span(entries_).subspan(first, std::min(entries_.size() - first, page_entries));
+    const auto page = first_page_of(std::span(entries_).subspan(first));
     const std::size_t end = first + page.size();
     return {ask, {page.begin(), page.end()}, {incarnation_, end}, end == entries_.size()};
 }

@@ -28,7 +28,7 @@ struct AskLedger {
 
 struct LedgerPage {
     AskLedger asked;
-    std::vector<ErasedProcess> entries;
+    std::vector<LedgerEntry> entries;
     LedgerPlace end;
     bool is_last = false;
 };
@@ -37,13 +37,11 @@ struct LedgerPage {
 
 class ErasureLedger {
 public:
-    static constexpr std::size_t page_entries = 8192;
-
     ErasureLedger(BoxId self, std::uint64_t incarnation) : self_(self), incarnation_(incarnation) {}
 
-    void add(std::span<const ErasedProcess> erased);
+    void add(std::span<const LedgerEntry> erased);
     void on_map(MapPtr map);
-    [[nodiscard]] const std::vector<ErasedProcess>& entries() const { return entries_; }
+    [[nodiscard]] const std::vector<LedgerEntry>& entries() const { return entries_; }
 
     // Whom to ask now: the coordinator, and those who have asked with another digest. Call it regularly.
     [[nodiscard]] std::set<BoxId> take_boxes_to_ask(std::optional<BoxId> coordinator);
@@ -55,6 +53,12 @@ public:
     [[nodiscard]] bool on_page(BoxId from, const errand::LedgerPage& page);
 
 private:
+    // A box that missed some maps learns of an erasure before it gets the remains.
+    struct Rank {
+        ErasureMark mark;
+        bool has_remains = false;
+        friend auto operator<=>(const Rank&, const Rank&) = default;
+    };
     struct Source {
         LedgerPlace read;
         std::uint64_t whole_in = 0;  // The version of the map in which it was last read to the end.
@@ -65,9 +69,9 @@ private:
     BoxId self_;
     std::uint64_t incarnation_;
     MapPtr map_;
-    std::vector<ErasedProcess> entries_;
-    boost::unordered_flat_map<std::uint64_t, ErasureMark> latest_;  // By the name's hash.
-    std::uint64_t digest_ = 0;                                      // Of those, in any order.
+    std::vector<LedgerEntry> entries_;
+    boost::unordered_flat_map<std::uint64_t, Rank> latest_;  // By the name's hash.
+    std::uint64_t digest_ = 0;                               // Of those, in any order.
     std::map<BoxId, Source> sources_;
     std::set<BoxId> differing_;
 };

@@ -16,8 +16,8 @@ struct LedgerBlock {
 
 }  // namespace
 
-std::vector<ErasedProcess> LedgerFile::load() try {
-    std::vector<ErasedProcess> all;
+std::vector<LedgerEntry> LedgerFile::load() try {
+    std::vector<LedgerEntry> all;
     const std::string bytes = std::filesystem::exists(path_) ? os::read_file(path_) : "";
     for (wire::Reader reader(bytes); end_ < bytes.size(); end_ = bytes.size() - reader.rest().size()) {
         const auto block = reader.get<LedgerBlock>();
@@ -25,7 +25,7 @@ std::vector<ErasedProcess> LedgerFile::load() try {
             spdlog::warn("{} is damaged; this box takes the rest from the others", path_.native());
             break;
         }
-        std::ranges::copy(wire::Reader(block.entries).get<std::vector<ErasedProcess>>(), std::back_inserter(all));
+        std::ranges::copy(wire::Reader(block.entries).get<std::vector<LedgerEntry>>(), std::back_inserter(all));
     }
     return all;
 } catch (const std::system_error& error) {
@@ -33,7 +33,7 @@ std::vector<ErasedProcess> LedgerFile::load() try {
     return {};
 }
 
-void LedgerFile::append(const std::vector<ErasedProcess>& entries) try {
+void LedgerFile::append(const std::vector<LedgerEntry>& entries) try {
     std::ranges::copy(entries, std::back_inserter(unsaved_));
     if (unsaved_.empty()) return;
     const std::string encoded = wire::encode(unsaved_);

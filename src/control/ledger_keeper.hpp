@@ -13,14 +13,14 @@ public:
     explicit LedgerFile(const std::filesystem::path& data) : path_(data / "erasures") {}
 
     // All up to the first damage, which the next save overwrites.
-    [[nodiscard]] std::vector<ErasedProcess> load();
+    [[nodiscard]] std::vector<LedgerEntry> load();
     // It also saves what earlier calls could not.
-    void append(const std::vector<ErasedProcess>& entries);
+    void append(const std::vector<LedgerEntry>& entries);
 
 private:
     std::filesystem::path path_;
     std::uint64_t end_ = 0;
-    std::vector<ErasedProcess> unsaved_;
+    std::vector<LedgerEntry> unsaved_;
     bool has_failed_ = false;
 };
 

@@ -3,6 +3,8 @@
 
 #include <functional>
 #include <optional>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -37,8 +39,40 @@ struct ErasedProcess {
     friend bool operator==(const ErasedProcess&, const ErasedProcess&) = default;
 };
 
+// How far a producer had come at an erased process.
+struct ErasedNumbering {
+    wire::Fixed64 producer{};  // A ProducerId.
+    std::uint64_t seq = 0;
+    std::uint32_t first_digest = 0;
+    friend bool operator==(const ErasedNumbering&, const ErasedNumbering&) = default;
+};
+
+// What stays of an erased process, so that no repeat of an input brings it back. Empty if it had no producer.
+struct Remains {
+    static constexpr std::size_t most_producers = 1000;
+
+    std::string name;
+    std::vector<ErasedNumbering> producers;
+    friend bool operator==(const Remains&, const Remains&) = default;
+};
+
+struct LedgerEntry {
+    ErasedProcess process;
+    Remains remains;
+    friend bool operator==(const LedgerEntry&, const LedgerEntry&) = default;
+};
+
+// The first of them, as many as suit one frame.
+inline std::span<const LedgerEntry> first_page_of(std::span<const LedgerEntry> entries) {
+    constexpr std::size_t most_bytes = std::size_t{256} << 10U;
+    std::size_t count = 0;
+    for (std::size_t bytes = 0; count < entries.size() && bytes < most_bytes; ++count)
+        bytes += wire::encode(entries[count]).size();
+    return entries.first(count);
+}
+
 // All that the cluster has ever erased, or nothing if that is not known yet.
-using AllErasures = std::optional<std::vector<ErasedProcess>>;
+using AllErasures = std::optional<std::vector<LedgerEntry>>;
 using OnErasures = std::function<void(AllErasures)>;
 
 }  // namespace tandem

@@ -246,7 +246,7 @@ using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProdu
                          NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures,
                          ListPauses, Guarded, RunAgain, DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall,
                          ListCalls, RaisePosition, ReadPosition, FollowPart, AcknowledgePart, KeyResumeAll,
-                         SetTableOnce, ListProducersInSlices, PrepareIfFit, RepeatEarlierErasures>;
+                         SetTableOnce, ListProducersInSlices, PrepareIfFit, RepeatEarlierErasures, ReadRemains>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {
@@ -462,7 +462,7 @@ using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, S
                          Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
                          CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
                          TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken,
-                         CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge>;
+                         CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge, Remains>;
 
 }  // namespace answer
 }  // namespace tandem

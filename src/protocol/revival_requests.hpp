@@ -50,10 +50,15 @@ struct RepeatErasures {
     std::vector<ErasedProcess> processes;
 };
 
-// The same for those that the map no longer lists, in as many of these as it takes before the RepeatErasures. Answered
-// by Done or Busy. From `protocol_of_0_6_1` on.
+// The same from the ledger, in as many of these as it takes before the RepeatErasures. It also puts their remains back.
+// Answered by Done or Busy. From `protocol_of_0_6_1` on, as is the next.
 struct RepeatEarlierErasures {
-    std::vector<ErasedProcess> processes;
+    std::vector<LedgerEntry> entries;
+};
+
+// After an erasure. Answered by Remains.
+struct ReadRemains {
+    ByteView name;
 };
 
 }  // namespace request

@@ -8,7 +8,8 @@ namespace {
 
 TEST(LedgerFile, KeepsAllBeforeATornBlockAndGoesOnFromThere) {
     const support::TempFolder data;
-    const std::array<ErasedProcess, 3> erased{{{wire::Fixed64{1}}, {wire::Fixed64{2}}, {wire::Fixed64{3}}}};
+    const std::array<LedgerEntry, 3> erased{
+        {{{wire::Fixed64{1}}, {"a/1", {{}}}}, {{wire::Fixed64{2}}}, {{wire::Fixed64{3}}}}};
     LedgerFile first(data.path());
     EXPECT_THAT(first.load(), testing::IsEmpty());
     first.append({erased[0]});

@@ -38,8 +38,8 @@ protected:
 };
 
 TEST_F(ErasureLedgers, WhatOneBoxKnowsReachesAllThroughTheCoordinatorAndIsThenSentNoMore) {
-    constexpr std::size_t count = 2 * ErasureLedger::page_entries + 5;
-    for (std::size_t name = 1; name <= count; ++name) ledgers[2].add(std::array{erased(name)});
+    constexpr std::size_t count = 50'000;  // Several pages.
+    for (std::size_t name = 1; name <= count; ++name) ledgers[2].add(std::array{LedgerEntry{erased(name)}});
     map.later.since_9.erased = {erased(count)};
     spread_map();
     tick();
@@ -55,9 +55,23 @@ TEST_F(ErasureLedgers, WhatOneBoxKnowsReachesAllThroughTheCoordinatorAndIsThenSe
 TEST_F(ErasureLedgers, ALaterErasureOfTheSameNameSpreadsToo) {
     map.later.since_9.erased = {erased(1, 5)};
     spread_map();
-    ledgers[0].add(std::array{erased(1, 9), erased(1, 7)});
+    ledgers[0].add(std::array{LedgerEntry{erased(1, 9)}, LedgerEntry{erased(1, 7)}});
     tick();
-    EXPECT_THAT(ledgers[1].entries(), testing::ElementsAre(erased(1, 5), erased(1, 9)));
+    EXPECT_THAT(ledgers[1].entries(), testing::ElementsAre(LedgerEntry{erased(1, 5)}, LedgerEntry{erased(1, 9)}));
+}
+
+TEST_F(ErasureLedgers, RemainsLeaveTheMapAndStillReachABoxThatMissedThem) {
+    const Remains remains{"customer/1", {{wire::Fixed64{7}, 9}}};
+    for (std::uint64_t name = 1; name <= 200; ++name) {
+        ++map.version;
+        ASSERT_EQ(apply_change(map, change::PurgeProcessWithRemains{{{{Erasure{}}}, erased(name)}, remains}),
+                  std::nullopt);
+        ledgers[0].on_map(std::make_shared<const Map>(map));
+    }
+    EXPECT_LT(map.since_10().for_ledgers.size(), 200);
+    spread_map();
+    tick();
+    EXPECT_THAT(ledgers[1].entries(), testing::Contains(LedgerEntry{erased(1), remains}));
 }
 
 TEST_F(ErasureLedgers, ASetBackNeedsAFreshReadingOfEveryServingBox) {

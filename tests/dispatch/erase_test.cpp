@@ -37,6 +37,9 @@ TEST_F(Erasures, ReachAShardOneAtATimeAndOnlyWhileTheirClientsWait) {
         ASSERT_EQ(again.size(), 1);
         EXPECT_EQ(again[0].as<request::Erase>().name, name);
         rig.answer(again[0].id, answer::Erased{});
+        const std::vector<SentRequest> for_remains = rig.sent();
+        ASSERT_EQ(for_remains.size(), 1);
+        rig.answer(for_remains[0].id, Remains{});
     }
     EXPECT_THAT(outcomes, testing::ElementsAre(Outcome::done, Outcome::withdrawn, Outcome::done, Outcome::done));
 }
@@ -49,6 +52,7 @@ TEST_F(Erasures, PurgeTheLogThroughTheSecondAnswer) {
     rig.answer(rig.sent().at(0).id, Fence{});
     rig.answer(rig.sent().at(0).id, answer::Erased{{Term{1}, LogIndex{7}}});
     rig.answer(rig.sent().at(0).id, answer::Erased{second});
+    rig.answer(rig.sent().at(0).id, Remains{});
     EXPECT_THAT(std::get<change::PurgeProcess>(purge).purge.erasures,
                 testing::ElementsAre(testing::Field(&Erasure::through, second)));
 }

@@ -8,7 +8,7 @@ namespace tandem {
 namespace {
 
 void gather_no_erasures(std::uint64_t /*map_version*/, const OnErasures& done) {
-    done(std::vector<ErasedProcess>());
+    done(std::vector<LedgerEntry>());
 }
 
 TEST(Reviver, CopiesNothingFromAShardThatWasEmptiedWhileItWasBeingAsked) {

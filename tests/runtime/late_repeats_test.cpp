@@ -55,6 +55,22 @@ TEST_F(LateRepeats, AreToldToEveryProbeSinceTheirGatewayMayHaveDied) {
     EXPECT_EQ(told_to_a_probe(), first);
 }
 
+TEST_F(LateRepeats, AreNotAppliedByAShardThatHadLostTheInputsAndTheirErasure) {
+    const std::string message = encode_message(Script{{{add, 1}}});
+    for (const std::uint64_t seq : {1, 2, 3}) rig.ask(request::Input{beside_a, producer_id("p"), seq, message});
+    rig.ask(0, request::Erase{beside_a, rig.fresh_key()});
+    auto remains = std::get<Remains>(rig.ask(0, request::ReadRemains{beside_a}));
+    remains.name = a;  // Of which this shard has only the first input.
+    rig.ask(request::Input{a, producer_id("p"), 1, message});
+
+    const ErasedProcess lost{wire::Fixed64{hash64(a)}, point_of(a), {.shard = 1}};
+    rig.ask(0, request::RepeatEarlierErasures{{{lost, remains}}});
+    restart_from_snapshots();
+    for (const std::uint64_t seq : {1, 2, 3}) EXPECT_TRUE(needs_purge({a, producer_id("p"), seq, message}));
+    EXPECT_TRUE(is<answer::Saved>(rig.ask(request::Input{a, producer_id("p"), 4, message})));
+    EXPECT_EQ(rig.state(a).total, 1);
+}
+
 TEST_F(LateRepeats, OfANewLifeNeedNoPurge) {
     const std::string message = encode_message(Script{{{add, 1}}});
     rig.ask(request::Input{a, producer_id("p"), 1, message});

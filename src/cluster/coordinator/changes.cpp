@@ -350,10 +350,14 @@ bool has_old_copy(const Map& map, const ShardPlan& plan) {
            std::ranges::any_of(plan.former, [&](BoxId box) { return map.boxes[box].state != BoxState::removed; });
 }
 
+// The boxes' ledgers learn from the maps, so nothing may come and go within one version.
+bool has_new_erasure(const Map& map) {
+    return std::ranges::count(map.erasures, map.version, &Erasure::number) != 0;
+}
+
 std::vector<ErasedProcess> erasures_still_needed(const Map& map) {
     const std::vector<ErasedProcess>& all = map.later.since_9.erased;
-    // The boxes' ledgers learn from the maps, so none may come and go within one version.
-    if (std::ranges::count(map.erasures, map.version, &Erasure::number) != 0) return all;
+    if (has_new_erasure(map)) return all;
     const Layout layout = map.layout();
     std::vector<ErasedProcess> needed;
     for (std::size_t place = 0; place < all.size(); ++place) {
@@ -376,6 +380,24 @@ Refusal make(Map& map, const change::PurgeProcess& erasure) {
     if (Refusal refusal = make(map, erasure.purge)) return refusal;
     erased.push_back(erasure.process);
     map.later.since_9.erased = std::move(erased);
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::PurgeProcessWithRemains& change) {
+    constexpr std::size_t bytes_kept = std::size_t{4} << 10U;
+    constexpr std::size_t most_bytes = std::size_t{256} << 10U;
+    std::vector<LedgerEntry> entries = map.since_10().for_ledgers;
+    if (!has_new_erasure(map)) {
+        auto first = entries.end();
+        for (std::size_t bytes = 0; first != entries.begin() && bytes < bytes_kept;)
+            bytes += wire::encode(*--first).size();
+        entries.erase(entries.begin(), first);
+    } else if (wire::encode(entries).size() > most_bytes) {
+        return "unknown: too many erasures came at once";
+    }
+    if (Refusal refusal = make(map, change.erasure)) return refusal;
+    entries.push_back({change.erasure.process, change.remains});
+    map.since_10().for_ledgers = std::move(entries);
     return std::nullopt;
 }
 

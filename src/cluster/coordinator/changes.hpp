@@ -163,10 +163,16 @@ struct RenewPassSalt {
     std::uint64_t removed = 0;  // Boxes, when it was drawn.
 };
 
+// From `protocol_of_0_6_1` on.
+struct PurgeProcessWithRemains {
+    PurgeProcess erasure;
+    Remains remains;
+};
+
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
                          SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
                          SetSpares, SetService, RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken,
-                         RevokeFirstToken, ListKeyHolder, TurnDeployBack, RenewPassSalt>;
+                         RevokeFirstToken, ListKeyHolder, TurnDeployBack, RenewPassSalt, PurgeProcessWithRemains>;
 
 }  // namespace change
 

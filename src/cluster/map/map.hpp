@@ -148,6 +148,7 @@ struct MapOfProtocol10 {
     std::vector<std::string> modules_before_restore;  // They are known, but have never run on the restored states.
     std::uint64_t removed_before_salt = 0;  // How many boxes had been removed when `pass_salt` was last drawn for that.
     bool is_for_removed_box = false;        // It lacks all secrets, so no other box may take it.
+    std::vector<LedgerEntry> for_ledgers;   // The last few erasures that left remains.
     friend bool operator==(const MapOfProtocol10&, const MapOfProtocol10&) = default;
 };
 

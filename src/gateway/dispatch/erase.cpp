@@ -11,24 +11,34 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
     const auto result = std::make_shared<ErasedFromState>();
     const auto change = std::make_shared<change::PurgeProcess>();
     change->process = {wire::Fixed64{hash64(erase.name)}, point_of(erase.name)};
-    const auto on_answer = [result, change, &calls](ShardId shard, const answer::Any& answer) {
+    const auto remains = std::make_shared<Remains>();
+    const auto on_answer = [result, change, remains, &calls](ShardId shard, const answer::Any& answer) {
         if (const auto* erased = std::get_if<answer::Erased>(&answer)) {
             change->purge.erasures.push_back({shard, erased->through});
             if (shard == calls.layout().shard_at(change->process.point))
                 change->process.mark = {shard, erased->through};
             result->was_running |= erased->was_running;
+        } else if (const auto* read = std::get_if<Remains>(&answer)) {
+            if (!read->producers.empty()) *remains = *read;
         } else if (std::holds_alternative<answer::MayBeRepeat>(answer)) {
             result->outcome = Outcome::may_be_repeat;
         } else if (!std::holds_alternative<answer::Done>(answer)) {
             result->outcome = std::holds_alternative<answer::Held>(answer) ? Outcome::held : Outcome::unanswered;
         }
     };
-    const auto on_end = [result, change, &calls, report = std::move(done)](const std::vector<ShardId>& silent) {
-        result->purge = calls.speaks(protocol_of_0_6) ? change::Any(*change) : change->purge;
+    const auto on_end = [result, change, remains, &calls,
+                         report = std::move(done)](const std::vector<ShardId>& silent) {
+        result->purge =
+            remains->producers.empty() ? change::Any(*change) : change::PurgeProcessWithRemains{*change, *remains};
         if (!silent.empty() && result->outcome != Outcome::withdrawn) result->outcome = Outcome::unanswered;
         if (!silent.empty() && std::ranges::all_of(silent, std::bind_front(is_amid_split, std::cref(calls))))
             result->why_unanswered = explain_unended_split(silent.front());
         report(*result);
+    };
+    const auto read_remains = [=, &calls, name = std::string(erase.name)](const std::vector<ShardId>& silent) {
+        if (!silent.empty() || result->outcome != Outcome::done || !calls.speaks(protocol_of_0_6_1))
+            return on_end(silent);
+        ask_shards(calls, {calls.shard_of(name)}, request::ReadRemains{name}, on_answer, on_end);
     };
     // The process's last records may be logged only after its erasure (protocol/transcript.hpp). A shard's first answer
     // has waited for them, so the position in its second lies beyond them.
@@ -38,7 +48,7 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
             return on_end(silent);
         std::vector<ShardId> shards;
         for (const Erasure& erasure : std::exchange(change->purge.erasures, {})) shards.push_back(erasure.shard);
-        ask_shards(calls, shards, request::Erase{name, once}, on_answer, on_end);
+        ask_shards(calls, shards, request::Erase{name, once}, on_answer, read_remains);
     };
     const auto confirm = [result, consent](CommandVersion version, const Consent::Then& then) {
         consent.ask(version, [result, then](bool is_given) {

@@ -7,8 +7,6 @@
 namespace tandem {
 namespace {
 
-constexpr std::size_t erasures_per_request = 8192;
-
 using OnRevivalAnswer = std::function<void(const answer::Any*)>;  // Null if the call has failed.
 
 struct RevivalCaller final : Caller {
@@ -44,16 +42,17 @@ public:
         return sources;
     }
 
-    // Those that the map no longer lists. Only a restore takes anything of a process beyond the shards that stem from
-    // its first one.
-    [[nodiscard]] std::vector<ErasedProcess> earlier_erasures(ShardId shard) const {
+    // Those of which the ledger knows more than the map's list. Only a restore takes anything of a process beyond the
+    // shards that stem from its first one.
+    [[nodiscard]] std::vector<LedgerEntry> earlier_erasures(ShardId shard) const {
         const Layout layout = map().layout();
         const auto stem = [&](Point point) { return first_shard_at(point, layout.first_count()); };
         const ShardId own = stem(static_cast<Point>(layout.range_of(shard).from));
         const bool was_restored = map().later.since_9.restore != RestoreStage::none;
-        std::vector<ErasedProcess> kin;
-        std::ranges::copy_if(earlier_erasures_, std::back_inserter(kin),
-                             [&](const ErasedProcess& process) { return was_restored || stem(process.point) == own; });
+        std::vector<LedgerEntry> kin;
+        std::ranges::copy_if(earlier_erasures_, std::back_inserter(kin), [&](const LedgerEntry& entry) {
+            return was_restored || stem(entry.process.point) == own;
+        });
         return kin;
     }
 
@@ -140,10 +139,12 @@ private:
         });
     }
 
-    void keep_unlisted(std::vector<ErasedProcess> all) {
+    void keep_unlisted(std::vector<LedgerEntry> all) {
         std::set<std::pair<wire::Fixed64, ErasureMark>> listed;
         for (const ErasedProcess& process : map().later.since_9.erased) listed.emplace(process.hash, process.mark);
-        std::erase_if(all, [&](const ErasedProcess& process) { return listed.contains({process.hash, process.mark}); });
+        std::erase_if(all, [&](const LedgerEntry& entry) {
+            return entry.remains.producers.empty() && listed.contains({entry.process.hash, entry.process.mark});
+        });
         earlier_erasures_ = std::move(all);
     }
 
@@ -153,7 +154,7 @@ private:
     RevivalSurvey survey_;
     std::vector<SetBack> ready_;  // These have the right modules.
     RevivalSurvey::TablePlan tables_;
-    std::vector<ErasedProcess> earlier_erasures_;
+    std::vector<LedgerEntry> earlier_erasures_;
 };
 
 // Gives one shard its tables, consumers and erasures. It makes one call at a time, and ends at the first answer that it
@@ -244,9 +245,9 @@ private:
 
     void repeat_earlier_erasures() {
         if (earlier_erasures_.empty()) return repeat_erasures();
-        const auto page = std::span(earlier_erasures_).last(std::min(earlier_erasures_.size(), erasures_per_request));
+        const auto page = first_page_of(earlier_erasures_);
         const request::RepeatEarlierErasures repeat{{page.begin(), page.end()}};
-        earlier_erasures_.resize(earlier_erasures_.size() - page.size());
+        earlier_erasures_.erase(earlier_erasures_.begin(), earlier_erasures_.begin() + std::ssize(page));
         expect<answer::Done>(set_back_.shard, repeat, [this](const auto&) { repeat_earlier_erasures(); });
     }
 
@@ -295,7 +296,7 @@ private:
     std::shared_ptr<Round> round_;
     SetBack set_back_;
     std::vector<ShardId> sources_;
-    std::vector<ErasedProcess> earlier_erasures_ = round_->earlier_erasures(set_back_.shard);  // Yet to be repeated.
+    std::vector<LedgerEntry> earlier_erasures_ = round_->earlier_erasures(set_back_.shard);  // Yet to be repeated.
     Fence fence_;
     std::map<std::string, ConsumerSpec> wanted_;
     std::vector<std::string> deleted_;

@@ -80,6 +80,17 @@ std::vector<std::uint64_t> lost_erasures(const Turn& turn, const std::vector<Era
     return hashes;
 }
 
+// Its producers may send the lost inputs again, as a bridge does by itself.
+void put_remains_back(Turn& turn, const LedgerEntry& entry) {
+    ShardState& shard = turn.shard;
+    const Remains& remains = entry.remains;
+    if (remains.producers.empty() || entry.process.mark <= shard.later.since_9.latest_erasure) return;
+    if (!is_process_name(remains.name) || turn.shard_of(remains.name) != shard.id) return;
+    Process& process = shard.processes.find_or_add(remains.name);
+    for (const ErasedNumbering& erased : remains.producers) process.producers.put_back(erased);
+    shard.processes.tidy(process);
+}
+
 // The time of a name's erasure is kept as one of its keys. A key lasts a day from its first use, so each hour has its
 // own.
 KeyId key_of_erasure_time(WallTime served) {
@@ -151,8 +162,22 @@ void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& r
 
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatEarlierErasures& repeat) {
     if (holds_childs_seed(turn.shard)) return turn.answer(client, answer::Busy{});
-    erase_traces(turn, lost_erasures(turn, repeat.processes));
+    std::vector<ErasedProcess> processes;
+    std::ranges::transform(repeat.entries, std::back_inserter(processes), &LedgerEntry::process);
+    erase_traces(turn, lost_erasures(turn, processes));
+    for (const LedgerEntry& entry : repeat.entries) put_remains_back(turn, entry);
     turn.answer(client, answer::Done{});
+}
+
+Remains remains_of(ShardState& shard, std::string_view name) {
+    const Process* const process = shard.processes.find_to_read(name);
+    if (process == nullptr) return {};
+    std::vector<ErasedNumbering> producers = process->producers.erased_numberings();
+    if (producers.empty()) return {};
+    // Those that read a log, and so go back by themselves, have the highest numbers.
+    std::ranges::stable_sort(producers, std::greater(), &ErasedNumbering::seq);
+    producers.resize(std::min(producers.size(), Remains::most_producers));
+    return {std::string(name), std::move(producers)};
 }
 
 }  // namespace tandem::runtime

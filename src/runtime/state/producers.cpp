@@ -182,6 +182,25 @@ void Producers::note_erasure() {
     for (auto& [producer, other] : *others_) other.erased_through = other.numbering.seq;
 }
 
+std::vector<ErasedNumbering> Producers::erased_numberings() const {
+    std::vector<ErasedNumbering> erased;
+    if (!others_) return erased;
+    for (const auto& [producer, other] : *others_) {
+        if (other.erased_through != 0) erased.push_back({producer, other.erased_through, other.numbering.first_digest});
+    }
+    return erased;
+}
+
+void Producers::put_back(const ErasedNumbering& erased) {
+    if (numbering(erased.producer).seq >= erased.seq) return;
+    forget(erased.producer);
+    skip_through(erased.producer, erased.seq);
+    Other& other = move_to_others(erased.producer);
+    other.numbering.first_digest = erased.first_digest;
+    if (erased.seq == 1) other.numbering.latest_digest = erased.first_digest;
+    other.erased_through = erased.seq;
+}
+
 void Producers::forget(ProducerId producer) {
     if (producer == first_) {
         first_numbering_ = {};

@@ -63,6 +63,8 @@ public:
     void forget_all(std::span<const ProducerId> producers);
     // From protocol 10 on, each producer remembers through which number its inputs have been erased.
     void note_erasure();
+    [[nodiscard]] std::vector<ErasedNumbering> erased_numberings() const;
+    void put_back(const ErasedNumbering& erased);
     [[nodiscard]] bool was_erased(ProducerId producer, std::uint64_t seq) const {
         const Other* const other = find(producer);
         return other != nullptr && seq <= other->erased_through;
