@@ -10,4 +10,6 @@ The first plan was the type's ordinary handler. But the manual of 0.6.0 says tha
 Without that handler the reply is still dropped, as in C++, but the process's log now names the reply, its sender and the handler to add.
 No more can be done by default. A program that treats a timeout as "unknown" and asks again under one key is sound, and one that treats it as "not done" is not. Both catch the same error, and parking would stop the first.
 
-**Test.** `tests/typescript/awaits.test.ts`: "a reply that comes after its timeout".
+A model writing an application found that a reply reached nobody if `resume --skip` had ended its handler while the ask was open. Such a reply now counts as late.
+
+**Test.** `tests/typescript/awaits.test.ts`: "a reply that comes after its timeout" and "a reply to a handler that an operator has ended".

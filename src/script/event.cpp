@@ -175,7 +175,10 @@ abi::Status Event::handle(const Class& its_class, State& state, std::string_view
     const auto is_this = [&, wanted = fingerprint](TypeId type) { return program_.fingerprints[type] == wanted; };
     const ProcessPlan& plan = *its_class.plan;
     const abi::Ending* const ending = node_->ending;
-    const bool is_late = ending != nullptr && ending->kind == Ending::late;
+    const bool is_reply = ending != nullptr && ending->kind == Ending::reply;
+    const Opened purpose = is_reply ? open_message({ending->purpose.data, ending->purpose.size}) : Opened();
+    const bool is_awaited = is_reply && purpose.fingerprint == program_.fingerprints[program_.plan.own.awaited];
+    const bool is_late = is_awaited ? !is_waiting(purpose.body) : ending != nullptr && ending->kind == Ending::late;
     auto handler = std::ranges::find_if(
         plan.handlers, [&](const Method& each) { return is_this(each.takes) && each.takes_late_replies == is_late; });
     if (handler == plan.handlers.end()) handler = std::ranges::find_if(plan.handlers, is_this, &Method::takes);
@@ -191,9 +194,7 @@ abi::Status Event::handle(const Class& its_class, State& state, std::string_view
         }
         return abi::Status::ok;
     }
-    const bool is_reply = ending != nullptr && ending->kind == Ending::reply;
-    const Opened purpose = is_reply ? open_message({ending->purpose.data, ending->purpose.size}) : Opened();
-    if (is_reply && purpose.fingerprint == program_.fingerprints[program_.plan.own.awaited]) {
+    if (is_awaited && !is_late) {
         resume_flow(purpose.body, type, body);
     } else if (type == program_.plan.own.awaited) {
         resume_flow(body, std::nullopt, {});
@@ -208,6 +209,13 @@ abi::Status Event::handle(const Class& its_class, State& state, std::string_view
         throw std::runtime_error(program_.shapes[type].type.name + " has no handler, and is not the reply to an ask");
     }
     return abi::Status::ok;
+}
+
+bool Event::is_waiting(std::string_view awaited) const {
+    if (!program_.has_flows(*state_)) return false;
+    const Store& flows = state_->stores.back();
+    detail::Input in(awaited);  // It begins with its handler's key.
+    return flows.entries.contains(read_key(program_.shapes, flows, in));
 }
 
 void Event::log_dropped(TypeId reply, std::string_view why, std::string_view start_of_handler) const {

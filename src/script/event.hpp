@@ -68,6 +68,7 @@ private:
     std::size_t open_stores(State& state, bool is_of_table = false);
     Value read(TypeId type, std::string_view bytes, std::optional<KeyOrders> orders = {}) const;
     void write_message(TypeId type, Value value, abi::Output& out) const;
+    [[nodiscard]] bool is_waiting(std::string_view awaited) const;  // Else an operator has ended that handler.
     void log_dropped(TypeId reply, std::string_view why, std::string_view start_of_handler) const;
     [[nodiscard]] bool ignores_reply(const abi::Asker& asker, TypeId reply) const;
     abi::Refusal reply(TypeId type, Value value);

@@ -215,3 +215,28 @@ test("a message may be sent to a handler whose reply the sender has no use for",
     );
     await banks.close();
 });
+
+test("a reply to a handler that an operator has ended is a late one", async () => {
+    const shops = await TestCluster.start(
+        await buildText(`import type { Context, Flow } from "tandem";
+            interface Go {}
+            interface Pay {}
+            interface Receipt {}
+            export class Shop {
+                late = 0;
+                static async onPay(ctx: Flow<Shop>, _: Pay): Promise<Receipt> { await ctx.sleep(5000); return {}; }
+                static async onGo(ctx: Flow<Shop>, _: Go): Promise<void> {
+                    void ctx.ask<Pay, Receipt>("shop/bank", {}, 60_000);
+                    await ctx.sleep(1);
+                    throw new Error("a bug");
+                }
+                onLateReceipt(ctx: Context, _: Receipt) { this.late++; }
+            }`),
+    );
+    await shops.submit("shop/1", "Go");
+    await shops.runFor(2000);
+    await shops.resume("shop/1", { skip: true });
+    await shops.runFor(6000);
+    assert.deepEqual(await shops.state("shop/1"), { late: 1, flows: {} });
+    await shops.close();
+});

@@ -1,6 +1,8 @@
 // TypeScript processes on a real cluster, where a node times each step.
 #include <dlfcn.h>
 
+#include <tandem/encoding.hpp>
+
 #include "module/module.hpp"
 #include "module/schema/numbered_members.hpp"
 #include "typescript/cluster/building.hpp"
