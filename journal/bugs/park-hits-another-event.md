@@ -11,9 +11,11 @@ A Tick that ended sooner gave the numbers of its remaining backlogs to the input
 | In the hash | Why |
 |---|---|
 | An input's producer and number | The count of the process's events was tried first. That differs with where a Tick ends, so one input failed twice |
-| For a message, the count of events | Two messages can be alike |
+| For a message, the count of events, and its bytes if it may have been mail | Two messages can be alike, and inputs overtake mail |
 | Only the type of a timer's message, or of one from the process's group | It may differ in every run, and the shard would then fail for ever |
 
-**Cost.** Two more stores for each event. The hash is made only after a failure.
+**A wrong guess.** To spare sound events, the hash was first made after the failure. A handler that smashes the heap had by then written over its name and message, so no Park fitted, and the shard failed for ever. A test of containment caught that.
+
+**Cost.** One hash of the process's name for each event, and one of the message for mail.
 
 **Tests.** `OutOfTime.AParkHitsOnlyTheEventThatFailed` and `OutOfTime.AnEventBehindATickFailsAtOneStepWhereverTheTickEnds`.

@@ -19,7 +19,7 @@ protected:
     // Returns a receiver whose turn is far off.
     std::string leave_slow_broadcast_as_mail(const std::vector<Action>& its_script) {
         rig.pass(2s);
-        const std::string last = start_in_first_shard(600).back();
+        std::string last = start_in_first_shard(600).back();
         rig.run(last, its_script);
         rig.run(c, {{broadcast, 0, "w/member"}, {toil, 40'000}, {add, 1}});
         rig.ask(0, request::OpenCut{.cut = CutId{1}});

@@ -1,7 +1,7 @@
 // Each endless loop stops its node until its limit, so the shard must serve its other processes in between.
 #include "runtime/execute/activity.hpp"
+#include "runtime/family.hpp"
 #include "runtime/fixture.hpp"
-#include "runtime/state/ties.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -16,12 +16,14 @@ protected:
         for (int nth = 0; nth <= loopers; ++nth) rig.run(name_on(0, nth), {});
         rig.pass(2s);
         Rig::Shard& shard = rig.shards[0];
+        Family model({}, {}, rig.now);
         for (int nth = 0; nth < loopers; ++nth) {
             const std::string message = message_for(nth, alike);
             const runtime::Event input{.message = message, .producer = producer_id("p"), .seq = 1};
-            const Step step{shard.position.index + 1 + static_cast<std::uint64_t>(nth)};
-            shard.parks.push_back({runtime::name_of_step(step, {name_on(0, nth), &input, 1}, newest_protocol),
-                                   "used 1" + std::string(over_cpu_limit)});
+            model.child.position.index = shard.position.index + 1 + static_cast<std::uint64_t>(nth);
+            const runtime::Turn turn{model.child, model.workspace};
+            const Step step = turn.next_step(runtime::subject_of({.name = name_on(0, nth)}, input));
+            shard.parks.push_back({step, "used 1" + std::string(over_cpu_limit)});
         }
         rig.restart(0);
     }

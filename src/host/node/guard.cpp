@@ -230,8 +230,8 @@ private:
         const ByteView reason(reason_.data(), reason_size_);
         if (failed_in_step_) {
             wire::put_frame<from_node::Any>(
-                frame_, from_node::Faulted{activity_->shard, activity_->generation, activity_->step_for_park(),
-                                           activity_->process, reason, activity_->is_trying_to_save});
+                frame_, from_node::Faulted{activity_->shard, activity_->generation, activity_->step, activity_->process,
+                                           reason, activity_->is_trying_to_save});
             pipe_->send(frame_.view());
         } else {
             pipe_->leave_last_words(activity_->chore.id(), reason);

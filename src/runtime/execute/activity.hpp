@@ -11,7 +11,6 @@
 #include "base/hash.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
-#include "runtime/execute/step_name.hpp"
 
 namespace tandem {
 
@@ -48,9 +47,6 @@ struct Activity {
         std::atomic_signal_fence(std::memory_order_seq_cst);
     }
     [[nodiscard]] bool in_step() const { return running.load(std::memory_order_relaxed) == Running::step; }
-    [[nodiscard]] Step step_for_park() const {
-        return runtime::name_of_step(step, {process, event, events_before}, protocol);
-    }
 
     // Set only while the node's guard has something to do as user code begins or ends.
     mutable std::atomic<void (*)(Running next)> before_change = nullptr;
@@ -64,9 +60,6 @@ struct Activity {
     Generation generation = 0;
     Step step;
     std::string_view process;
-    const runtime::BasicEvent<ByteView>* event = nullptr;  // These two are as in StepSubject.
-    std::uint64_t events_before = 0;
-    Protocol protocol = 0;   // The shard's, as the entry began.
     std::string_view doing;  // Usually the message's type.
     bool is_trying_to_save = false;
     // Set while the step can be undone. After a clean crash the guard jumps there, and does not end the node.

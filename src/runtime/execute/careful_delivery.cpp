@@ -168,7 +168,7 @@ bool run_accepted(Turn& turn, Process& process, const Event& original, const Eve
         put_off_until_deploy(turn, process, original);
         return true;
     }
-    if (const event::Park* const park = turn.take_park({process.name, &event, process.events})) [[unlikely]] {
+    if (const event::Park* const park = turn.take_park(subject_of(process, event))) [[unlikely]] {
         park_as_logged(turn, process, original, *park);
         return true;
     }
@@ -178,7 +178,7 @@ bool run_accepted(Turn& turn, Process& process, const Event& original, const Eve
         process.save_state(turn.workspace.state);
     }
     if (const auto failure = turn.workspace.transcriber.logged_failure()) [[unlikely]] {
-        turn.take_step();
+        turn.take_step({process.name});
         park_on(turn, process, original, std::string(failure->reason));
         return true;
     }
@@ -190,7 +190,7 @@ bool run_accepted(Turn& turn, Process& process, const Event& original, const Eve
     if (handled.undone) [[unlikely]] {
         // The event's sends may have left, so one copy must not undo it by itself.
         if (turn.workspace.transcriber.has_run_well())
-            throw Fault(turn.workspace.activity.step_for_park(), process.name, turn.workspace.refusal);
+            throw Fault(turn.workspace.activity.step, process.name, turn.workspace.refusal);
         park_on(turn, process, original, std::move(turn.workspace.refusal));
         return true;
     }

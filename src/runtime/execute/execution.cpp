@@ -181,7 +181,6 @@ void execute(Turn& turn, Entry entry) {
     if (entry.position.term != shard.position.term && shard.protocol >= protocol_of_0_6) [[unlikely]]
         note_pause(shard.later.since_9.pauses, {shard.now, entry.time}, shard.protocol >= protocol_of_0_6_1);
     shard.position = entry.position;
-    turn.workspace.activity.protocol = shard.protocol;
     turn.has_events = !entry.events.empty();
     turn.workspace.transcriber.begin_entry(turn);
     const Duration silence = entry.time - shard.now;

@@ -38,7 +38,7 @@ void try_saving_if_distrusted(const Process& process);
         if (occasion->ending) context.ending = &*occasion->ending;
     }
 
-    const RunningStep step(turn, StepSubject{process.name, &event, process.events}, message_type);
+    const RunningStep step(turn, subject_of(process, event), message_type);
     if (process.instance.object() == nullptr) [[unlikely]]
         load_for_step(process, step);
     const std::optional<abi::Status> status = is_saved

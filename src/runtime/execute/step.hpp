@@ -22,10 +22,8 @@ public:
     RunningStep(Turn& turn, std::string_view process, std::string_view doing)
         : RunningStep(turn, StepSubject{process}, doing) {}
     RunningStep(Turn& turn, const StepSubject& subject, std::string_view doing) : activity_(turn.workspace.activity) {
-        activity_.step = turn.take_step();
+        activity_.step = turn.take_step(subject);
         activity_.process = subject.name;
-        activity_.event = subject.event;
-        activity_.events_before = subject.events_before;
         activity_.doing = doing;
         activity_.state_bytes = 0;
         activity_.enter(Activity::Running::step);
@@ -37,9 +35,7 @@ public:
     [[nodiscard]] std::string explain(std::string_view how) const {
         return std::string(activity_.process).append(" on ").append(activity_.doing).append(": ").append(how);
     }
-    [[noreturn]] void fail(std::string_view how) const {
-        throw Fault(activity_.step_for_park(), activity_.process, explain(how));
-    }
+    [[noreturn]] void fail(std::string_view how) const { throw Fault(activity_.step, activity_.process, explain(how)); }
 
 private:
     Activity& activity_;

@@ -4,6 +4,7 @@
 #include <array>
 #include <span>
 
+#include "runtime/execute/step_subject.hpp"
 #include "runtime/execute/workspace.hpp"
 #include "runtime/state/shard_state.hpp"
 
@@ -59,18 +60,23 @@ struct Turn {
 
     [[nodiscard]] bool changed_census() const { return steps != 0 || killed; }
 
-    Step take_step() {
+    [[nodiscard]] Step next_step(const StepSubject& subject) const {
+        const auto mark = static_cast<std::uint32_t>(shard.protocol >= protocol_of_0_6_1 ? subject.hash : 0);
+        return {shard.position.index,
+                ordinal + mark * 0x85EBCA6BU};  // Or one more event would make up for a step less.
+    }
+    Step take_step(const StepSubject& subject) {
+        const Step step = next_step(subject);
         ++steps;
-        return {shard.position.index, ordinal++};
+        ++ordinal;
+        return step;
     }
 
     // Null unless the next step is one that must not run. It then counts as taken.
     const event::Park* take_park(const StepSubject& subject) {
-        const Step next{shard.position.index, ordinal};
         for (const event::Park& park : parks) {
-            if (park.step.index != next.index || park.step != name_of_step(next, subject, workspace.activity.protocol))
-                continue;
-            take_step();
+            if (park.step != next_step(subject)) continue;
+            take_step(subject);
             if (shard.in_format_2) shard.digests.count_park();
             return &park;
         }
