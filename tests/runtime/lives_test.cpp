@@ -164,6 +164,19 @@ TEST_F(Lives, ASkipOfTheFirstEventTellsItsWatchers) {
     EXPECT_THAT(rig.records(b), ElementsAre(Report{0, job}));
 }
 
+TEST_F(Lives, AWatchWithAMessageIsNotForALifeThatAnInputSlipsInBeforeIt) {
+    rig.run(a, {{fail}});
+    std::vector<std::string> bosses;
+    while (bosses.size() < 300) {
+        bosses.push_back("w/boss" + std::to_string(bosses.size()));
+        rig.run(bosses.back(), {{watch, 0, a}, {send, 0, a}, {exit}, {send, 0, bosses.back()}, {emit, 1, "done"}});
+    }
+    resume(a);
+    ASSERT_TRUE(is<answer::Saved>(rig.run(a, {{exit}})));
+    rig.work_off();
+    for (const std::string& boss : bosses) EXPECT_THAT(rig.records(boss), ElementsAre(Report{0, "done"}, Report{0, a}));
+}
+
 TEST_F(Lives, AWatchBehindItsSendersMessagesIsForTheLifeThatRunsThem) {
     rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
     rig.run(c, {{watch, 0, a}});

@@ -75,6 +75,13 @@ TEST_F(AFailureAmidSlowInputs, ForWhichABackupHadNoTimeCostsNoCopy) {
     expect_only_the_process_to_park();
 }
 
+// The third member then only logs, and would never give its word.
+TEST_F(AFailureAmidSlowInputs, ForWhichTheOnlyBackupHadNoTimeWaitsForNoSpare) {
+    ASSERT_EQ(cluster.change(change::SetSpares{.spares = 0, .has_one_backup = true}), std::nullopt);
+    cluster.run_for(30s);
+    expect_only_the_process_to_park();
+}
+
 TEST_F(AFailureAmidSlowInputs, ForWhichThePrimaryHadNoTimeCostsNoCopy) {
     cluster.host(primary)->slow_nodes_down(300ms);  // A backup then runs ahead of the transcripts.
     expect_only_the_process_to_park();

@@ -11,14 +11,21 @@ Verdict judge_fault(const LaneContext& lane, const Replica& replica, const Repli
     const Step step = replica.fault()->step;
     std::size_t agreeing = 0;
     std::size_t awaited = 0;
+    bool awaits_spare = false;
+    bool has_one_passed = false;
     for (const Replicator::Follower& follower : replicator.followers()) {
         if (!follower.unbroken || lane.peers.misses(follower.box, lane.now)) continue;
         const bool has_passed =
             follower.executed >= step.index || (follower.fault && follower.fault->index > step.index);
         if (has_passed && !follower.is_hurried) return Verdict::own_copy_is_at_fault;
+        has_one_passed |= has_passed;
+        awaits_spare |= follower.only_logs();
+        if (has_passed || follower.only_logs()) continue;
         // One that had no time for this event may have failed on another of the entry.
-        if (!has_passed) ++(follower.fault && follower.fault->index == step.index ? agreeing : awaited);
+        ++(follower.fault && follower.fault->index == step.index ? agreeing : awaited);
     }
+    // A spare is called up only if no backup executes.
+    if (awaits_spare && !has_one_passed) ++awaited;
     return awaited == 0 || agreeing != 0 ? Verdict::park : Verdict::undecided;
 }
 

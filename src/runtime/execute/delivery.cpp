@@ -31,16 +31,27 @@ void run_kept(Turn& turn, Process& process, const Event& event) {
     if (!has_failed) forget_earlier_run(turn.shard, process.name);
 }
 
+// Runs an input ahead of whatever mail the process has.
+void overtake_mail(Turn& turn, Process& process, const auto& run) {
+    const bool was_running = static_cast<bool>(process.instance);
+    const bool precedes_start = !was_running && process.is_behind();
+    if (precedes_start) set_coming_watch_aside(turn, process);
+    run();
+    if (precedes_start) apply_first_notes(turn, process);
+    if (was_running && !process.instance) end_overtaken_watches(turn, process);
+}
+
 // False if it is malformed, and then it has no effect.
 bool run_input(Turn& turn, Process& process, const Event& input) {
     const bool was_running = static_cast<bool>(process.instance);
-    if (run_event(turn, process, input)) {
-        if (process.awaits_deploy()) take_mail(process);  // It is sent again, for the new module to read.
-        if (was_running && !process.instance) end_overtaken_watches(turn, process);
-        return true;
-    }
-    if (!was_running && turn.shard.protocol >= protocol_of_true_answers) undo_start(turn, process);
-    return false;
+    bool is_well_formed = false;
+    overtake_mail(turn, process, [&] {
+        is_well_formed = run_event(turn, process, input);
+        // It is sent again, for the new module to read.
+        if (is_well_formed && process.awaits_deploy()) take_mail(process);
+    });
+    if (!is_well_formed && !was_running && turn.shard.protocol >= protocol_of_true_answers) undo_start(turn, process);
+    return is_well_formed;
 }
 
 // Mail can outlast the life that it was kept for. False if this piece ended with that life.
@@ -67,9 +78,7 @@ bool deliver(Turn& turn, Process& process, const Event& event) {
 void deliver_taken_input(Turn& turn, Process& process, const Event& input, bool must_wait) {
     run_or_keep(turn, process, input, [&] {
         if (must_wait) return keep_mail(turn, process, input, MailEnd::back);
-        const bool was_running = static_cast<bool>(process.instance);
-        run_or_park(turn, process, input);
-        if (was_running && !process.instance) end_overtaken_watches(turn, process);
+        overtake_mail(turn, process, [&] { run_or_park(turn, process, input); });
     });
 }
 
@@ -111,11 +120,13 @@ void handle_first_mail(Turn& turn, Process& process) {
 
 void skip_first_mail(Turn& turn, Process& process) {
     note_dropped(turn, process, take_mail(process).view());
+    if (turn.shard.protocol >= protocol_of_0_6_1 && process.instance && process.events == 0) {
+        apply_first_notes_of_this_life(turn, process);
+        undo_start(turn, process);
+        end_watches(turn, process);
+        turn.killed = true;
+    }
     apply_first_notes(turn, process);
-    if (turn.shard.protocol < protocol_of_0_6_1 || !process.instance || process.events != 0) return;
-    undo_start(turn, process);
-    end_watches(turn, process);
-    turn.killed = true;
 }
 
 void end_process(Turn& turn, Process& process) {

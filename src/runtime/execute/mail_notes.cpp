@@ -35,6 +35,12 @@ void apply_first_notes(Turn& turn, Process& process) {
         apply_note(turn, process, take_mail(process).view());
 }
 
+void apply_first_notes_of_this_life(Turn& turn, Process& process) {
+    while (may_have_notes(turn, process) && process.ties->mail.front().is_note() &&
+           !is_coming_watch(process.ties->mail.front()))
+        apply_note(turn, process, take_mail(process).view());
+}
+
 void apply_all_notes(Turn& turn, Process& process) {
     if (!may_have_notes(turn, process)) return;
     process.ties->mail.for_each([&](const Event& mail) {

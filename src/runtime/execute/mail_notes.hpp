@@ -13,6 +13,8 @@ void apply_or_keep_note(Turn& turn, Process& process, const Event& note);
 void keep_note_second(Turn& turn, Process& process, const Event& note);
 // Call when the first piece of mail has been dealt with.
 void apply_first_notes(Turn& turn, Process& process);
+// Only those that can concern a life which is about to end.
+void apply_first_notes_of_this_life(Turn& turn, Process& process);
 // Call before all the mail is dropped.
 void apply_all_notes(Turn& turn, Process& process);
 

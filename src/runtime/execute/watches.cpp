@@ -75,6 +75,19 @@ void end_overtaken_watches(Turn& turn, Process& process) {
     });
 }
 
+void set_coming_watch_aside(Turn& turn, Process& process) {
+    Ties& ties = *process.ties;
+    if (turn.shard.protocol < protocol_of_0_6_1 || ties.mail.empty()) return;
+    const auto watch = ties.watchers.extract(std::string(ties.mail.front().sending_process()));
+    if (watch.empty()) return;
+    keep_mail(turn, process, {Cause::watch, watch.key(), wire::encode(Life::coming), {}, watch.mapped()},
+              MailEnd::front);
+}
+
+bool is_coming_watch(const Event& mail) {
+    return mail.cause == Cause::watch && wire::Reader(mail.message).get<Life>() == Life::coming;
+}
+
 void on_watch(Turn& turn, const letter::Watch& letter) {
     Process& process = turn.shard.processes.find_or_add(letter.to);
     apply_or_keep_note(turn, process, {Cause::watch, letter.from, wire::encode(letter.life), {}, letter.id});

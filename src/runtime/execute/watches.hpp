@@ -14,6 +14,10 @@ void begin_watch(Turn& turn, Process& watcher, std::string_view watched, std::ui
 void end_watches(Turn& turn, Process& process);
 // After an input or a timer has overtaken the process's mail and ended it. The watches in that mail were on that life.
 void end_overtaken_watches(Turn& turn, Process& process);
+// Before an input overtakes the mail that was to start the process. A watch for that life goes back into the mail.
+void set_coming_watch_aside(Turn& turn, Process& process);
+// Whether this piece of mail is a watch on the life that the next piece is to start.
+[[nodiscard]] bool is_coming_watch(const Event& mail);
 
 void on_watch(Turn& turn, const letter::Watch& letter);
 // When its turn has come (mail_notes.hpp).
