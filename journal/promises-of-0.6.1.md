@@ -10,7 +10,7 @@ A model compared the manuals of 0.5.1 and 0.6.0, and listed 26 places where a pr
 | A cluster whose full disks refuse every input is healthy | Restored |
 | Two clients can both set a table at one version | Restored |
 | A large output holds up its shard | In part: a long transcript is cut short, and a burst needs two copies and not four. Open on narrower links |
-| A stopped shard holds up consumers; a removed box's key is valid; a shard waits for a copy | The last two are known issues again. A new cluster's files have no admin token |
+| A stopped shard holds up consumers; a removed box's key is valid; a shard waits for a copy | A removed box's key gets no map and signs no session, though clients still trust it. A new cluster's files have no admin token. The last is a known issue again |
 | A message made after a deploy's check parks its receiver; a restored process does what was called off | The first is refused in most cases. The second is open |
 | A proxy delays a command; a cut-off box takes a revoked token | The token is refused. A proxy that leaves no sign is open |
 | The MQTT bridge drops commands | In part. Open for devices that do not confirm |
