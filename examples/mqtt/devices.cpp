@@ -47,8 +47,9 @@ struct Passed {
     std::uint64_t number = 0;
     bool by_device = false;  // The device has said so, and not only a broker.
     std::string bridge;
+    bool only = false;  // That one was invalid, which says nothing of those before it.
 };
-TANDEM_FIELDS(Passed, number, by_device, bridge)
+TANDEM_FIELDS(Passed, number, by_device, bridge, only)
 
 // From the bridge, before it passes on something that might overtake what another bridge has left.
 struct ExpectEmpty {};
@@ -67,6 +68,10 @@ struct Queue {
     void on(tandem::Context& /*ctx*/, const Keep& keep) { add(keep); }
 
     void on(tandem::Context& /*ctx*/, const Passed& news) {
+        if (news.only) {
+            std::erase_if(waiting, [&](const Keep& each) { return each.number == news.number; });
+            return;
+        }
         if (device_confirms && !news.by_device) return;
         if (!device_confirms && news.by_device) {
             for (auto& [number, json] : std::exchange(unconfirmed, {})) add({number, std::move(json), {}});

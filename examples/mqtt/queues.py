@@ -96,6 +96,9 @@ class Queues:
         return self._send([(key, "Passed", {"number": number, "by_device": by_device, "bridge": self.bridge})
                            for key, number, by_device in positions])
 
+    def drop_only(self, places: Iterable[tuple[str, int]]) -> None:
+        self._send([(key, "Passed", {"number": number, "only": True}) for key, number in places])
+
     def _send(self, inputs: list[tuple[str, str, Any]]) -> bool:
         if not inputs or not self.are_used:
             return True

@@ -18,6 +18,7 @@ from topics import key_in
 log = logging.getLogger("bridge")
 PATIENCE = 3  # After so many seconds, a reading goes to its device's inbox.
 RETRIED_AT_ONCE = 1000  # Of one device.
+DEEPEST = 200  # The cluster takes far less. Near 1,000, Python can read a value and then fail to write it.
 
 
 class Reading(NamedTuple):
@@ -40,6 +41,16 @@ def number_of(text: str) -> float:
     if exact != int(exact):
         raise ValueError(f"{text[:40]} has more digits than a float can hold")
     return int(exact)
+
+
+def check_depth(body: object) -> None:
+    level = [body]
+    for _ in range(DEEPEST):
+        level = [inner for each in level if isinstance(each, dict | list)
+                 for inner in (each.values() if isinstance(each, dict) else each)]
+        if not level:
+            return
+    raise ValueError("it is nested too deeply")
 
 
 def reading_of(key: str, payload: bytes | str) -> Reading:
@@ -89,21 +100,29 @@ class Readings:
         while True:
             with self.lock:
                 readings = [each for waiting in self.waiting.values() for each in waiting[:RETRIED_AT_ONCE]]
-            first_unsaved = {each.key: each.serial for each in reversed(self._send(self.slow_cluster, readings))}
-            through = {key: serial for key, serial, _ in readings if serial < first_unsaved.get(key, math.inf)}
-            if not through or not self.inboxes.drop_through((key, serial, False) for key, serial in through.items()):
-                time.sleep(1)
-                continue
+            unsaved, refused = self._send(self.slow_cluster, readings)
+            # A refused reading's serial may be wild, so it stands for no other.
+            invalid = {(key, serial) for key, serial, _ in refused}
+            self.inboxes.drop_only(invalid)
+            first_unsaved = {each.key: each.serial for each in reversed(unsaved)}
+            through = {key: serial for key, serial, _ in readings
+                       if serial < first_unsaved.get(key, math.inf) and (key, serial) not in invalid}
+            if not self.inboxes.drop_through((key, serial, False) for key, serial in through.items()):
+                through = {}
             with self.lock:
-                for key, serial in through.items():
-                    if rest := [each for each in self.waiting.pop(key) if each.serial > serial]:
+                for key in {*through, *(each.key for each in refused)}:
+                    if rest := [each for each in self.waiting.pop(key)
+                                if each.serial > through.get(key, 0) and (key, each.serial) not in invalid]:
                         self.waiting[key] = rest
+            if not through and not invalid:
+                time.sleep(1)
 
     def _parse(self, broker: Broker) -> list[Reading]:
         readings = []
         for message in broker.inbox:
             try:
                 reading = reading_of(key_in(message.topic), message.payload)
+                check_depth(reading.body)
                 # Each subscription brings the retained readings again, which must not bring back an erased device.
                 # A session has had them all already.
                 if not message.retain or (not broker.had_session and self._is_running(reading.key)):
@@ -125,7 +144,7 @@ class Readings:
             with self.lock:  # A process would drop the waiting readings if a later one overtook them.
                 direct = [each for each in readings if each.key not in self.waiting]
                 readings = [each for each in readings if each.key in self.waiting]
-            readings += self._send(self.cluster, direct)
+            readings += self._send(self.cluster, direct)[0]
             readings = [each for each in readings if self.inboxes.are_missing() or fits_inbox(each)]
             if self.inboxes.keep((each.key, each.serial, json.dumps(each.body), True) for each in readings):
                 break
@@ -155,8 +174,8 @@ class Readings:
                 if at == len(waiting) or waiting[at].serial != reading.serial:
                     waiting.insert(at, reading)
 
-    def _send(self, cluster: tandem.Client, readings: list[Reading]) -> list[Reading]:
-        """Returns those that must be sent again."""
+    def _send(self, cluster: tandem.Client, readings: list[Reading]) -> tuple[list[Reading], list[Reading]]:
+        """Returns those that must be sent again, and those that were refused."""
         refusals: dict[int, tandem.TandemError] = {}
         unsaved: set[int] = set()
         try:
@@ -172,7 +191,7 @@ class Readings:
                 self._give_receipt(reading, refused=str(refusals[at]))
             elif at not in unsaved:
                 self._give_receipt(reading)
-        return [readings[at] for at in sorted(unsaved)]
+        return [readings[at] for at in sorted(unsaved)], [readings[at] for at in refusals]
 
     def _give_receipt(self, reading: Reading, **more: str) -> None:
         self.receipts.give(reading.key, {"serial": reading.body["serial"], **more})

@@ -11,4 +11,5 @@
 - **Still open.** A device whose first confirmation comes after over 100 such commands lacks the earliest, and one that never confirms lacks them all.
   A model testing this fix found a third case: a later command is published after the device has subscribed, and before the bridge has read its first confirmation.
   Until then the device looks like one that never confirms, so only making confirmations the default can cure all three.
+  That was built. With a device that never confirms, the first command then never counted as passed, so the test of the open case still failed after 60 s, and the bridge's plain test did not end. The broker's answer is the same whether the device or only a logger had subscribed.
 - **Test.** `tests/python/test_mqtt_unseen.py`: `test_a_command_that_a_logger_took...`. `KnownBugBridge.*` shows what is open.

@@ -58,12 +58,29 @@ class Unseen(BridgeTest):
         self.start_bridge()
         self.has_readings("a", 5)
 
-    def test_a_reading_that_fits_no_inbox_holds_up_no_other_device(self) -> None:
+    def fill_inbox_of_a(self) -> None:
         self.request("PUT", "/v1/consumers/unread", {"prefix": "device/a", "quota_bytes": 1})
         publish("a", readings(1, 1))
         eventually(lambda: (self.client.inspect("device/a") or {}).get("pressed"))
         publish("a", readings(2, 1))
         eventually(lambda: self.state("inbox/a").get("waiting"))
+
+    def test_an_invalid_reading_in_an_inbox_takes_no_other_with_it(self) -> None:
+        def serials() -> list[int]:
+            return [each["number"] for each in self.state("inbox/a")["waiting"]]
+        self.fill_inbox_of_a()
+        publish("a", ['{"serial":9,"note":' + "[" * depth + "]" * depth + "}" for depth in range(975, 1000)])
+        publish("a", [json.dumps({"serial": 999, "note": 1})])
+        eventually(lambda: 999 in serials())
+        # It is no part of what the bridge is sending, like one that arrives meanwhile.
+        self.client.send("inbox/a", "Keep", {"number": 3, "json": readings(3, 1)[0]})
+        self.request("PUT", "/v1/consumers/unread", {"prefix": "device/a", "quota_bytes": 1_000_000})
+        eventually(lambda: not {2, 999} & {*serials()})
+        publish("a", readings(4, 1))
+        self.has_readings("a", 4)
+
+    def test_a_reading_that_fits_no_inbox_holds_up_no_other_device(self) -> None:
+        self.fill_inbox_of_a()
         publish("a", [json.dumps({"serial": 3, "note": "x" * 1_100_000})])
         publish("b", readings(1, 5))
         self.bridge.wait_for("too large to wait in an inbox")
