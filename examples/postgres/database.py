@@ -49,7 +49,6 @@ WRITE = """
 PROGRESS = """
     WITH senders AS (
         SELECT flush_lsn, restart_lsn, coalesce(NOT temporary, false) AS has_lasting_slot, pid,
-               concat(application_name, '@', client_addr) AS name,
                pid IS NULL OR state IS NULL OR replay_lsn IS NOT NULL AS has_shown,
                coalesce(pid IN (SELECT pid FROM pg_stat_activity WHERE datid IS NOT NULL) OR replay_lsn IS NULL AND (
                    state = 'backup' OR write_lsn IS NOT NULL OR application_name = ANY(%(copiers)s)), false) AS copies
@@ -60,7 +59,7 @@ PROGRESS = """
            ARRAY(SELECT coalesce(flush_lsn, restart_lsn, '0/0') - '0/0' FROM senders WHERE NOT copies),
            ARRAY(SELECT 'any' FROM senders WHERE has_shown AND NOT copies OR has_lasting_slot
                  UNION ALL SELECT 'connected' FROM senders WHERE has_shown AND NOT copies AND pid IS NOT NULL
-                 UNION ALL SELECT name FROM senders WHERE has_shown AND NOT copies AND NOT has_lasting_slot)"""
+                 UNION ALL SELECT pid::text FROM senders WHERE has_shown AND NOT copies AND NOT has_lasting_slot)"""
 # The names that such programs give themselves, which every role sees.
 COPIERS = ["pg_basebackup", "pg_receivewal", "barman_streaming_backup", "barman_receive_wal"]
 
@@ -73,7 +72,7 @@ class Progress(NamedTuple):
     position: str | None
     written: int  # A place in the database's log, at or past the commit that stored the position.
     standbys: list[int]  # How much of that log each has on disk, or 0 if that is unknown.
-    # Of standbys and slots, of connected standbys, and of those with no slot for each name and address. If any falls, a
+    # Of standbys and slots, of connected standbys, and of those with no slot for each connection. If any falls, a
     # standby may be away. With the first alone, an archiver's new slot or a new standby would stand in for it.
     counts: Counter[str]
 
@@ -125,7 +124,7 @@ class Database:
         return self._run(WRITE, after=after, last=last,
                          process=[self._as_text(each.process) for each in records],
                          number=[each.number for each in records],
-                         type=[self._as_text(each.type) for each in records],
+                         type=[self._as_text(each.type or "") for each in records],
                          reset=[each.reset for each in records],
                          body=[json.dumps(each.body) for each in records]) == [(1,)]
 

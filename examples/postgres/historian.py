@@ -103,6 +103,9 @@ class Historian:
         except psycopg.errors.QueryCanceled:  # The batch may be too large for the database's timeout.
             self.batch = max(1, len(batch) // 4)
             raise
+        for record in (each for each in batch if is_written and not each.type):
+            log.warning("the cluster cannot write record %d of %r as JSON, so its row has no type and no body",
+                        record.number, record.process)
         self.batch = min(LARGEST_BATCH, self.batch + 1)
         self.accepts_gap &= not (has_gap and is_written)
         return len(batch) if is_written else 0

@@ -1,7 +1,10 @@
 // Records that are refused later than they are sent, or that would be valid at a second reading.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "kafka/plant_rig.hpp"
+#include "services/http_service.hpp"
 
 namespace tandem::support {
 namespace {
@@ -52,6 +55,22 @@ TEST_F(KafkaRefusals, StandThoughTheRecordWouldBeValidWhenItIsReadAgain) {
     bridge = start();
     ASSERT_TRUE(eventually([&] { return cents_of("new") >= 100; }));
     EXPECT_EQ(cents_of("new"), 100);
+}
+
+// A cluster can have such a record from before its upgrade.
+TEST(KafkaOut, PassesOnARecordThatIsTooDeepForJson) {
+    const HttpService box([](const ServiceRequest& request) {
+        if (request.target.find("/output") == std::string::npos) return ServiceResponse{200, "{}"};
+        const std::string record = R"({"process":"shop/a","number":1,"type":null,"body":null,"detail":"too deep"})";
+        return ServiceResponse{200, "id: 1\ndata: " + record + "\n\n", "Content-Type: text/event-stream\r\n"};
+    });
+    const MockKafka kafka({{"surveys", 1}}, 1);
+    const TempFolder files;
+    std::ofstream(files / "cluster.json") << fmt::format(R"({{"endpoints":["{}"],"token":"any"}})", box.url());
+    const Program bridge({tandem_program(), "--cluster", files / "cluster.json", "bridge", "kafka", "out", "--consumer",
+                          "surveys", "--topic", "surveys", "--brokers", kafka.brokers()});
+    ASSERT_TRUE(eventually([&] { return kafka.count("surveys") != 0; }));
+    EXPECT_EQ(kafka.read("surveys").at(0).value, "null");
 }
 
 }  // namespace

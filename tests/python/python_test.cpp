@@ -78,10 +78,6 @@ TEST(Examples, HistorianWorksWithPoolersStandbysAndFewRights) {
     run_python("test_postgres_sites", TALLY);
 }
 
-TEST(KnownBugHistorian, TellsANewStandbyFromOneThatIsAway) {
-    run_python("test_postgres_sites.Sites.known_bug_a_new_standby_does_not_stand_in_for_one_that_is_away", TALLY);
-}
-
 TEST(Examples, HistorianWritesEachRecordIntoPostgresOnce) {
     run_python("test_postgres", TALLY);
 }

@@ -75,15 +75,7 @@ class Sites(HistorianTest):
             eventually(lambda: query("SELECT active FROM pg_replication_slots") == [(True,)])
         self.fail_over_to_a_standby_that_was_away(start_archiver)
 
-    def test_a_standby_of_another_name_does_not_stand_in_for_one_that_is_away(self) -> None:
-        def start_another() -> None:
-            copy = self.copy_database("--write-recovery-conf")
-            with open(copy / "postgresql.auto.conf", "a") as settings:
-                settings.write("cluster_name = 'other'\n")
-            self.start_server(copy, SECOND_PORT - 1).wait_for("streaming")
-        self.fail_over_to_a_standby_that_was_away(start_another)
-
-    def known_bug_a_new_standby_does_not_stand_in_for_one_that_is_away(self) -> None:
+    def test_a_new_standby_does_not_stand_in_for_one_that_is_away(self) -> None:
         def start_another() -> None:
             self.start_server(self.copy_database("--write-recovery-conf"), SECOND_PORT - 1).wait_for("streaming")
         self.fail_over_to_a_standby_that_was_away(start_another)

@@ -19,6 +19,11 @@ constexpr Duration acknowledgement_interval = 100ms;  // Each costs a commit on 
 constexpr Duration time_to_settle = 10s;
 constexpr std::uint64_t records_between_polls = 1024;
 
+// Empty for a record that the cluster cannot write as JSON.
+std::string type_in(std::string_view json) {
+    return json == "null" ? "" : std::string(schema::JsonReader(json, 1).string());
+}
+
 class ConsumerWriter {
 public:
     ConsumerWriter(const OutOptions& options, OtherWriters& others)
@@ -82,7 +87,9 @@ private:
         schema::JsonReader json(event.data, event.data.size());
         json.object([&](std::string_view key) {
             if (key == "process") return static_cast<void>(process_ = json.string());
-            if (key == "type") return static_cast<void>(headers[2].value = type_ = json.string());
+            if (key == "type") return static_cast<void>(headers[2].value = type_ = type_in(json.skip()));
+            if (key == "detail")
+                return log("Record {} of {} goes without its body: {}", headers[0].value, process_, json.string());
             if (key == "number") return static_cast<void>(headers[0].value = headers[1].value = json.number());
             if (key == "plain_id") return static_cast<void>(headers[1].value = json.number());
             const bool is_body = key == "body";
