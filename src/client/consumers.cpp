@@ -10,14 +10,27 @@ CallId Consumers::open(std::string_view consumer, ConsumeOptions options, Client
     if (!options.prefix && !options.types.empty()) {
         throw ClientError("types: a consumer gets them when it is made, so give its prefix too");
     }
-    readers_.emplace(next_id_, Reader{std::string(consumer), std::move(options),
+    readers_.emplace(next_id_, Reader{next_id_, std::string(consumer), std::move(options),
                                       std::make_shared<Client::OnConsumed>(std::move(on_record))});
     ask(next_id_);
     return next_id_++;
 }
 
 void Consumers::cancel(CallId id) {
-    if (readers_.erase(id) != 0 && outbox_ != nullptr) outbox_->put(from_client::Unsubscribe{id});
+    const auto found = std::ranges::find_if(readers_, [&](const auto& entry) { return entry.second.handle == id; });
+    if (found == readers_.end()) return;
+    if (outbox_ != nullptr) outbox_->put(from_client::Unsubscribe{found->first});
+    readers_.erase(found);
+}
+
+// Its next stream has another id, so that nothing which is left of this one can pass for that.
+void Consumers::pause(CallId stream) {
+    auto reader = readers_.extract(stream);
+    if (!reader) return;
+    if (outbox_ != nullptr) outbox_->put(from_client::Unsubscribe{stream});
+    reader.key() = next_id_++;
+    paused_.insert(reader.key());
+    readers_.insert(std::move(reader));
 }
 
 void Consumers::acknowledge(std::string_view consumer, std::string_view id) {
@@ -72,7 +85,7 @@ bool Consumers::needs_another_box(Instant now, Duration patience) {
         if (now - *reader.no_room->since < patience) continue;
         const std::string why =
             fmt::format("cannot read consumer {} at any box: {}", reader.consumer, reader.no_room->why);
-        cancel(CallId{id});
+        cancel(CallId{reader.handle});
         throw ClientError(why, ClientError::Kind::unavailable);
     }
     return needs_one;
@@ -98,7 +111,6 @@ void Consumers::on(const to_client::Consuming& frame) {
     if (reader == readers_.end()) return;
     reader->second.has_begun = true;
     reader->second.no_room.reset();
-    reader->second.is_stale = false;
     reader->second.options.after = frame.after;
     reader->second.was_reset |= frame.is_reset;
 }
@@ -110,7 +122,7 @@ void Consumers::on(const to_client::Missed& frame) {
 // The callback may end its reader, which is therefore looked up again afterwards.
 void Consumers::on(const to_client::Consumed& frame) {
     const auto reader = readers_.find(frame.id);
-    if (reader == readers_.end() || reader->second.is_stale) return;
+    if (reader == readers_.end()) return;
     try {
         const auto on_record = reader->second.on_record;
         (*on_record)({.process = frame.process,
@@ -120,10 +132,7 @@ void Consumers::on(const to_client::Consumed& frame) {
                       .reset = reader->second.was_reset,
                       .missed = reader->second.has_missed});
     } catch (...) {
-        if (const auto failed = readers_.find(frame.id); failed != readers_.end()) {
-            failed->second.is_stale = true;
-            paused_.insert(frame.id);
-        }
+        pause(frame.id);
         throw;
     }
     if (const auto served = readers_.find(frame.id); served != readers_.end()) {

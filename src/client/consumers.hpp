@@ -49,6 +49,7 @@ private:
         std::uint32_t tries_here = 0;
     };
     struct Reader {
+        CallId handle = 0;  // The id of its first stream, by which the program knows it.
         std::string consumer;
         // The prefix goes once the consumer exists, so that a move never brings back one that has been deleted.
         ConsumeOptions options;
@@ -57,7 +58,6 @@ private:
         bool was_reset = false;  // These two are since its last record.
         bool has_missed = false;
         std::optional<NoRoom> no_room;
-        bool is_stale = false;  // Its callback threw, so the rest of that stream is passed over.
     };
     // Each costs an entry in every shard's log, so a consumer has one under way, and the next takes in all since.
     struct Acknowledgement {
@@ -67,10 +67,11 @@ private:
     };
 
     void ask(CallId id);
+    void pause(CallId stream);
 
     Catalogue& catalogue_;
     Outbox* outbox_ = nullptr;
-    std::map<CallId, Reader> readers_;
+    std::map<CallId, Reader> readers_;  // By their streams' ids.
     std::map<CallId, Acknowledgement> acknowledgements_;
     std::vector<CallId> retrying_;
     std::set<CallId> paused_;

@@ -89,6 +89,8 @@ private:
         for (std::uint64_t number = std::stoull(after) + 1; number <= 3; ++number) {
             say(to_client::Consumed{consume.id, "p/1", number, {}, std::to_string(number)});
         }
+        if (consume.consumer != "recovered") return;
+        say(to_client::Consuming{consume.id, "3", /*is_reset=*/true});
     }
     void on(const from_client::Acknowledge& ack) {
         if (ack.through == "bad") return say(to_client::Failed{ack.id, Fault::refused, "not an id"});
@@ -135,6 +137,11 @@ protected:
 
 TEST_F(ClientFailures, AConsumerGetsARecordAgainIfItsCallbackThrew) {
     client.consume("all", {}, [&](const ConsumedRecord& record) { store(record.number, record.reset); });
+    expect_each_record_stored();
+}
+
+TEST_F(ClientFailures, AConsumerGetsItAgainThoughARecoveryHasReopenedItsStream) {
+    client.consume("recovered", {}, [&](const ConsumedRecord& record) { store(record.number, record.reset); });
     expect_each_record_stored();
 }
 
