@@ -31,6 +31,14 @@ bool has_own_stamp(const std::filesystem::path& data) {
     }
 }
 
+void unstamp_if_moved(const std::filesystem::path& data) {
+    // A change within a folder sets both of these times, and renaming it only the second.
+    struct stat facts {};
+    if (::stat(data.c_str(), &facts) != 0) return;
+    if (facts.st_mtim.tv_sec == facts.st_ctim.tv_sec && facts.st_mtim.tv_nsec == facts.st_ctim.tv_nsec) return;
+    if (std::filesystem::remove(data / file_name)) os::sync_folder(data);
+}
+
 void stamp_folder(const std::filesystem::path& data) {
     const os::File file(data / file_name, O_WRONLY | O_CREAT);
     file.write_at(0, stamp_for(file));

@@ -9,6 +9,8 @@ namespace tandem {
 
 // False for a copy, and for a folder that has no stamp.
 bool has_own_stamp(const std::filesystem::path& data);
+// The box may have run in another folder while this one lay aside. Call it before anything is written there.
+void unstamp_if_moved(const std::filesystem::path& data);
 // Durable once this returns. Throws std::system_error.
 void stamp_folder(const std::filesystem::path& data);
 

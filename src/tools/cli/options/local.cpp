@@ -1,4 +1,5 @@
 // The options of the commands that run a cluster or a box.
+#include "control/folder_stamp.hpp"
 #include "host/host.hpp"
 #include "io/config/kept_addresses.hpp"
 #include "io/config/text_file.hpp"
@@ -113,6 +114,7 @@ void add_local_commands(CommandLine& line) {
             BoxConfig config = load_box_config(given.path);
             config.folder = std::filesystem::absolute(given.path).parent_path();
             if (!given.cpus.empty()) config.cpus = given.cpus;
+            unstamp_if_moved(given.data);
             storage::require_fit_file_system(given.data, given.allow_volatile_data);
             keep_or_recall_own_address(config, std::filesystem::absolute(given.data));
             return run_host(config, std::filesystem::absolute(given.data));
