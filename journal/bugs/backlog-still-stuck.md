@@ -7,5 +7,5 @@
   A gateway repeats a resumed stream's opening question every 2 s, until the stream has had a record. Only the gateway knows that, and a timer in the shard would also have prompted readers that are merely slow to acknowledge.
 - **What failed.** The first sifting spared the records that a stream of the whole lacked. A stream that had closed then kept the consumer full for its lease. Now such a stream is forgotten, and learns of its loss as after a lease.
 - **Cost.** A quiet stream that has resumed adds an entry every 2 s to its 20. A full backlog with parts costs its shard the reading of up to 5 MiB a second, and of 256 KiB for each acknowledgement.
-- **Where it ends.** If a quiet part's own unacknowledged records fill a shard's share, the other parts wait until its reader acknowledges or one of its processes emits. Nothing can be dropped then.
-- **Test.** `ConsumerStreams.AQuietPartThatResumesPastItsRecordsHoldsUpNoOther`, `ConsumerStreams.OneOfTheWholeThatLags*`, `Sifting.*`, `BacklogOfTwoShards.SaysAgainWhereItResumedUntilItGetsARecord`. `KnownBugConsumerStreams.*` shows what is open.
+- **A quiet part whose own records fill a share** has [its own entry](quiet-part-fills-the-quota.md).
+- **Test.** `ConsumerStreams.AQuietPartThatResumesPastItsRecordsHoldsUpNoOther`, `ConsumerStreams.OneOfTheWholeThatLags*`, `Sifting.*`, `BacklogOfTwoShards.SaysAgainWhereItResumedUntilItGetsARecord`.

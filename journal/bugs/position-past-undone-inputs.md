@@ -9,5 +9,5 @@
 - **A second case.** If the recovery lost a stored position too, an idle partition was not read again until its next record. An idle reader now reads its position every 10 s.
   Its test showed that two starts from the same copied folders had one timeline. Each now draws an id.
 - **Cost.** Each such reading is a commit on every shard. After a recovery a bridge sends up to a second of records again, which are answered as repeats.
-- **Where it ends.** Another producer must send the header too. Disks that are put back from images keep their timeline.
+- **Other producers, and disks from images,** have [their own entry](position-raised-without-a-timeline.md).
 - **Test.** `KafkaIn.StoresNoPositionForInputsThatWereUndoneSinceItsLast`.

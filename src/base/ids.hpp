@@ -24,6 +24,9 @@ using Round = std::uint16_t;
 constexpr Term term_of(Epoch epoch, Round round, BoxId box = 0) {
     return Term{static_cast<std::uint64_t>(epoch) << 32U | std::uint64_t{round} << 16U | box};
 }
+// Each founding of the map's store, as after a blackout, raises every shard's epoch by so much.
+inline constexpr std::uint32_t epochs_skipped = 16;
+
 constexpr Epoch epoch_of(Term term) {
     return static_cast<Epoch>(static_cast<std::uint64_t>(term) >> 32U);
 }

@@ -64,17 +64,22 @@ void change_everywhere(const auto& ask, OnChanged done, bool some_suffice = fals
         });
 }
 
+struct CommandRules {
+    bool shard_0_decides = false;  // As in Command.
+    bool some_suffice = false;
+};
+
 void command_everywhere(Services& services, const request::Any& request, std::string_view consumer,
-                        const Consent& consent, OnChanged done, bool some_suffice = false) {
+                        const Consent& consent, OnChanged done, CommandRules rules) {
     const auto ask = [&](const auto&... callbacks) {
         command_shards(services.calls(),
                        {.request = request,
                         .subject = wire::Fixed64{hash64(consumer)},
                         .consent = consent,
-                        .shard_0_decides = !some_suffice},
+                        .shard_0_decides = rules.shard_0_decides},
                        callbacks...);
     };
-    change_everywhere(ask, std::move(done), some_suffice);
+    change_everywhere(ask, std::move(done), rules.some_suffice);
 }
 
 // For a request that does no harm if it comes late.
@@ -96,6 +101,42 @@ void acknowledge_part(Calls& calls, const request::AcknowledgePart& request, OnC
     change_everywhere([&](const auto&... callbacks) { ask_shards(calls, owners, request, callbacks...); },
                       std::move(done));
 }
+
+// What the shards say of the consumer, to judge an acknowledgement by.
+class HistoryFindings {
+public:
+    void take(const Map& map, ShardId shard, const answer::Any& answer) {
+        const auto* const noted = std::get_if<answer::FollowedWithNotes>(&answer);
+        const auto* const found = noted != nullptr ? &noted->followed : std::get_if<answer::Followed>(&answer);
+        shared_pasts_[shard] = noted != nullptr ? noted->shared_past : SharedPast{};
+        if (shard != 0 || found == nullptr) return;
+        const answer::Backlog& page = found->page;
+        of_shard_0_ = {page.latest / stamps_per_restore,
+                       issuer_of(map, found->birth),
+                       found->restored_birth,
+                       page.restored_from,
+                       page.latest,
+                       noted != nullptr ? noted->restored_recoveries : std::nullopt,
+                       accepted_losses_in(map)};
+    }
+
+    // Empty if there is no such consumer.
+    [[nodiscard]] std::optional<ConsumerHistory> for_part(const Layout& layout, std::optional<Range> part) const {
+        std::optional<ConsumerHistory> here = of_shard_0_;
+        if (!here) return here;
+        // A part's stream may be ahead of shard 0. Its own shards refuse a position that they have not reached.
+        if (part) here->reached = ~Stamp{0};
+        here->shared_past = {shared_pasts_.at(0).former_origin, ~Stamp{0}};
+        for (const auto& [shard, shared] : shared_pasts_) {
+            if (!part || part->overlaps(layout.range_of(shard))) here->shared_past.narrow_to(shared);
+        }
+        return here;
+    }
+
+private:
+    std::optional<ConsumerHistory> of_shard_0_;
+    std::map<ShardId, SharedPast> shared_pasts_;
+};
 
 }  // namespace
 
@@ -197,7 +238,8 @@ void put_consumer(Services& services, ConsumerSpec spec, const Consent& consent,
     std::ranges::sort(spec.types);
     spec.types.erase(std::ranges::unique(spec.types).begin(), spec.types.end());
     if (spec.is_transient) return ask_everywhere(services.calls(), request::PutConsumer{spec}, std::move(done));
-    command_everywhere(services, request::PutConsumer{spec}, spec.name, consent, std::move(done));
+    command_everywhere(services, request::PutConsumer{spec}, spec.name, consent, std::move(done),
+                       {.shard_0_decides = true});
 }
 
 void acknowledge(Services& services, const Token& token, std::string_view consumer, const Bookmark& through,
@@ -208,35 +250,33 @@ void acknowledge(Services& services, const Token& token, std::string_view consum
         part ? acknowledge_part(calls, {whole, *part}, done) : ask_everywhere(calls, whole, done);
     };
     if (!through.issuer) return ask_all();
-    const auto judge = [&services, issuer = *through.issuer, through, done, ask_all, part](const answer::Any& answer) {
-        const auto* const noted = std::get_if<answer::FollowedWithNotes>(&answer);
-        const auto* const found = noted != nullptr ? &noted->followed : std::get_if<answer::Followed>(&answer);
-        if (found == nullptr) return done(no_such_consumer());
-        const Issuer own = issuer_of(services.map(), found->birth);
-        const answer::Backlog& page = found->page;
-        // A part's stream may be ahead of shard 0. Its own shards refuse a position that they have not reached.
-        const ConsumerHistory here{page.latest / stamps_per_restore, own, found->restored_birth, page.restored_from,
-                                   part ? ~Stamp{0} : page.latest};
-        if (standing_of(through, here).is_position_good) return ask_all();
+    const Issuer issuer = *through.issuer;
+    const bool needs_all = issuer.cluster == static_cast<std::uint32_t>(services.map().since_10().former_origin);
+    const auto findings = std::make_shared<HistoryFindings>();
+    const auto judge = [=, &calls, done = std::move(done)](const std::vector<ShardId>& silent) {
+        // If shard 0 splits meanwhile, its child is asked too.
+        if (needs_all ? !silent.empty() : std::ranges::count(silent, 0) != 0) return done(silent_shard());
+        const std::optional<ConsumerHistory> here = findings->for_part(calls.layout(), part);
+        if (!here) return done(no_such_consumer());
+        if (standing_of(through, *here).is_position_good) return ask_all();
         // The records of an earlier consumer of that name have gone with it.
+        const Issuer own = here->issuer.value_or(Issuer{});
         if (issuer.cluster == own.cluster && issuer.birth != own.birth) return done(std::nullopt);
         done(Refusal("that id is not part of this cluster's history", Status::conflict));
     };
     ask_shards(
-        calls, {0}, request::FollowBacklog{{consumer, token.prefix}},
-        // If shard 0 splits meanwhile, its child is asked too.
-        [judge](ShardId shard, const answer::Any& answer) {
-            if (shard == 0) judge(answer);
+        calls, needs_all ? every_shard(calls) : std::vector<ShardId>{0},
+        request::FollowBacklog{{consumer, token.prefix}},
+        [&services, findings](ShardId shard, const answer::Any& answer) {
+            findings->take(services.map(), shard, answer);
         },
-        [done = std::move(done)](const std::vector<ShardId>& silent) {
-            if (std::ranges::count(silent, 0) != 0) done(silent_shard());
-        });
+        judge);
 }
 
 void delete_consumer(Services& services, const Token& token, std::string_view consumer, const Consent& consent,
                      OnChanged done) {
     command_everywhere(services, request::DeleteConsumer{consumer, token.prefix}, consumer, consent, std::move(done),
-                       /*some_suffice=*/true);
+                       {.some_suffice = true});
 }
 
 void require_room_for_reader(const Services& services) {

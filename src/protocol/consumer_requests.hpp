@@ -88,6 +88,18 @@ struct AcknowledgedParts {
     friend bool operator==(const AcknowledgedParts&, const AcknowledgedParts&) = default;
 };
 
+// How far a shard had answered readers before a recovery made its cluster a new one. The former cluster may have served
+// on, so its later ids say nothing of this one's records.
+struct SharedPast {
+    std::uint64_t former_origin = 0;
+    Stamp through = 0;  // Without its count of restores.
+
+    void narrow_to(const SharedPast& other) {
+        through = other.former_origin == former_origin ? std::min(through, other.through) : 0;
+    }
+    friend bool operator==(const SharedPast&, const SharedPast&) = default;
+};
+
 // A shard's part of a consumer's backlog.
 struct BacklogSummary {
     ConsumerSpec spec;
@@ -176,6 +188,7 @@ struct FollowedWithNotes {
     // on from `from` all the same, for the sake of the others.
     StreamPosition furthest;
     std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
+    SharedPast shared_past;
 };
 
 struct Backlogs {

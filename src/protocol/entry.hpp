@@ -178,9 +178,14 @@ struct ClockStep {
     Duration by{};
 };
 
+// Follows each Begin in a cluster that a recovery without a majority has made. From `protocol_of_0_6_1` on.
+struct Parted {
+    std::uint64_t former_origin = 0;
+};
+
 using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,
                          Divergence, Split, UseProtocol, NewSplits, Outage, Reseed, Forked, SplitInPlace, Inherit,
-                         Release, OfferSalt, FullDisks, ClockStep>;
+                         Release, OfferSalt, FullDisks, ClockStep, Parted>;
 
 }  // namespace event
 

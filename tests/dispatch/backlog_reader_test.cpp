@@ -27,7 +27,8 @@ TEST(Bookmarks, AreGoodOnlyInTheirOwnLineOfHistory) {
     EXPECT_EQ(judge(restored + 500, Issuer{3, 30}), "start, reset") << "of another restore";
     EXPECT_EQ(judge(restored + 50, Issuer{3, 30}, 2), "start, reset") << "of a restore beside the one backed up";
     EXPECT_EQ(judge(restored + 500, Issuer{2, 19}), "start") << "of a deleted consumer";
-    EXPECT_EQ(judge(restored + 500, Issuer{2, 20, 1}), "go on, reset") << "across a recovery";
+    EXPECT_EQ(judge(restored + 500, Issuer{2, 20, 1}), "start, reset") << "after a recovery that has been undone";
+    EXPECT_EQ(judge(50, Issuer{1, 10, 1}), "start, reset") << "after a recovery that the backup lacks";
 }
 
 TEST(Bookmarks, FromBeforeARecoveryThatTheBackupHasAreResetAndKeepTheirPlace) {
@@ -39,11 +40,26 @@ TEST(Bookmarks, FromBeforeARecoveryThatTheBackupHasAreResetAndKeepTheirPlace) {
     }
 }
 
-TEST(KnownBugPartedBookmarks, StayGoodThroughARecoveryWithoutAMajority) {
+TEST(Bookmarks, StayGoodThroughLaterRecoveriesAndAStartFromCopies) {
     Map map{.shards = std::vector<ShardPlan>(1)};
+    map.shards[0].forked = Epoch{5};
     const Bookmark stored{{500}, 0, issuer_of(map, 10)};
+    map.shards[0].forked = Epoch{9};
+    for (const std::uint64_t start : {0U, 40'000U}) {
+        map.since_10().start_on_copies = start;
+        const Standing standing = standing_of(
+            stored, {.issuer = issuer_of(map, 10), .reached = 900, .accepted_losses = accepted_losses_in(map)});
+        EXPECT_TRUE(standing.is_position_good && standing.has_seen_other_history);
+    }
+}
+
+TEST(Bookmarks, StayGoodThroughARecoveryWithoutAMajorityOnlyIfTheyPrecedeIt) {
+    Map map{.shards = std::vector<ShardPlan>(1), .origin = 3};
+    const Issuer former = issuer_of(map, 10);
     map.later.since_9.parting = {.recovery = 1, .origin = 7};
-    EXPECT_TRUE(standing_of(stored, {.issuer = issuer_of(map, 10), .reached = 900}).is_position_good);
+    const ConsumerHistory here{.issuer = issuer_of(map, 10), .reached = 900, .shared_past = {3, 500}};
+    EXPECT_TRUE(standing_of({{500}, 0, former}, here).is_position_good);
+    EXPECT_FALSE(standing_of({{501}, 0, former}, here).is_position_good);
 }
 
 struct BacklogReaderTest : testing::Test, BacklogSink {

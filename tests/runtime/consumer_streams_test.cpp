@@ -94,12 +94,38 @@ TEST_F(ConsumerStreams, AQuietPartThatResumesPastItsRecordsHoldsUpNoOther) {
     }
 }
 
-using KnownBugConsumerStreams = ConsumerStreams;
-
-TEST_F(KnownBugConsumerStreams, AQuietPartThatAloneHasFilledTheQuotaHoldsUpNoOther) {
+TEST_F(ConsumerStreams, AQuietPartThatAloneHasFilledTheQuotaHoldsUpNoOther) {
     fill();
+    const Point busy = point_of(beside_a);
     rig.ask(0, request::FollowPart{{"c", "", last}, {last.point, last.point + 1ULL}});
-    EXPECT_TRUE(may_emit(beside_a));
+    for (int count = 0; count < 100; ++count) {
+        ASSERT_TRUE(may_emit(beside_a)) << "after " << count;
+        const Stamp latest = std::get<answer::Followed>(rig.ask(0, request::FollowBacklog{{"c"}})).page.latest;
+        rig.ask(0, request::AcknowledgePart{{"c", "", {latest, busy}}, {busy, busy + 1ULL}});
+    }
+}
+
+TEST_F(ConsumerStreams, AQuietPartThatKeepsResumingDoesNotUndoTheQuota) {
+    fill();
+    const std::uint64_t at_quota = backlog();
+    for (int count = 0; count < 100; ++count) {
+        rig.ask(0, request::FollowPart{{"c", "", last}, {last.point, last.point + 1ULL + count}});
+        may_emit(beside_a);
+    }
+    EXPECT_GT(backlog(), at_quota);
+    EXPECT_LE(backlog(), 2 * at_quota);
+}
+
+TEST_F(ConsumerStreams, AreToldHowFarTheShardHadBeenReadWhenItsClusterParted) {
+    rig.ask(0, request::PutConsumer{{"c"}});
+    const SharedPast expected{7, follow(1).page.latest};
+    for (int term = 0; term < 2; ++term) {
+        rig.pass(1s);
+        rig.run(a, {{emit, 1}});
+        rig.log(0, event::Parted{7});
+        restart_from_snapshots();
+        EXPECT_EQ(std::get<answer::FollowedWithNotes>(rig.ask(0, request::FollowBacklog{{"c"}})).shared_past, expected);
+    }
 }
 
 TEST(Sifting, LeavesOfManyBlocksJustTheRecordsThatNoPartHasAcknowledged) {

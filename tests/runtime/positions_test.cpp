@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "runtime/consume/parts.hpp"
+#include "runtime/fixture.hpp"
 #include "runtime/outside/positions.hpp"
 
 namespace tandem::runtime {
@@ -20,6 +21,40 @@ TEST(Positions, ARestoreKeepsTheLowestOfTheShardsThatItJoinsAndNoneIsLowest) {
     EXPECT_EQ(position_of(shard, everywhere, 0), 40U);
     EXPECT_EQ(position_of(shard, only_first, 0), 0U);
     EXPECT_EQ(position_of(shard, only_last, 0), 0U);
+}
+
+struct PositionsAfterALoss : rig::Story {
+    std::uint64_t read() {
+        return std::get<answer::ProducersPosition>(rig.ask(0, request::ReadPosition{producer})).through;
+    }
+    std::uint64_t raise(std::uint64_t from, std::uint64_t to) {
+        return std::get<answer::ProducersPosition>(rig.ask(0, request::RaisePosition{{producer, 0, to}, from, "p"}))
+            .through;
+    }
+
+    const ProducerId producer = producer_id("p");
+};
+
+TEST_F(PositionsAfterALoss, RiseOnlyOnceTheyHaveBeenReadAgain) {
+    for (const std::uint64_t from : {0U, 10U}) {
+        read();
+        rig.log(0, event::Forked{});
+        restart_from_snapshots();
+        EXPECT_EQ(raise(from, from + 10), from);
+        EXPECT_EQ(raise(from, from + 10), from) << "when the first refusal is lost";
+        EXPECT_EQ(read(), from);
+        EXPECT_EQ(raise(from, from + 10), from + 10);
+    }
+}
+
+// Disks that come from images look like those of a blackout.
+TEST_F(PositionsAfterALoss, AreDoubtedAfterAFoundingButNotAfterAFailover) {
+    raise(0, 10);
+    rig.fail_over();
+    EXPECT_EQ(raise(10, 20), 20U);
+    rig.shards[0].position.term = term_of(Epoch{100}, 0);
+    rig.fail_over();
+    EXPECT_EQ(raise(20, 30), 20U);
 }
 
 TEST(PartsOfConsumers, ANewDivisionStartsAtTheEarliestOfTheOldPartsThatItOverlaps) {

@@ -79,6 +79,28 @@ TEST(RestoredClock, IsNotAheadOfTheTimeOfACut) {
     EXPECT_LE((of_processes - std::max(restored.now, restored.shards[shard].clock_moved_to)) / 1s, 0);
 }
 
+TEST(Restore, PlainIdsPassThoseOfAHistoryThatRanDuringTheHold) {
+    const std::string name = name_on(shard);
+    const auto next_id = [&](Rig& rig) {
+        return PlainIds(std::get<answer::Subscribed>(rig.ask(request::Subscribe{name})).eras).id_of(2);
+    };
+    Rig old;
+    old.run(name, {{Verb::emit, 1}});
+    take_cut(old);
+    Rig held;
+    restore_cut(old, held);
+    next_id(held);
+    const std::uint64_t subscription = held.last_id();
+    Rig other;
+    other.jump(5s);
+    restore_cut(old, other);
+    release(other);
+    held.jump(10s);
+    release(held);
+    EXPECT_GT(next_id(held), next_id(other));
+    EXPECT_TRUE(is<answer::Reminder>(held.answers_to(subscription).back()));
+}
+
 TEST(Restore, PlainIdsRiseThroughEachWhateverTheClock) {
     const std::string name = name_on(shard);
     const auto id_of = [&](Rig& rig, RecordNumber number) {

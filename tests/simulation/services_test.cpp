@@ -126,6 +126,16 @@ TEST_F(ServiceCalls, AnAnswerThatTakesAsLongAsAnAttemptMayIsLateOnce) {
     EXPECT_EQ(state_of(0).late, 1);
 }
 
+// The other boxes cannot tell this from the next test, in which the first attempt has paid.
+TEST_F(ServiceCalls, OneThatHasTimedOutIsNotMadeAgainWhenTheCallingBoxDies) {
+    serve({}, [](const Payment& /*payment*/) { return std::pair(CallKind::failed, 4s); });
+    send(0, Pay{.timeout_ms = 1000});
+    cluster.run_for(2s);
+    cluster.power_off(calling_box());
+    cluster.run_for(20s);
+    EXPECT_EQ(attempts, 1U);
+}
+
 using KnownBugServiceCalls = ServiceCalls;
 
 TEST_F(KnownBugServiceCalls, AProcessLearnsOfAPaymentThatTimedOutThoughTheCallingBoxDies) {

@@ -23,7 +23,6 @@ constexpr std::size_t most_erasures_remembered = 4096;
 constexpr std::size_t command_version_slots = 64;
 constexpr int ports_per_box = 4;
 constexpr unsigned founding_shift = 32;
-constexpr std::uint32_t epochs_skipped = 16;
 
 std::string no_such_box(const std::string& name) {
     return fmt::format("there is no box named {}; `tandem status` lists them", name);
@@ -79,6 +78,7 @@ Refusal make(Map& map, const change::RemoveBox& remove) {
 
 void part_from(Map& map, const std::vector<BoxId>& gone) {
     Parting& parting = map.later.since_9.parting;
+    if (map.protocol >= protocol_of_0_6_1) map.since_10().former_origin = map.latest_origin();
     // Every attempt gets an origin of its own, since that names the new cluster's keys in an operator's etcd.
     parting.origin = hash64(wire::encode(map.boxes) + wire::encode(map.version), map.latest_origin());
     parting.recovery = map.later.since_9.recoveries;

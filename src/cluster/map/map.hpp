@@ -143,6 +143,8 @@ struct MapOfProtocol10 {
     // By shard: its first epoch after the latest founding in which no box had the folder that it last ran in.
     std::vector<Epoch> epochs_on_copies;
     std::uint64_t start_on_copies = 0;  // Drawn in that founding. Two starts from the same copies have the same epochs.
+    std::uint64_t founding_id = 0;      // Drawn in each founding, for the same reason.
+    std::uint64_t former_origin = 0;    // Of the cluster that the latest Parting left.
     std::vector<KeyHolder> key_holders;
     std::vector<PastDrops> past_drops;
     std::vector<std::string> modules_before_restore;  // They are known, but have never run on the restored states.

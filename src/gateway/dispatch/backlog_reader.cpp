@@ -87,8 +87,14 @@ void BacklogReader::leave_out_other_shards() {
 void BacklogReader::open() {
     is_open_ = true;
     leave_out_other_shards();
-    const ConsumerHistory here{latest_ / stamps_per_restore, issuer_, restored_birth_, restored_from_, least_latest_,
-                               restored_recoveries_};
+    const ConsumerHistory here{latest_ / stamps_per_restore,
+                               issuer_,
+                               restored_birth_,
+                               restored_from_,
+                               least_latest_,
+                               restored_recoveries_,
+                               accepted_losses_in(*calls_.map()),
+                               shared_past_.value_or(SharedPast{})};
     const Standing standing = after_ ? standing_of(*after_, here) : Standing{};
     if (!standing.is_position_good) {
         // An id of an earlier consumer of this name stands for this one's start.
@@ -110,6 +116,7 @@ void BacklogReader::reopen_after_recovery() {
     if (issuer_of(*map_, 0).recoveries == issuer_->recoveries) return;
     if (std::exchange(is_open_, false)) after_ = bookmark_at(delivered_);
     issuer_.reset();
+    shared_past_.reset();
     births_.clear();
     acknowledged_ = furthest_part_ = {};
     stream_ = calls_.unique_number();
@@ -224,6 +231,8 @@ void BacklogReader::on_answer(std::uint64_t tag, const answer::Any& answer) {
     if (has_records_for_it(static_cast<ShardId>(tag))) {
         least_latest_ = std::min(least_latest_, page->latest);
         restored_from_ = std::min(restored_from_, page->restored_from);
+        const SharedPast shared = noted != nullptr ? noted->shared_past : SharedPast{};
+        (shared_past_ ? *shared_past_ : shared_past_.emplace(shared)).narrow_to(shared);
     }
     if (!page->records.empty()) last_record_ = calls_.now();
     if (asked_ == 0) advance();

@@ -81,6 +81,7 @@ private:
     std::optional<Issuer> issuer_;
     Stamp restored_birth_ = 0;
     std::optional<std::uint16_t> restored_recoveries_;
+    std::optional<SharedPast> shared_past_;
     std::vector<std::optional<Stamp>> births_;  // As each shard first said. A consumer that is made again has another.
     StreamPosition acknowledged_;               // The furthest that any shard told before the stream opened.
     StreamPosition furthest_part_;              // The same for the parts that have some of its processes.

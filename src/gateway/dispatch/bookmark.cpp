@@ -1,6 +1,15 @@
 #include "gateway/dispatch/bookmark.hpp"
 
 namespace tandem {
+namespace {
+
+// A reader that has been through a recovery which this history lacks has passed the stamps of the records that were
+// lost there. An id from between two starts from copied folders counts as such a reader's.
+bool has_had_recoveries(const ConsumerHistory& here, std::uint16_t own, std::uint16_t theirs) {
+    return theirs <= here.accepted_losses || static_cast<std::uint16_t>(own - theirs) <= here.accepted_losses;
+}
+
+}  // namespace
 
 std::uint64_t accepted_losses_in(const Map& map) {
     std::uint64_t forks = 0;
@@ -17,10 +26,18 @@ Standing standing_of(const Bookmark& bookmark, const ConsumerHistory& here) {
     const std::optional<Issuer>& issuer = bookmark.issuer;
     // No shard of this history can be behind a position that it has given out.
     const bool is_ahead = bookmark.position.stamp > here.reached;
-    if (issuer && here.issuer && issuer->cluster == here.issuer->cluster) {
-        const bool was_recovered = issuer->recoveries != here.issuer->recoveries;
-        if (issuer->birth != here.issuer->birth) return {false, was_recovered};
-        return {!is_ahead, is_ahead || was_recovered};
+    if (issuer && here.issuer) {
+        const bool is_in_line = !is_ahead && has_had_recoveries(here, here.issuer->recoveries, issuer->recoveries);
+        if (issuer->cluster == here.issuer->cluster) {
+            const bool was_recovered = issuer->recoveries != here.issuer->recoveries;
+            if (issuer->birth != here.issuer->birth) return {false, was_recovered};
+            return {is_in_line, is_ahead || was_recovered};
+        }
+        if (const SharedPast& shared = here.shared_past;
+            issuer->cluster == static_cast<std::uint32_t>(shared.former_origin)) {
+            const bool is_shared = bookmark.position.stamp % stamps_per_restore <= shared.through;
+            return {is_in_line && is_shared && issuer->birth == here.issuer->birth, true};
+        }
     }
     if (is_ahead) return {false, true};
 
@@ -28,10 +45,11 @@ Standing standing_of(const Bookmark& bookmark, const ConsumerHistory& here) {
     const bool is_past_cut = bookmark.position.stamp > here.restored_from;
     if (!issuer || !here.issuer) return {true, bookmark.restores != here.restores && (!is_of_parent || is_past_cut)};
     is_of_parent = is_of_parent && issuer->birth == static_cast<std::uint32_t>(here.restored_birth);
-    const std::optional<std::uint16_t> recoveries = here.restored_recoveries;
-    if (is_of_parent) return {true, is_past_cut || (recoveries && recoveries != issuer->recoveries)};
+    const bool has_backups_recoveries = issuer->recoveries == here.restored_recoveries.value_or(0);
+    const bool is_in_line = has_backups_recoveries || issuer->recoveries == 0;
+    if (is_of_parent) return {is_in_line, is_past_cut || !has_backups_recoveries};
     // Every restored cluster descends from the first, but any other may be a branch beside this one's line.
-    return {bookmark.restores == 0 && here.restores > 0, true};
+    return {is_in_line && bookmark.restores == 0 && here.restores > 0, true};
 }
 
 }  // namespace tandem

@@ -32,6 +32,8 @@ struct ConsumerHistory {
     Stamp restored_from = 0;
     Stamp reached = 0;                                 // By every shard.
     std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
+    std::uint64_t accepted_losses = 0;                 // By the map.
+    SharedPast shared_past;                            // Of every shard.
 };
 
 struct Standing {

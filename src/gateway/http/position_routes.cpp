@@ -11,11 +11,17 @@
 namespace tandem::gateway {
 namespace {
 
-using OnPosition = std::function<void(std::uint64_t)>;
+// Of all shards. The lowest is the position.
+struct PositionsFound {
+    std::uint64_t lowest = UINT64_MAX;
+    std::uint64_t highest = 0;
+};
+using OnPosition = std::function<void(PositionsFound)>;
 
-// Changes whenever acknowledged inputs may have been undone: by a restore, a recovery or a start from copied folders.
+// Changes whenever acknowledged inputs may have been undone: by a restore, a recovery or a blackout, in which the
+// disks may have gone back.
 std::string timeline_of(const Map& map) {
-    std::uint64_t timeline = map.latest_origin() ^ map.since_10().start_on_copies;
+    std::uint64_t timeline = map.latest_origin() ^ map.since_10().founding_id;
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
         if (const Epoch since = map.numbers_again_from(shard); since != Epoch{})
             timeline = hash64(wire::encode(since), timeline + shard);
@@ -23,27 +29,28 @@ std::string timeline_of(const Map& map) {
     return fmt::format("{:016x}", timeline);
 }
 
-// Finds the lowest position of any shard, or answers the client with why it cannot.
-void ask_for_position(Calls& calls, const Reply& reply, const request::Any& request, OnPosition on_lowest,
+// Finds the shards' positions, or answers the client with why it cannot.
+void ask_for_position(Calls& calls, const Reply& reply, const request::Any& request, OnPosition on_found,
                       const Consent& consent = {}, const std::function<bool()>& is_outdated = {}) {
     struct Findings {
-        std::uint64_t lowest = UINT64_MAX;
+        PositionsFound positions;
         std::optional<Refusal> refusal;
     };
     const auto found = std::make_shared<Findings>();
     const auto on_answer = [found](ShardId /*shard*/, const answer::Any& answer) {
         if (const auto* const position = std::get_if<answer::ProducersPosition>(&answer)) {
-            found->lowest = std::min(found->lowest, position->through);
+            found->positions = {std::min(found->positions.lowest, position->through),
+                                std::max(found->positions.highest, position->through)};
         } else if (const auto* const refused = std::get_if<answer::Refused>(&answer)) {
             found->refusal = Refusal(std::string(refused->detail));
         } else {
             found->refusal = Refusal(std::string(is_held), Status::service_unavailable);
         }
     };
-    const auto on_end = [found, reply, on_lowest = std::move(on_lowest)](const std::vector<ShardId>& silent) {
+    const auto on_end = [found, reply, on_found = std::move(on_found)](const std::vector<ShardId>& silent) {
         if (!silent.empty()) return reply.failure(Failure::unknown);
         if (found->refusal) return reply.problem(found->refusal->status(), found->refusal->what());
-        on_lowest(found->lowest);
+        on_found(found->positions);
     };
     const auto* const raise = std::get_if<request::RaisePosition>(&request);
     if (raise == nullptr) return ask_shards(calls, every_shard(calls), request, on_answer, on_end);
@@ -59,21 +66,25 @@ void ask_for_position(Calls& calls, const Reply& reply, const request::Any& requ
 // A token that names its messages speaks only for those, so it raises a position of its own. It may also rely on the
 // one that all tokens of its prefix have, which is passed on here. For any other token, that is its own.
 void with_shared_position(const Exchange& exchange, ProducerId producer,
-                          const std::function<void(std::uint64_t own_reach, std::uint64_t shared)>& go_on) {
+                          const std::function<void(std::uint64_t own_reach, PositionsFound shared)>& go_on) {
     Calls& calls = exchange.services.calls();
     const std::uint64_t reach = reach_of(exchange.token);
-    if (exchange.token.sender_limits.empty() || !calls.speaks(protocol_of_0_6_1)) return go_on(reach, 0);
+    if (exchange.token.sender_limits.empty() || !calls.speaks(protocol_of_0_6_1)) return go_on(reach, {0, 0});
     ask_for_position(calls, exchange.reply, request::ReadPosition{producer, reach},
                      std::bind_front(go_on, SenderLimits(exchange.token.sender_limits).own_reach(reach)));
 }
 
 // Answers with the higher of the token's two positions, or with 409 if that is below `wanted`.
-OnPosition reporting(const Reply& reply, std::uint64_t shared, std::uint64_t wanted, const std::string& headers = {}) {
-    return [reply, shared, wanted, headers](std::uint64_t own) {
-        const std::uint64_t position = std::max(own, shared);
+OnPosition reporting(const Reply& reply, PositionsFound shared, std::uint64_t wanted, const std::string& headers = {}) {
+    return [reply, shared, wanted, headers](PositionsFound own) {
+        const std::uint64_t position = std::max(own.lowest, shared.lowest);
+        const std::uint64_t highest = std::max(own.highest, shared.highest);
+        const std::string more = wanted == 0 && highest > position ? fmt::format(R"(,"highest":{})", highest) : "";
         if (position >= wanted)
-            return reply.send({.body = fmt::format("{{\"position\":{}}}\n", position), .headers = headers});
-        reply.problem(Status::conflict, "the position is below `from`: send again from where it is",
+            return reply.send({.body = fmt::format("{{\"position\":{}{}}}\n", position, more), .headers = headers});
+        reply.problem(Status::conflict,
+                      "the position is below `from`, or has not been read since a restore, a recovery or a blackout: "
+                      "read it, and send again from where it is",
                       fmt::format(R"(,"position":{})", position));
     };
 }
@@ -85,9 +96,9 @@ std::uint64_t reach_of_claims(const Grant& token) {
 
 // Zero would make a reader whose token has been changed take its name for new. Another token's position may be a lie.
 void report_zero_unless_claimed(Calls& calls, const Reply& reply, const request::ReadPosition& claim,
-                                const std::string& headers) {
-    ask_for_position(calls, reply, claim, [reply, headers](std::uint64_t claimed) {
-        if (claimed == 0) return reporting(reply, 0, 0, headers)(0);
+                                const std::function<void()>& report) {
+    ask_for_position(calls, reply, claim, [reply, report](PositionsFound claimed) {
+        if (claimed.lowest == 0) return report();
         reply.problem(Status::conflict,
                       "this producer's position belongs to a token that names other messages. Use a token with the "
                       "same messages as that one, or raise this token's position to where that one is");
@@ -101,10 +112,11 @@ void get_position(Exchange& exchange) {
     const request::ReadPosition claim{producer, reach_of_claims(exchange.token)};
     const std::string headers = fmt::format("Tandem-Timeline: {}\r\n", timeline_of(exchange.services.map()));
     const auto read = [&calls = exchange.services.calls(), reply = exchange.reply, producer, claim, headers](
-                          std::uint64_t reach, std::uint64_t shared) {
-        ask_for_position(calls, reply, request::ReadPosition{producer, reach}, [=, &calls](std::uint64_t own) {
-            if (own != 0 || shared != 0) return reporting(reply, shared, 0, headers)(own);
-            report_zero_unless_claimed(calls, reply, claim, headers);
+                          std::uint64_t reach, PositionsFound shared) {
+        ask_for_position(calls, reply, request::ReadPosition{producer, reach}, [=, &calls](PositionsFound own) {
+            const auto report = std::bind_front(reporting(reply, shared, 0, headers), own);
+            if (own.lowest != 0 || shared.lowest != 0) return report();
+            report_zero_unless_claimed(calls, reply, claim, report);
         });
     };
     with_shared_position(exchange, producer, read);
@@ -126,17 +138,18 @@ void raise_position(Exchange& exchange) {
         return !theirs.empty() && theirs != timeline_of(services.map());
     };
     if (is_outdated())
-        throw Refusal("the cluster has been restored or recovered: read the position, and send again from there",
-                      Status::conflict);
+        throw Refusal(
+            "the cluster has had a restore, a recovery or a blackout: read the position, and send again from there",
+            Status::conflict);
     const auto raise = [&calls = exchange.services.calls(), reply = exchange.reply, consent = exchange.reply.consent(),
                         name, from, to, is_outdated,
-                        token = exchange.token](std::uint64_t reach, std::uint64_t shared) {
-        const request::RaisePosition request{{producer_id(name), reach, to}, from <= shared ? 0 : from, name};
+                        token = exchange.token](std::uint64_t reach, PositionsFound shared) {
+        const request::RaisePosition request{{producer_id(name), reach, to}, from <= shared.lowest ? 0 : from, name};
         const OnPosition report = reporting(reply, shared, to);
-        const auto claim_and_report = [=, &calls](std::uint64_t own) {
-            if (reach == reach_of(token) || from != 0 || own == 0) return report(own);
+        const auto claim_and_report = [=, &calls](PositionsFound own) {
+            if (reach == reach_of(token) || from != 0 || own.lowest == 0) return report(own);
             const request::RaisePosition claim{{producer_id(name), reach_of_claims(token), 1}, 0, name};
-            ask_for_position(calls, reply, claim, [=](std::uint64_t /*one*/) { report(own); });
+            ask_for_position(calls, reply, claim, [=](PositionsFound /*one*/) { report(own); });
         };
         ask_for_position(calls, reply, request, claim_and_report, consent, is_outdated);
     };

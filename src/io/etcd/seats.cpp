@@ -315,6 +315,7 @@ void Seats::found(Founding founding, Instant now) {
     map.founding = founding - 1;
     if (founding > 1) map = refounded(std::move(map));
     map.founding = founding;
+    if (founding > 1 && map.protocol >= protocol_of_0_6_1) map.since_10().founding_id = config_.incarnation + founding;
     if (founder_.has_founded_on_copies()) {
         shell_.note("every box has a copy of its data folder, which may be old, so plain ids jump ahead");
         map.since_10().start_on_copies = config_.incarnation;

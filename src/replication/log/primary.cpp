@@ -42,6 +42,7 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     if (const std::optional<event::ClockStep> step = take_clock_step()) log(*step);
     const Epoch forked = lane_.map->numbers_again_from(replica_.shard());
     if (protocol_ >= protocol_of_0_6 && epoch_of(replica_.log().last_position().term) < forked) log(event::Forked{});
+    if (const std::uint64_t former = lane_.map->since_10().former_origin; former != 0) log(event::Parted{former});
     seal();
     ship();
 }

@@ -29,7 +29,8 @@ void catch_up(Consumer& consumer, WallTime now) {
 std::uint64_t fullness(const Turn& turn, const Consumer& consumer) {
     if (consumer.spec.is_transient) return 0;
     const std::uint64_t share = share_of(consumer.spec, turn.layout(), turn.shard.id);
-    return consumer.backlog.bytes() < share ? 0 : consumer.backlog.bytes() / share;
+    const std::uint64_t bytes = consumer.backlog.bytes();
+    return bytes < share ? 0 : bytes / room_for_backlog(turn.shard, consumer, share);
 }
 
 // Lets go of the acknowledged records that no open stream lacks. Those that fill the quota go even if one does.
@@ -58,12 +59,15 @@ StreamPosition furthest_acknowledged(const ShardState& shard, const Consumer& co
                                                                   : furthest_acknowledged_in(*parts, part);
 }
 
-void answer_stream(Turn& turn, Subscriber client, const Consumer& consumer, Range part,
+// `part` is empty for a question that asks for no records.
+void answer_stream(Turn& turn, Subscriber client, const Consumer& consumer, std::optional<Range> part,
                    const answer::Followed& followed) {
-    const StreamPosition furthest = furthest_acknowledged(turn.shard, consumer, part);
+    const StreamPosition furthest = part ? furthest_acknowledged(turn.shard, consumer, *part) : StreamPosition{};
+    const StateOfProtocol10& state = turn.shard.later.since_9.since_10;
     const answer::FollowedWithNotes noted{followed, furthest > followed.from ? furthest : StreamPosition{},
-                                          turn.shard.later.since_9.since_10.restored_recoveries};
-    const bool has_notes = noted.furthest != StreamPosition{} || noted.restored_recoveries;
+                                          state.restored_recoveries, state.shared_past};
+    const bool has_notes =
+        noted.furthest != StreamPosition{} || noted.restored_recoveries || noted.shared_past != SharedPast{};
     has_notes ? turn.answer(client, noted) : turn.answer(client, followed);
 }
 
@@ -116,6 +120,8 @@ void note_read(Turn& turn, Consumer& consumer, const request::ReadBacklog& read)
     consumer.latest = std::max(consumer.latest, read.latest);
     catch_up(consumer, turn.shard.now);
     consumer.last_read = turn.shard.served();
+    if (Stamp& through = turn.shard.later.since_9.since_10.read_through; turn.shard.protocol >= protocol_of_0_6_1)
+        through = std::max(through, consumer.latest % stamps_per_restore);
     if (consumer.spec.is_transient) consumer.backlog.drop_through(block_site(turn), read.delivered);
 }
 
@@ -134,7 +140,8 @@ std::string hold_of(const Consumer& consumer) {
 void let_go_if_there_is_room(Turn& turn, Consumer& consumer) {
     turn.killed = true;  // The census has changed.
     if (fullness(turn, consumer) != 0) return;
-    forget_prompts(turn.shard, consumer);
+    if (consumer.backlog.bytes() < share_of(consumer.spec, turn.layout(), turn.shard.id))
+        forget_prompts(turn.shard, consumer);
     if (!consumer.held.empty()) let_go(turn, consumer);
 }
 
@@ -167,6 +174,9 @@ void prompt_if_stuck(Turn& turn, Consumer& consumer, Range part, const request::
     if (read.after <= consumer.life.acknowledged || (parts != nullptr && read.after <= acknowledged_in(*parts, part)))
         return;
     if (prompt_if_past_backlog(turn.shard, consumer, part, read.after)) let_go_of_part(turn, consumer, part);
+    if (const Range own = turn.layout().range_of(turn.shard.id); part.from <= own.from && own.to <= part.to) return;
+    make_room_beside(turn.shard, consumer, part, share_of(consumer.spec, turn.layout(), turn.shard.id));
+    let_go_if_there_is_room(turn, consumer);
 }
 
 void drop_consumers_if(ShardState& shard, const auto& is_dropped) {
@@ -330,7 +340,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::FollowBacklog&
     answer::Followed followed{.page = {.latest = consumer->latest, .restored_from = consumer->restored_from},
                               .birth = consumer->life.birth,
                               .restored_birth = consumer->life.restored_birth};
-    if (!follow.stream) return turn.answer(client, followed);
+    if (!follow.stream) return answer_stream(turn, client, *consumer, std::nullopt, followed);
     followed.from = note_stream(turn, *consumer, {client.gateway, *follow.stream}, read.delivered);
     drop_acknowledged(turn, *consumer);
     prompt_if_stuck(turn, *consumer, all_points, read);
@@ -370,6 +380,14 @@ void serve_consumer(Turn& turn, Subscriber client, const request::DeleteConsumer
     let_go_if_there_is_room(turn, *consumer);
     drop_consumers_if(turn.shard, [&](const Consumer& each) { return &each == consumer; });
     turn.answer(client, answer::Done{});
+}
+
+void note_parting(ShardState& shard, std::uint64_t former_origin) {
+    StateOfProtocol10& state = shard.later.since_9.since_10;
+    if (state.shared_past.former_origin == former_origin) return;
+    state.shared_past = {former_origin, state.read_through};
+    if (!shard.consumers) return;
+    for (auto& [name, consumer] : shard.consumers->by_name) catch_up(consumer, WallTime(Duration(state.read_through)));
 }
 
 AcknowledgedParts& acknowledged_parts_of(ShardState& shard, std::string_view consumer) {

@@ -72,6 +72,8 @@ void serve_consumer(Turn& turn, Subscriber client, const request::Acknowledge& a
 void serve_consumer(Turn& turn, Subscriber client, const request::DeleteConsumer& deletion);
 void serve_consumer(Turn& turn, Subscriber client, const request::FollowPart& follow);
 void serve_consumer(Turn& turn, Subscriber client, const request::AcknowledgePart& of_part);
+// Only the first call for each former cluster does anything.
+void note_parting(ShardState& shard, std::uint64_t former_origin);
 // Made if there are none.
 AcknowledgedParts& acknowledged_parts_of(ShardState& shard, std::string_view consumer);
 

@@ -27,14 +27,24 @@ bool awaits_record_of(const Prompt& prompt, const Consumer& consumer, std::strin
            Range{prompt.from, prompt.to}.contains(point_of(process));
 }
 
+auto find_prompt(std::vector<Prompt>& prompts, const Consumer& consumer, Range part) {
+    return std::ranges::find_if(prompts, [&](const Prompt& each) {
+        return each.consumer == consumer.spec.name && each.from == part.from && each.to == part.to;
+    });
+}
+
+bool begins_with_record_of(const Backlog& backlog, Range part) {
+    Buffer page;
+    backlog.read({}, 1, page);
+    return !page.empty() && part.contains(wire::Reader(page.view()).get<KeptRecord>().position().point);
+}
+
 }  // namespace
 
 bool prompt_if_past_backlog(ShardState& shard, const Consumer& consumer, Range part, StreamPosition after) {
     if (has_record_after(consumer.backlog, part, after)) return false;
     std::vector<Prompt>& prompts = shard.later.since_9.since_10.prompts;
-    auto prompt = std::ranges::find_if(prompts, [&](const Prompt& each) {
-        return each.consumer == consumer.spec.name && each.from == part.from && each.to == part.to;
-    });
+    auto prompt = find_prompt(prompts, consumer, part);
     if (prompt == prompts.end()) {
         if (prompts.size() >= most_parts_prompted) return false;
         prompt = prompts.insert(prompt, {consumer.spec.name, part.from, part.to});
@@ -43,6 +53,21 @@ bool prompt_if_past_backlog(ShardState& shard, const Consumer& consumer, Range p
     ++prompt->given;
     prompt->awaits_record = true;
     return true;
+}
+
+void make_room_beside(ShardState& shard, const Consumer& consumer, Range part, std::uint64_t share) {
+    std::vector<Prompt>& prompts = shard.later.since_9.since_10.prompts;
+    const auto prompt = find_prompt(prompts, consumer, part);
+    if (prompt == prompts.end() || !prompt->awaits_record || prompt->room_bytes != 0) return;
+    if (begins_with_record_of(consumer.backlog, part)) prompt->room_bytes = consumer.backlog.bytes() + share / 2;
+}
+
+std::uint64_t room_for_backlog(const ShardState& shard, const Consumer& consumer, std::uint64_t share) {
+    std::uint64_t room = share;
+    for (const Prompt& prompt : shard.later.since_9.since_10.prompts) {
+        if (prompt.awaits_record && prompt.consumer == consumer.spec.name) room = std::max(room, prompt.room_bytes);
+    }
+    return std::min(room, 2 * share);
 }
 
 bool is_record_awaited(const ShardState& shard, const Consumer& consumer, std::string_view process) {

@@ -236,9 +236,17 @@ void load_part(Turn& turn, ByteView bytes) {
     turn.killed = true;  // The census has changed.
 }
 
-void release(ShardState& shard) {
+void release(Turn& turn) {
+    ShardState& shard = turn.shard;
     shard.was_restored = shard.hold->phase == Phase::loaded;
     shard.hold.reset();
+    if (!shard.was_restored || shard.protocol < protocol_of_0_6_1) return;
+    doubt_positions(shard);
+    // Another history may have given out ids during the hold. This era has no record yet, so its offset can change.
+    shard.later.since_9.id_offset = id_offset_after(shard.id_offset(), shard.now);
+    // A gateway that is told of records which it lacks subscribes again, and so learns of the offset.
+    for (const Subscriber& subscriber : shard.subscriptions.expire(WallTime::max(), shard.processes))
+        turn.answer(subscriber, answer::Reminder{std::numeric_limits<RecordNumber>::max()});
 }
 
 // As `Hold::received`, for a shard that has lost its part of the backup. It may be given that again.
@@ -273,7 +281,7 @@ schema::Problem take_step(Turn& turn, const request::Restore& restore) {
             if (!shard.hold) ensure(shard.hold) = {{}, shard.served(), Phase::loaded, lost_stream};
             return std::nullopt;
         case RestoreStep::abandon:
-            if (awaits_backup(shard)) release(shard);
+            if (awaits_backup(shard)) release(turn);
             return std::nullopt;
         case RestoreStep::finish:
             if (!shard.hold || shard.hold->backup != restore.backup) return "this backup is not being restored";
@@ -286,7 +294,7 @@ schema::Problem take_step(Turn& turn, const request::Restore& restore) {
             if (shard.hold && shard.hold->phase != Phase::loaded) {
                 return "the restore is not finished. Run tandem restore again with the same backup";
             }
-            if (shard.hold && restore.step == RestoreStep::release) release(shard);
+            if (shard.hold && restore.step == RestoreStep::release) release(turn);
             return std::nullopt;
     }
     return "the request is malformed";
@@ -313,7 +321,8 @@ void serve_restore(Turn& turn, Subscriber client, const request::RestorePart& pa
 }
 
 // Only a shard that has been released sends to a process, and none is released before all are loaded.
-void begin_held_entry(ShardState& shard, const Entry& entry) {
+void begin_held_entry(Turn& turn, const Entry& entry) {
+    ShardState& shard = turn.shard;
     shard.unserved = shard.now - shard.hold->served;
     shard.next_sweep = shard.now + limits::sweep_interval;
     bool has_parcel = false;
@@ -323,7 +332,7 @@ void begin_held_entry(ShardState& shard, const Entry& entry) {
         });
     };
     wire::for_each_frame<event::Any>(entry.events, wire::Overloaded{on_parcel, [](const auto&) {}});
-    if (has_parcel && (shard.hold->phase == Phase::loaded || awaits_backup(shard))) release(shard);
+    if (has_parcel && (shard.hold->phase == Phase::loaded || awaits_backup(shard))) release(turn);
 }
 
 bool admit_while_held(Turn& turn, Subscriber client, ByteView request) {

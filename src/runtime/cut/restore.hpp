@@ -9,7 +9,7 @@ void serve_restore(Turn& turn, Subscriber client, const request::Restore& restor
 void serve_restore(Turn& turn, Subscriber client, const request::RestorePart& part);
 
 // These two are only for a shard that is held. The first may release it.
-void begin_held_entry(ShardState& shard, const Entry& entry);
+void begin_held_entry(Turn& turn, const Entry& entry);
 // False if it has answered the request itself.
 bool admit_while_held(Turn& turn, Subscriber client, ByteView request);
 

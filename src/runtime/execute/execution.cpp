@@ -12,6 +12,7 @@
 #include "runtime/execute/sweep.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/flow/putting_off.hpp"
+#include "runtime/outside/positions.hpp"
 #include "runtime/snapshot/audit.hpp"
 #include "runtime/snapshot/loadability.hpp"
 #include "runtime/split/seeds_of_0_5.hpp"
@@ -91,7 +92,10 @@ public:
     void operator()(const event::Forked& /*forked*/) {
         shard_.later.since_9.id_offset = id_offset_after(shard_.id_offset(), shard_.now);
         shard_.subscriptions.expire(WallTime::max(), shard_.processes);
+        doubt_positions(shard_);
     }
+
+    void operator()(const event::Parted& parted) { note_parting(shard_, parted.former_origin); }
 
     void operator()(const event::NewSplits& news) { on_split(turn_, news); }
 
@@ -180,13 +184,17 @@ void execute(Turn& turn, Entry entry) {
     ShardState& shard = turn.shard;
     if (entry.position.term != shard.position.term && shard.protocol >= protocol_of_0_6) [[unlikely]]
         note_pause(shard.later.since_9.pauses, {shard.now, entry.time}, shard.protocol >= protocol_of_0_6_1);
+    // Disks that have come back from images look like those of a blackout.
+    if (static_cast<std::uint32_t>(epoch_of(entry.position.term)) >=
+        static_cast<std::uint32_t>(epoch_of(shard.position.term)) + epochs_skipped) [[unlikely]]
+        doubt_positions(shard);
     shard.position = entry.position;
     turn.has_events = !entry.events.empty();
     turn.workspace.transcriber.begin_entry(turn);
     const Duration silence = entry.time - shard.now;
     excuse_silence(shard, entry);
     shard.now = std::max(shard.now, entry.time);
-    if (shard.hold) begin_held_entry(shard, entry);
+    if (shard.hold) begin_held_entry(turn, entry);
     if (shard.has_cuts) Cuts::begin_entry(turn, entry);
     if (shard.now >= shard.next_sweep || (is_sweeping(shard) && !shard.hold)) sweep(turn, silence);
     if (shard.in_format_2) format_2::begin_entry(turn);

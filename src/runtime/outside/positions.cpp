@@ -21,13 +21,33 @@ std::uint64_t position_in(const std::vector<ProducerPosition>& positions, const 
     return found != positions.end() && owner_of_position(*found) == owner_of_position(wanted) ? found->through : 0;
 }
 
+wire::Fixed64 reader_of(const ProducerPosition& position) {
+    return wire::Fixed64{static_cast<std::uint64_t>(position.producer) ^ position.reach};
+}
+
+bool is_doubted(const ShardState& shard, const ProducerPosition& position) {
+    const auto& readers = shard.later.since_9.since_10.position_readers;
+    return readers && !std::ranges::binary_search(*readers, reader_of(position));
+}
+
+void note_reading(ShardState& shard, const ProducerPosition& position) {
+    if (!is_doubted(shard, position)) return;
+    std::vector<wire::Fixed64>& readers = *shard.later.since_9.since_10.position_readers;
+    if (readers.size() >= 4 * most_positions) readers.clear();  // Any name can be read.
+    readers.insert(std::ranges::lower_bound(readers, reader_of(position)), reader_of(position));
+}
+
 }  // namespace
+
+void doubt_positions(ShardState& shard) {
+    if (shard.protocol >= protocol_of_0_6_1) shard.later.since_9.since_10.position_readers.emplace();
+}
 
 void serve_position(Turn& turn, Subscriber client, const request::RaisePosition& raise) {
     if (turn.shard.protocol < protocol_of_0_6) return turn.answer(client, answer::Busy{});
     std::vector<ProducerPosition>& positions = turn.shard.later.since_9.positions;
     const std::uint64_t before = position_in(positions, raise.to);
-    if (before < raise.from || before >= raise.to.through)
+    if (before < raise.from || before >= raise.to.through || is_doubted(turn.shard, raise.to))
         return turn.answer(client, answer::ProducersPosition{before});
     if (before != 0) {
         *place_of_position(positions, raise.to) = raise.to;
@@ -42,6 +62,7 @@ void serve_position(Turn& turn, Subscriber client, const request::RaisePosition&
 }
 
 void serve_position(Turn& turn, Subscriber client, const request::ReadPosition& read) {
+    note_reading(turn.shard, {read.producer, read.reach});
     turn.answer(client, answer::ProducersPosition{position_of(turn.shard, read.producer, read.reach)});
 }
 

@@ -8,6 +8,8 @@ namespace tandem::runtime {
 
 void serve_position(Turn& turn, Subscriber client, const request::RaisePosition& raise);
 void serve_position(Turn& turn, Subscriber client, const request::ReadPosition& read);
+// Acknowledged inputs may have been undone. Each position then rises only once it has been read again.
+void doubt_positions(ShardState& shard);
 void forget_positions(ShardState& shard, ProducerId producer);
 // Keeps the lowest that any of the backup's shards had.
 void restore_positions(ShardState& shard, const item::Positions& saved);

@@ -1,6 +1,7 @@
 #include "runtime/split/estate.hpp"
 
 #include "runtime/flow/pressure.hpp"
+#include "runtime/outside/positions.hpp"
 #include "runtime/snapshot/layers.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 
@@ -32,6 +33,7 @@ void load_estate(Turn& turn, ByteView estate) {
     const bool in_outage = shard.later.in_outage;
     const bool has_full_disks = shard.has_full_disks();
     const std::optional<wire::Fixed64> salt = shard.later.since_9.since_10.call_keys.salt;
+    const std::uint64_t former_origin = shard.later.since_9.since_10.shared_past.former_origin;
     load_snapshot(shard, estate, turn.workspace);
     if (shard.id >= turn.layout().size()) throw std::runtime_error("a parent's state does not name this shard");
     shard.outbox = std::move(outbox);
@@ -45,6 +47,8 @@ void load_estate(Turn& turn, ByteView estate) {
     shard.respite().await_no_park();
     shard.later.since_9.states_tried_at = {};  // That was a place in the parent's log.
     shard.era = era_after(std::max(shard.era, era), shard.now);
+    if (id_offset > shard.id_offset()) doubt_positions(shard);
+    if (former_origin != 0) note_parting(shard, former_origin);
     shard.later.since_9.id_offset = std::max(shard.id_offset(), id_offset);
     // The parent may have set this half aside before it heard of the upgrade.
     if (auto& inherited = shard.later.since_9.since_10.call_keys.salt; !inherited) inherited = salt;

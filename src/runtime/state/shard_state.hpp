@@ -54,6 +54,10 @@ struct StateOfProtocol10 {
     CallKeyBasis call_keys;
     std::vector<HeldGroup> held_groups;  // By name.
     std::vector<Prompt> prompts;
+    Stamp read_through = 0;  // The latest that any consumer's reader has been told, without its count of restores.
+    SharedPast shared_past;
+    // Once it may have lost inputs: whose positions have been read since, sorted.
+    std::optional<std::vector<wire::Fixed64>> position_readers;
     std::vector<wire::Fixed64> table_changes;  // The ids of the latest, oldest first.
     std::vector<Rehearsed> rehearsed;
     EarlyBroadcasts early_broadcasts;

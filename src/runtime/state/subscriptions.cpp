@@ -66,13 +66,14 @@ void Subscriptions::extend_leases(Duration by) {
     for (auto& [gateway, lease] : leases_) postpone_time(lease.renewed, by);
 }
 
-void Subscriptions::expire(WallTime now, ProcessTable& processes) {
+std::vector<Subscriber> Subscriptions::expire(WallTime now, ProcessTable& processes) {
     std::vector<Subscriber> expired;
     for (const auto& [gateway, lease] : leases_) {
         if (lease.renewed >= now - subscription_lease) continue;
         for (const auto& [id, process] : lease.by_id) expired.push_back({gateway, id});
     }
     for (const Subscriber& subscriber : expired) remove(subscriber, processes);
+    return expired;
 }
 
 void Subscriptions::append_reminders(Buffer& outputs) const {

@@ -20,7 +20,8 @@ public:
     void excuse_silence(Duration silence) {
         if (silence > longest_counted_silence) extend_leases(silence - longest_counted_silence);
     }
-    void expire(WallTime now, ProcessTable& processes);
+    // Returns those that it has removed.
+    std::vector<Subscriber> expire(WallTime now, ProcessTable& processes);
 
     // Appends an output::Answer that tells each subscriber the latest record's number.
     void append_reminders(Buffer& outputs) const;

@@ -165,11 +165,27 @@ private:
                 partition, options_.topic, offset, end));
         }
         if (offset >= oldest) return offset;
-        const std::string gap = fmt::format("Kafka no longer has the offsets {} to {} of partition {} of {}", offset,
-                                            oldest - 1, partition, options_.topic);
+        accept_gap(fmt::format("Kafka no longer has the offsets {} to {} of partition {} of {}", offset, oldest - 1,
+                               partition, options_.topic));
+        return oldest;
+    }
+
+    void accept_gap(const std::string& gap) const {
         if (!options_.accepts_gap) throw std::runtime_error(gap + ". To go on without them, give --accept-gap");
         log("{}. Going on without them.", gap);
-        return oldest;
+    }
+
+    [[nodiscard]] PositionRead start_of(std::int32_t partition, PatientClient& client) const {
+        const std::string producer = producer_of(options_, partition);
+        PositionRead start = read_position_and_timeline(client, producer);
+        const std::uint64_t first = first_offset_of_destination(options_, partition, client);
+        if (start.position >= first) return start;
+        accept_gap(
+            fmt::format("A shard has lost the offsets {} to {} of partition {} of {}, which the other shards have had "
+                        "under another --to",
+                        start.position, first - 1, partition, options_.topic));
+        raise_position(client, producer, std::exchange(start.position, first), first, start.timeline);
+        return start;
     }
 
     void start_readers(std::span<rd_kafka_topic_partition_t> partitions) {
@@ -177,7 +193,7 @@ private:
         if (!partitions.empty()) begin_name(options_, client, [&] { return offsets_of_all(client); });
         for (rd_kafka_topic_partition_t& given : partitions) {
             client.pause({});
-            const PositionRead start = read_position_and_timeline(client, producer_of(options_, given.partition));
+            const PositionRead start = start_of(given.partition, client);
             const Landmark landmark(options_, given.partition, finder_, client);
             const Offsets offsets = offsets_of(given.partition, client);
             given.offset =
@@ -223,7 +239,7 @@ private:
         const auto must_end = [&] { return stop.stop_requested() || is_interrupted() || has_ended_; };
         PatientClient client(options_.cluster, static_cast<std::size_t>(reader.partition),
                              after_grace(time_to_finish_a_batch, must_end));
-        PartitionClaim claim(options_, reader.partition, position, client);
+        PartitionClaim claim(options_, reader.partition, start, client);
         PartitionFeeder feeder(options_, reader.partition, start, client, refused_, finder_);
         const auto store_position = [&] {
             feeder.store_position();

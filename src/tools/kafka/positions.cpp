@@ -38,6 +38,15 @@ std::string position_path(std::string_view producer) {
     return fmt::format("/v1/producers/{}/position", rest::percent_encode(producer));
 }
 
+// For what the bridge has noted of itself, which stays true though a shard has lost it.
+std::uint64_t read_highest(PatientClient& client, std::string_view producer) {
+    return read_position_and_timeline(client, producer).highest;
+}
+
+std::string producer_of_change(const InOptions& options, std::int32_t partition) {
+    return producer_of(options, partition) + ":since";
+}
+
 }  // namespace
 
 std::string producer_of(const InOptions& options, std::int32_t partition) {
@@ -46,11 +55,10 @@ std::string producer_of(const InOptions& options, std::int32_t partition) {
 
 PositionRead read_position_and_timeline(PatientClient& client, std::string_view producer) {
     rest::Response response = client.ask({.target = position_path(producer)});
-    return {response.json().at("position").to_number<std::uint64_t>(), response.headers["tandem-timeline"]};
-}
-
-std::uint64_t read_position(PatientClient& client, std::string_view producer) {
-    return read_position_and_timeline(client, producer).position;
+    const boost::json::object body = response.json().as_object();
+    return {body.at("position").to_number<std::uint64_t>(),
+            body.at(body.contains("highest") ? "highest" : "position").to_number<std::uint64_t>(),
+            response.headers["tandem-timeline"]};
 }
 
 void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,
@@ -65,42 +73,50 @@ void raise_position(PatientClient& client, std::string_view producer, std::uint6
 
 void begin_name(const InOptions& options, PatientClient& client, const std::function<std::vector<Offsets>()>& look_up) {
     const std::string mark = options.name + ":begun";
-    if (read_position(client, mark) == name_has_begun) return;
+    if (read_highest(client, mark) == name_has_begun) return;
     const std::vector<Offsets> partitions = look_up();
     std::vector<std::int32_t> unread;
     for (std::int32_t partition = 0; std::cmp_less(partition, partitions.size()); ++partition) {
-        if (read_position(client, producer_of(options, partition)) == 0) unread.push_back(partition);
+        if (read_highest(client, producer_of(options, partition)) == 0) unread.push_back(partition);
     }
     // A bridge of 0.6.0 left no mark, and stored nothing for a partition that had no record while it ran.
-    const bool is_of_0_6_0 = unread.size() < partitions.size() && read_position(client, mark) == 0;
+    const bool is_of_0_6_0 = unread.size() < partitions.size() && read_highest(client, mark) == 0;
     if (!is_of_0_6_0) raise_position(client, mark, 0, name_is_beginning);
     for (const std::int32_t partition : unread) {
         const auto [oldest, end] = partitions[static_cast<std::size_t>(partition)];
         if (oldest == 0 || (is_of_0_6_0 && oldest != end)) continue;
         // Another bridge may have finished first, and its reader must find any gap that has opened since.
-        if (read_position(client, mark) == name_has_begun) return;
+        if (read_highest(client, mark) == name_has_begun) return;
         log("Partition {} of {} begins at offset {}.", partition, options.topic, oldest);
         raise_position(client, producer_of(options, partition), 0, static_cast<std::uint64_t>(oldest));
     }
     raise_position(client, mark, 0, name_has_begun);
 }
 
-PartitionClaim::PartitionClaim(const InOptions& options, std::int32_t partition, std::uint64_t position,
+std::uint64_t first_offset_of_destination(const InOptions& options, std::int32_t partition, PatientClient& client) {
+    return read_highest(client, producer_of_change(options, partition));
+}
+
+PartitionClaim::PartitionClaim(const InOptions& options, std::int32_t partition, const PositionRead& start,
                                PatientClient& client)
     : client_(client),
       producer_(producer_of(options, partition) + ":to"),
       destination_(hash64(options.to) & destination_mask) {
-    const std::uint64_t mark = read_position(client, producer_);
+    const std::uint64_t mark = read_highest(client, producer_);
     serial_ = mark >> serial_shift;
     const bool is_open = (mark & 1U) != 0;
-    if (is_open && (mark >> 1U & destination_mask) != destination_) {
+    const bool has_changed = mark != 0 && (mark >> 1U & destination_mask) != destination_;
+    if (has_changed && (is_open || start.position < start.highest)) {
         throw std::runtime_error(fmt::format(
-            "the last bridge to read partition {} of {} had another --to, and did not stop in good order, so records "
+            "the last bridge to read partition {} of {} had another --to, and did not stop in good order or has since "
+            "lost inputs, so records "
             "could be applied twice. Run it again with that --to until it has caught up, and stop it with SIGTERM. Or "
             "accept the repeats, by deleting the producer {}",
             partition, options.topic, producer_));
     }
-    was_left_open_ = is_open || (mark == 0 && position != 0);  // A bridge of 0.6.0 did not say how it had stopped.
+    if (has_changed) raise_position(client, producer_of_change(options, partition), 0, start.position);
+    // A bridge of 0.6.0 did not say how it had stopped.
+    was_left_open_ = is_open || start.position < start.highest || (mark == 0 && start.position != 0);
     store(/*is_open=*/true);
 }
 
@@ -117,7 +133,7 @@ Landmark::Landmark(const InOptions& options, std::int32_t partition, const Recor
       partition_(partition),
       finder_(finder),
       producer_(producer_of(options, partition) + ":seen"),
-      stored_(read_position(client, producer_)) {}
+      stored_(read_highest(client, producer_)) {}
 
 std::int64_t Landmark::offset_to_read_from(std::int64_t first, std::int64_t oldest) const {
     const std::int64_t offset = offset_of_landmark(stored_);

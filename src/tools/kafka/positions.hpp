@@ -15,10 +15,10 @@ std::string producer_of(const InOptions& options, std::int32_t partition);
 
 struct PositionRead {
     std::uint64_t position = 0;
-    std::string timeline;  // The inputs that are sent from there on count only while the cluster keeps this.
+    std::uint64_t highest = 0;  // Of any shard. A recovery sets only some back.
+    std::string timeline;       // The inputs that are sent from there on count only while the cluster keeps this.
 };
 PositionRead read_position_and_timeline(PatientClient& client, std::string_view producer);
-std::uint64_t read_position(PatientClient& client, std::string_view producer);
 // Throws WentBack if it is below `from`, or the cluster has left the timeline.
 void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,
                     const std::string& timeline = {});
@@ -33,12 +33,15 @@ struct Offsets {
 // From then on, a position of 0 is the offset 0, also in a partition that is added.
 void begin_name(const InOptions& options, PatientClient& client, const std::function<std::vector<Offsets>()>& look_up);
 
+// Earlier records went to the processes of another --to, so reading them again would apply them twice.
+std::uint64_t first_offset_of_destination(const InOptions& options, std::int32_t partition, PatientClient& client);
+
 // Only the processes that have had a record know that it is a repeat. So a bridge with another --to may read a
 // partition only if none of the records past its position has been sent, and this keeps track of that.
 class PartitionClaim {
 public:
     // Throws std::runtime_error if the partition was left open under another --to.
-    PartitionClaim(const InOptions& options, std::int32_t partition, std::uint64_t position, PatientClient& client);
+    PartitionClaim(const InOptions& options, std::int32_t partition, const PositionRead& start, PatientClient& client);
 
     // For a reader that has stored the position of all that it has sent. `has_caught_up` if it has been at the end.
     void give_up(bool has_caught_up);

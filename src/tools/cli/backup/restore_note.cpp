@@ -6,8 +6,8 @@ namespace tandem::cli {
 namespace {
 
 constexpr const char* folder_of_notes = "restored/";
-// For the records that one process of the earlier cluster has emitted.
-constexpr PlainId ids_left_to_it = PlainId{1} << 32U;
+// For the earlier cluster's jump at its release, after up to 12 days, and for one process's records.
+constexpr PlainId ids_left_to_it = PlainId{1} << 40U;
 // A note from a wild clock must not take all later ids beyond a JavaScript number.
 constexpr IdOffset highest_credible_note = IdOffset{1} << 52U;
 
