@@ -7,6 +7,8 @@
 **Fix.** The build refuses `===`, `!==`, `indexOf` and `includes` between an object of the process and one of the handler, the module or another `ctx.state` (`compiler/identity.ts`). It allows them in the function that has just stored the object.
 It follows constants, properties, the callbacks of collections, and helpers three calls deep. `a === b || a.id === b.id` is sound, and is allowed.
 
+The first version took `Object` in `Object.values(this.jobs)` for a variable of the module, and so refused sound code.
+
 **Still open.** A comparison through a `Set`, a `Map`, a `let` or a package is not seen. Nothing was tried for those. The engine would have to know which copy came from which object, and the state does not say.
 
 **Test.** `tests/typescript/build.test.ts`: the programs made by `withJobs`. `KnownBugStoredObject.IsFoundInASetOfItsHandler` shows what is left.

@@ -160,6 +160,8 @@ await describe("tandem build", { concurrency: 4 }, () => {
         const body = `const mine = [go], areSame = (one: Go, other: Go) => one === other || one.n === other.n;
             ctx.state((p) => p.all.some((each) => areSame(each, go)));
             ctx.state((p) => { const first = p.all[0]!; return p.all.indexOf(first) + mine.indexOf(go); });
+            ctx.state((p) => Object.values(p.all).indexOf(p.all[0]!));
+            ctx.state((p) => { p.all.push([go].reduce((one) => one)); return p.all.indexOf(go); });
             ctx.state((p) => { p.all.push(go); return p.all.indexOf(go); });
             ctx.state((p) => p.all.some((each) => each.n === go.n));`;
         await buildText(`${head} class Made { n = 1 } ${withJobs(body).replace("= []", "= [new Made()]")}`);

@@ -25,6 +25,11 @@ test("bigints are compared with doubles, and cut to their low bits, as in Node",
     assert.deepEqual(await differences("bigints", new Evaluator(), sources), []);
 });
 
+test("JSON is indented by the start of a long joined string", async () => {
+    const sources = ['JSON.stringify([1], null, "-".repeat(9000) + "=".repeat(9000))'];
+    assert.deepEqual(await differences("indents", new Evaluator(), sources), []);
+});
+
 test("a date's text means what it does in Node, or is no date", async () => {
     const days = ["2027-01-14", "2027/01/14", "1/14/2027", "14 Jan 2027", "14-Jan-2027", "Thu, January 14, 2027"];
     const times = ["23:15", "08:15:07", "23:15:07.123456", "11:15 PM", "12:15:07 am"];

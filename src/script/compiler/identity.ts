@@ -97,7 +97,8 @@ class Identities {
                 stored.push(...node.arguments);
         };
         if (scope) forEachNode(scope, visit);
-        return stored.some((value) => this.originOf(value)?.root === root);
+        // An object of unknown origin may be that one, or hold it.
+        return stored.some((value) => this.source.mayBeObject(value) && (this.originOf(value)?.root ?? root) === root);
     }
 
     /** Undefined unless it is plain to see. */
@@ -120,7 +121,8 @@ class Identities {
         }
         const symbol = ts.isIdentifier(node) ? this.source.checker.getSymbolAtLocation(node) : undefined;
         const declaration = symbol && this.source.resolve(symbol).valueDeclaration;
-        return declaration && this.originOfVariable(declaration, node, seen);
+        const isOwn = declaration && this.source.files.includes(declaration.getSourceFile());
+        return isOwn ? this.originOfVariable(declaration, node, seen) : undefined;
     }
 
     private isOfCollection(call: TS.CallExpression): boolean {
