@@ -101,4 +101,7 @@ In the simulator up to 13 of 16 spares had no snapshot after 3 s. With at most t
 
 With 25 boxes on one disk, a return costs more than the death. One traced run of `--full --kills 3 --state-bytes 8192` at 5022177 waited 481, 877 and 797 ms, each within two seconds of the restart.
 Commits were late then in shards that had no member on that box too, while the nodes kept up and the cluster used fewer cores. The box was still reading its old journal, which it does on several threads and with no pace.
-So the likely cause is that it takes the disk from the others, and boxes with disks of their own would not feel it. Pacing that read was not tried. It must stay fast after a blackout, and the store begins it before the box knows which case it is in.
+So the likely cause is that it takes the disk from the others, and boxes with disks of their own would not feel it. The read must stay fast after a blackout, and the store begins it before the box knows which case it is in.
+
+One attempt gave that read the pace of a spare's, once the map showed three complete members without the box. Five boxes with no other load, and journals of about 150 MB, made three returns each way. Clients waited 0.04 to 0.19 s with it and 0.13 to 0.26 s without.
+The cluster was healthy within 1.5 s either way, which is sooner than the pace allows, so it cannot have held for long. That shows no gain, and it was not kept. `KnownBugReturningBox.*` shows that the lane does not ask for the pace.
