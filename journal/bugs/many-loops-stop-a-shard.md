@@ -19,6 +19,6 @@ To halve the limit further would only move the number, and park more sound event
 
 **What cannot be done.** If the loops come on messages that differ, a sound event of that same handler looks like the next loop until it is run. It waited 16 s behind the forty.
 
-**A wrong guess.** Events were first put off before their process had started, and a read then showed an empty state. Two of 3,750 seeds found that. An input is now turned away sooner, and a message starts its process first.
+**A wrong guess.** Events were first put off before their process had started, and a read then showed an empty state. Two of 3,750 seeds found that. An input is now turned away sooner, and [such a process is not shown](put-off-message-starts-its-process.md).
 
 **Tests.** `ManyLoops.*`.

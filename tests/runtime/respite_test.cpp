@@ -78,5 +78,34 @@ TEST_F(ManyLoops, OnMessagesThatDifferPutOffThatHandlerAloneAndLoseNothing) {
     EXPECT_EQ(rig.state(bystander).total, 5);
 }
 
+using PuttingOff = Story;
+
+TEST_F(PuttingOff, AMessageStartsItsProcessOnlyWhenItRuns) {
+    rig.log(0, event::FullDisks{true});
+    rig.run(b, {{send_each, 5, beside_a}, {add, 1, std::string(1'000'000, 'x')}});
+    rig.pass(1s);
+    const std::string job = name_on(0, 0, "job");
+    rig.run(c, {{send, 0, job}, {add, 1}});
+    EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{job})));
+    Buffer events;
+    wire::put_frame<event::Any>(events, event::FullDisks{false});
+    rig.append(0, events.view());
+    EXPECT_TRUE(is<answer::NotFound>(rig.input(job, Report{})));
+    rig.pass(1s);
+    EXPECT_EQ(rig.state(job).total, 1);
+}
+
+// Only the primary times events, and so takes the careful way for some.
+TEST_F(PuttingOff, AfterSlowInputsIsTheSameOnEveryCopy) {
+    const std::string busy = name_on(0, 100);
+    rig.run(busy, {});
+    for (int nth = 0; nth < 8; ++nth) rig.run(name_on(0, nth), {{toil, 500'000 + nth}});
+    ASSERT_TRUE(is<answer::Busy>(rig.run(name_on(0, 8), {})));
+    rig.run(b, {{send_each, 100, busy}, {add, 1}});
+    EXPECT_TRUE(rig.snapshot_of(0, true) == rig.snapshot_of(0, false));
+    rig.pass(2s);
+    EXPECT_EQ(rig.state(busy).total, 100);
+}
+
 }  // namespace
 }  // namespace tandem::rig

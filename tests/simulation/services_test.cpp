@@ -115,6 +115,17 @@ TEST_F(ServiceCalls, AnAnswerThatTwoBoxesGetAfterTheTimeoutIsLateOnce) {
     EXPECT_EQ(state_of(0).late, 1);
 }
 
+TEST_F(ServiceCalls, OneIsMadeAgainUntilItsTimeoutThoughTheClocksStepPastThat) {
+    serve({}, [&](const Payment& /*payment*/) {
+        return std::pair(attempts < 4 ? CallKind::failed : CallKind::replied, 200ms);
+    });
+    send(0, Pay{.timeout_ms = 40'000});
+    cluster.run_for(300ms);
+    for (BoxId box = 0; box < 5; ++box) cluster.machine(box).clock_error += 1min;
+    cluster.run_for(30s);
+    EXPECT_EQ(state_of(0).paid, 1);
+}
+
 TEST_F(ServiceCalls, AnAnswerThatTakesAsLongAsAnAttemptMayIsLateOnce) {
     serve({}, [](const Payment& /*payment*/) { return std::pair(CallKind::replied, 119s); });
     send(0, Pay{.timeout_ms = 3000});

@@ -58,13 +58,13 @@ bool may_be_ahead_of_switch(const Turn& turn, const Event& event) {
 }
 
 [[gnu::cold]] void put_off(Turn& turn, Process& process, const Event& event, std::string_view awaited) {
+    if (process.events == 0) undo_start(turn, process);
     make_wait(turn, process, awaited);
     keep_mail(turn, process, event, MailEnd::front);
 }
 
 [[gnu::cold]] void put_off_until_deploy(Turn& turn, Process& process, const Event& event) {
     TANDEM_RARE("an event waits for a deploy");
-    if (process.events == 0) undo_start(turn, process);
     put_off(turn, process, event, a_switch);
 }
 

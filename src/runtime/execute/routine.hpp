@@ -44,7 +44,7 @@ namespace tandem::runtime {
                                                                         ByteView message) {
     const ShardState& shard = turn.shard;
     if (!process.instance || process.ties || is_to_be_timed(turn, process)) return nullptr;
-    if (!turn.parks.empty() || shard.expects_deploy() || shard.has_full_disks() || shard.caution.is_raised(shard.now))
+    if (!turn.parks.empty() || shard.puts_events_off() || shard.has_full_disks() || shard.caution.is_raised(shard.now))
         return nullptr;
     if (turn.workspace.transcriber.logs_a_failure() || is_left_behind(shard, process)) return nullptr;
     const ProcessType::Accepted* const accepted = process.instance.type().find_accepted(message);

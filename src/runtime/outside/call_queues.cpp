@@ -77,8 +77,12 @@ std::optional<Envelope> open_ask(const Process* asker, std::uint64_t ask) {
 
 std::optional<ServiceCall> open_call_in(ShardState& shard, const KeptRecord& record) {
     const std::optional<ServiceCall> call = wire::decode<ServiceCall>(record.message);
+    if (!call) return std::nullopt;
+    const Process* const asker = shard.processes.find_to_read(record.process);
+    // A step of the clocks may have put the ask's timeout off since.
     const bool is_open =
-        call && shard.now < call->deadline && open_ask(shard.processes.find_to_read(record.process), record.number);
+        open_ask(asker, record.number) &&
+        shard.now < std::max(call->deadline, asker->timers->due_of(record.number, shard.clock_stepped()));
     return is_open ? call : std::nullopt;
 }
 

@@ -109,7 +109,7 @@ bool is_listed(const ProcessTable& processes, std::size_t place, const request::
     const Process* const process = processes.awake_at(place);
     if (process == nullptr)
         return processes.habit_at(place).is_parked || (!list.parked_only && processes.type_at(place) != nullptr);
-    return list.parked_only ? process->is_parked() && !process->awaits_deploy() : process->is_running();
+    return list.parked_only ? process->is_parked() && !process->awaits_deploy() : process->is_shown();
 }
 
 void keep_least(std::vector<Candidate>& heap, std::size_t most, const Candidate& candidate) {

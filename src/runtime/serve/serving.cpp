@@ -325,7 +325,7 @@ private:
     // Returns null once it has answered.
     const Process* find_running(std::string_view name) {
         const Process* const process = shard_.processes.find_to_read(name);
-        if (process != nullptr && process->is_running()) return process;
+        if (process != nullptr && process->is_shown()) return process;
         answer(answer::NotFound{});
         return nullptr;
     }

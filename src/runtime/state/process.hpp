@@ -104,6 +104,8 @@ struct Process {
     [[nodiscard]] bool has_log() const { return ties && !ties->log.lines.empty(); }
     [[nodiscard]] bool has_deadlines() const { return timers && timers->has_deadlines(); }
     [[nodiscard]] bool is_running() const { return instance || is_parked(); }
+    // To a client, one whose first event has been put off has yet to start.
+    [[nodiscard]] bool is_shown() const { return instance || (is_parked() && !awaits_deploy()); }
     // It is running, or has ended with mail left over, which may start it again.
     [[nodiscard]] bool is_alive() const { return instance || is_behind(); }
     [[nodiscard]] RecordNumber latest_record() const { return output ? output->log.latest() : 0; }

@@ -74,6 +74,11 @@ std::string TimerSet::take(TimerKey key) {
     return std::move((timer.empty() ? more_->deadlines.extract(key) : std::move(timer)).mapped());
 }
 
+WallTime TimerSet::due_of(std::uint64_t id, Duration stepped) const {
+    const std::optional<std::size_t> place = inline_place_of(id);
+    return (place ? keys_[*place].due : more_->due_by_id.at(id)) + (stepped - clock_stepped_);
+}
+
 void TimerSet::put_off_delays(Duration by) {
     std::vector<TimerKey> delays;
     in_order([&](TimerKey key, ByteView message) {

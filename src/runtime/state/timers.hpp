@@ -62,6 +62,8 @@ public:
         if (stepped != clock_stepped_) [[unlikely]]
             put_off_delays(stepped - std::exchange(clock_stepped_, stepped));
     }
+    // Of a timer that exists and was set for a delay, as it will be once that has been called.
+    [[nodiscard]] WallTime due_of(std::uint64_t id, Duration stepped) const;
     // For timers that come to a shard which has another sum.
     void rebase_clock_steps(Duration stepped) { clock_stepped_ = stepped; }
     [[nodiscard]] Duration clock_stepped() const { return clock_stepped_; }
