@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "runtime/family.hpp"
 #include "runtime/state/timers.hpp"
 
 namespace tandem::runtime {
@@ -15,6 +16,20 @@ TEST(SavedTimers, AreRefusedIfTwoDeadlinesHaveOneId) {
         wire::Reader in(saved.view());
         TimerSet().load_deadlines(in);
         EXPECT_EQ(in.ok(), second_id != 7);
+    }
+}
+
+TEST(SavedTimers, InAHalfArePutOffOnceByAStepOfTheClocksBeforeOrAfterTheSplit) {
+    using namespace std::chrono_literals;
+    for (const bool is_before : {true, false}) {
+        rig::Family family({}, {}, WallTime(500'000h));
+        family.log(family.parent, event::UseProtocol{newest_protocol});
+        if (!is_before) family.divide();
+        family.now += 1h;
+        for (ShardState* const shard : {&family.parent, &family.child}) family.log(*shard, event::ClockStep{1h});
+        if (is_before) family.divide();
+        family.inherit();
+        EXPECT_EQ(family.child.clock_stepped() / 1s, 3600) << is_before;
     }
 }
 

@@ -28,6 +28,7 @@ void load_estate(Turn& turn, ByteView estate) {
     Outbox outbox = std::exchange(shard.outbox, {});
     const std::uint64_t random = shard.random;
     const WallTime now = shard.now;
+    const Duration stepped = shard.clock_stepped();
     const Era era = shard.era;
     const IdOffset id_offset = shard.id_offset();
     const bool in_outage = shard.later.in_outage;
@@ -38,6 +39,8 @@ void load_estate(Turn& turn, ByteView estate) {
     if (shard.id >= turn.layout().size()) throw std::runtime_error("a parent's state does not name this shard");
     shard.outbox = std::move(outbox);
     shard.random = random;
+    // The parent has counted the steps up to its own time.
+    shard.later.since_9.since_10.clock_stepped += std::clamp(now - shard.now, Duration{}, stepped);
     // Nobody served the processes since they left their parent.
     if (shard.protocol >= protocol_of_true_answers) shard.skip_to(now);
     shard.now = std::max(shard.now, now);
