@@ -22,5 +22,7 @@ This other failure, of `FiveBoxes.ABlackoutWaitsForEveryBox...` under sanitizers
 |---|---|
 | The same story in the simulator, while boxes pause at random for up to 1.5 s (`CommonStall.ABlackoutWith...`) | 0 of 400 |
 | The real test in the plain build, with its hosts paused at random for up to 1.2 s, on 32 cores at a load of about 200 | 0 of 62 |
+| Real boxes with 0 to 2 spares, started in random order with an empty and an old disk, and then paused for up to 3 s at a time, at a load of about 60 | 0 of 394 |
 
-The simulator has a stand-in for etcd's seats, so it says nothing about a founding. Look there first if the test fails again.
+In the last series half were healthy 0.9 s after the pauses. Two took 28 and 30 s. Two more were stopped after 14 s and traced:
+a box had been taken down as unreachable during the pauses, and sat out its probation while the rest were healthy. The real test waits 60 s for every box, so two such probations in a row would fail it. That is a guess. No founding failed.
