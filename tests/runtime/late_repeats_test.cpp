@@ -71,6 +71,14 @@ TEST_F(LateRepeats, AreNotAppliedByAShardThatHadLostTheInputsAndTheirErasure) {
     EXPECT_EQ(rig.state(a).total, 1);
 }
 
+TEST_F(LateRepeats, WithAKeyNeedAPurgeAfterARepeatedErasureToo) {
+    const std::string message = encode_message(Script{{{add, 1}}});
+    const request::Input keyed{a, rig.fresh_key(), 0, message};
+    rig.ask(keyed);
+    rig.ask(0, request::RepeatErasures{{{wire::Fixed64{hash64(a)}, point_of(a), {.shard = 1}}}});
+    EXPECT_TRUE(needs_purge(keyed));
+}
+
 TEST_F(LateRepeats, OfANewLifeNeedNoPurge) {
     const std::string message = encode_message(Script{{{add, 1}}});
     rig.ask(request::Input{a, producer_id("p"), 1, message});

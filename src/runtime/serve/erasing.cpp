@@ -66,20 +66,6 @@ bool holds_childs_seed(const ShardState& shard) {
     return shard.splitting && shard.splitting->bequest && !shard.splitting->bequest->seed.empty();
 }
 
-// The hashes, in order, of those of which this shard may have something again.
-std::vector<std::uint64_t> lost_erasures(const Turn& turn, const std::vector<ErasedProcess>& processes) {
-    const Range own = turn.layout().range_of(turn.shard.id);
-    std::vector<std::uint64_t> hashes;
-    for (const ErasedProcess& process : processes) {
-        // A process whose erasure is still in the log may have begun a new life. Of another shard's there are only
-        // keys.
-        if (process.mark > turn.shard.later.since_9.latest_erasure || !own.contains(process.point))
-            hashes.push_back(static_cast<std::uint64_t>(process.hash));
-    }
-    std::ranges::sort(hashes);
-    return hashes;
-}
-
 // Its producers may send the lost inputs again, as a bridge does by itself.
 void put_remains_back(Turn& turn, const LedgerEntry& entry) {
     ShardState& shard = turn.shard;
@@ -102,6 +88,27 @@ void note_erasure_time(ShardState& shard, std::string_view name) {
     const KeyId key = key_of_erasure_time(shard.served());
     shard.keys.add(name, key, 0, "", shard.served());
     shard.keys.set_reply(name, key.low, wire::encode(shard.now));
+}
+
+// Erases those of which this shard may have something again. Returns whether any was running.
+bool repeat_lost_erasures(Turn& turn, const std::vector<ErasedProcess>& processes) {
+    ShardState& shard = turn.shard;
+    const Range own = turn.layout().range_of(shard.id);
+    std::vector<std::uint64_t> hashes;
+    std::vector<std::string> names;
+    for (const ErasedProcess& process : processes) {
+        // A process whose erasure is still in the log may have begun a new life. Of another shard's there are only
+        // keys.
+        if (process.mark <= shard.later.since_9.latest_erasure && own.contains(process.point)) continue;
+        hashes.push_back(static_cast<std::uint64_t>(process.hash));
+        if (shard.protocol < protocol_of_0_6_1) continue;
+        if (std::string name(shard.processes.name_with_hash(hashes.back())); !name.empty())
+            names.push_back(std::move(name));
+    }
+    std::ranges::sort(hashes);
+    const bool was_running = erase_traces(turn, hashes);
+    for (const std::string& name : names) note_erasure_time(shard, name);
+    return was_running;
 }
 
 }  // namespace
@@ -155,7 +162,7 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& repeat) {
     ShardState& shard = turn.shard;
     if (holds_childs_seed(shard)) return turn.answer(client, answer::Busy{});
-    const bool was_running = erase_traces(turn, lost_erasures(turn, repeat.processes));
+    const bool was_running = repeat_lost_erasures(turn, repeat.processes);
     shard.later.since_9.latest_erasure = {shard.id, shard.position};
     turn.answer(client, answer::Erased{shard.position, was_running});
 }
@@ -164,8 +171,8 @@ void serve_erase(Turn& turn, Subscriber client, const request::RepeatEarlierEras
     if (holds_childs_seed(turn.shard)) return turn.answer(client, answer::Busy{});
     std::vector<ErasedProcess> processes;
     std::ranges::transform(repeat.entries, std::back_inserter(processes), &LedgerEntry::process);
-    erase_traces(turn, lost_erasures(turn, processes));
     for (const LedgerEntry& entry : repeat.entries) put_remains_back(turn, entry);
+    repeat_lost_erasures(turn, processes);
     turn.answer(client, answer::Done{});
 }
 
