@@ -4,7 +4,8 @@
 - **How it showed.** A client repeated an erased input until its gateway paused between purges, and that box was then killed. The text stayed in the other boxes' journals.
 - **Cause.** The shard said only once, to the gateway of the repeat, that a purge was due. The gateway kept that in memory.
 - **Fix.** The shard's state has the position of the latest such entry. The shard names it in its answer to every probe, which some gateway sends every 5 s, and that gateway asks for a purge unless the map has one that reaches so far.
-  A gateway's own retries went. A repeat that is turned away for its token, or behind a disputed number, now counts too.
+  A gateway's own retries went.
+- **Wrong at first.** Any input under an erased number counted, even a denied one. A model testing this fix had a narrow token order a purge that way, which ended the shard's past for `tandem inputs`. Now neither a denied input counts nor one that is known to differ (`Owners.ADeniedOrDifferentInputOrdersNoPurge`).
 - **Wrong guess.** The shard seemed to need a new request that tells it of the map's erasures, so that it could forget the debt. It need never forget one position.
 - **Cost.** About 10 bytes in the shard's state, and in the answer to each of its probes.
 - **Not covered.** No shard ever reads an entry that its primary wrote and died before committing. It stays on the disks that got it, like any input that is not taken, unless the client sends it again, as one without an answer does.

@@ -143,6 +143,18 @@ TEST_F(Owners, TwinsThatTakeTurnsDoNotHideTheirTakeoverFromAThird) {
     EXPECT_TRUE(is<answer::Reused>(submit(boss, 4, {{add, 2}})));
 }
 
+TEST_F(Owners, ADeniedOrDifferentInputOrdersNoPurge) {
+    const auto orders_purge = [&](const Sender& sender, std::vector<Action> actions) {
+        submit(sender, 1, std::move(actions));
+        return wire::Reader(rig.heard.back().payload).varint() == wire::tag_of<answer::Any, answer::NeedsPurge>;
+    };
+    submit(plain, 1);
+    rig.ask(0, request::Erase{a, rig.fresh_key()});
+    EXPECT_FALSE(orders_purge(clerk, {{add, 1}}));
+    EXPECT_FALSE(orders_purge(plain, {{add, 2}}));
+    EXPECT_TRUE(orders_purge(plain, {{add, 1}}));
+}
+
 using KnownBugOwners = Owners;
 
 TEST_F(KnownBugOwners, ATokenThatCameFirstAndSentAnInputForEachNumberUsesUpNone) {

@@ -241,7 +241,6 @@ private:
 
     bool has_next_number() {
         const std::uint64_t next = 1 + (process_ == nullptr ? 0 : process_->producers.numbering(input_.producer).seq);
-        if (input_.seq < next) note_repeat();
         if (!limits_.empty() && is_anothers_producer()) [[unlikely]] {
             answer(answer::Refused{producer_is_anothers});
         } else if (input_.seq >= next && has_expired(shard_, input_.producer, notes_.producer)) {
@@ -319,6 +318,7 @@ private:
     void answer_for_used_number(std::uint64_t next) {
         Producers& producers = process_->producers;
         const std::optional<bool> is_other = had_other_input();
+        if (!is_other.value_or(false)) note_repeat();
         producers.set_disputed(input_.producer, is_other.value_or(false));
         const ByteView reply = producers.reply_for(input_.producer, input_.seq, notes_.caller);
         if (!is_other) return acknowledge_repeat(answer::Uncompared{reply, next});
