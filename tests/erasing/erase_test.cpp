@@ -1,3 +1,5 @@
+#include "cluster/map/map_codec.hpp"
+#include "control/map_journal.hpp"
 #include "erasing/fixture.hpp"
 #include "storage/search.hpp"
 #include "support/repeated_input.hpp"
@@ -82,6 +84,21 @@ TEST_F(Erase, ReachesOneThatHasExitedInShardsThatHaveSplitSinceAndInTheNextBacku
     EXPECT_EQ(restored.state("customer/other-7").at("told"), 1);
     EXPECT_THAT(restored.tandem({"--timeout", "2", "erase", "customer/other-7"}), fails_with("tandem release"));
     EXPECT_THAT(cluster.tandem({"erase", "no-slash"}), fails_with(""));
+}
+
+using KnownBugHeldRepeat = Erase;
+
+TEST_F(KnownBugHeldRepeat, IsPurgedFromARestoredCluster) {
+    ASSERT_TRUE(send_with_key().ok());
+    ASSERT_THAT(cluster.tandem({"erase", "customer/17"}), prints());
+    const TempFolder backup;
+    ASSERT_THAT(cluster.tandem({"backup", "--to", backup.path()}), prints());
+    const TestCluster restored({.module = CUSTOMERS, .boxes = 3});
+    ASSERT_THAT(restored.tandem({"restore", "--from", backup.path()}), prints());
+    ASSERT_EQ(restored.call(0, keyed_input()).status, 503);
+    ASSERT_THAT(restored.tandem({"release"}), prints());
+    const auto is_purge_ordered = [&] { return !decode_map(read_journaled_map(restored.data(0)))->erasures.empty(); };
+    EXPECT_TRUE(eventually(is_purge_ordered, std::chrono::seconds(6)));
 }
 
 using KnownBugEarlierBackup = Erase;

@@ -270,6 +270,31 @@ TEST(Erasures, ABoxThatHasStoredErasedEntriesAgainRemembersThatThroughACrash) {
     EXPECT_LT(cluster.machine(joiner->box).disk.purged.at(0), number);
 }
 
+TEST(Erasures, OutlastARecoveryFromAnOldDiskThatNoWitnessKnowsForOne) {
+    Options options = with_spares(0, with_boxes(9));
+    options.shards = 1;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    story.expect_loss();
+    cluster.add_client("operator").send(name_of_customer(0), encode_message(Start{"operator", 1, {}, secret_of(0)}));
+    cluster.run_for(2s);
+    const BoxId keeper = story.member(1);
+    const Disk::Files earlier = cluster.machine(keeper).disk.shards.at(0);
+    ASSERT_NO_FATAL_FAILURE(erase_customer(cluster, 0));
+    change::Recover recover;
+    for (const Member& member : Members(cluster.map().shards[0].members())) {
+        cluster.power_off(member.box);
+        if (member.box != keeper) recover.gone.push_back(cluster.map().boxes[member.box].name);
+    }
+    cluster.machine(keeper).disk.shards[0] = earlier;
+    cluster.start(keeper);
+    cluster.run_for(3s);
+    ASSERT_EQ(cluster.change(recover), std::nullopt);
+    cluster.run_for(20s);
+    EXPECT_NE(cluster.map().shards[0].forked, Epoch{});
+    EXPECT_FALSE(holds(cluster.machine(keeper).disk, secret_of(0)));
+}
+
 class ErasuresAndRecoveries : public testing::Test {
 protected:
     ErasuresAndRecoveries() { story.expect_loss(); }
@@ -373,6 +398,17 @@ TEST_F(ErasuresAndRecoveries, ALifeThatBeganAfterAnErasureIsKept) {
     const BoxId away = switch_a_member_off();
     recover_from(away);
     EXPECT_THAT(cluster.map().later.set_back, testing::IsEmpty());
+    EXPECT_TRUE(holds(cluster.machine(away).disk, secret_of(1)));
+}
+
+using KnownBugRepeatedErasure = ErasuresAndRecoveries;
+
+TEST_F(KnownBugRepeatedErasure, SparesALaterLifeAtARecoveryToo) {
+    erase(0);
+    start(0, secret_of(1));
+    const BoxId away = switch_a_member_off();
+    erase(0);  // It has the same key, and so does nothing.
+    recover_from(away);
     EXPECT_TRUE(holds(cluster.machine(away).disk, secret_of(1)));
 }
 

@@ -9,6 +9,15 @@
 #include "cluster/lost_shard_alert.hpp"
 
 namespace tandem {
+namespace {
+
+// A recovery may have removed every witness of a disk's age. The map's erasure can still show that it is old.
+bool lacks_known_commit(Position end, const ShardPlan& plan, Replica& replica) {
+    const Position erased = replica.saved().erasure().through;
+    return end.term < plan.led || (plan.may_lose && end < erased && epoch_of(erased.term) >= plan.forked);
+}
+
+}  // namespace
 
 Claim::Claim(LaneContext& lane, Replica& replica, Term term, Epoch first_epoch)
     : lane_(lane), replica_(replica), term_(term) {
@@ -51,7 +60,9 @@ void Claim::on(BoxId from, const peer::Chunk& chunk) {
 bool Claim::wins_with_own_log() const {
     const ShardPlan& plan = lane_.plan_of(replica_.shard());
     const Position last = replica_.log().last_position();
-    if (!replica_.has_state() || replica_.reach() != last || last.term < plan.led || last.term >= term_) return false;
+    if (!replica_.has_state() || replica_.reach() != last || lacks_known_commit(last, plan, replica_) ||
+        last.term >= term_)
+        return false;
     std::vector<Vote> not_further;
     std::ranges::copy_if(votes_, std::back_inserter(not_further), [&](const Vote& vote) {
         if (TANDEM_PLANTED("lagging-claimant-wins")) return true;
@@ -79,7 +90,7 @@ void Claim::advance() {
 bool Claim::has_every_commit(const Recovery::Result& spliced, Epoch from) const {
     const ShardPlan& plan = lane_.plan_of(replica_.shard());
     const Position end = spliced.chain.end;
-    if (end.term < plan.led) return false;
+    if (lacks_known_commit(end, plan, replica_)) return false;
     if (end >= spliced.furthest) return quorum_of(*lane_.map, plan, from, votes_) == Quorum::reached;
     std::vector<Vote> votes = votes_;
     votes.front().reach = replica_.reach().value();
