@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "client/rest/output_reader.hpp"
 #include "kafka/forwarder.hpp"
 #include "kafka/plant_rig.hpp"
 #include "support/outcomes.hpp"
@@ -247,6 +248,17 @@ TEST_F(KafkaWrites, AreNotRepeatedFromBehindTheOlderOrForeignRecordsOfOthers) {
     const auto next = start();
     EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
     EXPECT_EQ(kafka.count("orders"), 1 + 2 * others);
+}
+
+TEST_F(KafkaWrites, AreNotRepeatedThoughARecoveryHasChangedTheirIds) {
+    order();
+    std::string id =
+        rest::OutputReader(cluster.cluster_file(), {"/v1/consumers/orders/output?"}).next(patience).value().whole_id;
+    id.back() = 'x';
+    kafka.write("orders", {{"home/a", "{}", {{"tandem-id", id}, {"tandem-source", "orders"}}}});
+    const auto next = start();
+    EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
+    EXPECT_EQ(kafka.count("orders"), 1);
 }
 
 TEST_F(KafkaWrites, AreLeftToItsSuccessorByABridgeThatWakesUntilThatOneEnds) {

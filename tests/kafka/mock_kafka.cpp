@@ -37,7 +37,10 @@ void MockKafka::write(const std::string& topic, const std::vector<KafkaRecord>& 
     settings["bootstrap.servers"] = brokers();
     kafka::Writer writer(settings, topic);
     for (const KafkaRecord& record : records) {
-        while (!writer.write(record.key, record.value, {})) writer.poll(10);
+        std::vector<kafka::Header> headers;
+        headers.reserve(record.headers.size());
+        for (const auto& [name, value] : record.headers) headers.push_back({name.c_str(), value});
+        while (!writer.write(record.key, record.value, headers)) writer.poll(10);
     }
     while (writer.confirmed() != writer.written()) writer.poll(10);
 }

@@ -44,6 +44,15 @@ TEST_F(KafkaRefusals, AreReportedOfRecordsThatWaitedAtAParkedProcess) {
     EXPECT_EQ(cents_of("burnt"), 3);
 }
 
+TEST_F(KafkaRefusals, AreNotMadeOfRecordsThatAnOperatorHasDropped) {
+    kafka.write("sales", {sale("burnt", 1), sale("sound", 5)});
+    const auto bridge = start();
+    ASSERT_TRUE(eventually([&] { return cents_of("sound") == 5; }));
+    run(cluster, {"kill", "shop/burnt"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 2; }));
+    EXPECT_EQ(kafka.count("bad"), 0);
+}
+
 // The record for the parked shop keeps the position back, so the second bridge reads them all again.
 TEST_F(KafkaRefusals, StandThoughTheRecordWouldBeValidWhenItIsReadAgain) {
     kafka.write("sales", {sale("burnt", 1), sale("new", 1), sale("new", 2)});
@@ -55,6 +64,7 @@ TEST_F(KafkaRefusals, StandThoughTheRecordWouldBeValidWhenItIsReadAgain) {
     bridge = start();
     ASSERT_TRUE(eventually([&] { return cents_of("new") >= 100; }));
     EXPECT_EQ(cents_of("new"), 100);
+    EXPECT_GT(kafka.count("bad"), 2) << "the first bridge might have died between its blank and its copy";
 }
 
 // A cluster can have such a record from before its upgrade.

@@ -189,9 +189,12 @@ private:
     }
 
     void start_readers(std::span<rd_kafka_topic_partition_t> partitions) {
-        PatientClient client(options_.cluster, 0, [this] { return is_interrupted() || has_ended_; });
-        if (!partitions.empty()) begin_name(options_, client, [&] { return offsets_of_all(client); });
+        const auto must_end = [this] { return is_interrupted() || has_ended_; };
+        if (PatientClient client(options_.cluster, 0, must_end); !partitions.empty())
+            begin_name(options_, client, [&] { return offsets_of_all(client); });
         for (rd_kafka_topic_partition_t& given : partitions) {
+            // At its reader's box, since the boxes may be of two clusters after a recovery.
+            PatientClient client(options_.cluster, static_cast<std::size_t>(given.partition), must_end);
             client.pause({});
             const PositionRead start = start_of(given.partition, client);
             const Landmark landmark(options_, given.partition, finder_, client);

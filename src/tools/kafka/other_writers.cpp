@@ -30,18 +30,21 @@ bool FreezeWatch::has_been_frozen() {
     return has_been_frozen_ && has_been_frozen_.exchange(false);
 }
 
-OtherWriters::Verdict OtherWriters::judge(const std::string& id) {
+OtherWriters::Verdict OtherWriters::judge(const std::string& whole_id) {
     if (freeze_watch_.has_been_frozen()) {
         doubt_ = std::max(doubt_, Doubt::may_be_replaced);
         waits_until_.reset();
     }
     std::set<std::string>& ids = written_.all;
+    if (doubt_ == Doubt::none && ids.empty()) return Verdict::unwritten;
+    const std::string id(place_in_id(whole_id));
+    ids.erase(ids.begin(), ids.lower_bound(id));
     if (doubt_ != Doubt::none && !ids.contains(id) && steady_now() >= next_reading_) {
         read_topic(id);
         return Verdict::ask_again;  // It may have been frozen meanwhile.
     }
     if (!ids.contains(id)) return doubt_ == Doubt::none ? Verdict::unwritten : Verdict::ask_again;
-    ids.erase(ids.begin(), ids.upper_bound(id));
+    ids.erase(id);
     waits_until_.reset();
     return Verdict::written;
 }

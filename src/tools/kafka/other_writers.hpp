@@ -33,7 +33,7 @@ public:
     explicit OtherWriters(const OutOptions& options) : options_(options) {}
 
     // For each record in turn. While another bridge is writing, this one stands by, and none is `unwritten`.
-    Verdict judge(const std::string& id);
+    Verdict judge(const std::string& whole_id);
     // Another reader has acknowledged records that this one has not had.
     void expect_one() { doubt_ = Doubt::may_be_replaced; }
     // For a stream that begins again at the acknowledgement.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "module/schema/json.hpp"
 #include "module/schema/json_reader.hpp"
 #include "module/schema/utf8.hpp"
@@ -64,7 +66,10 @@ Taken taken_in(std::string_view answer) {
         return answer.starts_with(R"(,"forgotten":true,"perhaps_refused":true)") ? Taken::perhaps_refused
                                                                                  : Taken::applied;
     }
-    return Taken::no;
+    // As by `resume --skip` or `kill`. That was the operator's choice, and makes no record bad.
+    const bool was_dropped = answer.starts_with(R"({"status":"refused","by_handler":true,)") &&
+                             answer.find("an operator dropped it") != std::string_view::npos;
+    return was_dropped ? Taken::applied : Taken::no;
 }
 
 std::string detail_in(const boost::json::object& answer) {
@@ -82,6 +87,7 @@ PartitionFeeder::PartitionFeeder(const InOptions& options, std::int32_t partitio
       refused_(refused),
       finder_(finder),
       timeline_(from.timeline),
+      history_(from.history),
       position_(from.position),
       fed_through_(from.position) {
     Buffer type;
@@ -118,6 +124,7 @@ void PartitionFeeder::feed(const std::vector<Record>& records) {
             if (!answer.empty() && settle(input, answer)) input.record = nullptr;
             has_progress |= input.record == nullptr || (!was_blank && !input.why_refused.empty());
         }
+        spare_blanks();
         std::erase_if(open_, [](const Input& input) { return input.record == nullptr; });
         if (!options_.refused_to.empty()) {
             refused_.take(std::exchange(refusals_, {}), client_);
@@ -132,10 +139,30 @@ void PartitionFeeder::feed(const std::vector<Record>& records) {
     if (!records.empty()) fed_through_ = static_cast<std::uint64_t>(records.back()->offset) + 1;
 }
 
+// Each blank takes a request. Of a process's bad records in a row, the last one's uses up the others' numbers too.
+void PartitionFeeder::spare_blanks() {
+    std::set<std::string_view> before_a_blank;
+    for (std::size_t place = open_.size(); place-- > 0;) {
+        Input& input = open_[place];
+        if (input.record == nullptr) continue;
+        if (input.why_refused.empty() || input.has_used_number) {
+            before_a_blank.erase(input.to);
+        } else if (!before_a_blank.insert(input.to).second) {
+            refusals_.push_back({std::exchange(input.record, nullptr), input.why_refused});
+        }
+    }
+    std::ranges::sort(refusals_, {}, [](const RefusedTopic::Refusal& each) { return each.record->offset; });
+}
+
 std::string PartitionFeeder::post(std::string_view batch) {
-    return client_
-        .ask({"POST", "/v1/inputs", std::string(batch), {{"Accept", "application/x-ndjson;replies=immediate"}}})
-        .body;
+    rest::Response response =
+        client_.call({"POST",
+                      "/v1/inputs",
+                      std::string(batch),
+                      {{"Accept", "application/x-ndjson;replies=immediate"}, {"Tandem-History", history_}}});
+    if (response.status == 410) throw WentBack();
+    if (!response.ok()) throw std::runtime_error(response.problem());
+    return std::move(response.body);
 }
 
 // Each line names its process's number before, and the position. With both the shard knows that it has missed nothing.
@@ -244,13 +271,18 @@ bool PartitionFeeder::settle_parked(const ParkedInput& input, std::string_view a
     const boost::json::object line = rest::parse_json(answer).as_object();
     if (line.at("status") == "unknown") return false;
     if (taken == Taken::no && !line.contains("by_handler")) throw WentBack();  // It was no repeat.
+    if (taken == Taken::perhaps_refused) {  // An erasure forgets the answers, and then no copy may be made.
+        log("The answer to offset {} of partition {} of {} is forgotten, and may have been a refusal.", input.offset,
+            partition_, options_.topic);
+        return true;
+    }
     const Record record = finder_.find(partition_, input.offset, client_);
     if (!record || record->offset != input.offset) {
-        log("Kafka no longer has the record at offset {} of partition {} of {}, which its handler may have refused: {}",
+        log("Kafka no longer has the record at offset {} of partition {} of {}, which its handler has refused: {}",
             input.offset, partition_, options_.topic, answer);
         return true;
     }
-    taken == Taken::no ? refusals_.push_back({record.get(), detail_in(line)}) : note_perhaps_refused(*record);
+    refusals_.push_back({record.get(), detail_in(line)});
     refused_.take(std::exchange(refusals_, {}), client_);
     return true;
 }

@@ -47,6 +47,7 @@ private:
     void check_while_idle();
     void add_input(const rd_kafka_message_t& record);
     void fill_batch();
+    void spare_blanks();
     void append_line(const Input& input, std::uint64_t after);
     [[nodiscard]] std::string post(std::string_view batch);
     void note_applied(const Input& input);
@@ -66,6 +67,7 @@ private:
     RefusedTopic& refused_;
     const RecordFinder& finder_;
     std::string timeline_;
+    std::string history_;
     Instant last_asked_ = steady_now();
     std::uint64_t position_;  // As it is stored.
     std::uint64_t fed_through_;

@@ -58,7 +58,7 @@ PositionRead read_position_and_timeline(PatientClient& client, std::string_view 
     const boost::json::object body = response.json().as_object();
     return {body.at("position").to_number<std::uint64_t>(),
             body.at(body.contains("highest") ? "highest" : "position").to_number<std::uint64_t>(),
-            response.headers["tandem-timeline"]};
+            response.headers["tandem-timeline"], response.headers["tandem-history"]};
 }
 
 void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,

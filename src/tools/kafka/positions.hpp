@@ -17,6 +17,7 @@ struct PositionRead {
     std::uint64_t position = 0;
     std::uint64_t highest = 0;  // Of any shard. A recovery sets only some back.
     std::string timeline;       // The inputs that are sent from there on count only while the cluster keeps this.
+    std::string history;        // With this mark, no other cluster takes them.
 };
 PositionRead read_position_and_timeline(PatientClient& client, std::string_view producer);
 // Throws WentBack if it is below `from`, or the cluster has left the timeline.

@@ -70,9 +70,10 @@ private:
                 open -= std::exchange(tail.has_ended, true) ? 0 : 1;
                 continue;
             }
-            const std::string_view id = header_of(*record, id_header);
-            if (id >= first_id_) ids_.all.emplace(id);
-            if (header_of(*record, source_header) == source_) {
+            const std::string_view id = place_in_id(header_of(*record, id_header));
+            const std::string_view source = header_of(*record, source_header);  // A bridge of 0.6.0 named none.
+            if (id >= first_id_ && (source.empty() || source == source_)) ids_.all.emplace(id);
+            if (source == source_) {
                 if (!tail.begins_earlier.has_value()) tail.begins_earlier = id < first_id_;
                 if (id >= first_id_ && id > ids_.latest_of_source) ids_.latest_of_source = id;
             }

@@ -13,6 +13,13 @@ inline constexpr const char* source_header = "tandem-source";
 // The consumer and its part. Only the records of one source lie in the order of their ids.
 std::string source_of(const OutOptions& options);
 
+// The rest of an id says who gave it out, which a recovery or a restore changes.
+inline std::string_view place_in_id(std::string_view id) {
+    constexpr std::size_t digits_of_place = 24;
+    return id.substr(0, digits_of_place);
+}
+
+// Each is cut to its place.
 struct WrittenIds {
     std::set<std::string> all;
     std::string latest_of_source;  // Empty if none is of this bridge's source.
