@@ -157,6 +157,8 @@ TEST(RestoredModules, AreToldFromThoseThatRanOnlyBeforeTheRestore) {
     deploy("backed up");
     ASSERT_EQ(apply_change(map, change::AdvanceRestore{RestoreStage::loaded}), std::nullopt);
     EXPECT_THAT(map.since_10().modules_before_restore, testing::ElementsAre("newest"));
+    EXPECT_THAT(map.modules.known, testing::ElementsAre("newest", "backed up"));
+    EXPECT_EQ(map.modules.previous, "");
     deploy("newest");
     EXPECT_THAT(map.since_10().modules_before_restore, testing::IsEmpty());
 }

@@ -278,8 +278,14 @@ Refusal make(Map& map, const change::EndDeploy& end) {
     const PastDrops ended{end.module, modules.drops};
     if (map.protocol >= protocol_of_0_6_1 && !ended.drops.empty() && std::ranges::count(past, ended) == 0)
         past.push_back(ended);
-    std::erase(map.since_10().modules_before_restore, end.module);
     if (modules.current != end.module) modules.previous = std::exchange(modules.current, end.module);
+    // A rollback goes by the history of the restored states.
+    std::vector<std::string>& before_restore = map.since_10().modules_before_restore;
+    if (std::erase(before_restore, end.module) != 0) {
+        std::erase(modules.known, end.module);
+        modules.known.push_back(end.module);
+    }
+    if (std::ranges::count(before_restore, modules.previous) != 0) modules.previous.clear();
     modules.deploying.clear();
     modules.drops.clear();
     return std::nullopt;

@@ -10,7 +10,10 @@ namespace {
 // A rollback to the shard's module puts that behind others which the shard has never run.
 bool is_news_to_shard(const Map& map, const answer::Modules& own, ModuleHash module) {
     const auto first_deployed = [&](ModuleHash of) { return std::ranges::find(map.modules.known, name_of_module(of)); };
-    return std::ranges::count(own.known, module) == 0 && first_deployed(module) > first_deployed(own.current);
+    // A restore may have moved the first module behind others.
+    const bool is_later =
+        own.current == hash_of_module(map.modules.first) || first_deployed(module) > first_deployed(own.current);
+    return is_later && std::ranges::count(own.known, module) == 0;
 }
 
 // A rollback puts a module behind later ones, which may then be the first to lack what its deploy has dropped.
