@@ -70,6 +70,18 @@ TEST_P(NewPrimary, GivesAChildNoHalfOnceTheLogHasTheNextSplit) {
     EXPECT_FALSE(replica.has_settled_half());
 }
 
+TEST_P(NewPrimary, OfAChildSavesAgainIfItsOnlySnapshotHasGone) {
+    Buffer inherit;
+    wire::put_frame<event::Any>(inherit, event::Inherit{first});
+    append({first.term, first.index + 2}, inherit.view());
+    replica.commit_through(replica.log().last());
+    replica.save_agreed({replica.log().last_position(), box.shelf().shelve("state")});
+    replica.on_snapshot_saved(replica.log().last_position());
+    replica.reload();
+    replica.on_read(lane.last_ticket, {});
+    EXPECT_TRUE(replica.saved().wanted());
+}
+
 TEST_P(NewPrimary, HandsOutNoCheckpointUntilWhatShapedItIsCommitted) {
     ASSERT_TRUE(replica.request_checkpoint(first.index, {}));
     run_log();

@@ -120,6 +120,7 @@ void Replica::load(Position position, const BinPtr& snapshot, std::span<const By
     for (const ByteView entry : stored) for_each_entry(entry, read);
     for_each_entry(log_.between(log_.base().index, log_.last()), read);
     transcripts_.commit_through(log_.committed());
+    if (lineage_.birth() && position < last_saved()) saved_.want({log_.committed(), /*is_whole=*/true});
 
     state_ = State::live;
     saved_.set_trusted(true);

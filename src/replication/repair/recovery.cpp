@@ -1,10 +1,23 @@
 #include "replication/repair/recovery.hpp"
 
+#include <ranges>
+
 namespace tandem {
+namespace {
+
+// Either shard's copies may wait for the other, and be taking all the turns meanwhile.
+bool is_in_a_birth(const Map& map, ShardId shard) {
+    if (map.is_being_born(shard)) return true;
+    const auto latest = std::ranges::find(map.splits | std::views::reverse, shard, &Split::parent).base();
+    if (latest == map.splits.begin()) return false;
+    return map.is_being_born(map.first_shard_count() + static_cast<ShardId>(latest - map.splits.begin()) - 1);
+}
+
+}  // namespace
 
 std::optional<Recovery::Result> Recovery::advance(std::span<const Vote> votes) {
-    const bool needs_turn = asked_ == 0 && !lane_.map->is_being_born(shard_);  // A parent's copies wait for its child.
-    if (needs_turn && lane_.downloads >= lane_.tuning.copies_at_once) return std::nullopt;
+    if (asked_ == 0 && lane_.downloads >= lane_.tuning.copies_at_once && !is_in_a_birth(*lane_.map, shard_))
+        return std::nullopt;
     for (; asked_ < votes.size(); ++asked_) downloads_.emplace_back(lane_, shard_, votes[asked_].box, std::nullopt);
     for (Download& download : downloads_) download.retry_if_overdue();
     if (!downloads_.empty() || std::exchange(spliced_, asked_) == asked_) return std::nullopt;
