@@ -8,4 +8,5 @@
 - **What failed.** A model testing this fix found that `resume --skip` and `kill` stopped the bridge, since a dropped input is answered as refused. And after an erasure, which forgets the answers, the bridge copied the erased records as `perhaps:`.
   A dropped record now counts as done, and a forgotten answer is only logged.
 - **Cost.** Each such refusal is fetched from Kafka again, which held up its partition for about 0.4 s with the mock. One repeat a second for each parked process with records, and their lines in memory. A bridge that starts reads again from the first of them, and stops at a gap if Kafka has deleted it.
+- **Still open.** If a process has been parked for over 10 minutes, a bridge that starts repeats records whose answers are forgotten. Of another process that had refused one, it copied 500 applied records as `perhaps:`.
 - **Test.** `KafkaRefusals.AreReportedOfRecordsThatWaitedAtAParkedProcess` and `AreNotMadeOfRecordsThatAnOperatorHasDropped`.

@@ -63,6 +63,8 @@ void OtherWriters::read_topic(const std::string& first_id) {
         // The first reading cannot tell a bridge that was killed from one that is at work.
         if (!earlier.empty() && std::exchange(doubt_, Doubt::stands_by) != Doubt::stands_by)
             log("Another bridge is writing these records, so this one stands by.");
+    } else if (doubt_ == Doubt::stands_by && !written_.are_all_read) {
+        waits_until_.reset();  // In an outage of Kafka's, the other bridge waits too.
     } else if (doubt_ == Doubt::may_follow_another || began >= waits_until_.value_or(Instant::max())) {
         if (std::exchange(doubt_, Doubt::none) == Doubt::stands_by) log("The other bridge has stopped writing.");
     } else if (!waits_until_) {

@@ -155,14 +155,18 @@ void PartitionFeeder::spare_blanks() {
 }
 
 std::string PartitionFeeder::post(std::string_view batch) {
-    rest::Response response =
-        client_.call({"POST",
-                      "/v1/inputs",
-                      std::string(batch),
-                      {{"Accept", "application/x-ndjson;replies=immediate"}, {"Tandem-History", history_}}});
-    if (response.status == 410) throw WentBack();
-    if (!response.ok()) throw std::runtime_error(response.problem());
-    return std::move(response.body);
+    const rest::Request request{"POST",
+                                "/v1/inputs",
+                                std::string(batch),
+                                {{"Accept", "application/x-ndjson;replies=immediate"}, {"Tandem-History", history_}}};
+    std::optional<rest::Response> response = client_.try_to_call(request);
+    for (; !response; response = client_.try_to_call(request)) {
+        // A cluster answers 503 for good to the mark of one that has parted from it.
+        if (read_position_and_timeline(client_, producer_).timeline != timeline_) throw WentBack();
+    }
+    if (response->status == 410) throw WentBack();
+    if (!response->ok()) throw std::runtime_error(response->problem());
+    return std::move(response->body);
 }
 
 // Each line names its process's number before, and the position. With both the shard knows that it has missed nothing.

@@ -49,13 +49,22 @@ std::function<bool()> after_grace(Duration grace, std::function<bool()> is_wante
 PatientClient::PatientClient(ClusterFile cluster, std::size_t first_box, std::function<bool()> is_stopped)
     : client_(starting_at(std::move(cluster), first_box), 15s), is_stopped_(std::move(is_stopped)) {}
 
+std::optional<rest::Response> PatientClient::try_to_call(const rest::Request& request) {
+    try {
+        rest::Response response = client_.call(request, 3s);
+        logged_trouble_.clear();
+        return response;
+    } catch (const rest::Unreachable& error) {
+        if (std::exchange(logged_trouble_, error.what()) != error.what())
+            log("Waiting for the cluster: {}", logged_trouble_);
+    }
+    pause(500ms);
+    return std::nullopt;
+}
+
 rest::Response PatientClient::call(const rest::Request& request) {
-    for (std::string told;; pause(500ms)) {
-        try {
-            return client_.call(request, 3s);
-        } catch (const rest::Unreachable& error) {
-            if (std::exchange(told, error.what()) != error.what()) log("Waiting for the cluster: {}", told);
-        }
+    while (true) {
+        if (std::optional<rest::Response> response = try_to_call(request)) return std::move(*response);
     }
 }
 

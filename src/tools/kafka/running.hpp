@@ -36,6 +36,8 @@ public:
 
     // Outlasts any outage, and logs it. Throws Stopped.
     rest::Response call(const rest::Request& request);
+    // Empty if no box has served it for some seconds. Throws Stopped.
+    std::optional<rest::Response> try_to_call(const rest::Request& request);
     // Throws std::runtime_error unless it succeeds.
     rest::Response ask(const rest::Request& request);
     // Throws Stopped.
@@ -44,6 +46,7 @@ public:
 private:
     rest::Client client_;
     std::function<bool()> is_stopped_;
+    std::string logged_trouble_;
 };
 
 }  // namespace tandem::kafka

@@ -100,6 +100,7 @@ WrittenIds find_written_ids(const OutOptions& options, std::string_view first_id
     try {
         TailReader reader(options, first_id, ids);
         for (std::int64_t depth = first_depth; !reader.read(depth);) depth *= 8;
+        ids.are_all_read = true;
     } catch (const std::runtime_error& error) {
         log("Cannot read the end of {}, so what a killed bridge wrote last may be written again: {}", options.topic,
             error.what());

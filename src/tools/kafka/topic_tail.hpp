@@ -23,6 +23,7 @@ inline std::string_view place_in_id(std::string_view id) {
 struct WrittenIds {
     std::set<std::string> all;
     std::string latest_of_source;  // Empty if none is of this bridge's source.
+    bool are_all_read = false;
 };
 
 // The ids from `first_id` on that lie at the ends of the topic's partitions. Kafka has each of them. Some are missing
