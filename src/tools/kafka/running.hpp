@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <functional>
+#include <optional>
 
 #include "client/rest/client.hpp"
 
