@@ -59,7 +59,8 @@ public:
     }
     void on_failure(std::uint64_t id, Failure /*failure*/) override { on_answer(id, answer::Busy{}); }
     [[nodiscard]] bool waits_for_reply(std::uint64_t id) const override { return !client.impatient_.contains(id); }
-    [[nodiscard]] bool has_left() const override { return !open; }
+    // A gateway does not hear that from a client which is cut off, so on half the seeds none does.
+    [[nodiscard]] bool has_left() const override { return !open && client.options_.seed % 2 == 1; }
 
     void subscribe(Stream& stream);
     void subscribe(Consumption& consumption);
