@@ -89,7 +89,7 @@ private:
 
     Value refuse() {
         require(node()->calls->refuse(node(), bytes_of(next_text())));
-        event_.has_refused_ = true;
+        event_.has_refused_client_ = node()->sender.size == 0;
         return undefined;
     }
 

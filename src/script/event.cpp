@@ -258,7 +258,7 @@ void Event::run_handler(std::size_t place, std::string_view body) {
         const Value object = make_object(*state_, 0, class_);
         const Value result = engine_.call(class_->handlers[place], object, program_.context, message);
         settle_promises();
-        if (handler.reply && result != undefined && !has_refused_) {
+        if (handler.reply && result != undefined && !has_refused_client_) {
             if (const abi::Refusal refusal = reply(*handler.reply, result)) throw Trap(refusal);
         }
         take_state(*state_, object);

@@ -80,7 +80,7 @@ private:
     const Engine engine_;
     abi::Context* node_ = nullptr;
     bool is_loading_ = false;
-    bool has_refused_ = false;  // What the handler then returns is no reply. Its type may demand some value.
+    bool has_refused_client_ = false;  // A reply would replace the refusal, and the handler's type may demand one.
     const Class* class_ = nullptr;
     State* state_ = nullptr;
     std::vector<OpenStore> stores_;  // The script knows each by its place. Those of `state_` come first.

@@ -29,6 +29,10 @@ public:
             length_ = orders->path_.size();
             orders->path_.append(".").append(name);
         }
+        // The parts of a tuple may be of different types. The items of any other collection share a path.
+        Step(KeyOrders* orders, Kind collection, std::size_t place)
+            : Step(collection == Kind::tuple ? orders : nullptr,
+                   collection == Kind::tuple ? std::to_string(place) : std::string()) {}
         Step(const Step&) = delete;
         Step& operator=(const Step&) = delete;
         ~Step() {

@@ -148,6 +148,7 @@ Value ValueReader::read_items(const Shape& shape) {
     const Width width = kind == Kind::list || kind == Kind::set ? Width::full : Width::compact;
     const std::size_t count = kind == Kind::tuple ? parts.size() : in_.count(1);
     for (std::size_t place = 0; place < count && in_.ok(); ++place) {
+        const KeyOrders::Step part(orders_, kind, place);
         const auto read_item = [&] {
             const char* const start = in_.position();
             const Value item = read(parts[kind == Kind::tuple ? place : 0].type, width);

@@ -225,6 +225,7 @@ void ValueWriter::write_items(const Shape& shape, Value value) {
         };
         const Value item = engine_.item(items, place);
         const auto key = [&] { return engine_.item(items, kind == Kind::map ? place - 1 : place); };
+        const KeyOrders::Step part(orders_, kind, place);
         Misfit::within(step, [&] { write_part(key, parts[place % parts.size()].type, item, width); });
         engine_.release(item);
     }

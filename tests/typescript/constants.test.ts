@@ -9,6 +9,11 @@ write(
     "node_modules/taxes/index.js",
     'const { rate } = require("rate"); exports.tax = () => rate; exports.Duty = class { due() { return rate; } };',
 );
+write(
+    "node_modules/toll/index.d.ts",
+    "declare function toll(): number; declare namespace toll { const unit: string } export = toll;",
+);
+write("node_modules/toll/index.js", 'const { rate } = require("rate"); module.exports = () => rate;');
 
 function build(fee: number, ...edits: Edit[]): Promise<string> {
     write("rates.json", `{ "fee": ${fee}, "unused": ${edits.length} }`);
@@ -17,7 +22,7 @@ function build(fee: number, ...edits: Edit[]): Promise<string> {
     write("node_modules/unused/index.js", `exports.unused = () => ${edits.length};`);
     const text = read("constants.ts").replace(/\/\/ Imports\.\n.*\n/, () =>
         [
-            'import rates from "./rates.json"; import * as taxes from "taxes"; import "unused";',
+            'import rates from "./rates.json"; import * as taxes from "taxes"; import toll from "toll"; import "unused";',
             'import settings, * as named from "./settings";\n',
         ].join("\n"),
     );

@@ -79,7 +79,6 @@ export class Calls {
         const sent = message ?? record;
         const place = signature.parameters.findIndex((each) => each.name === "message" || each.name === "record");
         if (sent) this.synonyms.noteSent(sent, call.typeArguments?.[0] ?? call.arguments[place]);
-        if (record) this.synonyms.noteSeenByClients(record);
         if (sent && !call.typeArguments) {
             const advice = `write its type, as in ${name}<${this.shapes.nameOf(sent) ?? ""}${name === "ask" ? ", Reply" : ""}>(...)`;
             this.lookalikes.requireCertain(sent, [call.arguments[place] ?? call], call, advice);

@@ -1,7 +1,7 @@
 // What a program's code can do to the objects that a process holds. The runtime judges by this whether a stored copy can
 // be that of a handler's object, and whether the handler can have brought it up to date (runtime/aliases.ts).
 import type TS from "typescript";
-import { Kind, type Shape } from "./plan.js";
+import { Kind, type Part, type Shape } from "./plan.js";
 import { forEachNode, isOfLanguage, withoutWrappers, type Source } from "./source.js";
 import { ts } from "./tools.js";
 import { assignedBy, writingMethods } from "./writes.js";
@@ -43,10 +43,11 @@ function fieldsAssignedBy({ checker }: Source, node: TS.Node): TS.Symbol[] {
     });
 }
 
-/** The fields of structs that no code assigns to once a process has them. */
+/** The fields of structs that no code assigns to once a process has them. One with few values tells no objects apart. */
 export function findFixedFields(source: Source, shapes: Shape[]): string[] {
     const structs = shapes.filter(({ kind }) => kind === Kind.structure);
-    const fixed = new Set(structs.flatMap(({ parts }) => parts.map(({ name }) => name)));
+    const hasManyValues = ({ type }: Part): boolean => shapes[type]?.kind !== Kind.boolean && !shapes[type]?.choices;
+    const fixed = new Set(structs.flatMap(({ parts }) => parts.filter(hasManyValues).map(({ name }) => name)));
     const visit = (node: TS.Node): void => {
         for (const { name, valueDeclaration } of fieldsAssignedBy(source, node)) {
             // An async function reaches the process only through a function within it.
@@ -57,46 +58,4 @@ export function findFixedFields(source: Source, shapes: Shape[]): string[] {
     };
     for (const file of source.files) forEachNode(file, visit);
     return [...fixed];
-}
-
-function constantBehind({ checker }: Source, node: TS.Node): TS.Node | undefined {
-    const variable = ts.isShorthandPropertyAssignment(node)
-        ? checker.getShorthandAssignmentValueSymbol(node)?.valueDeclaration
-        : checker.getSymbolAtLocation(node)?.valueDeclaration;
-    const isConstant = variable && ts.isVariableDeclaration(variable) && variable.parent.flags & ts.NodeFlags.Const;
-    return isConstant && variable.end <= node.pos ? variable.initializer : undefined;
-}
-
-/** Whether the expression makes each object that it gives, as `{ ...order, at: 5 }` does. */
-function isFresh(source: Source, wrapped: TS.Node): boolean {
-    const node = withoutWrappers(wrapped);
-    if (ts.isSpreadAssignment(node) || !source.mayBeObject(node)) return true;
-    if (ts.isPropertyAssignment(node)) return isFresh(source, node.initializer);
-    if (ts.isObjectLiteralExpression(node)) return node.properties.every((part) => isFresh(source, part));
-    if (ts.isArrayLiteralExpression(node)) return node.elements.every((part) => isFresh(source, part));
-    if (ts.isNewExpression(node)) return (node.arguments ?? []).every((part) => isFresh(source, part));
-    const constant = constantBehind(source, node);
-    return constant !== undefined && isFresh(source, constant);
-}
-
-/** The properties into which some code may put an object that it has not just made. */
-export function findReceivingFields(source: Source): string[] {
-    const fields = new Set<string>();
-    const addNamesIn = (target: TS.Node): void => {
-        if (ts.isPropertyAccessExpression(target)) fields.add(target.name.text);
-        const constant = ts.isIdentifier(target) && constantBehind(source, target);
-        if (constant) addNamesIn(constant);
-        else if (ts.isCallExpression(target) || ts.isElementAccessExpression(target)) addNamesIn(target.expression);
-        else ts.forEachChild(target, addNamesIn);
-    };
-    const visit = (node: TS.Node): void => {
-        if (ts.isBinaryExpression(node) && assignedBy(node).length > 0 && !isFresh(source, node.right))
-            addNamesIn(node.left);
-        if (!ts.isCallExpression(node) || !ts.isPropertyAccessExpression(node.expression)) return;
-        const { name, expression } = node.expression;
-        if (writingMethods.test(name.text) && !node.arguments.every((value) => isFresh(source, value)))
-            addNamesIn(expression);
-    };
-    for (const file of source.files) forEachNode(file, visit);
-    return [...fields];
 }

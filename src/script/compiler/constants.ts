@@ -41,7 +41,8 @@ export class Constants {
         }
         const isOfPackage = last?.valueDeclaration && this.source.isOfPackage(last.valueDeclaration);
         if (last && !isOfPackage && isCode(last, node)) return undefined;
-        if (isNamespace) text = `({ ...${text} })`; // It has only getters.
+        const isCallable = (last?.flags ?? 0) & (ts.SymbolFlags.Function | ts.SymbolFlags.Class);
+        if (isNamespace && !isCallable) text = `({ ...${text} })`; // It has only getters.
         const key = `${this.source.files.indexOf(file)} ${text}`;
         this.readers.set(file, (this.readers.get(file) ?? new Map<string, string>()).set(key, text));
         return [key, ...path];

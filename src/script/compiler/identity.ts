@@ -1,7 +1,7 @@
 // Each event, and each `ctx.state`, gets new copies of the process's objects. So none is identical to a handler's object or
 // the module's, though in JavaScript it would be. `jobs.splice(jobs.indexOf(job), 1)` would then remove another job.
 import type TS from "typescript";
-import { forEachNode, withoutWrappers, type Source } from "./source.js";
+import { forEachNode, isObjectType, withoutWrappers, type Source } from "./source.js";
 import { ts } from "./tools.js";
 import { assignedBy, writingMethods } from "./writes.js";
 
@@ -25,7 +25,7 @@ function isHandler(member: TS.ClassElement): boolean {
 /** As in `a === b || a.id === b.id`, or `if (a === b) return true`. Copies then take the longer way to the same answer. */
 function isShortcut({ parent, operatorToken }: TS.BinaryExpression): boolean {
     if (operatorToken.getText().startsWith("!")) return false;
-    if (ts.isIfStatement(parent)) return /^\W*return (true|0)\W*$/.test(parent.thenStatement.getText());
+    if (ts.isIfStatement(parent)) return /^\W*return (true|false|0)\W*$/.test(parent.thenStatement.getText());
     return ts.isBinaryExpression(parent) && parent.operatorToken.kind === ts.SyntaxKind.BarBarToken;
 }
 
@@ -58,7 +58,7 @@ class Identities {
     };
 
     private compare(node: TS.Node, ...sides: [TS.Node, TS.Node]): void {
-        if (!sides.every((side) => this.source.mayBeObject(side))) return;
+        if (!sides.every((side) => this.isOnlyObject(side))) return;
         const [one, other] = sides.map((side) => this.originOf(side));
         if (!one || !other) {
             this.compareInCallers(node, sides);
@@ -71,6 +71,12 @@ class Identities {
             node,
             "this compares objects by their identity, but the process has only copies. Compare a field, such as an id",
         );
+    }
+
+    /** Of `"open" | { why: string }`, the strings may well be all that is meant. */
+    private isOnlyObject(node: TS.Node): boolean {
+        const type = this.source.checker.getTypeAtLocation(node).getNonNullableType();
+        return (type.isUnion() ? type.types : [type]).every(isObjectType);
     }
 
     private compareInCallers(node: TS.Node, sides: [TS.Node, TS.Node]): void {
@@ -93,7 +99,9 @@ class Identities {
         const visit = (node: TS.Node): void => {
             if (node.end > comparison.pos) return;
             if (ts.isBinaryExpression(node) && assignedBy(node).length > 0) stored.push(node.right);
-            if (ts.isCallExpression(node) && writingMethods.test(node.expression.getLastToken()?.getText() ?? ""))
+            if (!ts.isCallExpression(node)) return;
+            const name = node.expression.getLastToken()?.getText() ?? "";
+            if (writingMethods.test(name) || name === "assign" || !this.isOfCollection(node))
                 stored.push(...node.arguments);
         };
         if (scope) forEachNode(scope, visit);

@@ -6,11 +6,12 @@ import { markClassesWithBehaviour } from "./behaviour.js";
 import { bundle } from "./bundle.js";
 import { markCallbacks } from "./callbacks.js";
 import { Calls } from "./calls.js";
-import { findFixedFields, findReceivingFields } from "./changes.js";
+import { findFixedFields } from "./changes.js";
 import { Constants } from "./constants.js";
 import { requireNoIdentityOfCopies } from "./identity.js";
 import { link } from "./link.js";
 import { Lookalikes } from "./lookalikes.js";
+import { findDroppingFields, findMoves } from "./moves.js";
 import { encodePlan, typeMark, type OwnTypes, type Plan, type ProcessPlan, type TypeId } from "./plan.js";
 import { Processes } from "./processes.js";
 import { Shapes } from "./shapes.js";
@@ -83,7 +84,8 @@ function makeOutline(plan: Plan, shapes: Shapes, calls: Calls, callbacks: Outlin
         hookedForms: hookedForms.filter((form) => ![...received].some((type) => formOf(type, type) === form)),
         stateUses: Object.fromEntries([...calls.stateUses.values()].map((use, place) => [typeMark + place, use])),
         callbacks,
-        receivingFields: findReceivingFields(shapes.source),
+        moves: findMoves(shapes.source),
+        droppingFields: findDroppingFields(shapes.source),
         fixedFields: findFixedFields(shapes.source, plan.shapes),
         awaited: typeMark + plan.own.awaited,
         undelivered: typeMark + plan.own.undelivered,
@@ -109,7 +111,7 @@ async function build([file = "", output = "", ...cppFiles]: string[]): Promise<v
     constants.offerToRuntime();
     protectModuleVariables(source);
     requireNoIdentityOfCopies(source, new Set(calls.stateUses.keys()));
-    markClassesWithBehaviour(source, plan.shapes);
+    markClassesWithBehaviour(source, plan);
     const code = await bundle(source, makeOutline(plan, shapes, calls, callbacks), calls.scratchPackages);
     link(encodePlan(plan, code), cppFiles, calls.used.has("zone"), output);
 }

@@ -103,9 +103,7 @@ export class Source {
 
     mayBeObject(node: TS.Node): boolean {
         const type = this.checker.getTypeAtLocation(node);
-        const isObject = (each: TS.Type): boolean =>
-            each.isIntersection() ? each.types.every(isObject) : (each.flags & ts.TypeFlags.Object) !== 0;
-        return (type.isUnion() ? type.types : [type]).some(isObject);
+        return (type.isUnion() ? type.types : [type]).some(isObjectType);
     }
 
     insert(file: TS.SourceFile, position: number, text: string): void {
@@ -132,6 +130,18 @@ export function withoutWrappers(node: TS.Node, keepsAs = false): TS.Node {
     const isAs = ts.isAsExpression(node) || node.kind === ts.SyntaxKind.TypeAssertionExpression;
     const isWrapper = ts.isParenthesizedExpression(node) || ts.isNonNullExpression(node) || isSatisfies;
     return isWrapper || (isAs && !keepsAs) ? withoutWrappers((node as TS.AsExpression).expression, keepsAs) : node;
+}
+
+export function isObjectType(type: TS.Type): boolean {
+    return type.isIntersection() ? type.types.every(isObjectType) : (type.flags & ts.TypeFlags.Object) !== 0;
+}
+
+/** Unlike assignability, this can also be asked of types with open parameters. */
+export function hasMembersOf(type: TS.Type, wanted: TS.Type): boolean {
+    const names = new Set(type.getProperties().map(({ escapedName }) => escapedName));
+    return wanted
+        .getProperties()
+        .every(({ escapedName, flags }) => flags & ts.SymbolFlags.Optional || names.has(escapedName));
 }
 
 /** What the function returns or yields. */

@@ -6,7 +6,7 @@ import { forEachNode, withoutWrappers, type Source } from "./source.js";
 import { ts } from "./tools.js";
 
 export class Synonyms {
-    /** By each message's own name, those under which it is sent, handled or read. */
+    /** By each message's own name, those under which it is sent or handled. */
     private readonly used = new Map<string, Set<string>>();
     private readonly sent: { own: string; name: string; node: TS.Node }[] = [];
 
@@ -26,10 +26,6 @@ export class Synonyms {
 
     noteHandled(message: TS.Type, written: TS.TypeNode | undefined): void {
         for (const name of this.namesIn(written, message)) this.add(message, name);
-    }
-
-    noteSeenByClients(message: TS.Type): void {
-        this.add(message, this.ownNameOf(message));
     }
 
     requireOneNameEach(): void {
@@ -67,8 +63,10 @@ export class Synonyms {
             if (!ts.isTypeReferenceNode(node) || node.typeArguments) return;
             const [symbol, own] = [checker.getSymbolAtLocation(node.typeName), this.ownNameOf(message)];
             if (!symbol || this.ownNameOf(checker.getTypeFromTypeNode(node)) !== own) return;
-            const { flags, name } = this.source.resolve(symbol);
-            names.push(flags & ts.SymbolFlags.TypeAlias ? name : own);
+            const { declarations, name } = this.source.resolve(symbol);
+            const alias = declarations?.find(ts.isTypeAliasDeclaration);
+            // One that picks from a union claims no message of its own.
+            names.push(alias && !/^(Extract|Exclude)</.test(alias.type.getText()) ? name : own);
         };
         if (written) forEachNode(written, visit);
         return names;

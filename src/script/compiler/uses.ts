@@ -4,7 +4,7 @@ import type { Constant } from "../runtime/host.js";
 import { propertiesChangedBy } from "./changes.js";
 import type { Constants } from "./constants.js";
 import { membersOf } from "./enums.js";
-import { forEachNode, isOfLanguage, withoutWrappers, type Source } from "./source.js";
+import { forEachNode, hasMembersOf, isOfLanguage, withoutWrappers, type Source } from "./source.js";
 import { shortHash, ts } from "./tools.js";
 
 const overrides = new WeakMap<TS.Node, TS.Node[]>();
@@ -37,6 +37,10 @@ function isFunction(node: TS.Node | undefined): boolean {
 
 function isStaticField(node: TS.Node): node is TS.PropertyDeclaration {
     return ts.isPropertyDeclaration(node) && (ts.getCombinedModifierFlags(node) & ts.ModifierFlags.Static) !== 0;
+}
+
+function baseOf({ heritageClauses }: TS.ClassLikeDeclaration): TS.ExpressionWithTypeArguments | undefined {
+    return heritageClauses?.find(({ token }) => token === ts.SyntaxKind.ExtendsKeyword)?.types[0];
 }
 
 /** Whether it runs as its object is made, or whenever the language sees fit. */
@@ -174,6 +178,19 @@ export class Use {
         }
         this.spell(access.expression);
         if (symbol) this.followMember(symbol);
+        if (symbol?.valueDeclaration && this.source.isOfPackage(symbol.valueDeclaration))
+            this.followForeignBase(
+                this.declarationOf(this.source.checker.getTypeAtLocation(access.expression).getSymbol()),
+            );
+    }
+
+    /** The package's class from which one of the program's inherits. */
+    private followForeignBase(declaration: TS.Node | undefined): void {
+        const base = declaration && ts.isClassLike(declaration) && baseOf(declaration);
+        if (!base) return;
+        const itsClass = this.classNamedBy(base.expression);
+        if (itsClass) this.followForeignBase(itsClass);
+        else this.follow(base);
     }
 
     /** That of a union has a declaration in each of the union's types. */
@@ -187,12 +204,16 @@ export class Use {
             this.followDeclared(declaration, symbol);
     }
 
-    /** As for `it[size]`, or `const { deposit } = it`. With no keys, any member may be meant. */
+    /** As for `it[size]`, or `const { deposit } = it`. With no keys it may be any member, but a class's method only in a call. */
     private followMembersOf(object: TS.Node, keys?: string[]): void {
         const type = this.source.checker.getTypeAtLocation(object);
+        const use = ts.findAncestor(object.parent.parent, (node) => withoutWrappers(node) === node);
+        const isCalled = use && ts.isCallExpression(use) && withoutWrappers(use.expression) === object.parent;
+        const isMethod = ({ valueDeclaration: it }: TS.Symbol): boolean =>
+            it !== undefined && ts.isMethodDeclaration(it) && ts.isClassLike(it.parent);
         for (const each of type.isUnion() ? type.types : [type]) {
             for (const member of each.getApparentProperties())
-                if (keys?.includes(member.name) ?? true) this.followMember(member);
+                if (keys?.includes(member.name) ?? (isCalled || !isMethod(member))) this.followMember(member);
         }
     }
 
@@ -228,8 +249,8 @@ export class Use {
                 return;
             // Nothing is assignable to a type with open parameters.
             const isGeneric = [node, method].some(({ parent }) => (parent as TS.ClassLikeDeclaration).typeParameters);
-            if (isGeneric || checker.isTypeAssignableTo(this.typeOfOwner(node), this.typeOfOwner(method)))
-                found.push(node);
+            const owners = [this.typeOfOwner(node), this.typeOfOwner(method)] as const;
+            if (isGeneric ? hasMembersOf(...owners) : checker.isTypeAssignableTo(...owners)) found.push(node);
         };
         const isMethod =
             ts.isTypeElement(method) || (ts.isClassElement(method) && "body" in method) || isStaticField(method);
@@ -286,7 +307,7 @@ export class Use {
     private followConstruction(declaration: TS.Node | undefined): void {
         if (!declaration || !ts.isClassLike(declaration)) return;
         for (const member of declaration.members) if (runsUnnamed(member)) this.follow(member);
-        const base = declaration.heritageClauses?.find(({ token }) => token === ts.SyntaxKind.ExtendsKeyword)?.types[0];
+        const base = baseOf(declaration);
         if (!base) return;
         const itsClass = this.classNamedBy(base.expression);
         if (itsClass) this.followConstruction(itsClass);

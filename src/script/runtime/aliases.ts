@@ -1,7 +1,16 @@
 // The process gets a copy of an object that a handler puts into it. In JavaScript it would have the object itself, so a
 // later change to the handler's object is lost unless the handler brings the process up to date. That is an error as soon
 // as the handler has no way left to do so.
-import { areAllStale, findLikely, hasFields, isAnother, isAnyStale, type MayBeOwn } from "./copies.js";
+import {
+    areAllStale,
+    fixedPartOf,
+    hasFields,
+    hasGrownFrom,
+    isAnother,
+    isAnyStale,
+    ItemsById,
+    type MayBeOwn,
+} from "./copies.js";
 import { host, type Outline, type StateUse, type TakenObject } from "./host.js";
 import { MovedCopies } from "./moved.js";
 import { pack, unpack, type Packed } from "./packed.js";
@@ -36,13 +45,15 @@ export function describeAliases(use: object, taken: TakenObject[], fixedFields: 
             missing.delete(part);
         }
     }
+    const marks = new Map<unknown, Record<string, Packed>>();
     return taken.flatMap(([object, ...keys]) => {
         const from = ways.get(object);
         if (!from) return [];
         const alias: Alias = { from, to: keys.reverse().map((key) => (typeof key === "object" ? null : pack(key))) };
         keys.forEach((item, place) => {
-            if (typeof item === "object" && item !== object)
-                (alias.within ??= {})[place] = marksOf(item as object, fixedFields);
+            if (typeof item !== "object" || item === object || Array.isArray(item)) return;
+            const its = marks.get(item) ?? marksOf(item as object, fixedFields);
+            marks.set(item, ((alias.within ??= {})[place] = its));
         });
         return alias;
     });
@@ -86,12 +97,15 @@ function names({ reads }: StateUse, name: string | undefined): boolean {
     return name === undefined || (reads?.includes(name) ?? true);
 }
 
-function mayBeDoneBy(uses: StateUse[]): MayBeOwn {
-    return (name, isPlain) =>
-        uses.some(
+/** The `earlier` calls came before the change. They can explain a number, since a handler may count in the copy first. */
+function mayBeDoneBy(uses: StateUse[], earlier: StateUse[] = []): MayBeOwn {
+    return (name, value) =>
+        [...uses, ...(typeof value === "number" ? earlier : [])].some(
             (use) =>
                 !use.changes ||
-                (isPlain ? use.changes.includes(name ?? "") : use.changes.length > 0 && names(use, name)),
+                (typeof value === "object"
+                    ? use.changes.length > 0 && names(use, name)
+                    : use.changes.includes(name ?? "")),
         );
 }
 
@@ -110,6 +124,15 @@ interface Watched {
     since?: number;
 }
 
+/** What the searches for all the objects' copies share. */
+interface Search {
+    process: object;
+    items: ItemsById;
+    moved: MovedCopies;
+    /** The place of the last copy that was up to date. */
+    found: number;
+}
+
 export class Aliases {
     #all: Watched[] = [];
     #latest = new Map<unknown, Watched>();
@@ -117,11 +140,10 @@ export class Aliases {
     #unwatched = new Map<number, Set<Watched>>();
     /** Each object that is filled afresh, and the calls that store it so. */
     #reused = new Map<unknown, Set<StateUse>>();
-    /** Each of those objects that a function of `ctx.state` has had in this event, as it was then. */
-    #offered = new Map<unknown, unknown>();
+    /** Each of those objects that a function of `ctx.state` has had in this event, as it was for each. */
+    #offered = new Map<unknown, Map<StateUse, unknown>>();
     /** When the handler last passed each `ctx.state`, by its counts of such calls and of results. */
     #passed = new Map<StateUse, { calls: number; results: number }>();
-    #moved: MovedCopies | undefined;
     #calls = 0;
     #given = 0;
 
@@ -174,10 +196,13 @@ export class Aliases {
         if (this.#all.length > 0) this.#passed.set(use, { calls: ++this.#calls, results: this.#given });
     }
 
-    noteOffered(itsFunction: object): void {
+    noteOffered(use: StateUse, itsFunction: object): void {
         if (this.#all.length === 0) return;
-        for (const part of host.partsOf(itsFunction))
-            if (this.#latest.has(part)) this.#offered.set(part, host.snapshot(part));
+        for (const part of host.partsOf(itsFunction)) {
+            if (!this.#latest.has(part)) continue;
+            const offers = this.#offered.get(part) ?? new Map<StateUse, unknown>();
+            this.#offered.set(part, offers.set(use, host.snapshot(part)));
+        }
     }
 
     /** The handler has come to this many results. Earlier events have cleared any change that is not watched yet. */
@@ -191,8 +216,7 @@ export class Aliases {
 
     /** `inReach` has the fields that the handler can yet change, and is undefined if that is any. */
     requireNoChangeLost(inReach: string[] | undefined): void {
-        let process: object | undefined;
-        let found = -1;
+        let search: Search | undefined;
         for (const watched of this.#all) {
             const { object, alias, before } = watched;
             delete alias.behindSince;
@@ -200,17 +224,7 @@ export class Aliases {
             const [field, isItem] = [alias.to[0] as string, alias.to.includes(null)];
             const canCatchUp = inReach?.includes(field) ?? true;
             // Searching an array for each of its items would use up the event.
-            if (!canCatchUp || !isItem) {
-                const copies = follow((process ??= host.loadState()), alias.to.map(unpack), alias.within);
-                const now = host.snapshot(object);
-                // An array's items were mostly stored in their order.
-                if (!host.areAlike(copies[++found], now)) found = copies.findIndex((copy) => host.areAlike(copy, now));
-                if (found >= 0 && !(isItem && this.#hasOnlyLooked(watched))) continue;
-                // The handler has seen that another object has taken the place, and has left that there.
-                const wasOffered = !isItem && host.areAlike(this.#offered.get(object), now);
-                const isLeft = wasOffered && copies.every((copy) => isAnother(copy, before, now));
-                if (isLeft || !this.#isStale(watched, process, copies, now)) continue;
-            }
+            if ((!canCatchUp || !isItem) && !this.#isStale(watched, (search ??= this.#beginSearch()))) continue;
             alias.behindSince = watched.since;
             if (canCatchUp) continue;
             host.fail(
@@ -225,23 +239,54 @@ export class Aliases {
         return [...this.#passed].every(([use, { calls }]) => calls <= storedAt || use.changes?.length === 0);
     }
 
-    #isStale(
-        { alias, before, since = 0, storedAt }: Watched,
-        process: object,
-        copies: unknown[],
-        now: unknown,
-    ): boolean {
-        const later = [...this.#passed].filter(([, { calls }]) => calls > storedAt);
-        const recent = later.flatMap(([use, { results }]) => (results >= since ? use : []));
-        const reachesIt = (use: StateUse): boolean => names(use, alias.to[0] as string);
-        const mayBeOwn = mayBeDoneBy(recent.filter(reachesIt));
-        if (isAnyStale(copies, before, now, alias.to.includes(null), mayBeOwn)) return true;
-        const { fixedFields, receivingFields } = this.outline;
-        const mayHaveDropped = later.some(([use]) => reachesIt(use) && !use.changes);
-        const likely = findLikely(copies, before, now, fixedFields);
-        if (likely.length > 0) return !mayHaveDropped && areAllStale(likely, before, now, mayBeOwn);
-        const moved = (this.#moved ??= new MovedCopies(receivingFields)).find(process, alias.to.map(unpack), before);
-        return areAllStale(moved, before, now, mayBeDoneBy(recent));
+    #beginSearch(): Search {
+        const process = host.loadState();
+        return { process, items: new ItemsById(), moved: new MovedCopies(process, this.outline), found: -1 };
+    }
+
+    #isStale(watched: Watched, search: Search): boolean {
+        const { object, alias, before, since = 0, storedAt } = watched;
+        const [keys, isItem, now] = [alias.to.map(unpack), alias.to.includes(null), host.snapshot(object)];
+        const isCurrent = (copy: unknown): boolean => host.areAlike(copy, now);
+        let copies = follow(search.process, keys, alias.within);
+        const isInOneArray = alias.to.indexOf(null) === keys.length - 1;
+        // An array's items were mostly stored in their order.
+        if (!isCurrent(copies[++search.found])) {
+            if (isInOneArray) copies = search.items.narrow(copies, before, now);
+            search.found = copies.findIndex(isCurrent);
+        }
+        if (search.found >= 0 && !(isItem && this.#hasOnlyLooked(watched))) return false;
+
+        const reachesIt = (use: StateUse): boolean => names(use, keys[0] as string);
+        // The handler has seen that another object has taken the place, and has left that there.
+        const offers = isItem ? [] : [...(this.#offered.get(object) ?? [])];
+        const wasOffered = offers.some(([use, offer]) => reachesIt(use) && isCurrent(offer));
+        if (wasOffered && copies.every((copy) => isAnother(copy, before, now))) return false;
+
+        const passed = [...this.#passed].filter(([, { calls }]) => calls > storedAt);
+        const later = passed.map(([use]) => use);
+        const isOldItem = isItem && since !== this.results.length;
+        const recent = passed.flatMap(([use, { results }]) => (results >= since || isOldItem ? use : []));
+        const mayBeOwn = mayBeDoneBy(recent.filter(reachesIt), later.filter(reachesIt));
+        if (isAnyStale(copies, before, now, isItem, mayBeOwn)) return true;
+        if (alias.within) {
+            // It may have gone to another of the array's items.
+            const all = follow(search.process, keys);
+            if (all.some(isCurrent)) return false;
+            if (isAnyStale(all, before, now, isItem, mayBeOwn)) return true;
+        }
+        const fixed = fixedPartOf(before, now, this.outline.fixedFields);
+        const likely = copies.filter((copy) => typeof copy === "object" && copy !== null && hasFields(copy, fixed));
+        if (likely.length === 0) return areAllStale(search.moved.find(keys, before), before, now, mayBeDoneBy(later));
+        if (later.some((use) => reachesIt(use) && !use.changes)) return false;
+        // Another handler may have put its own object in the place, and any call may have told this one so.
+        const mayBeGone = this.#canBeDropped(keys) || (!isItem && later.length > 0);
+        const isKnown = fixed.length > 0 || (!isItem && hasGrownFrom(likely[0], before));
+        return (isKnown || !mayBeGone) && areAllStale(likely, before, now, mayBeOwn);
+    }
+
+    #canBeDropped(keys: unknown[]): boolean {
+        return this.outline.droppingFields?.some((field) => keys.includes(field)) ?? true;
     }
 
     #isReused({ object, use }: Watched): boolean {

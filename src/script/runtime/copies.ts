@@ -3,7 +3,7 @@
 import { host } from "./host.js";
 
 /** Whether the handler can have changed this field of the copy inside `ctx.state`. The copy itself has no name. */
-export type MayBeOwn = (name: string | undefined, isPlain: boolean) => boolean;
+export type MayBeOwn = (name: string | undefined, value: unknown) => boolean;
 
 function isStruct(value: unknown): value is Record<string, unknown> {
     return Object.prototype.toString.call(value) === "[object Object]";
@@ -45,7 +45,7 @@ function lacksChange(copy: unknown, before: unknown, now: unknown, mayBeOwn: May
         return Object.keys({ ...before, ...now }).some((field) =>
             lacksChange(copy[field], before[field], now[field], mayBeOwn, field),
         );
-    if (mayBeOwn(name, typeof now !== "object")) return host.areAlike(copy, before);
+    if (mayBeOwn(name, now)) return host.areAlike(copy, before);
     const [stored, earlier, later] = [copy, before, now].map(itemsOf);
     if (!stored || !earlier || !later) return true;
     const has = (items: unknown[], item: unknown): boolean => items.some((each) => host.areAlike(each, item));
@@ -76,12 +76,39 @@ export function isAnyStale(
     });
 }
 
-/** Those that can be the object's own, given that other events may have changed all but its fixed fields. */
-export function findLikely(copies: unknown[], before: unknown, now: unknown, fixedFields: string[]): unknown[] {
-    const telling = tellingFields(before, now).filter(([field]) => field === "id" || fixedFields.includes(field));
-    return copies.filter((copy) => typeof copy === "object" && copy !== null && hasFields(copy, telling));
+/** What tells the object from others, given that other events may have changed all but its fixed fields. */
+export function fixedPartOf(before: unknown, now: unknown, fixedFields: string[]): [string, unknown][] {
+    return tellingFields(before, now).filter(([field]) => field === "id" || fixedFields.includes(field));
+}
+
+/** Whether a list of the copy begins with all that the object's had. One that has replaced it would hardly do so. */
+export function hasGrownFrom(copy: unknown, before: unknown): boolean {
+    if (isStruct(copy) && isStruct(before))
+        return Object.keys(copy).some((field) => hasGrownFrom(copy[field], before[field]));
+    if (!Array.isArray(copy) || !Array.isArray(before) || before.length === 0) return false;
+    return copy.length > before.length && before.every((item, place) => host.areAlike(item, copy[place]));
 }
 
 export function areAllStale(copies: unknown[], before: unknown, now: unknown, mayBeOwn: MayBeOwn): boolean {
     return copies.length > 0 && copies.every((copy) => lacksChange(copy, before, now, mayBeOwn));
+}
+
+/** Searching an array for each of its items would use up the event. */
+export class ItemsById {
+    #indexes = new Map<unknown[], Map<unknown, unknown[]>>();
+
+    /** The items that the object's id, if it has one, does not rule out. */
+    narrow(items: unknown[], before: unknown, now: unknown): unknown[] {
+        const { id } = now as { id?: unknown };
+        if (id === undefined || typeof id === "object" || id !== (before as { id?: unknown }).id) return items;
+        let index = this.#indexes.get(items);
+        if (!index) {
+            this.#indexes.set(items, (index = new Map<unknown, unknown[]>()));
+            for (const item of items) {
+                const its = (item as { id?: unknown } | undefined)?.id;
+                if (!index.get(its)?.push(item)) index.set(its, [item]);
+            }
+        }
+        return index.get(id) ?? [];
+    }
 }

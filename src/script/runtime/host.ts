@@ -148,8 +148,10 @@ export interface Outline {
     callbacks: (Code & { isInner: boolean })[];
     /** The fields of structs that no code assigns to once the process has them. They tell one object from another. */
     fixedFields: string[];
-    /** The properties into which some code may put an object that it has not just made. */
-    receivingFields: string[];
+    /** From which of a process's fields to which some code puts objects. A new or unknown one comes from "". */
+    moves: [from: string, to: string][];
+    /** The properties in which some code may drop or replace an object. Undefined if that may be any. */
+    droppingFields?: string[];
     awaited: TypeMark;
     undelivered: TypeMark;
 }

@@ -107,7 +107,7 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
         replay.isInState = true;
         try {
             keepOutcome(replay, use, call, (outcome = run(replay, itsFunction, context, call)));
-            replay.aliases.noteOffered(itsFunction);
+            replay.aliases.noteOffered(use, itsFunction);
             if (call.aliases) replay.aliases.noteReuse(use, itsFunction, call.aliases);
         } catch (error) {
             // Some of its effects may have happened, and a replay could not throw the same error.

@@ -35,8 +35,8 @@ TEST(WaitingHandlers, OfOneProcessAreRehearsedInSlices) {
     EXPECT_THAT(cluster.tandem({"deploy", build_planner(folder, "second"), "--timeout", "20"}), prints());
 }
 
-// A stored object has no identity, so one that was moved and changed looks like another one.
-TEST(KnownBugStoredObject, ThatWasMovedAndChangedLosesNoChangeInSilence) {
+// A stored object has no identity, so one that has no id and was moved looks like another one.
+TEST(KnownBugStoredObject, ThatWasMovedLosesNoChangeInSilence) {
     const TempFolder folder;
     const std::string source = R"(
         import type { Flow } from "tandem";
@@ -47,7 +47,7 @@ TEST(KnownBugStoredObject, ThatWasMovedAndChangedLosesNoChangeInSilence) {
             static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> {
                 const order = { status: "new" };
                 ctx.state((shop) => { shop.open.push(order); });
-                ctx.state((shop) => { shop.packed.push(shop.open.pop()!); shop.packed[0]!.status = "packed"; });
+                ctx.state((shop) => { shop.packed.push(shop.open.pop()!); });
                 order.status = "paid";
             }
         })";
@@ -73,6 +73,35 @@ TEST(KnownBugStoredObject, IsFoundInASetOfItsHandler) {
         })";
     TestCluster cluster({.module = build(folder, "yard", source), .boxes = 3});
     EXPECT_EQ(cluster.send("yard/1", "Job", R"({"id":"a"})").at_pointer("/reply/place"), 0);
+}
+
+// The process has these further members, and the expression `keys` lists the keys of its debt.
+void expect_written_order(const std::string& members, const std::string& keys) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Context } from "tandem";
+        interface Debt { principal: number; fees: number }
+        interface List {}
+        interface Listed { keys: string }
+        const keysOfAll = <Row extends object>(rows: Row[]) => rows.map((row) => Object.keys(row));
+        export class Loan {
+            owed: Debt[] = [{ fees: 1, principal: 2 }];
+            onList(_: Context, __: List): Listed { return { keys: )" +
+                               keys + ".join() }; }" + members + "}";
+    TestCluster cluster({.module = build(folder, "loan", source), .boxes = 3});
+    EXPECT_EQ(cluster.send("loan/1", "List", "{}").at_pointer("/reply/keys"), "fees,principal");
+}
+
+// The compiler does not see which types a type parameter stands for.
+TEST(KnownBugKeyOrder, IsKeptForAGenericFunction) {
+    expect_written_order("", "keysOfAll(this.owed)");
+}
+
+// A message has its type's order, and a stored object must equal its echo.
+TEST(KnownBugKeyOrder, IsKeptThoughItsJsonIsComparedWithAMessages) {
+    expect_written_order(
+        "onDebt(ctx: Context, debt: Debt) { if (JSON.stringify(debt) === JSON.stringify(this.owed[0])) ctx.exit(); }",
+        "Object.keys(this.owed[0]!)");
 }
 
 std::filesystem::path build_tariff(const TempFolder& folder, const std::string& first, const std::string& second) {

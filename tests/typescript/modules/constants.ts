@@ -1,6 +1,6 @@
 import { scratch, table, type Flow } from "tandem";
 // Imports.
-declare const rates: Terms, settings: Terms, named: { all: Set<number> }, taxes: { tax(): number; Duty: new () => { due(): number } };
+declare const toll: () => number, rates: Terms, settings: Terms, named: { all: Set<number> }, taxes: { tax(): number; Duty: new () => { due(): number } };
 
 interface Hold { way: string }
 interface Terms { fee: number }
@@ -71,6 +71,8 @@ const ways: Record<string, (ctx: Flow<Account>) => unknown> = {
     "a static method of such a class": (ctx) => levy(ctx, Bronze),
     "a method that the language calls": (ctx) => ctx.state((account) => (account.balance -= Number(new Coin()))),
     "a package that a package uses": (ctx) => ctx.state((account) => (account.balance -= taxes.tax())),
+    "a package's function that is also a namespace": (ctx) => ctx.state((account) => (account.balance -= toll())),
+    "a method that the process inherits from a package": (ctx) => ctx.state((account) => (account.balance -= account.due())),
     "a package behind a wrapper": (ctx) => update(ctx, (account) => (account.balance -= taxes.tax())),
     "a package's function that was passed by name": (ctx) => pay(ctx, taxes.tax),
     "a method of a package's object": (ctx) => {
@@ -107,7 +109,7 @@ const ways: Record<string, (ctx: Flow<Account>) => unknown> = {
     },
 };
 
-export class Account {
+export class Account extends taxes.Duty {
     balance = 0;
     get deposit() { return 101; }
     fee() { return 101; }

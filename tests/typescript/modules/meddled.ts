@@ -19,7 +19,6 @@ const cases: Record<string, [(desk: Desk) => unknown, Update]> = {
         job.status = "paid";
         ctx.state((desk) => desk.jobs.push({ ref: "c", status: "new", tries: 0 }));
     }],
-    "lost after a move": [(desk) => desk.done.push({ job: desk.jobs.pop()!, at: 5 }), pay],
     "lost beside a twin": [(desk) => desk.jobs.push({ ref: "b", status: "paid", tries: 0 }), pay],
     "lost within an item": [() => 0, (ctx, job) => {
         const [own, twin] = [{ ...job }, { ...job, status: "paid" }];

@@ -1,0 +1,188 @@
+// Programs on either side of the checks for what a process would lose. Each check goes by all of a program's code, so each
+// program is a module of its own.
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { buildText, TestCluster, type Cluster } from "./support.js";
+
+const build = (program: string): Promise<string> =>
+    buildText(`import { Store, type Context, type Flow, type Int } from "tandem";
+        interface Go {} interface Meddle {} interface Told { text: string }
+        interface Parcel { id: string; stage: string } interface Ticket { seat: string; price: Int }
+        ${program}`);
+
+/** `onGo` runs the body, in which `meddle()` waits for the event `onMeddle`. */
+const process = (members: string, body: string, meddling = ""): string => `export class P {
+    ${members}
+    onMeddle(_: Context, __: Meddle): Go { ${meddling}; return {}; }
+    static async onGo(ctx: Flow<P>, _: Go): Promise<Told> {
+        const meddle = () => ctx.ask<Meddle, Go>(ctx.self(), {}, 5000);
+        const parcel = { id: "x", stage: "new" }, ticket = { seat: "1a", price: 5 };
+        let text = "right";
+        ${body};
+        return { text };
+    }
+}`;
+
+const parcels = "inbox = new Map<string, Parcel>();";
+const keepParcel = `ctx.state((p) => { p.inbox.set("x", parcel); })`;
+const reseat = "reseat(one: Ticket) { one.seat = '9z'; }";
+const shelves = (item: string): string =>
+    `shelves: { id: string; all: ${item}[] }[] = [{ id: "low", all: [] }, { id: "high", all: [] }];`;
+
+const sound: Record<string, string> = {
+    "each object in a tuple keeps its own order of keys": process(
+        "pairs: [Parcel, Ticket][] = [];",
+        `await meddle();
+        if (ctx.state((p) => p.pairs.map(([, each]) => Object.keys(each)[0]).join()) !== "seat,price") text = "wrong"`,
+        `const one = { id: "", stage: "" }; this.pairs.push([one, { seat: "", price: 1 }], [one, { price: 1, seat: "" }])`,
+    ),
+    "a stored object has the JSON of its echo": process(
+        "last: Ticket = { price: 1, seat: '' }; onTicket(_: Context, one: Ticket): Ticket { return one; }",
+        `const echo = await ctx.ask<Ticket, Ticket>("p/2", ctx.state((p) => p.last), 5000);
+        if (ctx.state((p) => JSON.stringify(p.last) !== JSON.stringify(echo))) text = "wrong"`,
+    ),
+    "a dropped object's id is no key of a Store to which others are moved": process(
+        `${parcels} gates = new Store<"east" | "west", Parcel>();`,
+        `${keepParcel}; await meddle(); parcel.stage = "gone"`,
+        `this.inbox.set("y", { id: "y", stage: "" }); this.gates.set("east", this.inbox.get("y")!); this.inbox.clear()`,
+    ),
+    "a copy in a log that is trimmed is not the object": process(
+        `${parcels} log: Parcel[] = [];`,
+        `${keepParcel}; await meddle(); parcel.stage = "gone"`,
+        `this.log.push({ ...this.inbox.get("x")! }); this.log = this.log.slice(-9); this.inbox.clear()`,
+    ),
+    "nor is one in a log to which other objects are moved": process(
+        `${parcels} log: Parcel[] = []; file() { this.log.push(this.inbox.get("y")!); }`,
+        `${keepParcel}; await meddle(); parcel.stage = "gone"`,
+        `this.log.push({ ...this.inbox.get("x")! }); this.inbox.clear()`,
+    ),
+    "nor is another object with its id": process(
+        `${parcels} labels: (Parcel & { to: string })[] = []; label(id: string) { return { id, stage: "", to: "" }; }`,
+        `${keepParcel}; await meddle(); parcel.stage = "gone"`,
+        `this.labels.push(this.label("x")); this.inbox.clear()`,
+    ),
+    "an item with no id is dropped, and another stays": process(
+        `sold = [{ seat: "2b", price: 7 }]; ${reseat}`,
+        "ctx.state((p) => { p.sold.push(ticket); }); await meddle(); ticket.price++",
+        "const dropLast = (all: Ticket[]) => all.pop(); dropLast(this.sold)",
+    ),
+    "an object with no id is replaced": process(
+        `last = { seat: "", price: 0 }; ${reseat}`,
+        "ctx.state((p) => { p.last = ticket; }); await meddle(); ticket.price++",
+        `this.last = { seat: "", price: 0 }`,
+    ),
+    "a list is replaced": process(
+        "seats: string[] = [];",
+        `const seats = ["1a"]; ctx.state((p) => { p.seats = seats; }); await meddle(); seats.push("2b")`,
+        "this.seats = []",
+    ),
+    "a change is made first to the copy, which another event has changed too": process(
+        "sold: Ticket[] = [];",
+        `ctx.state((p) => { p.sold.push(ticket); }); await meddle();
+        ctx.state((p) => { p.sold[0]!.price++; }); await ctx.sleep(1); ticket.price++`,
+        "this.sold[0]!.price++",
+    ),
+    "a thousand objects are stored in an array within an array": process(
+        "vans: Parcel[][] = [];",
+        `const load = Array.from({ length: 1000 }, (_, n) => ({ id: String(n), stage: "new" }));
+        ctx.state((p) => { p.vans.push([...load]); })`,
+    ),
+    "a thousand objects are stored, and half are changed and dropped": process(
+        "van: Parcel[] = [];",
+        `const load = Array.from({ length: 1000 }, (_, n) => ({ id: String(n), stage: "new" }));
+        ctx.state((p) => { p.van.push(...load); });
+        for (const each of load.slice(500)) each.stage = "gone";
+        ctx.state((p) => { p.van.length = 500; })`,
+    ),
+    "a stored object's class has a getter that is named like another type's field": `
+        class Taxed { seat = ""; price = 5; get gross() { return 2 * this.price; } }
+        ${process("sold: Ticket[] = []; sums = { gross: 0 };", "await meddle()", "this.sold.push(new Taxed())")}`,
+    "a stored object's class is tested for where no stored object can come": `
+        class Lost { id = ""; stage = "lost" } const trace = (): Lost | Ticket | string => new Lost();
+        ${process("lost: Parcel[] = [];", "await meddle()", "const it = trace(); if (it instanceof Lost) this.lost.push(it)")}`,
+    "a process that asks gets what a handler returns after a refusal": process("", "await meddle()", `_.refuse("no")`),
+    "strings are compared, in a union that also has an object": `
+        type Stage = "new" | "gone" | { heldBy: string }; const early: Stage[] = ["new"];
+        ${process(`stage: Stage = "new";`, `if (!ctx.state((p) => early.includes(p.stage))) text = "wrong"`)}`,
+    "identity is only a short way to say that nothing differs": `const usual = { seat: "", price: 0 };
+        function differ(one: Ticket, other: Ticket) { if (one === other) return false; return one.price !== other.price; }
+        ${process("last = { ...usual };", `if (ctx.state((p) => differ(p.last, usual))) text = "wrong"`)}`,
+    "a record is emitted under its only name in use, or under one that picks it from a union": `
+        type Sold = Readonly<Ticket>; type Sent = Exclude<Parcel | Ticket, Ticket>;
+        ${process("", "ctx.emit<Sold>(ticket); ctx.emit<Sent>(parcel); ctx.emit<Parcel>(parcel)")}`,
+    "an object is looked for just after a method has stored it": process(
+        "sold: Ticket[] = []; sell(one: Ticket) { this.sold.push(one); }",
+        `if (ctx.state((p) => { p.sell(ticket); return p.sold.indexOf(ticket); }) !== 0) text = "wrong"`,
+    ),
+};
+
+const losing: Record<string, string> = {
+    "another event has moved twice": process(
+        `${parcels} van: Parcel[] = []; done: { parcel: Parcel; at: Int }[] = [];`,
+        `${keepParcel}; await meddle(); parcel.stage = "gone"`,
+        `const it = this.inbox.get("x")!; this.inbox.clear(); this.van.push(it); this.done.push({ parcel: this.van.pop()!, at: 1 })`,
+    ),
+    "a helper has moved to another item": process(
+        shelves("Parcel"),
+        `ctx.state((p) => { p.shelves[0]!.all.push(parcel); }); await meddle(); parcel.stage = "gone"`,
+        "const lift = (from: Parcel[], to: Parcel[]) => to.push(from.pop()!); lift(this.shelves[0]!.all, this.shelves[1]!.all)",
+    ),
+    "has no id, and was moved to another item": process(
+        shelves("Ticket"),
+        "ctx.state((p) => { p.shelves[0]!.all.push(ticket); }); await meddle(); ticket.price++",
+        "this.shelves[1]!.all.push(this.shelves[0]!.all.pop()!)",
+    ),
+    "has no fixed field, in an array from which nothing is ever dropped": process(
+        `sold: Ticket[] = []; ${reseat}`,
+        "ctx.state((p) => { p.sold.push(ticket); }); await meddle(); ticket.price++",
+        "this.reseat(this.sold[0]!)",
+    ),
+    "is a list, which no other code replaces": process(
+        "seats: string[] = [];",
+        `const seats = ["1a"]; ctx.state((p) => { p.seats = seats; }); await meddle(); seats.push("2b")`,
+        `this.seats.push("3c")`,
+    ),
+    "a later ctx.state uses only for another field": process(
+        "inbox = new Map<string, Parcel & { note: string }>(); log: string[] = [];",
+        `const noted = { ...parcel, note: "" }; ctx.state((p) => { p.inbox.set("x", noted); }); await meddle();
+        noted.stage = "gone"; ctx.state((p) => { p.log.push(noted.id); })`,
+        `this.inbox.get("x")!.note = "wet"`,
+    ),
+};
+
+async function withCluster(program: string, use: (cluster: Cluster) => Promise<void>): Promise<void> {
+    const cluster = await TestCluster.start(await build(program), { boxes: 3 });
+    await use(cluster).finally(() => cluster.close());
+}
+
+await describe("the checks", { concurrency: 3 }, () => {
+    for (const [what, program] of Object.entries(sound)) {
+        test(`pass a sound program: ${what}`, () =>
+            withCluster(program, async (cluster) => {
+                assert.deepEqual(await cluster.call("p/1", "Go"), { text: "right" });
+            }));
+    }
+
+    for (const [what, program] of Object.entries(losing)) {
+        test(`notice a lost change to an object that ${what}`, () =>
+            withCluster(program, (cluster) => assert.rejects(cluster.call("p/1", "Go"), /changed after ctx.state/)));
+    }
+
+    const unrelated = {
+        "a handler, after a field was set by its name": `
+            function put<Key extends keyof P>(p: P, key: Key, value: P[Key]) { p[key] = value; }
+            ${process("n = 0;", `ctx.state((p) => put(p, "n", 1)); await ctx.sleep(1e6)`, "this.n = 101")}`,
+        "a method that is only named like a generic class's": `
+            class Box<Item> { constructor(private item: Item) {} open() { return this.item; } }
+            class Door { open() { return 101; } }
+            ${process("n = 0;", "ctx.state((p) => (p.n = new Box(1).open())); await ctx.sleep(1e6)", "new Door().open()")}`,
+    };
+    for (const [what, program] of Object.entries(unrelated)) {
+        test(`let a deploy change ${what}`, () =>
+            withCluster(program, async (cluster) => {
+                await cluster.submit("p/1", "Go");
+                await cluster.runUntilSaved();
+                await cluster.deploy(await build(program.replace("101", "202")));
+            }));
+    }
+});
