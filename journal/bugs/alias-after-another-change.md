@@ -11,17 +11,30 @@ A second step covers objects with no `id`. The compiler (`compiler/changes.ts`) 
 
 | It finds | So that |
 |---|---|
-| The fields that no code assigns to | They identify a copy, whatever other events have done to the rest. With none, as for a list, any copy in the place counts |
+| The fields that no code assigns to | They identify a copy, whatever other events have done to the rest. Flags and choices do not count |
 | The properties that each `ctx.state` changes | A third value is excused only by a call that can have written it. One that reads it, or counts something else, is no excuse |
 | Whether a `ctx.state` can drop or replace an object | After such a call only the earlier, narrower rule applies, since the handler may have taken its copy out |
+| The fields in which some code can drop or replace an object (`compiler/moves.ts`) | An object with no fixed field is taken to be still there only if no code can, or if a list in its place begins with all its items |
 
-A handler that is judged by the wider rule would lose the same change if no other event came, unless it looks first. So the rule parks few handlers that did not park before.
-
-A model writing an application then lost a change in two more ways. If another event had moved the copy, nothing was found. It is now looked for, by its `id` or its whole value, in the fields into which some code puts an object that it has not just made (`runtime/moved.ts`).
+A model writing an application then lost a change in two more ways. If another event had moved the copy, nothing was found. It is now looked for, by its `id`, in the fields that get objects only from its own (`runtime/moved.ts`).
 And any item that equalled the changed object counted as its copy. An object within an item is now known by that item's fixed fields, and a twin excuses nothing if the handler has only read since.
 
-**Not caught.** A copy with no `id` that has been both moved and changed, or moved to another key of a Store. Objects after a handler's first 2,000. A third value, if the handler has since run code that can write it.
+**What that broke.** A model testing these rules found that their first form guessed too much.
+
+| The first form | Its effect | Now |
+|---|---|---|
+| With no fixed field, any object in the place was the copy | A handler parked though its copy had been dropped or replaced | The table's last row |
+| A move was looked for in each field that got any object which was not plainly new, also by the whole value | A copy in a log, or a shipment with its order's `id`, parked the handler. Probing a Store with narrow keys threw | Only by `id`, along moves that the code shows |
+| Only the item with the same fixed fields was searched | A move between two items of an array lost the change in silence | The others are searched next |
+| An item's fixed fields were listed anew for each object in it | 400 rows used up the event | Once for each item. An array is also indexed by `id` |
+| Only a `ctx.state` after the change excused a third value | A handler that counted in the copy first parked | An earlier one excuses a number |
+
+It also found that any `ctx.state` which used the object counted as a look at its place. Now the call must name that field.
+
+**Still a guess.** A handler parks if its copy is gone and another object there has the same `id`, or the same fixed fields.
+
+**Not caught.** A copy that was moved to another field and has no `id`, or to a field that gets other objects too, or by a helper, or to another key. A change that another event has happened to make to the copy too, such as adding 1. Objects after a handler's first 2,000. A third value, if the handler has since run code that can write it.
 Such a copy has the same bytes as another object that was always there, and only one of the two loses a change.
 We built the rule that needs no identity: park unless some copy equals the handler's object. It parked 8 of the 18 sound handlers in the tests, among them each that takes its object out first. So it was dropped.
 
-**Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown", and "a change to an object with no id". `KnownBugStoredObject.ThatWasMovedAndChangedLosesNoChangeInSilence` shows what is left.
+**Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown", and "a change to an object with no id". `sound.test.ts` has the programs that the first form got wrong. `KnownBugStoredObject.ThatWasMovedLosesNoChangeInSilence` shows what is left.

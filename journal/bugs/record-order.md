@@ -1,4 +1,4 @@
-# A Record's keys came back in an order that nobody had written
+# Open: a Record's keys came back in an order that nobody had written
 
 **Found by** a model testing TypeScript. A loop over a field of type `Record<"fees" | "interest" | "principal", Int>` paid the principal first, because an unrelated type had named "principal" earlier.
 
@@ -20,6 +20,12 @@ The process now keeps such orders beside the structs, in a Store named `keyOrder
 A rebuild adds the field to such a class, so going back to the earlier module needs `--drop`. An object out of its type's order costs four bytes, and such an entry of a Store costs a second entry.
 Objects that an earlier module stored keep the order that they had. A message has no room for an order, and arrives in its type's.
 
+**What that broke.** A model testing it found two wrong results. The parts of a tuple shared one path, on which the reader counted more objects than the writer, so a row got another's order. Each part now has its own path.
+And a stored object's JSON no longer equalled that of its echo in a message. A type that arrives in messages, and whose JSON is compared, therefore keeps its type's order, as in 0.6.0.
+
+**Still open.** The type's order also applies if the keys are listed only through a type parameter, if the object came as another type with the same fields, or after a deploy has made a Map into a Store. `KnownBugKeyOrder.*` shows two of these four cases.
+An echo still differs if the two texts are compared by way of a helper or a hash.
+
 **Cost.** After a rebuild such a loop runs in the written order. A waiting handler's own copies keep their order. But one that steps through the stored object by position, across that deploy, can meet a key twice. Nothing refuses that, and the changelog names it.
 
-**Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`, and all of `orders.test.ts`.
+**Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`, all of `orders.test.ts`, and the tuple and the echo in `sound.test.ts`.

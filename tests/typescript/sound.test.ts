@@ -152,7 +152,11 @@ const losing: Record<string, string> = {
 
 async function withCluster(program: string, use: (cluster: Cluster) => Promise<void>): Promise<void> {
     const cluster = await TestCluster.start(await build(program), { boxes: 3 });
-    await use(cluster).finally(() => cluster.close());
+    try {
+        await use(cluster);
+    } finally {
+        await cluster.close();
+    }
 }
 
 await describe("the checks", { concurrency: 3 }, () => {
