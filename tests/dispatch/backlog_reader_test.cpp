@@ -186,6 +186,16 @@ TEST_F(BacklogOfTwoShards, TellsAReaderThatResumesBehindAnAcknowledgementThatOnl
     EXPECT_THAT(seen, ElementsAre("open at 10", "gap to 30", "record 40"));
 }
 
+TEST_F(BacklogOfTwoShards, PassesOnAnAcknowledgementThatOnlyOneShardHas) {
+    split();
+    read_after(std::nullopt);
+    for (int poll = 0; poll < 2; ++poll)
+        answer_poll({{.page = {.latest = 100}}, {.page = {.latest = 100}, .from = {30}}});
+    const std::vector<SentRequest> sent = rig.sent();
+    ASSERT_EQ(sent.size(), 2);
+    for (const SentRequest& each : sent) EXPECT_EQ(each.as<request::Acknowledge>().through.stamp, 30);
+}
+
 TEST_F(BacklogOfTwoShards, HasNoGapForAReaderAtTheAcknowledgement) {
     read_after(30);
     answer_poll({{.page = {.latest = 100}, .from = StreamPosition::last_at(30)}});

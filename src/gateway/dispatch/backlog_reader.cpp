@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <queue>
 
+#include "gateway/dispatch/fan_out.hpp"
+
 namespace tandem {
 namespace {
 
@@ -62,6 +64,15 @@ void BacklogReader::remind_of_resumption() {
     }
 }
 
+// One that reached only some shards hides the others' records too. Unless those drop them, they may stay full for good.
+void BacklogReader::pass_on_acknowledgement(ShardId shard) {
+    if (least_acknowledged_ >= acknowledged_ || std::exchange(sources_[shard].was_sent_acknowledgement, true)) return;
+    const request::Acknowledge whole{consumer_, reach_, acknowledged_};
+    const auto ignore = [](const auto&... /*any*/) {};
+    gateway::ask_shards(calls_, {shard}, part_ ? request::Any(request::AcknowledgePart{whole, *part_}) : whole, ignore,
+                        ignore);
+}
+
 // From its position, which is as good for the halves of a shard as it was for the whole.
 void BacklogReader::start_afresh() {
     sources_ = std::vector<Source>(calls_.shard_count());
@@ -119,6 +130,7 @@ void BacklogReader::reopen_after_recovery() {
     shared_past_.reset();
     births_.clear();
     acknowledged_ = furthest_part_ = {};
+    least_acknowledged_.reset();
     stream_ = calls_.unique_number();
     latest_ = 0;
     least_latest_ = ~Stamp{0};
@@ -199,8 +211,13 @@ std::optional<BacklogSink::End> BacklogReader::check(ShardId shard, const answer
     if (is_open_ && followed.from > had) return BacklogSink::End::left_behind;
     // Shards keep records for a stream of the whole, but not for that of a part.
     if (is_open_ && part_ && furthest > std::max(had, furthest_part_)) return BacklogSink::End::left_behind;
-    if (!is_open_) acknowledged_ = std::max(acknowledged_, followed.from);
-    if (!is_open_) furthest_part_ = std::max(furthest_part_, furthest);
+    if (is_open_) {
+        pass_on_acknowledgement(shard);
+    } else {
+        acknowledged_ = std::max(acknowledged_, followed.from);
+        least_acknowledged_ = std::min(least_acknowledged_.value_or(followed.from), followed.from);
+        furthest_part_ = std::max(furthest_part_, furthest);
+    }
     if (shard == 0 && !issuer_) {
         map_ = calls_.map();
         issuer_ = issuer_of(*map_, followed.birth);

@@ -53,6 +53,7 @@ private:
         bool more = true;
         bool is_asked = false;
         bool is_left_out = false;
+        bool was_sent_acknowledgement = false;
     };
 
     void start_afresh();
@@ -66,6 +67,7 @@ private:
     void deliver();
     void ask(bool all);
     void remind_of_resumption();
+    void pass_on_acknowledgement(ShardId shard);
     [[nodiscard]] Bookmark bookmark_at(StreamPosition position) const {
         return {position, latest_ / stamps_per_restore, issuer_};
     }
@@ -85,6 +87,7 @@ private:
     std::vector<std::optional<Stamp>> births_;  // As each shard first said. A consumer that is made again has another.
     StreamPosition acknowledged_;               // The furthest that any shard told before the stream opened.
     StreamPosition furthest_part_;              // The same for the parts that have some of its processes.
+    std::optional<StreamPosition> least_acknowledged_;  // Of any shard, as the stream opened.
     StreamPosition delivered_;
     Stamp latest_ = 0;  // The highest that any shard has told. The next two are the lowest.
     Stamp least_latest_ = ~Stamp{0};
