@@ -71,11 +71,12 @@ test-sanitize: s3-server
 soak:
 	scripts/install-packages build test
 	cmake -G Ninja -B $(RELEASE)
-	cmake --build $(RELEASE) --parallel $(JOBS) --target faults containment_test node_test
+	cmake --build $(RELEASE) --parallel $(JOBS) --target faults containment_test node_test schema_test
 	$(RELEASE)/bin/containment_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_OnDisk/*'
 	$(RELEASE)/bin/node_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_ByTheClock.*'
 	tests/faults/run.py play two_sick --build $(RELEASE) --seed 314 --spares 0
 	tests/faults/soak.py --build $(RELEASE)
+	$(RELEASE)/bin/schema_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_LargeState.*'
 
 lint:
 	scripts/install-packages build lint

@@ -377,10 +377,17 @@ An entry says so if a part of its bug is still open.
 
 - [A C++ client that was connected during a deploy could not read an earlier record](bugs/old-record-after-a-deploy.md)
 - [A C++ client's consumer waited for ever at a box that had no room](bugs/consumer-waits-at-a-full-box.md)
+- [A C++ reader whose callback had thrown skipped records after a recovery](bugs/cpp-reader-skips-after-a-throw.md)
 - [A Disconnect arrived as a Connect](bugs/lookalike-messages.md)
-- [A Record's keys came back in an order that nobody had written](bugs/record-order.md)
+- [A Park hit another event than the one that had failed](bugs/park-hits-another-event.md)
 - [A TypeScript process could not learn of a reply after its timeout](bugs/late-reply-in-typescript.md)
+- [A `Cancelled` was emitted as `Paid`](bugs/message-under-two-names.md)
+- [A `Record<Int, T>` arrived as `{}`](bugs/record-arrives-empty.md)
+- [A `kafka out` that woke after it was replaced wrote every record twice](bugs/kafka-out-wakes-after-its-successor.md)
+- [A backup during a slow broadcast held up its receivers' timers and inputs](bugs/backup-strands-receivers.md)
 - [A backup had a credit, and lacked the debit before it](bugs/cut-broke-a-clients-order.md)
+- [A backup just after a split ran a broadcast twice](bugs/broadcast-twice-after-a-split.md)
+- [A backup that was short of time cleared an event that fails](bugs/hurried-backup-clears-a-failure.md)
 - [A box called shards stopped that it knew nothing of](bugs/unknown-shards-called-stopped.md)
 - [A box that lacked the running module said that it was ready](bugs/ready-without-the-module.md)
 - [A box with a host name did not start while the name server was away](bugs/no-start-without-the-name-server.md)
@@ -392,6 +399,7 @@ An entry says so if a part of its bug is still open.
 - [A caught error changed its meaning in a deploy](bugs/thrown-misses-a-deploy.md)
 - [A change to an object that the process had taken was lost](bugs/kept-alias.md)
 - [A client that had seen more only in a stream was not turned away after every disk went back](bugs/reader-is-no-witness.md)
+- [A client that had seen more was let in if the clocks went back with the disks](bugs/witness-of-clocks-that-went-back.md)
 - [A client that had seen more was let in once a shard had paused 32 times](bugs/witness-after-many-pauses.md)
 - [A client waited 20 s for a handler that had returned nothing](bugs/returns-nothing.md)
 - [A cluster took the map of its former self from a restored etcd](bugs/etcd-of-a-former-cluster.md)
@@ -404,11 +412,14 @@ An entry says so if a part of its bug is still open.
 - [A cut-off primary's replay gave a stale state as certain](bugs/replay-stale-yet-certain.md)
 - [A damaged single backup blocked the restore of a follower's cuts](bugs/damaged-manifest-blocks-sound-cuts.md)
 - [A date's offset was read as its time](bugs/date-west-of-utc.md)
+- [A deeply nested record reached its readers with no content](bugs/record-too-deep-to-read.md)
+- [A deleted snapshot was still open when its erasure had ended](bugs/purged-snapshot-still-open.md)
 - [A deploy accepted a state that the engine had no room for](bugs/too-large-for-engine.md)
 - [A deploy added an entry to a variable that a waiting handler had summed](bugs/variable-gains-an-entry.md)
 - [A deploy changed a constant that a waiting handler had used](bugs/changed-constant.md)
 - [A deploy changed what a waiting handler had done](bugs/changed-past.md)
 - [A deploy could begin after its check had lapsed](bugs/check-lapses-before-the-deploy.md)
+- [A deploy could renumber the enum that tags a union](bugs/enum-that-tags-a-union.md)
 - [A deploy moved the values of a Record to other members of its enum](bugs/enum-keys.md)
 - [A deploy parked processes for replying](bugs/deploy-parks-repliers.md)
 - [A deploy passed though it could not read most states](bugs/deploy-skips-unnamed-numbers.md)
@@ -416,6 +427,10 @@ An entry says so if a part of its bug is still open.
 - [A deploy that changed the type of a call's name gave the call another key](bugs/deploy-changes-a-named-calls-key.md)
 - [A drained box's replay passed for the present](bugs/replay-ends-early.md)
 - [A dropped table's versions started again](bugs/dropped-table-repeats-its-versions.md)
+- [A failed handler stopped its shard until a returning box had caught up](bugs/verdict-waits-for-a-laggard.md)
+- [A failed primary waited for the word of a spare that nobody woke](bugs/verdict-waits-for-a-spare.md)
+- [A failure of the store silently cost a restore its note](bugs/restore-note-hides-errors.md)
+- [A field added within an optional one started as zero](bugs/default-within-an-optional.md)
 - [A field that was added within a field began as zero](bugs/nested-field-is-zero.md)
 - [A flood of letters handed out a whole broadcast at once](bugs/letters-hand-out-a-whole-broadcast.md)
 - [A follower deleted cuts within another's `--keep`](bugs/shorter-keep-deletes-anothers-cuts.md)
@@ -433,23 +448,32 @@ An entry says so if a part of its bug is still open.
 - [A logged skip dropped another event on a replay](bugs/replayed-skip-drops-another-event.md)
 - [A logger took a confirming device's command](bugs/logger-takes-a-command.md)
 - [A long refusal parked the process that was told of it](bugs/refusal-text.md)
-- [A lost change went unnoticed if the stored copy had changed too](bugs/alias-after-another-change.md)
+- [A member that caught up over two splits was reported as differing](bugs/half-replaced-by-the-next.md)
 - [A message of both languages was vetted only as C++](bugs/shared-message-unvetted.md)
+- [A message that was put off started its process](bugs/put-off-message-starts-its-process.md)
 - [A module that was deployed before `tandem upgrade` barred the way back](bugs/module-bars-the-way-back.md)
 - [A new broker's bridge overtook a dead bridge's commands](bugs/new-bridge-overtakes-a-dead-one.md)
+- [A new shard had no primary until a frozen box woke](bugs/joiner-waits-for-a-witness.md)
 - [A new union parked the processes that met its default](bugs/union-without-a-default.md)
 - [A payment that was taken looked declined](bugs/succeeded-service-called-refusing.md)
 - [A payment was made, and its process was told that it was not](bugs/renamed-request.md)
+- [A plain handler refused, and its client was told 200](bugs/refusal-lost-to-a-returned-reply.md)
 - [A plain read in ctx.state parked its process](bugs/plain-reads-park.md)
 - [A process that is not deterministic did not park if its primary changed](bugs/difference-lost-in-a-take-over.md)
 - [A process's waiting handlers were all rehearsed in one step](bugs/many-waiting-handlers.md)
+- [A producer that sent no timeline could store a position past undone inputs](bugs/position-raised-without-a-timeline.md)
+- [A quiet part's records held up the other parts](bugs/quiet-part-fills-the-quota.md)
+- [A reader skipped kept records after a recovery was undone](bugs/id-from-an-undone-recovery.md)
 - [A reader that resumed past a full backlog waited for ever, and so did the feeders](bugs/reader-past-a-full-backlog.md)
 - [A reader that resumed past its backlog could still hold up the feeders](bugs/backlog-still-stuck.md)
 - [A reader with a plain id got no `reset` after every data folder was put back from a copy](bugs/plain-reader-after-copied-folders.md)
+- [A reader's stored id was dropped after a recovery without a majority](bugs/stored-id-after-parting.md)
+- [A record was in the topic for bad records, and was applied too](bugs/kafka-record-refused-and-applied.md)
 - [A recovered child delivered none of its own messages](bugs/orphan-split-from-itself.md)
 - [A recovery released a restored cluster that was still held](bugs/recovery-releases-a-restore.md)
 - [A refused consumer stayed in some shards](bugs/refused-consumer-stays.md)
 - [A refused record did not reach the topic for bad records](bugs/kafka-forgotten-refusal.md)
+- [A removed box's file got the map, and signed sessions](bugs/removed-box-gets-the-map.md)
 - [A removed box's file had the first admin token](bugs/removed-box-has-the-admin-token.md)
 - [A replay crashed on an event that the cluster had undone](bugs/replay-crashes-without-a-transcript.md)
 - [A replay dropped acknowledged inputs](bugs/replay-drops-inputs.md)
@@ -463,6 +487,7 @@ An entry says so if a part of its bug is still open.
 - [A restore before `tandem upgrade` dropped part of the backup](bugs/restore-before-the-upgrade.md)
 - [A restore hid an earlier recovery from a consumer's reader](bugs/recovered-then-restored.md)
 - [A restored cluster told a former token to try again, for ever](bugs/former-clusters-token-never-denied.md)
+- [A result of `ctx.state` was thrown away](bugs/result-taken-for-undefined.md)
 - [A result of ctx.state lost the fields that its type lacked](bugs/narrowed-result.md)
 - [A retained reading brought an erased device back](bugs/retained-reading-undoes-an-erasure.md)
 - [A revoked token made two boxes that were cut off a second cluster](bugs/revoked-token-starts-a-recovery.md)
@@ -470,7 +495,10 @@ An entry says so if a part of its bug is still open.
 - [A revoked token worked at a box that was cut off for a moment](bugs/revoked-during-a-short-cut.md)
 - [A rewritten hook passed for a spent one](bugs/rewritten-hook-passed-by.md)
 - [A rolling restart lost the past of every shard](bugs/restart-loses-the-past.md)
+- [A running bridge skipped the first records of a topic that was made anew](bugs/kafka-topic-made-anew-under-a-reader.md)
+- [A scan failed in a slow split, and errors named false causes](bugs/scan-fails-in-a-slow-split.md)
 - [A scan lacked an input that a parked process had acknowledged](bugs/scan-lacks-a-parked-input.md)
+- [A send to a TypeScript handler that returns a reply parked a process](bugs/reply-to-a-send.md)
 - [A sent message's number that became a union parked receivers](bugs/number-becomes-a-union.md)
 - [A service that was removed with a full quota held its askers for good](bugs/retired-service-holds-its-askers.md)
 - [A service's answer that broke off counted as a reply](bugs/broken-answer-taken-for-a-reply.md)
@@ -487,8 +515,11 @@ An entry says so if a part of its bug is still open.
 - [A skipped first event left its process running](bugs/skip-leaves-it-started.md)
 - [A skipped result left its handler waiting for good](bugs/skipped-result-strands-its-handler.md)
 - [A skipped timer fired again after a failure on replay](bugs/skipped-timer-fires-again.md)
+- [A split never ended after a member's first snapshot of the child was damaged](bugs/idle-child-never-saves-again.md)
 - [A split's child began from a half that the log did not lead to](bugs/half-on-a-lost-transcript.md)
 - [A state of over 16 MiB kept its old size in listings](bugs/large-state-never-weighed-again.md)
+- [A step of the clocks during a split fired the child's timers](bugs/clock-step-in-a-split.md)
+- [A stored object lost its getters and its class](bugs/state-loses-behaviour.md)
 - [A stream that had come through an outage stayed slow to leave a silent box](bugs/stream-stays-slow-after-an-outage.md)
 - [A table that a deploy dropped came back](bugs/dropped-table-returns.md)
 - [A test demanded `duplicate` where the manual allows `saved`](bugs/test-demands-duplicate.md)
@@ -497,30 +528,54 @@ An entry says so if a part of its bug is still open.
 - [A token for one message raised another token's position](bugs/narrow-token-raises-a-position.md)
 - [A token for one process made the status say that data was lost](bugs/narrow-token-raises-an-alert.md)
 - [A token with an empty list of messages could send all of them](bugs/empty-limit-allows-everything.md)
+- [A token with the same `--messages` used up another's numbers](bugs/twin-token-uses-up-numbers.md)
+- [A union that nobody gave was "approved"](bugs/union-takes-first-alternative.md)
 - [A waiting handler's message passed by its hook](bugs/held-message-misses-its-hook.md)
 - [A watch overtook its sender's messages](bugs/watch-overtakes-mail.md)
+- [A watch that came with a job was told of another's life](bugs/watch-takes-anothers-life.md)
+- [A watch was answered before its sender's earlier messages had run](bugs/watch-answered-for-an-earlier-life.md)
 - [A write to an array at 0.5 was forgotten](bugs/stray-properties.md)
+- [After a blackout during a split, neither half ever served again](bugs/child-takes-its-parents-turn.md)
+- [After a deploy, an input overtook a broadcast, which then started an ended process](bugs/put-off-broadcast-loses-its-mark.md)
 - [After a hook, a waiting handler billed a thousand times too much](bugs/hook-skips-journal.md)
+- [After a recovery had emptied one shard, `kafka in` took its name for new](bugs/kafka-name-forgotten-by-one-shard.md)
+- [After a recovery had repeated an erasure, a keyed repeat stayed on disk](bugs/repeated-erasure-has-no-time.md)
+- [After a recovery, a bridge brought an erased process back](bugs/bridge-feeds-an-erased-process-again.md)
+- [After a restore, a deploy passed though its hook did not run](bugs/restore-disarms-a-hook-check.md)
+- [After a split, a repair waited for the child's spare to give up on checkpoints](bugs/repair-waits-for-a-childs-spare.md)
+- [After a step of the clocks, a service was no longer called](bugs/clock-step-abandons-calls.md)
 - [After another token had used a producer's name, some repeats were misjudged](bugs/repeats-after-a-lesser-token.md)
+- [After slow inputs, only the primary put a message off](bugs/only-the-primary-puts-off.md)
+- [An acknowledgement that reached only some shards stopped processes for good](bugs/half-an-acknowledgement.md)
 - [An archiver's slot stood in for a standby that was away](bugs/archiver-hides-an-absent-standby.md)
+- [An ask timed out though its reply had come](bugs/timeout-overtakes-its-reply.md)
+- [An erased process returned from disks older than the last 256 erasures](bugs/erasure-older-than-the-maps-list.md)
 - [An erasure never ended beside a box that was down but answered](bugs/erasure-waits-for-a-box-that-is-down.md)
 - [An erasure that waited behind another was never answered](bugs/queued-erasure-never-answered.md)
+- [An error from `ctx.state` had lost its `#private` methods](bugs/caught-error-lacks-private-methods.md)
+- [An error's stack in a waiting handler's past stopped every deploy](bugs/error-stack-stops-deploys.md)
 - [An exit hid a rejected promise](bugs/exit-hid-a-rejection.md)
 - [An export broke off though its reader never paused](bugs/slow-export-breaks-off.md)
 - [An input ended a busy process, and its watcher was not told](bugs/input-overtakes-a-watch.md)
 - [An input overtook a broadcast in a busy process's mail](bugs/input-overtakes-a-broadcast.md)
 - [An input with the key `bare kill` was taken for a repeat](bugs/key-bare-kill.md)
+- [An invalid reading in an inbox cost valid ones, or stopped the bridge](bugs/mqtt-invalid-reading-in-an-inbox.md)
+- [An object that came to hold itself used up its event](bugs/object-that-holds-itself.md)
+- [An old disk whose witnesses were lost undid an erasure](bugs/old-disk-without-witnesses-undoes-an-erasure.md)
 - [An older backup deleted or hid a newer one](bugs/older-backup-replaces-a-newer.md)
 - [An operator's etcd that returned from a backup made an old map win](bugs/restored-etcd-forks-the-map.md)
 - [An operator's etcd that was full and slow got too many writes](bugs/slow-full-etcd-flooded.md)
 - [An upgrade stopped calls to services if the boxes' admin tokens differed](bugs/sealing-with-unequal-tokens.md)
+- [An upgraded cluster kept its one spare](bugs/upgraded-cluster-has-one-spare.md)
 - [Before `tandem upgrade`, one busy shard still held up all the others in a cut](bugs/cut-holds-before-the-upgrade.md)
 - [Clients believed a proxy's error as if a box had given it](bugs/proxy-error-taken-for-a-boxs.md)
 - [Deleting or listing producers read a whole cold shard at once](bugs/producers-of-cold-processes.md)
 - [Different payments shared a key when their name was an optional that held an empty string](bugs/blank-optional-names-a-call.md)
+- [Every module that was ever deployed stayed in memory](bugs/deploys-keep-their-modules.md)
 - [Killing processes freed no room on full disks](bugs/killing-frees-no-room.md)
 - [Many narrow broadcasts stalled every shard](bugs/narrow-broadcasts-stall.md)
 - [Messages and timers could make a transcript of any length](bugs/messages-make-a-long-transcript.md)
+- [Messages filled the disks](bugs/messages-fill-the-disks.md)
 - [Not a bug any more: `--at` after a restore from a fast clock](bugs/restored-clock-ahead-of-its-cuts.md)
 - [One 409 from a bucket ended a backup](bugs/bucket-conflict-not-repeated.md)
 - [One answer with a wrong encoding made the next, sound one unreadable](bugs/gzip-after-a-bad-page.md)
@@ -528,13 +583,18 @@ An entry says so if a part of its bug is still open.
 - [One large event on narrow links began a storm of take-overs](bugs/large-output-storm.md)
 - [One large reading stopped all devices' readings](bugs/large-reading-stops-all.md)
 - [One lost empty object made a restore take an older cut](bugs/lost-marker-hides-a-series.md)
+- [One record stopped `kafka out` and the historian for good](bugs/connectors-die-of-a-deep-record.md)
 - [One token got the reply that was made for another](bugs/repeat-gets-anothers-reply.md)
+- [Over twenty endless loops stopped a shard for more than five seconds](bugs/many-loops-stop-a-shard.md)
 - [Parked processes never rested](bugs/parked-processes-never-rest.md)
 - [Plain expressions gave other values than in Node](bugs/engine-differs-from-node.md)
 - [Plain ids fell if a second restore had an earlier clock than the first](bugs/second-restore-with-an-earlier-clock.md)
+- [Plain ids fell if another history ran while a restored cluster was held](bugs/ids-fall-after-a-late-release.md)
+- [Plain ids fell when the later data folders were put back](bugs/ids-fall-when-folders-return.md)
 - [Readings that the token forbade were dropped as invalid](bugs/denied-readings-dropped.md)
 - [Records were applied twice after a change of the bridge's `--to`](bugs/kafka-change-of-destination.md)
 - [Repeating a request brought a revoked token back](bugs/seed-revives-a-revoked-token.md)
+- [Retries kept an overloaded shard's log full](bugs/retries-fill-a-full-log.md)
 - [Senders to a slow process stayed in memory](bugs/senders-stay-in-memory.md)
 - [Slow inputs that arrive together stopped their shard](bugs/slow-inputs-stop-a-shard.md)
 - [Slow timers that were due together stopped their shard](bugs/slow-timers-stop-a-shard.md)
@@ -551,6 +611,7 @@ An entry says so if a part of its bug is still open.
 - [The new rules for deploys refused two sound changes](bugs/sound-deploy-refused.md)
 - [The repeat of a keyed skip of all dropped another input](bugs/keyed-skip-of-all-acts-again.md)
 - [The repeat of a resume of all had wrong counts after a restore](bugs/resume-counts-after-a-restore.md)
+- [The repeat of an erased input stayed on disk if its box died](bugs/repeat-outlives-its-gateway.md)
 - [The revoked first token still signed people in](bugs/revoked-first-token-signs-sessions.md)
 - [The status promised a past that an erasure had removed](bugs/replay-since-after-an-erasure.md)
 - [The status said that sound boxes could not run etcd](bugs/lonely-seat-blamed-on-its-box.md)
@@ -561,14 +622,19 @@ An entry says so if a part of its bug is still open.
 - [Three sound pieces of TypeScript parked their process](bugs/sound-code-parks.md)
 - [Three tests failed the gate when the machine's disk stalled](bugs/gate-fails-when-the-disk-stalls.md)
 - [Timers filled the disks](bugs/timers-fill-the-disks.md)
+- [Timers fired early when most clocks stepped forward](bugs/timers-and-stepped-clocks.md)
 - [Two clients could both set a table on one version](bugs/two-set-a-table-on-one-version.md)
 - [Two waiting handlers in one process blocked every deploy](bugs/two-waiting-block-deploys.md)
 - [Unnamed calls got new keys in a restore of a backup from before their service](bugs/backup-without-the-salt.md)
 - [While a backup followed, one busy shard held up all the others](bugs/cut-spreads-a-slow-shard.md)
 - [While a split's child could not save, its parent answered no scan](bugs/child-that-cannot-save.md)
 - [`--run-faults` stopped at another process's failure](bugs/run-faults-stops-at-a-neighbour.md)
+- [`JSON.stringify` gave garbage for a long indent](bugs/json-indent-of-a-joined-string.md)
 - [`after` got round the rules for numbers](bugs/after-gets-round-the-rules.md)
+- [`kafka in` fed one cluster, and stored its position in another](bugs/kafka-in-mixes-two-clusters.md)
+- [`kafka in` lost the refusal of a record that had waited at a parked process](bugs/kafka-refusal-after-parking.md)
 - [`kafka in` stored a position past records that a recovery had undone](bugs/position-past-undone-inputs.md)
+- [`kafka out` did not know its own records after the data folders were moved](bugs/kafka-out-repeats-after-a-move.md)
 - [`kafka out` mixed two clusters](bugs/bridge-mixes-two-clusters.md)
 - [`kafka out` repeated records in silence when others wrote to its topic](bugs/kafka-out-repeats-behind-others.md)
 - [`kafka out` wrote records twice after a kill](bugs/kafka-out-repeats-after-a-kill.md)
@@ -584,15 +650,19 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
+- [A Record's keys came back in an order that nobody had written](bugs/record-order.md)
+- [A crash beside two silent boxes of five ends etcd's quorum](bugs/crash-beside-two-silent-boxes.md)
+- [A few seeds with shrunken bounds wait over 5 s](bugs/slow-seeds-of-0.6.0.md)
+- [A large state that was read is taken back if its handler is not deterministic](bugs/read-state-is-taken-back.md)
+- [A lost change went unnoticed if the stored copy had changed too](bugs/alias-after-another-change.md)
 - [A package that fills a cache parks its process](bugs/package-fills-a-cache.md)
-- [A reader's stored id is dropped after a recovery without a majority](bugs/stored-id-after-parting.md)
-- [A state that was read is taken back if its handler is not deterministic](bugs/read-state-is-taken-back.md)
 - [After a restore, a new call without a name can get the key of an undone one](bugs/unnamed-call-after-a-restore.md)
 - [After an outage of an operator's etcd, four boxes wait for a dead one](bugs/etcd-outage-needs-a-dead-box.md)
-- [An erased process returns from an earlier backup, or from very old disks](bugs/erased-process-in-an-earlier-copy.md)
+- [An erased process returns from an earlier backup](bugs/erased-process-in-an-earlier-copy.md)
+- [An erasure that is repeated under its key ends a later life at a recovery](bugs/repeated-erasure-moves-its-mark.md)
 - [An input is applied twice once its identity is gone](bugs/key-repeated-after-a-day.md)
-- [Every module that was ever deployed stays](bugs/deploys-keep-their-modules.md)
-- [Five seeds of 0.6.0 waited 6 to 11 s](bugs/slow-seeds-of-0.6.0.md)
-- [Over twenty endless loops stop a shard for more than five seconds](bugs/many-loops-stop-a-shard.md)
-- [Timers fire early when most clocks step forward](bugs/timers-and-stepped-clocks.md)
+- [An input that throws amid slow ones stops its shard for over five seconds](bugs/throw-amid-slow-inputs.md)
+- [Plain ids fall when an operator returns to a majority that was wrongly named as gone](bugs/ids-fall-in-a-kept-majority.md)
+- [Two kinds of late repeat stay in the journals](bugs/repeats-that-are-not-purged.md)
 - [What a restore cannot know](bugs/what-a-restore-cannot-know.md)
+- [`jobs.indexOf(job)` removed another client's job](bugs/copies-compared-by-identity.md)

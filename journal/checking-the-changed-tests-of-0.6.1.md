@@ -61,3 +61,19 @@ Another model read these in the same way. It found about 45 changed tests as str
 | `Images.ThatOneFollowerKeepsAbandoning...` | The other follower renews its cut once | Still so. It is [the price](bugs/follower-under-new-names.md) of a fix: a ninth backup can end a cut that has been silent for 6 s |
 | `Owners`: a repeat of a skipped number | It repeats a number that was sent | Still so. The old demand was [the bug](bugs/repeats-after-a-lesser-token.md) |
 | `KnownBugEarlyReply` | The story of a renamed field | Still so. The gateway refuses that deploy, and nothing tests it with `--drop` |
+
+## From `0fe9ca6` to `aa6085e`
+
+A third model read these. The nemesis, the checkers and the gate were unchanged, and the seeds are stricter: light loads now meet tight windows between far zones too.
+
+| Test | What was lost | Now |
+|---|---|---|
+| The simulator's client | Its gateway always heard that it had left, which eases an overload | That is so only on odd seeds. The seed that had failed is even |
+| `KnownBugLargeState` | It timed a conversion against the 5 s, and now asks only that one takes several entries | The timed test is back, in `make soak`, since it now lies near its bound |
+| `KafkaWrites.AreLeftToItsSuccessor...` | The expected failure had no pause, and this one freezes the bridge for a second, which the fix needs | Still so. The README's row names shorter freezes, but no test shows them |
+| `KnownBugLoops` | It summed the limits of thirty loops. `ManyLoops` asserts the first respite, and no bound of 5 s | Still so. Forty real loops were measured once, outside the gate |
+| `KnownBugPartedBookmarks`, `KnownBugStoredObject` | Each became a narrower test | Still so. What is left of the first has no test |
+| The simulator's hosts | Each reads only its own ledger of erasures | Still so. No simulated recovery gathers the others' |
+
+It also doubted several new expected failures. Those of `ReturningBox`, `LargeShard`, `ManyWaiting`, `HeldRepeat` and `RemovedBox` assert a mechanism, and not the wait or the secret.
+No right fix could pass those of `SilentProxy` and `OldMail`. That of `FullWindows` has no fault, and its load was raised until it failed.

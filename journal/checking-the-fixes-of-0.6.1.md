@@ -32,6 +32,31 @@ The fixes for the last three's finds were checked only with their scripts.
 Of 79,777 new simulator seeds from 11,000,000 at afd7898c, eight failed, against five of 131,491 for 0.6.0. Five waited 5.1 to 11.7 s: 11000685, 11017328, 11020355, 11067402 and 11067727.
 In 11005033 and 11056169 a copy was given up over a fault that all share, and the first of those came from [the limit on slow inputs](bugs/slow-inputs-stop-a-shard.md). In 11024578 a split's child fetched its copy again. None gave a client a wrong answer.
 
+## Seven more
+
+Three tested 0fe9ca6c for an hour, and four the fixes that followed for half an hour. Again their storms of faults lost nothing.
+
+| Part | Commit | Finds | What held |
+|---|---|---|---|
+| Clients' records against the promises | 0fe9ca6c | 7, none with a fault | 35 storms, twelve with boxes of 0.6.0. The check left out the clients' libraries, the bridges, TypeScript, buckets and security |
+| A new application in TypeScript | 0fe9ca6c | 17 | It matched Node over a million events and 646 deploys |
+| Connectors and the operator's tools | 0fe9ca6c | 14 | Nine storms with a roll, recoveries and restores. They counted the repeats of `kafka out`, up to 1,345, and did not judge them |
+| The runtime's fixes | 71c569f4 | 5, of which a fix had caused 3 | Clock steps amid faults, which event parks, and timers against replies |
+| Erasure and access | 71c569f4 | 7, and 1 | Four storms, and an upgrade with clients of 0.6.0 and 450,000 inputs |
+| Deploys and connectors | 71c569f4 | 9, and 6 | About 120 deploys in each language, through a roll, splits and backups. Kafka was a mock |
+| TypeScript's fixes | About 5e4ad4c9 | 24, and 20 | Each deploy of unchanged source over 0.6.0, with handlers waiting |
+
+Nearly all of TypeScript's new faults came from rules that guess which stored object is a copy of which. The fixes for the last four's finds were checked only with their scripts.
+
+Tracing single seeds paid better than running more. Waits that had passed for overload hid [retries that filled the log](bugs/retries-fill-a-full-log.md) and [a verdict that waited for a laggard](bugs/verdict-waits-for-a-laggard.md), and five more seeds showed faults of splits.
+
+| Commit | New seeds | Failed |
+|---|---|---|
+| 0fe9ca6c | 103,491 | 9, none with a wrong answer |
+| 5e15dac5 | 88,711 | 12. Two lacked an acknowledged input, and the one that was traced came from [a misplaced parking](bugs/park-hits-another-event.md). Six read an empty state |
+| About 71c569f4, with uneven handler times on every seed | 47,419 | 24. Nineteen waited 5 to 8 s, and those that were looked at had tight windows. One sound box was replaced. In 14039873 a record bore the time of a box whose clock had stepped back at the founding. Those two were not traced |
+| d274ed32 | 37,602 | 1, which is fixed |
+
 ## The finders' scripts
 
 Of the 201 scripts for bugs of 0.5.0 and 0.5.1, 200 held at 6fa84eb7. The other shows [what a restore cannot know](bugs/what-a-restore-cannot-know.md).
