@@ -37,4 +37,4 @@ It also found that any `ctx.state` which used the object counted as a look at it
 Such a copy has the same bytes as another object that was always there, and only one of the two loses a change.
 We built the rule that needs no identity: park unless some copy equals the handler's object. It parked 8 of the 18 sound handlers in the tests, among them each that takes its object out first. So it was dropped.
 
-**Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown", and "a change to an object with no id". `sound.test.ts` has the programs that the first form got wrong. `KnownBugStoredObject.ThatWasMovedLosesNoChangeInSilence` shows what is left.
+**Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown", and "a change to an object with no id". `sound.test.ts` has the programs that the first form got wrong. `KnownBugStoredObject.That*` show what is left.

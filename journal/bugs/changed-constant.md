@@ -29,7 +29,7 @@ So upgrading a package waits until no handler has it in a `ctx.state` of its pas
 A model writing an application found five more: a generic base class, a method of a union, `it[name]()`, an unpacked getter and `Enum[name]`. Every way to name a member now goes through one function.
 Its leads added a subclass's static field, and an enumerator's number where it is used in arithmetic. The first search for classes crashed the compiler on a mixin, whose type has no symbol.
 
-A model testing that found it too eager. `p[key] = value` pinned every handler of the class, and a generic class's method pinned all of its name. Now an unknown key leads to methods only in a call, and a class must have the generic one's members.
+A model testing that found it too eager. `p[key] = value` pinned every handler of the class, and a generic class's method pinned all of its name. Now an unknown key leads to methods only in a call, and a class must have the generic one's members. Comments in the program's JavaScript files no longer count.
 It also found two more ways into a package: a function that is a namespace too, and an inherited method.
 
 **Cost.** Loading a module hashes those variables once. A marked function reads one more property in each call.

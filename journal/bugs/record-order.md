@@ -21,10 +21,11 @@ A rebuild adds the field to such a class, so going back to the earlier module ne
 Objects that an earlier module stored keep the order that they had. A message has no room for an order, and arrives in its type's.
 
 **What that broke.** A model testing it found two wrong results. The parts of a tuple shared one path, on which the reader counted more objects than the writer, so a row got another's order. Each part now has its own path.
-And a stored object's JSON no longer equalled that of its echo in a message. A type that arrives in messages, and whose JSON is compared, therefore keeps its type's order, as in 0.6.0.
+And a stored object's JSON no longer equalled that of its echo in a message, or of an equal one that 0.6.0 had stored. A type whose JSON is compared, other than with a constant's, therefore keeps its type's order, as in 0.6.0.
+The search for such types also hung the build on a generic type that branches without end. It now opens at most 200 of one family.
 
-**Still open.** The type's order also applies if the keys are listed only through a type parameter, if the object came as another type with the same fields, or after a deploy has made a Map into a Store. `KnownBugKeyOrder.*` shows two of these four cases.
-An echo still differs if the two texts are compared by way of a helper or a hash.
+**Still open.** The type's order also applies if the keys are listed only through a type parameter, if the object came as another type with the same fields, or after a deploy has made a Map into a Store or added the field. `KnownBugKeyOrder.*` shows two of these cases.
+Two such texts still differ if they are compared by way of a helper or a hash.
 
 **Cost.** After a rebuild such a loop runs in the written order. A waiting handler's own copies keep their order. But one that steps through the stored object by position, across that deploy, can meet a key twice. Nothing refuses that, and the changelog names it.
 

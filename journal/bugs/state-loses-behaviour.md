@@ -9,6 +9,7 @@ Refusing every class would have parked programs that use one only as a construct
 
 The first version parked sound programs, as a model testing it found: it took any `instanceof`, and a getter that was named like any type's field.
 Now the tested value must have an interface that the class fits, and the getter must belong to a stored type that has the class's other fields.
+For a type guard, whose parameter is `unknown`, its arguments count.
 
 **Cost.** One more call into the engine for each object that an event saves.
 

@@ -2,7 +2,7 @@
 // program is a module of its own.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { buildText, TestCluster, type Cluster } from "./support.js";
+import { buildText, TestCluster, write, type Cluster } from "./support.js";
 
 const build = (program: string): Promise<string> =>
     buildText(`import { Store, type Context, type Flow, type Int } from "tandem";
@@ -94,6 +94,21 @@ const sound: Record<string, string> = {
         for (const each of load.slice(500)) each.stage = "gone";
         ctx.state((p) => { p.van.length = 500; })`,
     ),
+    "five hundred objects within items are changed on both sides": process(
+        "van: { id: string; ticket: Ticket }[] = [];",
+        `const all = Array.from({ length: 500 }, (_, n) => ({ seat: String(n), price: 1 }));
+        ctx.state((p) => { p.van = all.map((each) => ({ id: each.seat, ticket: each })); });
+        for (const each of all) each.price++;
+        ctx.state((p) => { for (const each of p.van) each.ticket.price++; })`,
+    ),
+    "a handler looks for a result in a list of its own, to which it has added it": process(
+        "sold: Ticket[] = []; last = { seat: '', price: 0 };",
+        `const list = ctx.state((p) => p.sold).slice(), last = ctx.state((p) => p.last);
+        list.push(last); if (list.indexOf(last) !== 0) text = "wrong"`,
+    ),
+    "a type that branches without end is spelled as JSON": `
+        interface Tree<Leaf> { leaf?: Leaf; list?: Tree<Leaf[]>; box?: Tree<{ it: Leaf }>; one?: Tree<[Leaf]> }
+        ${process("", "const tree: Tree<Int> = {}; JSON.stringify(tree)")}`,
     "a stored object's class has a getter that is named like another type's field": `
         class Taxed { seat = ""; price = 5; get gross() { return 2 * this.price; } }
         ${process("sold: Ticket[] = []; sums = { gross: 0 };", "await meddle()", "this.sold.push(new Taxed())")}`,
@@ -159,18 +174,48 @@ async function withCluster(program: string, use: (cluster: Cluster) => Promise<v
     }
 }
 
+async function expectRight(cluster: Cluster): Promise<void> {
+    assert.deepEqual(await cluster.call("p/1", "Go"), { text: "right" });
+}
+
+async function deployWhileWaiting(cluster: Cluster, program: string): Promise<void> {
+    await cluster.submit("p/1", "Go");
+    await cluster.runUntilSaved();
+    await cluster.deploy(await build(program));
+}
+
 await describe("the checks", { concurrency: 3 }, () => {
     for (const [what, program] of Object.entries(sound)) {
-        test(`pass a sound program: ${what}`, () =>
-            withCluster(program, async (cluster) => {
-                assert.deepEqual(await cluster.call("p/1", "Go"), { text: "right" });
-            }));
+        test(`pass a sound program: ${what}`, () => withCluster(program, expectRight));
     }
 
     for (const [what, program] of Object.entries(losing)) {
         test(`notice a lost change to an object that ${what}`, () =>
             withCluster(program, (cluster) => assert.rejects(cluster.call("p/1", "Go"), /changed after ctx.state/)));
     }
+
+    test("refuse to store an object whose class a type guard tests", async () => {
+        const program = `class Lost { id = ""; stage = "" } const isLost = (it: unknown) => it instanceof Lost;
+            ${process("one: Parcel = new Lost();", "", "isLost(this.one)")}`;
+        await assert.rejects(build(program), /plain data.* Lost,/);
+    });
+
+    test("keep no order for a type whose stored objects are compared as JSON", () => {
+        const fields = "old: Ticket = { seat: '', price: 1 }; next: Ticket = { price: 1, seat: '' };";
+        const body = `if (ctx.state((p) => JSON.stringify(p.old) !== JSON.stringify(p.next))) text = "wrong"`;
+        return withCluster(process(fields, body), expectRight);
+    });
+
+    test("let a deploy change a comment in a JavaScript file", () => {
+        write("fare.d.ts", "export function fare(): number;");
+        write("fare.js", "export const fare = () => 1;");
+        const program = `import { fare } from "./fare.js";
+            ${process("n = 0;", "ctx.state((p) => (p.n = fare())); await ctx.sleep(1e6)")}`;
+        return withCluster(program, async (cluster) => {
+            write("fare.js", "/** In cents. */ export const fare = () => 1;");
+            await deployWhileWaiting(cluster, program);
+        });
+    });
 
     const unrelated = {
         "a handler, after a field was set by its name": `
@@ -183,10 +228,6 @@ await describe("the checks", { concurrency: 3 }, () => {
     };
     for (const [what, program] of Object.entries(unrelated)) {
         test(`let a deploy change ${what}`, () =>
-            withCluster(program, async (cluster) => {
-                await cluster.submit("p/1", "Go");
-                await cluster.runUntilSaved();
-                await cluster.deploy(await build(program.replace("101", "202")));
-            }));
+            withCluster(program, (cluster) => deployWhileWaiting(cluster, program.replace("101", "202"))));
     }
 });

@@ -23,20 +23,35 @@ function mayBeStored(type: TS.Type, itsClass: TS.Type): boolean {
 export function markClassesWithBehaviour(source: Source, plan: Plan): void {
     const { checker, files } = source;
     const [classes, tests] = [[] as TS.ClassLikeDeclaration[], [] as TS.BinaryExpression[]];
+    const calls: TS.CallExpression[] = [];
     const visit = (node: TS.Node): void => {
+        if (ts.isCallExpression(node)) calls.push(node);
         if (ts.isClassLike(node) && !(ts.getCombinedModifierFlags(node) & ts.ModifierFlags.Ambient)) classes.push(node);
         if (ts.isBinaryExpression(node) && node.operatorToken.kind === ts.SyntaxKind.InstanceOfKeyword)
             tests.push(node);
     };
     for (const file of files) forEachNode(file, visit);
     const stored = findStoredFields(plan);
+    /** A type guard's parameter is `unknown`, so what it is given counts instead. */
+    const typesOf = (tested: TS.Node): TS.Type[] => {
+        const [type, parameter] = [
+            checker.getTypeAtLocation(tested),
+            checker.getSymbolAtLocation(tested)?.valueDeclaration,
+        ];
+        if (!(type.flags & (ts.TypeFlags.Unknown | ts.TypeFlags.Any)) || !parameter || !ts.isParameter(parameter))
+            return [type];
+        return calls
+            .filter((call) => checker.getResolvedSignature(call)?.declaration === parameter.parent)
+            .flatMap((call) => call.arguments[parameter.parent.parameters.indexOf(parameter)] ?? [])
+            .map((given) => checker.getTypeAtLocation(given));
+    };
     for (const node of classes) {
         const declared = checker.getTypeAtLocation(node);
         const type = declared.getConstructSignatures()[0]?.getReturnType() ?? declared;
         const isTested = tests.some(
             ({ left, right }) =>
                 checker.getTypeAtLocation(right).getSymbol()?.valueDeclaration === node &&
-                mayBeStored(checker.getTypeAtLocation(left), type),
+                typesOf(left).some((tested) => mayBeStored(tested, type)),
         );
         // A type that lacks one of these refuses the object anyway.
         const data = type

@@ -14,25 +14,21 @@ function isInLogOrError(node: TS.Node): boolean {
 export class Enumerations {
     readonly types: Set<TS.Type>;
     /**
-     * Those that arrive in messages, and whose JSON the program compares. A message has its type's order, so a stored
-     * object would differ from its own echo if it kept another.
+     * Those whose JSON the program compares, other than with a constant's. A message has its type's order, and so has
+     * what an earlier module stored. An equal object would differ from those if it kept another.
      */
-    readonly echoed: TS.Type[];
+    readonly compared: Set<TS.Type>;
     /** What each parameter is given. */
     private readonly given = new Map<TS.Node | undefined, TS.Node[]>();
 
     constructor(private readonly source: Source) {
         const found: [value: TS.Node, isDeep: boolean][] = [];
-        const [compared, received] = [[] as TS.Node[], [] as TS.Node[]];
+        const compared: TS.Node[] = [];
         const visit = (node: TS.Node): void => {
             if (ts.isBinaryExpression(node) && /^[!=]==?$/.test(node.operatorToken.getText())) {
                 const sides = [node.left, node.right].flatMap((side) => this.spelledBy(side) ?? []);
-                if (sides.length === 2) compared.push(...sides);
+                if (sides.length === 2 && !sides.some((side) => this.isConstant(side))) compared.push(...sides);
             }
-            if (ts.isMethodDeclaration(node) && /^on[A-Z]/.test(node.name.getText()))
-                received.push(...node.parameters.slice(1));
-            if (ts.isCallExpression(node) && /(\.ask|^service)$/.test(node.expression.getText()))
-                received.push(...(node.typeArguments?.slice(1) ?? []));
             if (ts.isForInStatement(node)) found.push([node.expression, false]);
             if (!ts.isCallExpression(node) || !node.arguments[0]) return;
             const [callee, { parent }] = [node.expression.getText(), node];
@@ -51,8 +47,15 @@ export class Enumerations {
         };
         for (const file of source.files) forEachNode(file, visit);
         this.types = this.typesOf(found);
-        const inMessages = this.typesOf(received.map((message) => [message, true]));
-        this.echoed = [...this.typesOf(compared.map((value) => [value, true]))].filter((type) => inMessages.has(type));
+        this.compared = this.typesOf(compared.map((value) => [value, true]));
+    }
+
+    private isConstant(value: TS.Node): boolean {
+        const variable = this.source.checker.getSymbolAtLocation(value);
+        const declaration = variable && this.source.resolve(variable).valueDeclaration;
+        return (
+            !!declaration && ts.isVariableDeclaration(declaration) && !ts.findAncestor(declaration, ts.isFunctionLike)
+        );
     }
 
     /** The value of which this is the JSON. */
@@ -87,17 +90,21 @@ export class Enumerations {
 /** Some types, and all that they hold. */
 class Reach {
     readonly types = new Set<TS.Type>();
-    private readonly opened = new Set<TS.Type>();
+    /** By the generic type that they are made from, if the program or a package declares it. */
+    private readonly opened = new Map<TS.Symbol | TS.Type, Set<TS.Type>>();
 
     constructor(private readonly source: Source) {}
 
     add(type: TS.Type, isDeep: boolean, depth = 0): void {
-        const deepest = 20; // A generic type may be nested without end.
+        const [deepest, mostOfOneGeneric] = [20, 200]; // A generic type may be nested, and branch, without end.
         for (const member of type.isUnion() ? type.types : []) this.add(member, isDeep, depth);
         if (!(type.flags & (ts.TypeFlags.Object | ts.TypeFlags.Intersection))) return;
         this.types.add(type);
-        if (!isDeep || depth === deepest || this.opened.has(type)) return;
-        this.opened.add(type);
+        const symbol = type.getSymbol();
+        const family = symbol && !symbol.declarations?.some(isOfLanguage) ? symbol : type;
+        const opened = this.opened.get(family) ?? new Set<TS.Type>();
+        if (!isDeep || depth === deepest || opened.has(type) || opened.size === mostOfOneGeneric) return;
+        this.opened.set(family, opened.add(type));
         const fields = type.getProperties().filter((field) => !field.declarations?.some(isOfLanguage));
         const parts = [
             type.getNumberIndexType(),

@@ -22,6 +22,10 @@ function isHandler(member: TS.ClassElement): boolean {
     return /^on[A-Z]/.test(member.name?.getText() ?? "") && /^(Context$|Flow<)/.test(context ?? "");
 }
 
+function isOutermostFunction(node: TS.Node): boolean {
+    return ts.isFunctionLike(node) && !ts.findAncestor(node.parent, ts.isFunctionLike);
+}
+
 /** As in `a === b || a.id === b.id`, or `if (a === b) return true`. Copies then take the longer way to the same answer. */
 function isShortcut({ parent, operatorToken }: TS.BinaryExpression): boolean {
     if (operatorToken.getText().startsWith("!")) return false;
@@ -65,8 +69,9 @@ class Identities {
             return;
         }
         if (one.root === other.root || (one.owner === other.owner && one.owner !== "result")) return;
-        const { root } = one.owner === "process" ? other : one;
-        if ([node, ...this.entered.values()].some((place) => this.isStoredBefore(place, root))) return;
+        const isStored = ({ owner, root }: Origin): boolean =>
+            owner !== "process" && [node, ...this.entered.values()].some((place) => this.isStoredBefore(place, root));
+        if (isStored(one) || isStored(other)) return;
         this.source.fail(
             node,
             "this compares objects by their identity, but the process has only copies. Compare a field, such as an id",
@@ -94,7 +99,7 @@ class Identities {
     private isStoredBefore(comparison: TS.Node, root: TS.Node): boolean {
         const isScope = (node: TS.Node): boolean =>
             this.stateCalls.has(node) || isOfProcess(node) || this.entered.has(node);
-        const scope = ts.findAncestor(comparison, isScope);
+        const scope = ts.findAncestor(comparison, isScope) ?? ts.findAncestor(comparison, isOutermostFunction);
         const stored: TS.Node[] = [];
         const visit = (node: TS.Node): void => {
             if (node.end > comparison.pos) return;

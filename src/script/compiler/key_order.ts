@@ -24,9 +24,9 @@ export class KeyOrders {
 
     constructor(source: Source) {
         const { files, checker } = source;
-        const { types, echoed } = new Enumerations(source);
+        const { types, compared } = new Enumerations(source);
         this.enumerated = new Set([...types].map((type) => asSet(keysOf(type))));
-        for (const type of echoed) this.enumerated.delete(asSet(keysOf(type)));
+        for (const type of compared) this.enumerated.delete(asSet(keysOf(type)));
         const noteMaking = (node: TS.Node): void => {
             const isLiteral = ts.isObjectLiteralExpression(node);
             const isCast = ts.isAsExpression(node) && node.type.getText() !== "const";

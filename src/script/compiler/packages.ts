@@ -4,6 +4,7 @@ import { createHash } from "node:crypto";
 import { existsSync, readdirSync, readFileSync } from "node:fs";
 import path from "node:path";
 import type { Metafile } from "esbuild";
+import { esbuild } from "./tools.js";
 
 const hashOf = (text: string | Buffer): string => createHash("sha256").update(text).digest("hex");
 
@@ -23,6 +24,13 @@ function hashesIn(folder: string): string[] {
     });
 }
 
+/** The layout and the comments of the program's own files may change. */
+function codeOf(file: string): string {
+    const text = readFileSync(file, "utf8");
+    if (!/\.[cm]?js$/.test(file)) return text;
+    return esbuild.transformSync(text, { minifyWhitespace: true, legalComments: "none" }).code;
+}
+
 /** Returns the hash for a file of the bundle. It covers all that the file imports, and is 0 for one in TypeScript. */
 export function hashPackages({ inputs }: Metafile, root: string): (file: string) => number {
     const unitOf = (file: string): string => packageOf(file)[0] ?? file;
@@ -31,7 +39,7 @@ export function hashPackages({ inputs }: Metafile, root: string): (file: string)
         const [name, place] = [unitOf(file), path.resolve(root, unitOf(file))];
         if (/\.[cm]?ts$/.test(file) || !existsSync(place)) continue;
         const unit = units.get(name) ?? {
-            hash: hashOf(name === file ? readFileSync(place) : hashesIn(place).sort().join()),
+            hash: hashOf(name === file ? codeOf(place) : hashesIn(place).sort().join()),
             imports: new Set<string>(),
         };
         for (const imported of imports) unit.imports.add(unitOf(imported.path));

@@ -77,18 +77,20 @@ function partOf(holder: unknown, label: Label): unknown {
     return parts.find((_, place) => place % 2 === 1 && parts[place - 1] === label);
 }
 
+/** Of the array at this place in the keys, the items in which an object lies. */
+type PickItems = (items: unknown[], place: number) => unknown[] | undefined;
+
 /** The values that the keys lead to. */
-function follow(holder: unknown, [key, ...rest]: unknown[], within?: Alias["within"], place = 0): unknown[] {
+function follow(holder: unknown, [key, ...rest]: unknown[], pick?: PickItems, place = 0): unknown[] {
     if (typeof holder !== "object" || holder === null) return [];
     let values = [(holder as Record<string, unknown>)[key as string]];
     if (holder instanceof Store || holder instanceof Map) values = [holder.get(key as string)];
     else if (Array.isArray(holder)) values = holder;
     if (rest.length === 0) return values;
-    const marks = within?.[place] && Object.entries(within[place]);
-    const marked = marks && values.filter((item) => hasFields(item, marks));
+    const marked = pick?.(values, place);
     // Otherwise a new item may have taken the object over, as by a spread.
     if (marked?.length) values = marked;
-    const onwards = (value: unknown): unknown[] => follow(value, rest, within, place + 1);
+    const onwards = (value: unknown): unknown[] => follow(value, rest, pick, place + 1);
     // Each of an array's items may come this way, so the array must not be copied.
     return values.length === 1 ? onwards(values[0]) : values.flatMap(onwards);
 }
@@ -248,7 +250,11 @@ export class Aliases {
         const { object, alias, before, since = 0, storedAt } = watched;
         const [keys, isItem, now] = [alias.to.map(unpack), alias.to.includes(null), host.snapshot(object)];
         const isCurrent = (copy: unknown): boolean => host.areAlike(copy, now);
-        let copies = follow(search.process, keys, alias.within);
+        let copies = follow(search.process, keys, (items, place) => {
+            const marks = alias.within?.[place];
+            const fields = Object.entries(marks ?? {});
+            return marks && search.items.narrow(items, marks, marks).filter((item) => hasFields(item, fields));
+        });
         const isInOneArray = alias.to.indexOf(null) === keys.length - 1;
         // An array's items were mostly stored in their order.
         if (!isCurrent(copies[++search.found])) {

@@ -56,6 +56,27 @@ TEST(KnownBugStoredObject, ThatWasMovedLosesNoChangeInSilence) {
     EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), AnyOf(prints("paid"), prints("an object was changed")));
 }
 
+// Two additions, one on each side, look like one that was made on both.
+TEST(KnownBugStoredObject, ThatHappensToEqualItsCopyLosesNoChangeInSilence) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Flow } from "tandem";
+        interface Buy {}
+        export class Shop {
+            order = { id: "a", tries: 0 };
+            static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> {
+                const order = { id: "a", tries: 0 };
+                ctx.state((shop) => { shop.order = order; });
+                ctx.state((shop) => { shop.order.tries++; });
+                order.tries++;
+                ctx.state((shop) => { if (shop.order.tries === 2) shop.order.id = "tried twice"; });
+            }
+        })";
+    TestCluster cluster({.module = build(folder, "shop", source), .boxes = 3});
+    cluster.send("shop/1", "Buy", "{}");
+    EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), AnyOf(prints("tried twice"), prints("an object was changed")));
+}
+
 // The build sees such a comparison only where it can tell whose the two objects are.
 TEST(KnownBugStoredObject, IsFoundInASetOfItsHandler) {
     const TempFolder folder;
