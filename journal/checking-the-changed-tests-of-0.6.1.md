@@ -77,3 +77,5 @@ A third model read these. The nemesis, the checkers and the gate were unchanged,
 
 It also doubted several new expected failures. Those of `ReturningBox`, `LargeShard`, `ManyWaiting`, `HeldRepeat` and `RemovedBox` assert a mechanism, and not the wait or the secret.
 No right fix could pass those of `SilentProxy` and `OldMail`. That of `FullWindows` has no fault, and its load was raised until it failed.
+
+After that reading, TypeScript's case "lost after a move" became an expected failure again, together with the rule that had parked sound code. Nobody else has checked that.
