@@ -120,7 +120,9 @@ protected:
             wave();
             memory.push_back(memory_after(fmt::format("wave {}", sent)));
         }
-        EXPECT_LT(memory.back(), memory.at(waves - 3) + 3 * bytes_of_a_wave / 2) << "over the last three waves";
+        // Passing spikes are larger than this bound. The backlog stays, and so would any memory that it held.
+        const std::uint64_t bound = memory.at(waves - 3) + 3 * bytes_of_a_wave / 2;
+        EXPECT_TRUE(eventually([&] { return sum_of(memory_of) < bound; }, 5s)) << "over the last three waves";
         EXPECT_GT(sum_of(spilled_by), waves * bytes_of_a_wave / 2);
     }
 

@@ -113,8 +113,11 @@ class Losses(BridgeTest):
         eventually(lambda: commands_had_by(device) == [True, False, True, False])
 
     def test_a_device_that_confirms_gets_each_command_until_it_has(self) -> None:
-        confirm("a", 0)
-        eventually(lambda: self.state("outbox/a").get("device_confirms"))
+        def is_known_to_confirm() -> object:
+            confirm("a", 0)  # One from before the bridge has subscribed comes as retained, and makes no outbox.
+            return self.state("outbox/a").get("device_confirms")
+
+        eventually(is_known_to_confirm)
         self.bridge.stop()
         self.start_bridge()
         self.enrol("+")  # So the broker has a subscriber for every command.
