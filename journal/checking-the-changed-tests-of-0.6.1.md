@@ -78,4 +78,10 @@ A third model read these. The nemesis, the checkers and the gate were unchanged,
 It also doubted several new expected failures. Those of `ReturningBox`, `LargeShard`, `ManyWaiting`, `HeldRepeat` and `RemovedBox` assert a mechanism, and not the wait or the secret.
 No right fix could pass those of `SilentProxy` and `OldMail`. That of `FullWindows` has no fault, and its load was raised until it failed.
 
-After that reading, TypeScript's case "lost after a move" became an expected failure again, together with the rule that had parked sound code. Nobody else has checked that.
+A fourth model read the changes from there to `2daec60`, and found the MQTT bridge's test as strict.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `LargeState.HasItsFieldsPairedOnce...` | Putting the timed test back had overwritten it | Both are there |
+| TypeScript's "lost after a move" | It went with a rule that parked sound code, so that silent loss is back | It is an expected failure, which no longer also changes the moved copy |
+| `expect_memory_to_level_off` | Memory has [5 s to come under the bound](bugs/two-tests-sample-a-moment.md), so only lasting growth fails. The model called that a weaker test, since the spikes were not traced | Still so. Trace them, and then take the 5 s out |
