@@ -620,11 +620,11 @@ An entry says so if a part of its bug is still open.
 - [The steps to keep a majority that was wrongly named as gone failed](bugs/majority-could-not-be-kept.md)
 - [The watch on stored objects parked sound handlers](bugs/replaced-copy-parks.md)
 - [Three sound pieces of TypeScript parked their process](bugs/sound-code-parks.md)
+- [Three tests failed by chance](bugs/three-tests-sample-a-moment.md)
 - [Three tests failed the gate when the machine's disk stalled](bugs/gate-fails-when-the-disk-stalls.md)
 - [Timers filled the disks](bugs/timers-fill-the-disks.md)
 - [Timers fired early when most clocks stepped forward](bugs/timers-and-stepped-clocks.md)
 - [Two clients could both set a table on one version](bugs/two-set-a-table-on-one-version.md)
-- [Two tests failed by chance](bugs/two-tests-sample-a-moment.md)
 - [Two waiting handlers in one process blocked every deploy](bugs/two-waiting-block-deploys.md)
 - [Unnamed calls got new keys in a restore of a backup from before their service](bugs/backup-without-the-salt.md)
 - [While a backup followed, one busy shard held up all the others](bugs/cut-spreads-a-slow-shard.md)

@@ -141,9 +141,13 @@ TEST_F(FiveBoxes, TheLeadersBoxReturnsWithAnIntactAnOldAndAnEmptyDisk) {
 TEST_F(FiveBoxes, AKilledOrFrozenSeatIsReplacedWithoutAFailover) {
     const json::value failovers = cluster.status().at("failovers");
     for (const int signal : {SIGKILL, SIGSTOP}) {
-        const BoxId box = leader();
-        const pid_t before = etcd_of(box);
-        ASSERT_NE(before, 0);
+        BoxId box = 0;
+        pid_t before = 0;
+        ASSERT_TRUE(eventually([&] {  // The status may still name a leader whose seat is being replaced.
+            box = leader();
+            before = etcd_of(box);
+            return before != 0;
+        }));
         ::kill(before, signal);
         ASSERT_TRUE(eventually([&] { return etcd_of(box) != 0 && etcd_of(box) != before; }));
         expect_full_service();

@@ -1,4 +1,4 @@
-# Two tests failed by chance
+# Three tests failed by chance
 
 **Found by** a run of the gate on a crowded machine.
 
@@ -8,3 +8,5 @@ The bound is the same, and memory now has 5 s to come under it. The backlog stay
 
 **`test_a_device_that_confirms_gets_each_command_until_it_has`** waited for the bridge's subscription to readings, and then sent a confirmation, which comes on another connection.
 One that precedes that subscription arrives as retained, and rightly makes no outbox. That cause was read from the code. The test now confirms until the outbox shows it.
+
+**`FiveBoxes.AKilledOrFrozenSeatIsReplacedWithoutAFailover`** once found no etcd to signal on the box that the status named as the leader, at a load of 100. A stale status is the likely cause. It now waits until the leader has one.
