@@ -2,26 +2,20 @@
 
 #include <gtest/gtest.h>
 
-#include "replication/stepped_shard.hpp"
+#include "replication/lane_in_a_split.hpp"
 
 namespace tandem::stepped {
 namespace {
 
 // Box 3 is the spare of shard 1, a newborn child of shard 0. No checkpoint ever reaches it.
 bool does_spare_execute_within(Duration time, std::size_t complete_in_parent) {
-    Map map;
-    map.protocol = newest_protocol;
-    map.boxes.assign(4, {.state = BoxState::up});
-    map.shards.resize(2);
-    for (ShardPlan& plan : map.shards) open_epoch(plan, {Member{0}, Member{1}, Member{2}, Member{3}}, {});
+    Map map = map_with_child(Birth::awaited);
     for (std::size_t place = 0; place < complete_in_parent; ++place)
         map.shards[0].line_ups.back().members[place].complete = true;
-    map.shards[1].birth = Birth::awaited;
-    map.later.since_9.children = {{.parent = 0}};
 
     Box box(3);
     LaneContext lane{{3, 0}, box, box, Tuning{}};
-    lane.map = std::make_shared<const Map>(map);
+    give_map(lane, map);
     Replica replica(lane, 1, 0, false);
     Checkpoints checkpoints(lane, replica);
     replica.request_snapshot(true);

@@ -1,22 +1,19 @@
 #include "replication/repair/recovery.hpp"
 
-#include <ranges>
+#include <algorithm>
 
 namespace tandem {
 namespace {
 
 // Either shard's copies may wait for the other, and be taking all the turns meanwhile.
-bool is_in_a_birth(const Map& map, ShardId shard) {
-    if (map.is_being_born(shard)) return true;
-    const auto latest = std::ranges::find(map.splits | std::views::reverse, shard, &Split::parent).base();
-    if (latest == map.splits.begin()) return false;
-    return map.is_being_born(map.first_shard_count() + static_cast<ShardId>(latest - map.splits.begin()) - 1);
+bool is_in_a_birth(const LaneContext& lane, ShardId shard) {
+    return lane.map->is_being_born(shard) || lane.map->is_being_born(lane.routes.layout().edition_of(shard));
 }
 
 }  // namespace
 
 std::optional<Recovery::Result> Recovery::advance(std::span<const Vote> votes) {
-    if (asked_ == 0 && lane_.downloads >= lane_.tuning.copies_at_once && !is_in_a_birth(*lane_.map, shard_))
+    if (asked_ == 0 && lane_.downloads >= lane_.tuning.copies_at_once && !is_in_a_birth(lane_, shard_))
         return std::nullopt;
     for (; asked_ < votes.size(); ++asked_) downloads_.emplace_back(lane_, shard_, votes[asked_].box, std::nullopt);
     for (Download& download : downloads_) download.retry_if_overdue();
