@@ -241,8 +241,7 @@ protected:
         std::uint64_t read_through(std::uint64_t last) {
             std::uint64_t missed = 0;
             while (position_ < last) {
-                const rest::Event event = next();
-                if (event.name == "alive") continue;
+                const rest::Event event = next_but_alive();
                 const json::value gap = event.name == "gap" ? rest::parse_json(event.data) : nullptr;
                 const std::uint64_t first = gap.is_null() ? event.id.value() : gap.at("first").as_int64();
                 if (first != position_ + 1) throw std::runtime_error(fmt::format("{} follows {}", first, position_));
@@ -253,11 +252,14 @@ protected:
         }
 
     private:
-        rest::Event next() {
-            for (;;) {
-                if (auto event = rest::take_event(unread_)) return *event;
+        rest::Event next_but_alive() {
+            for (const Instant deadline = steady_now() + support::patience; steady_now() < deadline;) {
+                while (auto event = rest::take_event(unread_)) {
+                    if (event->name != "alive") return *event;
+                }
                 if (!connection_.read_some(unread_, support::patience)) throw std::runtime_error("the stream ended");
             }
+            throw std::runtime_error(fmt::format("no record follows {}, as when the process has parked", position_));
         }
 
         rest::Connection connection_;
