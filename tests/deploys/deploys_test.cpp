@@ -147,5 +147,20 @@ TEST_F(Deploys, OfTwoAtOnceOneSucceedsAndARefusedOneNeverRuns) {
     }
 }
 
+// Nothing counts the messages, timers and records that still need an earlier module.
+using KnownBugOldModules = Deploys;
+
+TEST_F(KnownBugOldModules, ThatNothingNeedsLeaveTheDisk) {
+    constexpr int deploys = 30;
+    std::string file = os::read_file(SWITCHGEAR1);
+    for (int count = 0; count < deploys; ++count) {
+        file.push_back(' ');  // The same code, under a hash of its own.
+        const rest::Response answer = cluster.call(0, {"POST", "/v1/deploy", file});
+        ASSERT_TRUE(answer.ok()) << answer.body;
+    }
+    const std::filesystem::directory_iterator files(cluster.data(0) / "modules");
+    EXPECT_LT(std::ranges::distance(files), deploys);
+}
+
 }  // namespace
 }  // namespace tandem::support

@@ -77,6 +77,26 @@ TEST(KnownBugStoredObject, ThatHappensToEqualItsCopyLosesNoChangeInSilence) {
     EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), AnyOf(prints("tried twice"), prints("an object was changed")));
 }
 
+// The successor has the bytes that the copy would have, had an event changed it in place.
+TEST(KnownBugReplacedObject, MayBeChangedThoughItsSuccessorHasItsId) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Flow } from "tandem";
+        interface Buy {}
+        export class Shop {
+            orders: { id: string; status: string; tries: number }[] = [];
+            static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> {
+                const order = { id: "a", status: "new", tries: 0 };
+                ctx.state((shop) => { shop.orders.push(order); });
+                ctx.state((shop) => { shop.orders = [{ id: "a", status: "new", tries: 1 }]; });
+                order.status = "given up";
+            }
+        })";
+    TestCluster cluster({.module = build(folder, "shop", source), .boxes = 3});
+    cluster.send("shop/1", "Buy", "{}");
+    EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), AllOf(prints("tries"), Not(prints("an object was changed"))));
+}
+
 // The build sees such a comparison only where it can tell whose the two objects are.
 TEST(KnownBugStoredObject, IsFoundInASetOfItsHandler) {
     const TempFolder folder;
@@ -152,6 +172,31 @@ TEST(KnownBugOldEnum, CannotSwapTheKeysOfARecord) {
     const schema::Schema running = describe_as_0_6_0(build_tariff(folder, "day", "night"));
     const auto next = Module::load(build_tariff(folder, "night", "day"));
     EXPECT_TRUE(schema::check_numbered_members(running, next->schema(), {}));
+}
+
+// A program that asks again after a timeout would count twice if its usual handler got the late reply.
+TEST(KnownBugLateReply, ReachesAProcessThatHasNoHandlerForLateOnes) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Asker, Context, Flow } from "tandem";
+        interface Buy {} interface Pay {} interface Paid {} interface Settle {} interface Settled {}
+        interface Bought { isPaid: boolean }
+        export class Bank {
+            payer?: Asker;
+            onPay(ctx: Context, _: Pay) { this.payer = ctx.defer(); }
+            onSettle(ctx: Context, _: Settle): Settled { ctx.replyTo<Paid>(this.payer!, {}); return {}; }
+        }
+        export class Shop {
+            isPaid = false;
+            onPaid(_: Context, __: Paid) { this.isPaid = true; }
+            static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<Bought> {
+                await ctx.ask<Pay, Paid>("bank/1", {}, 1).catch(() => undefined);
+                await ctx.ask<Settle, Settled>("bank/1", {}, 60_000);
+                return { isPaid: ctx.state((shop) => shop.isPaid) };
+            }
+        })";
+    TestCluster cluster({.module = build(folder, "shop", source), .boxes = 3});
+    EXPECT_EQ(cluster.send("shop/1", "Buy", "{}").at_pointer("/reply/isPaid"), true);
 }
 
 // A cache, which may be forgotten, looks like a counter, which may not.
