@@ -31,10 +31,19 @@ And any item that equalled the changed object counted as its copy. An object wit
 
 It also found that any `ctx.state` which used the object counted as a look at its place. Now the call must name that field.
 
-**Still a guess.** A handler parks if its copy is gone and another object there has the same `id`, or the same fixed fields.
+The next model to test them found two more sound programs that parked.
+
+| The program | Now |
+|---|---|
+| A search was replaced by one with another `id`, and its handler then marked its own as cancelled | An object with another `id` is not the copy, unless some code assigns to an `id` |
+| A handler changed an array's item on both sides, and another event changed the copy back | The item is compared in the event of its change, within 5,000 items for all of a handler's objects. Beyond those it is still judged only later |
+
+**Still a guess.** A handler parks if its copy is gone and another object there has the same `id`, or the same fixed fields. Outside an array, a successor with no `id` counts too if it has the earlier value of what the handler changed. These programs ran in 0.6.0.
+The successor has the bytes that the copy would have after a change in place, so only an identity that is stored with each object could tell them apart, and that changes the stored format.
+We tried the rule that guesses nothing: where any code can drop or replace an object, only an unchanged copy counts. Ten lost changes in `exact.test.ts` then passed in silence, which is worse than parking. So it was dropped.
 
 **Not caught.** A copy that was moved to another field and has no `id`, or to a field that gets other objects too, or by a helper, or to another key. A change that another event has happened to make to the copy too, such as adding 1. Objects after a handler's first 2,000. A third value, if the handler has since run code that can write it.
 Such a copy has the same bytes as another object that was always there, and only one of the two loses a change.
 We built the rule that needs no identity: park unless some copy equals the handler's object. It parked 8 of the 18 sound handlers in the tests, among them each that takes its object out first. So it was dropped.
 
-**Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown", and "a change to an object with no id". `sound.test.ts` has the programs that the first form got wrong. `KnownBugStoredObject.That*` show what is left.
+**Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown", and "a change to an object with no id". `sound.test.ts` has the programs that the first form got wrong. `KnownBugStoredObject.That*` and `KnownBugReplacedObject.*` show what is left.

@@ -24,9 +24,11 @@ Objects that an earlier module stored keep the order that they had. A message ha
 And a stored object's JSON no longer equalled that of its echo in a message, or of an equal one that 0.6.0 had stored. A type whose JSON is compared, other than with a constant's, therefore keeps its type's order, as in 0.6.0.
 The search for such types also hung the build on a generic type that branches without end. It now opens at most 200 of one family.
 
-**Still open.** The type's order also applies if the keys are listed only through a type parameter, if the object came as another type with the same fields, or after a deploy has made a Map into a Store or added the field. `KnownBugKeyOrder.*` shows two of these cases.
-Two such texts still differ if they are compared by way of a helper or a hash.
+The next model to test it compared such texts by way of a helper and of a `Set`, and got wrong answers that 0.6.0 did not give. The compiler cannot follow a text, so `JSON.stringify` alone now keeps no order for a type that also comes in a message or a reply.
+
+**Still open.** Such a type's JSON has the type's order, as in 0.6.0. The type's order also applies if the keys are listed only through a type parameter, if the object came as another type with the same fields, or after a deploy has made a Map into a Store or added the field. `KnownBugKeyOrder.*` shows two of these cases.
+Two such texts still differ if they are compared by way of a helper or a hash, and the program also lists that type's keys, gives it to a package or compares its JSON with a constant's.
 
 **Cost.** After a rebuild such a loop runs in the written order. A waiting handler's own copies keep their order. But one that steps through the stored object by position, across that deploy, can meet a key twice. Nothing refuses that, and the changelog names it.
 
-**Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`, all of `orders.test.ts`, and the tuple and the echo in `sound.test.ts`.
+**Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`, all of `orders.test.ts`, and the tuple and the two echoes in `sound.test.ts`.

@@ -33,6 +33,16 @@ public:
         return function(machine_.raw(), arguments...);
     }
 
+    // The same, but it burns no fuel, so that a new check takes nothing from the work that a program may do. It is
+    // only for a short look at a value that is being written, since the writing burns fuel and so bounds the looks.
+    template <class Function, class... Arguments>
+    [[nodiscard]] auto inspect(Function function, Arguments... arguments) const {
+        const std::int64_t fuel = machine_.raw()->fuel;
+        const auto result = (*this)(function, arguments...);
+        machine_.raw()->fuel = fuel;
+        return result;
+    }
+
     [[nodiscard]] Machine& machine() const { return machine_; }
 
     static Value checked(Value value) {

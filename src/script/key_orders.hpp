@@ -4,7 +4,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 
 #include "script/plan.hpp"
 
@@ -51,15 +50,22 @@ public:
     [[nodiscard]] std::string encode() const;
 
     // These are of the next object at the path. An order lists places of the struct's fields.
-    void note(const Shape& shape, std::span<const std::uint32_t> order);
-    // It has each field once, or is empty for the type's order.
-    std::vector<std::uint32_t> recall(const Shape& shape);
+    void note(const Shape& shape, const std::vector<std::uint32_t>& order);
+    // It has each field once, or is the shape's own `key_order`.
+    const std::vector<std::uint32_t>& recall(const Shape& shape);
 
 private:
+    // Of the objects that have been passed at one path. This work burns no fuel, so each order is worked out once.
+    struct Passed {
+        std::size_t count = 0;
+        std::map<std::vector<std::uint32_t>, std::uint32_t> noted;  // The number of each order.
+        // By shape too, since a dot in a field's name can give two types one path.
+        std::map<std::pair<const Shape*, std::uint32_t>, std::vector<std::uint32_t>> recalled;
+    };
+
     std::string path_;
     std::map<std::string, KeyOrdersAtPath> paths_;
-    std::map<std::string, std::size_t> passed_;  // How many objects at each path.
-    std::map<std::pair<std::string, std::vector<std::uint32_t>>, std::uint32_t> numbers_;  // Of the noted orders.
+    std::map<std::string, Passed> passed_;
 };
 
 }  // namespace tandem::script

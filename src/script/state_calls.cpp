@@ -28,6 +28,10 @@ private:
     Value flows_store() { return tagged(engine_tag_int, event_.state_->stores.size() - 1); }
 
     Value save_state() {
+        // What each ctx.state spends on its digest and its aliases is not the program's work. An event has at most
+        // 1,000.
+        constexpr std::int64_t fuel_for_checks = 4800;
+        engine_.machine().raw()->fuel += fuel_for_checks;
         const Value process = next();
         TakenObjects taken(engine_, event_.walk_of_handler_, static_cast<std::size_t>(next_number()));
         const std::unique_ptr<TakenObjects*, decltype([](TakenObjects** own) { *own = nullptr; })> end(&event_.taken_);

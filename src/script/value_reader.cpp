@@ -110,10 +110,10 @@ void ValueReader::read_fields(TypeId type, std::size_t count, Value object, bool
         if (engine_ != nullptr && !(omits_undefined && value == undefined))
             (*engine_)(tandem_engine_define, object, shapes_.field_names[type][place], value);
     };
-    std::vector<std::uint32_t> own_order;
-    if (orders_ != nullptr) own_order = orders_->recall(shapes_[type]);
-    const std::vector<std::uint32_t>& key_order = own_order.empty() ? shapes_[type].key_order : own_order;
+    const std::vector<std::uint32_t>& key_order =
+        orders_ == nullptr ? shapes_[type].key_order : orders_->recall(shapes_[type]);
     std::vector<Value> values;
+    values.reserve(key_order.size());
     for (std::size_t place = 0; place < count; ++place) {
         const description::Part& field = fields[place];
         const KeyOrders::Step step(orders_, field.name);

@@ -163,17 +163,14 @@ void ValueWriter::write_fields(TypeId type, std::size_t count, Value object) {
 }
 
 void ValueWriter::note_key_order(TypeId type, Value object) {
-    std::vector<std::uint32_t> ranks;
-    std::vector<std::uint32_t> order;
+    key_ranks_.clear();
+    key_order_.clear();
     for (const EngineName name : shapes_.field_names[type]) {
-        ranks.push_back(engine_(tandem_engine_rank_of_property, object, name));
-        if (ranks.back() != UINT32_MAX) order.push_back(ranks.size() - 1);
+        key_ranks_.push_back(engine_.inspect(tandem_engine_rank_of_property, object, name));
+        if (key_ranks_.back() != UINT32_MAX) key_order_.push_back(key_ranks_.size() - 1);
     }
-    std::ranges::sort(order, {}, [&](std::uint32_t place) { return ranks[place]; });
-    // The host's work burns fuel too, or a loop of ctx.state would meet the node's limit first.
-    constexpr std::int64_t fuel_for_a_key = 4;
-    engine_.machine().raw()->fuel -= fuel_for_a_key * std::ssize(ranks);
-    orders_->note(shapes_[type], order);
+    std::ranges::sort(key_order_, {}, [&](std::uint32_t place) { return key_ranks_[place]; });
+    orders_->note(shapes_[type], key_order_);
 }
 
 void ValueWriter::require_declared(const Shape& shape, Value object) const {
@@ -192,12 +189,12 @@ void ValueWriter::require_declared(const Shape& shape, Value object) const {
 // Such as what `list[-1] = 5` or `list[0.5] = 5` has made, a field of a subclass of Map, or a getter.
 void ValueWriter::require_no_strays(const Shape& shape, Value value) const {
     if (!has_tag(value, engine_tag_object)) return;
-    if (const Value name = engine_(tandem_engine_behaviour_of, value); name != undefined)
+    if (const Value name = engine_.inspect(tandem_engine_behaviour_of, value); name != undefined)
         throw Misfit("plain data",
                      "one with the accessor or the class " + engine_.text_of(name) + ", which would be forgotten");
     const bool is_collection = !shape.type.parts.empty() && shape.type.kind != Kind::structure;
     if (shape.form == Form::record || (!is_collection && shape.form != Form::date)) return;
-    if (const EngineName stray = engine_(tandem_engine_stray_property_of, value)) {
+    if (const EngineName stray = engine_.inspect(tandem_engine_stray_property_of, value)) {
         const std::string name = engine_.text_of(engine_(tandem_engine_string_of_name, stray));
         throw Misfit(describe(shape) + " and no more", "one with the property " + name + ", which would be forgotten");
     }

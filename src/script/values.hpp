@@ -98,7 +98,8 @@ public:
     void within(const auto& key, Value value, const auto& write) {
         if (is_in_taken_ || found_.size() == most_) return write();
         const std::size_t first = found_.size();
-        is_in_taken_ = static_cast<std::int64_t>(value) < 0 && engine_(tandem_engine_was_found_by, value, walk_) != 0;
+        is_in_taken_ =
+            static_cast<std::int64_t>(value) < 0 && engine_.inspect(tandem_engine_was_found_by, value, walk_) != 0;
         if (is_in_taken_) found_.push_back({engine_(tandem_engine_keep, value)});
         write();
         is_in_taken_ = false;
@@ -158,6 +159,8 @@ private:
     Undeclared undeclared_;
     TakenObjects* taken_;
     KeyOrders* orders_ = nullptr;
+    std::vector<std::uint32_t> key_ranks_;  // These two are of the latest object, and spare each an allocation.
+    std::vector<std::uint32_t> key_order_;
     Value may_leave_out_;  // A function of the name and the value of a field that would be refused.
     std::size_t depth_ = 0;
 };

@@ -129,6 +129,45 @@ const sound: Record<string, string> = {
         "sold: Ticket[] = []; sell(one: Ticket) { this.sold.push(one); }",
         `if (ctx.state((p) => { p.sell(ticket); return p.sold.indexOf(ticket); }) !== 0) text = "wrong"`,
     ),
+    "an object with another id has taken the place": process(
+        "last?: Parcel;",
+        `ctx.state((p) => { p.last = parcel; }); await meddle(); parcel.stage = "gone"`,
+        `this.last = { id: "y", stage: "new" }`,
+    ),
+    "an item is changed on both sides, and another event changes it back": process(
+        "van: Parcel[] = [];",
+        `ctx.state((p) => { p.van.push(parcel); }); await ctx.sleep(1);
+        parcel.stage = "out"; ctx.state((p) => { p.van[0]!.stage = "out"; });
+        await meddle(); ctx.state((p) => p.van.length)`,
+        `this.van[0]!.stage = "new"`,
+    ),
+    "eight hundred objects are stored one by one, by their places in a list": process(
+        "all = new Store<string, Parcel>();",
+        `const load = Array.from({ length: 800 }, (_, n) => ({ id: String(n), stage: "new" }));
+        for (let n = 0; n < load.length; n++) ctx.state((p) => p.all.set(load[n]!.id, load[n]!))`,
+    ),
+    "five hundred objects with no id are dropped and changed, and as many others stay": process(
+        "sold: Ticket[] = [];",
+        `const all = Array.from({ length: 500 }, (_, n) => ({ seat: "a" + n, price: 1 }));
+        ctx.state((p) => { p.sold.push(...all); }); await meddle();
+        ctx.state((p) => { p.sold.splice(0, 500); }); for (const each of all) each.price++`,
+        `for (let n = 0; n < 500; n++) this.sold.push({ seat: "b" + n, price: 1 })`,
+    ),
+    "it calls ctx.state as often as 0.6.0 could, over rows that keep their keys' order": process(
+        "rows: { a: Int; b: Int; c: Int; d: Int; e: Int; f: Int }[] = [];",
+        `await meddle(); for (let n = 0; n < 220; n++) ctx.state((p) => { p.rows[0]!.a++; });
+        if (ctx.state((p) => Object.keys(p.rows[999]!).join("")) !== "fedcba") text = "wrong"`,
+        "for (let n = 0; n < 1000; n++) this.rows.push({ f: n, e: n, d: n, c: n, b: n, a: n })",
+    ),
+    "a stored object's JSON is a key, by which its echo is found": process(
+        "last: Ticket = { price: 1, seat: '' }; onTicket(_: Context, one: Ticket): Ticket { return one; }",
+        `const seen = new Set([ctx.state((p) => JSON.stringify(p.last))]);
+        const echo = await ctx.ask<Ticket, Ticket>("p/2", ctx.state((p) => p.last), 5000);
+        if (!seen.has(JSON.stringify(echo))) text = "wrong"`,
+    ),
+    "identity only tells whether both objects are absent": `
+        function same(one?: Ticket, other?: Ticket) { if (!one || !other) return one === other; return one.seat === other.seat; }
+        ${process("last?: Ticket;", `if (ctx.state((p) => same(p.last, ticket))) text = "wrong"`)}`,
 };
 
 const losing: Record<string, string> = {
@@ -156,6 +195,17 @@ const losing: Record<string, string> = {
         "seats: string[] = [];",
         `const seats = ["1a"]; ctx.state((p) => { p.seats = seats; }); await meddle(); seats.push("2b")`,
         `this.seats.push("3c")`,
+    ),
+    "has a twin with that change, until another event drops the twin": process(
+        "sold: Ticket[] = [];",
+        `ctx.state((p) => { p.sold.push(ticket); }); ticket.price++; ctx.state((p) => { p.sold.push({ ...ticket }); });
+        await meddle(); ctx.state((p) => p.sold.length)`,
+        "this.sold.pop()",
+    ),
+    "another event has given a new id": process(
+        "last?: Parcel;",
+        `ctx.state((p) => { p.last = parcel; }); await meddle(); parcel.stage = "gone"`,
+        `this.last!.id = "y"`,
     ),
     "a later ctx.state uses only for another field": process(
         "inbox = new Map<string, Parcel & { note: string }>(); log: string[] = [];",
@@ -198,6 +248,12 @@ await describe("the checks", { concurrency: 3 }, () => {
         const program = `class Lost { id = ""; stage = "" } const isLost = (it: unknown) => it instanceof Lost;
             ${process("one: Parcel = new Lost();", "", "isLost(this.one)")}`;
         await assert.rejects(build(program), /plain data.* Lost,/);
+    });
+
+    test("refuse to compare objects by identity once both are known to be there", async () => {
+        const program = `function same(one?: Ticket, other?: Ticket) { if (!one || !other) return false; return one === other; }
+            ${process("last?: Ticket;", "ctx.state((p) => same(p.last, ticket))")}`;
+        await assert.rejects(build(program), /by their identity/);
     });
 
     test("keep no order for a type whose stored objects are compared as JSON", () => {

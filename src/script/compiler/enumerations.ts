@@ -13,6 +13,10 @@ function isInLogOrError(node: TS.Node): boolean {
 
 export class Enumerations {
     readonly types: Set<TS.Type>;
+    /** Those that it spells as JSON. They are among `types` only if it tells their order in another way too. */
+    readonly spelled: Set<TS.Type>;
+    /** Those that come in a message or a reply, and so in their type's order. */
+    readonly received: Set<TS.Type>;
     /**
      * Those whose JSON the program compares, other than with a constant's. A message has its type's order, and so has
      * what an earlier module stored. An equal object would differ from those if it kept another.
@@ -24,10 +28,15 @@ export class Enumerations {
     constructor(private readonly source: Source) {
         const found: [value: TS.Node, isDeep: boolean][] = [];
         const compared: TS.Node[] = [];
+        const spelled: TS.Node[] = [];
+        const received: TS.Node[] = [];
         const visit = (node: TS.Node): void => {
+            if (ts.isMethodDeclaration(node) && /^on[A-Z]/.test(node.name.getText()))
+                received.push(...node.parameters.slice(1));
             if (ts.isBinaryExpression(node) && /^[!=]==?$/.test(node.operatorToken.getText())) {
                 const sides = [node.left, node.right].flatMap((side) => this.spelledBy(side) ?? []);
                 if (sides.length === 2 && !sides.some((side) => this.isConstant(side))) compared.push(...sides);
+                else if (sides.length === 2) for (const side of sides) found.push([side, true]);
             }
             if (ts.isForInStatement(node)) found.push([node.expression, false]);
             if (!ts.isCallExpression(node) || !node.arguments[0]) return;
@@ -35,7 +44,8 @@ export class Enumerations {
             const isOnlyCounted = ts.isPropertyAccessExpression(parent) && /^(length|includes)$/.test(parent.name.text);
             if (/^(Object\.(keys|values|entries|getOwnPropertyNames)|Reflect\.ownKeys)$/.test(callee) && !isOnlyCounted)
                 found.push([node.arguments[0], false]);
-            if (callee === "JSON.stringify" && !isInLogOrError(node)) found.push([node.arguments[0], true]);
+            if (callee === "JSON.stringify" && !isInLogOrError(node)) spelled.push(node.arguments[0]);
+            if (callee.endsWith(".ask")) received.push(...(node.typeArguments?.slice(1) ?? []));
             const called = source.checker.getResolvedSignature(node)?.declaration;
             if (called && source.isOfPackage(called))
                 for (const argument of node.arguments) found.push([argument, true]);
@@ -47,6 +57,8 @@ export class Enumerations {
         };
         for (const file of source.files) forEachNode(file, visit);
         this.types = this.typesOf(found);
+        this.spelled = this.typesOf(spelled.map((value) => [value, true]));
+        this.received = this.typesOf(received.map((value) => [value, true]));
         this.compared = this.typesOf(compared.map((value) => [value, true]));
     }
 

@@ -53,7 +53,7 @@ class Identities {
 
     visit = (node: TS.Node): void => {
         if (ts.isBinaryExpression(node) && /^[!=]==?$/.test(node.operatorToken.getText())) {
-            if (!isShortcut(node)) this.compare(node, node.left, node.right);
+            if (!isShortcut(node) && !this.comparesAbsence(node)) this.compare(node, node.left, node.right);
         } else if (ts.isCallExpression(node) && ts.isPropertyAccessExpression(node.expression) && node.arguments[0]) {
             const { name, expression } = node.expression;
             if (/^(indexOf|lastIndexOf|includes)$/.test(name.text) && this.isOfCollection(node))
@@ -76,6 +76,22 @@ class Identities {
             node,
             "this compares objects by their identity, but the process has only copies. Compare a field, such as an id",
         );
+    }
+
+    /** As in `if (!a || !b) return a === b`. Where such a test has found both, their types say so. */
+    private comparesAbsence(comparison: TS.BinaryExpression): boolean {
+        const sides = [comparison.left, comparison.right];
+        const types = sides.map((side) => this.source.checker.getTypeAtLocation(side));
+        const scope = ts.findAncestor(comparison, ts.isFunctionLike);
+        if (!scope || types.some((type) => type === type.getNonNullableType())) return false;
+        const tested: string[][] = [];
+        const subjectOf = (test: TS.Node): string => test.getText().replace(/^!|\s*[!=]==?\s*(null|undefined)$/, "");
+        forEachNode(scope, (node) => {
+            if (node.end > comparison.pos || !ts.isBinaryExpression(node)) return;
+            if (["&&", "||"].includes(node.operatorToken.getText()))
+                tested.push([node.left, node.right].map(subjectOf));
+        });
+        return tested.some((pair) => sides.every((side) => pair.includes(side.getText())));
     }
 
     /** Of `"open" | { why: string }`, the strings may well be all that is meant. */

@@ -24,8 +24,11 @@ export class KeyOrders {
 
     constructor(source: Source) {
         const { files, checker } = source;
-        const { types, compared } = new Enumerations(source);
-        this.enumerated = new Set([...types].map((type) => asSet(keysOf(type))));
+        const { types, spelled, received, compared } = new Enumerations(source);
+        this.enumerated = new Set([...spelled].map((type) => asSet(keysOf(type))));
+        // Any text may end up as a key, which a stored object must share with its echo in a message.
+        for (const type of received) this.enumerated.delete(asSet(keysOf(type)));
+        for (const type of types) this.enumerated.add(asSet(keysOf(type)));
         for (const type of compared) this.enumerated.delete(asSet(keysOf(type)));
         const noteMaking = (node: TS.Node): void => {
             const isLiteral = ts.isObjectLiteralExpression(node);

@@ -4,11 +4,12 @@
 import {
     areAllStale,
     fixedPartOf,
+    hasAnotherId,
     hasFields,
     hasGrownFrom,
     isAnother,
     isAnyStale,
-    ItemsById,
+    ItemsByField,
     type MayBeOwn,
 } from "./copies.js";
 import { host, type Outline, type StateUse, type TakenObject } from "./host.js";
@@ -17,6 +18,9 @@ import { pack, unpack, type Packed } from "./packed.js";
 import { Store } from "./store.js";
 
 type Label = string | number;
+
+/** So many can each have a search of their own. */
+const fewObjects = 8;
 
 /** It is part of a journal. A replay skips the function of `ctx.state`, and finds the object again by this. */
 export interface Alias {
@@ -36,6 +40,10 @@ export function describeAliases(use: object, taken: TakenObject[], fixedFields: 
     const missing = new Set<unknown>(taken.map(([object]) => object));
     const ways = new Map<unknown, Label[]>([[use, []]]);
     for (const [holder, way] of ways) {
+        for (const [object, place] of findFewItems(holder, missing)) {
+            ways.set(object, [...way, place]);
+            missing.delete(object);
+        }
         if (missing.size === 0) break;
         const parts = host.partsOf(holder);
         for (let place = 0; place < parts.length && missing.size > 0; place += 2) {
@@ -57,6 +65,15 @@ export function describeAliases(use: object, taken: TakenObject[], fixedFields: 
         });
         return alias;
     });
+}
+
+/** A loop that stores `rows[i]` would use up the event if each call listed all the rows. */
+function findFewItems(holder: unknown, objects: Set<unknown>): [object: unknown, place: number][] {
+    // Only a plain array has numbered parts, so no getter or proxy runs.
+    if (objects.size > fewObjects || !Array.isArray(holder) || host.partsOf(holder, 0)[0] !== 0) return [];
+    return [...objects]
+        .map((object): [unknown, number] => [object, Array.prototype.indexOf.call(holder, object)])
+        .filter(([, place]) => place >= 0);
 }
 
 /** They go into the journal, so they are few and short. */
@@ -129,10 +146,21 @@ interface Watched {
 /** What the searches for all the objects' copies share. */
 interface Search {
     process: object;
-    items: ItemsById;
+    items: ItemsByField;
     moved: MovedCopies;
     /** The place of the last copy that was up to date. */
     found: number;
+    /** With how many more items the objects that can still catch up may be compared. */
+    spareComparisons: number;
+}
+
+/** Of an array's item. Unless this is seen at once, another event that undoes the change makes it look lost. */
+function hasCaughtUp({ object, alias, before }: Watched, search: Search): boolean {
+    if (search.spareComparisons < 0) return false;
+    const items = follow(search.process, alias.to.map(unpack));
+    search.spareComparisons -= items.length;
+    const has = (value: unknown): boolean => items.some((item) => host.areAlike(item, value));
+    return search.spareComparisons >= 0 && has(object) && !has(before);
 }
 
 export class Aliases {
@@ -182,8 +210,7 @@ export class Aliases {
      * only copies can be meant. Such a loop stores few objects at a time, and each costs a search.
      */
     noteReuse(use: StateUse, itsFunction: object, aliases: Alias[]): void {
-        const few = 8;
-        for (const alias of aliases.length > few ? [] : aliases) {
+        for (const alias of aliases.length > fewObjects ? [] : aliases) {
             const earlier = this.#latest.get(alias.from.reduce<unknown>(partOf, itsFunction));
             if (earlier?.use !== use || earlier.alias.to[0] !== alias.to[0]) continue;
             const [{ object, before }, { to }] = [earlier, earlier.alias];
@@ -227,6 +254,8 @@ export class Aliases {
             const canCatchUp = inReach?.includes(field) ?? true;
             // Searching an array for each of its items would use up the event.
             if ((!canCatchUp || !isItem) && !this.#isStale(watched, (search ??= this.#beginSearch()))) continue;
+            const mayHaveCaughtUp = canCatchUp && isItem && !this.#hasOnlyLooked(watched);
+            if (mayHaveCaughtUp && hasCaughtUp(watched, (search ??= this.#beginSearch()))) continue;
             alias.behindSince = watched.since;
             if (canCatchUp) continue;
             host.fail(
@@ -243,7 +272,8 @@ export class Aliases {
 
     #beginSearch(): Search {
         const process = host.loadState();
-        return { process, items: new ItemsById(), moved: new MovedCopies(process, this.outline), found: -1 };
+        const moved = new MovedCopies(process, this.outline);
+        return { process, items: new ItemsByField(), moved, found: -1, spareComparisons: 5000 };
     }
 
     #isStale(watched: Watched, search: Search): boolean {
@@ -253,12 +283,14 @@ export class Aliases {
         let copies = follow(search.process, keys, (items, place) => {
             const marks = alias.within?.[place];
             const fields = Object.entries(marks ?? {});
-            return marks && search.items.narrow(items, marks, marks).filter((item) => hasFields(item, fields));
+            return marks && search.items.narrow(items, fields).filter((item) => hasFields(item, fields));
         });
         const isInOneArray = alias.to.indexOf(null) === keys.length - 1;
+        let fixed: [string, unknown][] | undefined;
         // An array's items were mostly stored in their order.
         if (!isCurrent(copies[++search.found])) {
-            if (isInOneArray) copies = search.items.narrow(copies, before, now);
+            fixed = isInOneArray ? fixedPartOf(before, now, this.outline.fixedFields) : undefined;
+            if (fixed) copies = search.items.narrow(copies, fixed);
             search.found = copies.findIndex(isCurrent);
         }
         if (search.found >= 0 && !(isItem && this.#hasOnlyLooked(watched))) return false;
@@ -269,6 +301,8 @@ export class Aliases {
         const wasOffered = offers.some(([use, offer]) => reachesIt(use) && isCurrent(offer));
         if (wasOffered && copies.every((copy) => isAnother(copy, before, now))) return false;
 
+        if (!isItem && this.outline.fixedFields.includes("id"))
+            copies = copies.filter((copy) => !hasAnotherId(copy, before, now));
         const passed = [...this.#passed].filter(([, { calls }]) => calls > storedAt);
         const later = passed.map(([use]) => use);
         const isOldItem = isItem && since !== this.results.length;
@@ -281,7 +315,7 @@ export class Aliases {
             if (all.some(isCurrent)) return false;
             if (isAnyStale(all, before, now, isItem, mayBeOwn)) return true;
         }
-        const fixed = fixedPartOf(before, now, this.outline.fixedFields);
+        fixed ??= fixedPartOf(before, now, this.outline.fixedFields);
         const likely = copies.filter((copy) => typeof copy === "object" && copy !== null && hasFields(copy, fixed));
         if (likely.length === 0) return areAllStale(search.moved.find(keys, before), before, now, mayBeDoneBy(later));
         if (later.some((use) => reachesIt(use) && !use.changes)) return false;

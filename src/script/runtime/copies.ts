@@ -24,6 +24,12 @@ export function isAnother(copy: unknown, before: unknown, now: unknown): boolean
     );
 }
 
+/** Whether the copy lacks the id that the object has had all along. */
+export function hasAnotherId(copy: unknown, before: unknown, now: unknown): boolean {
+    if (!isStruct(copy) || !isStruct(before) || !isStruct(now)) return false;
+    return typeof now.id !== "object" && before.id === now.id && copy.id !== undefined && copy.id !== now.id;
+}
+
 /** Its id, or else all the plain values that the handler has not changed. */
 function tellingFields(before: unknown, now: unknown): [string, unknown][] {
     if (!isStruct(before) || !isStruct(now)) return [];
@@ -94,21 +100,22 @@ export function areAllStale(copies: unknown[], before: unknown, now: unknown, ma
 }
 
 /** Searching an array for each of its items would use up the event. */
-export class ItemsById {
-    #indexes = new Map<unknown[], Map<unknown, unknown[]>>();
+export class ItemsByField {
+    #indexes = new Map<unknown[], Map<string, Map<unknown, unknown[]>>>();
 
-    /** The items that the object's id, if it has one, does not rule out. */
-    narrow(items: unknown[], before: unknown, now: unknown): unknown[] {
-        const { id } = now as { id?: unknown };
-        if (id === undefined || typeof id === "object" || id !== (before as { id?: unknown }).id) return items;
-        let index = this.#indexes.get(items);
+    /** The items that the first of these fields, if there is one, does not rule out. */
+    narrow(items: unknown[], fields: [string, unknown][]): unknown[] {
+        if (!fields[0]) return items;
+        const [name, value] = fields[0];
+        const indexes = this.#indexes.get(items) ?? new Map<string, Map<unknown, unknown[]>>();
+        let index = indexes.get(name);
         if (!index) {
-            this.#indexes.set(items, (index = new Map<unknown, unknown[]>()));
+            this.#indexes.set(items, indexes.set(name, (index = new Map<unknown, unknown[]>())));
             for (const item of items) {
-                const its = (item as { id?: unknown } | undefined)?.id;
+                const its = (item as Record<string, unknown> | undefined)?.[name];
                 if (!index.get(its)?.push(item)) index.set(its, [item]);
             }
         }
-        return index.get(id) ?? [];
+        return index.get(value) ?? [];
     }
 }
