@@ -7,5 +7,5 @@
   A bridge that is working off a backlog has no lull. It stops within 10 s, and may by then have sent some of the new topic's records.
 - **What failed.** The first test gave the bridge both mocks' addresses. librdkafka never left the first for the second, so the test now forwards the port.
 - **Cost.** Another connection to each broker, and a fetch before each batch that follows a lull. With the mock, 11 of 14 took under 14 ms, and three took a second.
-- **Where it ends.** If Kafka has deleted or compacted the landmark's record, nothing is left to compare, since librdkafka 2.0 does not show a topic's id.
+- **Where it ends.** If Kafka has deleted or compacted the landmark's record, nothing is left to compare, since librdkafka 2.0 does not show a topic's id (`KnownBugKafkaTopic.*`).
 - **Test.** `KafkaIn.StopsAtATopicThatIsMadeAnewBetweenTwoFetches`.

@@ -6,5 +6,5 @@
 - **Fix.** From protocol 10 on, a shard that may have lost inputs raises a position only once it has been read again. Images look like a blackout, so each founding counts, and draws a new timeline too.
   A refusal does not count as a reading: its answer can be lost, and the repeat would then pass.
 - **Cost.** After a blackout a running producer gets one 409, and sends again from its position. A Kafka bridge joins its group again. A producer must read its position before it first raises it.
-- **Where it ends.** A shard cannot tell who reads. If a monitor reads the position first, only the header protects the producer.
+- **Where it ends.** A shard cannot tell who reads. If a monitor reads the position first, only the header protects the producer (`KnownBugPositions.*`).
 - **Test.** `PositionsAfterALoss.*`.

@@ -62,6 +62,15 @@ TEST(Bookmarks, StayGoodThroughARecoveryWithoutAMajorityOnlyIfTheyPrecedeIt) {
     EXPECT_FALSE(standing_of({{501}, 0, former}, here).is_position_good);
 }
 
+// The id was given out before the boxes parted, but those that are left had logged the readings only up to 500.
+TEST(KnownBugBookmarks, StayGoodThroughARecoveryByBoxesThatHadNotLoggedTheirReading) {
+    Map map{.shards = std::vector<ShardPlan>(1), .origin = 3};
+    const Bookmark stored{{600}, 0, issuer_of(map, 10)};
+    map.later.since_9.parting = {.recovery = 1, .origin = 7};
+    const ConsumerHistory here{.issuer = issuer_of(map, 10), .reached = 900, .shared_past = {3, 500}};
+    EXPECT_TRUE(standing_of(stored, here).is_position_good);
+}
+
 struct BacklogReaderTest : testing::Test, BacklogSink {
     BacklogReaderTest() {
         rig.dispatcher.add(std::make_shared<BacklogReader>(rig.dispatcher.calls(), *this, "c", "", std::nullopt));

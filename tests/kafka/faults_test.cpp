@@ -144,6 +144,24 @@ TEST(KafkaIn, StopsAtATopicThatWasMadeAnewAndHasOutgrownItsPosition) {
     EXPECT_EQ(sum_over_homes(cluster, "readings"), 2);
 }
 
+// The bridge compares the record before its position, and that is the last that the new topic has deleted.
+TEST(KnownBugKafkaTopic, ThatWasMadeAnewStopsTheBridgeThoughItLacksTheComparedRecord) {
+    const MockKafka first({{"readings", 1}}, 1);
+    const MockKafka anew({{"readings", 1}}, 1);
+    TestCluster cluster({.module = PLANT, .boxes = 3});
+    write_until_the_oldest_go(anew, "b");
+    const auto position = static_cast<std::uint64_t>(anew.offsets_of("readings", 0).oldest);
+    first.write("readings", std::vector(position, reading("a", 1)));
+    const auto earlier = bridge_readings(cluster, first, {"--name", "meters"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0") == position; }));
+    stop(*earlier);
+
+    const auto bridge = bridge_readings(cluster, anew, {"--name", "meters"});
+    ASSERT_FALSE(eventually([&] { return position_of(cluster, "meters:0") != position; }))
+        << "it has skipped " << position << " records of the new topic";
+    EXPECT_EQ(bridge->finish().status, 1);
+}
+
 TEST(KafkaIn, StopsAtATopicThatIsMadeAnewBetweenTwoFetches) {
     std::optional<MockKafka> first(MockKafka({{"readings", 1}}, 1));
     const MockKafka anew({{"readings", 1}}, 1);

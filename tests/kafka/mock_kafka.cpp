@@ -45,20 +45,20 @@ void MockKafka::write(const std::string& topic, const std::vector<KafkaRecord>& 
     while (writer.confirmed() != writer.written()) writer.poll(10);
 }
 
-std::int64_t MockKafka::end_of(const std::string& topic, int partition) const {
+kafka::Offsets MockKafka::offsets_of(const std::string& topic, int partition) const {
     std::int64_t oldest = 0;
     std::int64_t end = 0;
     for (int tries = 0; tries < 3; ++tries) {  // The first may meet a broker that a test has only just brought back.
         if (rd_kafka_query_watermark_offsets(reader_.get(), topic.c_str(), partition, &oldest, &end,
                                              kafka_patience_ms) == 0)
-            return end;
+            return {oldest, end};
     }
     throw std::runtime_error("the mock cluster does not answer");
 }
 
 std::int64_t MockKafka::count(const std::string& topic) const {
     std::int64_t total = 0;
-    for (int partition = 0; partition < topics_.at(topic); ++partition) total += end_of(topic, partition);
+    for (int partition = 0; partition < topics_.at(topic); ++partition) total += offsets_of(topic, partition).end;
     return total;
 }
 
@@ -67,7 +67,7 @@ std::vector<KafkaRecord> MockKafka::read(const std::string& topic) const {
     const std::unique_ptr<rd_kafka_topic_t, kafka::Destroyer<rd_kafka_topic_destroy>> handle(
         rd_kafka_topic_new(reader_.get(), topic.c_str(), nullptr));
     for (int partition = 0; partition < topics_.at(topic); ++partition) {
-        const std::int64_t end = end_of(topic, partition);
+        const std::int64_t end = offsets_of(topic, partition).end;
         rd_kafka_consume_start(handle.get(), partition, 0);
         for (std::int64_t next = 0; next < end; ++next) {
             const kafka::Record record(rd_kafka_consume(handle.get(), partition, kafka_patience_ms));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tools/kafka/kafka.hpp"
+#include "tools/kafka/positions.hpp"
 
 namespace tandem::support {
 
@@ -30,10 +31,9 @@ public:
     // All that the topic has now, partition by partition.
     [[nodiscard]] std::vector<KafkaRecord> read(const std::string& topic) const;
     [[nodiscard]] std::int64_t count(const std::string& topic) const;
+    [[nodiscard]] kafka::Offsets offsets_of(const std::string& topic, int partition) const;
 
 private:
-    [[nodiscard]] std::int64_t end_of(const std::string& topic, int partition) const;
-
     std::map<std::string, int> topics_;
     kafka::Handle owner_;
     std::unique_ptr<rd_kafka_mock_cluster_t, kafka::Destroyer<rd_kafka_mock_cluster_destroy>> mock_;

@@ -57,6 +57,16 @@ TEST_F(PositionsAfterALoss, AreDoubtedAfterAFoundingButNotAfterAFailover) {
     EXPECT_EQ(raise(20, 30), 20U);
 }
 
+using KnownBugPositions = PositionsAfterALoss;
+
+// Without a timeline, these are also the requests of a producer that has read its position and sent its inputs again.
+TEST_F(KnownBugPositions, PassNoUndoneInputsThoughAnotherProgramHasReadThem) {
+    read();
+    rig.log(0, event::Forked{});  // It undoes the producer's first ten inputs.
+    read();                       // By a monitor.
+    EXPECT_EQ(raise(0, 10), 0U);
+}
+
 TEST(PartsOfConsumers, ANewDivisionStartsAtTheEarliestOfTheOldPartsThatItOverlaps) {
     const auto part = [](std::uint64_t place, std::uint64_t count) {
         return Range{all_points.to * place / count, all_points.to * (place + 1) / count};
