@@ -8,5 +8,8 @@
 - **What failed.** A model testing this fix found that `resume --skip` and `kill` stopped the bridge, since a dropped input is answered as refused. And after an erasure, which forgets the answers, the bridge copied the erased records as `perhaps:`.
   A dropped record now counts as done, and a forgotten answer is only logged.
 - **Cost.** Each such refusal is fetched from Kafka again, which held up its partition for about 0.4 s with the mock. One repeat a second for each parked process with records, and their lines in memory. A bridge that starts reads again from the first of them, and stops at a gap if Kafka has deleted it.
-- **Still open.** If a process has been parked for over 10 minutes, a bridge that starts repeats records whose answers are forgotten. Of another process that had refused one, it copied 500 applied records as `perhaps:`.
-- **Test.** `KafkaRefusals.AreReportedOfRecordsThatWaitedAtAParkedProcess` and `AreNotMadeOfRecordsThatAnOperatorHasDropped`.
+- **What the fix broke.** If a process had been parked for over 10 minutes, a bridge that started repeated records whose answers were forgotten. Of another process that had refused one, it copied 500 applied records as `perhaps:`.
+- **Fix of that.** While the position is held back, the bridge marks each process whose refusal it has copied, with a blank of that number from the producer `NAME:PARTITION:copied`. A bridge that is told `perhaps_refused` looks up the mark, and copies only records beyond it.
+  One further position for the whole partition would be simpler. But it cannot say which records still waited, so it would hide the refusals of a process that was resumed while no bridge ran.
+- **Its cost.** Each such process keeps one more producer's number, and a bridge that starts asks once for each. A bridge that is killed within a second of a copy has not marked it. If the next starts over 10 minutes later, it copies that process's records since the mark before as `perhaps:`.
+- **Test.** `KafkaRefusals.AreReportedOfRecordsThatWaitedAtAParkedProcess`, `AreNotMadeOfRecordsThatAnOperatorHasDropped` and `ThatWereCopiedAndThenForgottenCastNoDoubtOnRecordsBehindAParkedProcess`.

@@ -1,10 +1,13 @@
 // Records that are refused later than they are sent, or that would be valid at a second reading.
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <fstream>
+#include <set>
 
 #include "kafka/plant_rig.hpp"
 #include "services/http_service.hpp"
+#include "tools/kafka/partition_feeder.hpp"
 
 namespace tandem::support {
 namespace {
@@ -65,6 +68,49 @@ TEST_F(KafkaRefusals, StandThoughTheRecordWouldBeValidWhenItIsReadAgain) {
     ASSERT_TRUE(eventually([&] { return cents_of("new") >= 100; }));
     EXPECT_EQ(cents_of("new"), 100);
     EXPECT_GT(kafka.count("bad"), 2) << "the first bridge might have died between its blank and its copy";
+}
+
+TEST_F(KafkaRefusals, StandThoughTheBridgeEndsJustAfterItsFirstCopyOfSeveralInARow) {
+    const std::vector cents{1, 2, 4};
+    for (const int each : cents) kafka.write("sales", {{"sound", fmt::format(R"({{"cents":{},"tip":1}})", each)}});
+    kafka::InOptions options;
+    options.settings = {{"bootstrap.servers", kafka.brokers()}};
+    options.topic = "sales";
+    options.to = "shop/$key";
+    options.message = "Sale";
+    options.name = "tills";
+    options.refused_to = "bad";
+    kafka::PatientClient client(load_cluster_file(cluster.folder().path() / "cluster.json"), 0,
+                                [&] { return kafka.count("bad") != 0; });
+    const kafka::RecordFinder finder(options.settings, options.topic);
+    std::vector<kafka::Record> records;
+    while (records.size() < cents.size()) records.push_back(finder.find(0, std::ssize(records), client));
+    kafka::RefusedTopic refused(options);
+    kafka::PartitionFeeder feeder(options, 0, read_position_and_timeline(client, "tills:0"), client, refused, finder);
+    ASSERT_THROW(feeder.feed(records), kafka::Stopped);
+
+    run(cluster, {"deploy", SHOPS_WITH_TIPS});
+    const auto bridge = start();
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 3; }));
+    std::set<std::size_t> copied;
+    for (const KafkaRecord& record : kafka.read("bad")) copied.insert(std::stoul(record.headers.at("tandem-offset")));
+    std::int64_t applied_or_copied = cents_of("sound");
+    for (const std::size_t offset : copied) applied_or_copied += cents.at(offset);
+    EXPECT_EQ(applied_or_copied, 7);
+}
+
+TEST_F(KafkaRefusals, ThatWereCopiedAndThenForgottenCastNoDoubtOnRecordsBehindAParkedProcess) {
+    kafka.write("sales", {sale("burnt", 1), sale("sound", 5), sale("sound", 6), sale("sound", 0)});
+    auto bridge = start();
+    ASSERT_TRUE(eventually([&] { return kafka.count("bad") != 0; }));
+    bridge->signal(SIGTERM);
+    ASSERT_EQ(bridge->finish().status, 0);
+    run(cluster, {"erase", "shop/sound"});  // It forgets the refusal, as ten minutes would.
+    run(cluster, {"resume", "shop/burnt", "--skip"});
+    bridge = start();
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 4; }));
+    for (const KafkaRecord& record : kafka.read("bad"))
+        EXPECT_EQ(record.headers.at("tandem-refusal"), "it has no worth") << record.value;
 }
 
 // A cluster can have such a record from before its upgrade.

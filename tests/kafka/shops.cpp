@@ -5,10 +5,18 @@ struct Open {};
 TANDEM_FIELDS(Open)
 struct Fire {};
 TANDEM_FIELDS(Fire)
+#ifdef TAKES_TIPS
+struct Sale {
+    std::int64_t cents = 0;
+    std::int64_t tip = 0;
+};
+TANDEM_FIELDS(Sale, cents, tip)
+#else
 struct Sale {
     std::int64_t cents = 0;
 };
 TANDEM_FIELDS(Sale, cents)
+#endif
 
 struct Shop {
     std::int64_t cents = 0;

@@ -7,6 +7,7 @@
 #include "module/schema/json.hpp"
 #include "module/schema/json_reader.hpp"
 #include "module/schema/utf8.hpp"
+#include "tools/kafka/answers.hpp"
 
 namespace tandem::kafka {
 namespace {
@@ -49,29 +50,6 @@ void append_count(std::string_view lead_in, std::uint64_t count, Buffer& out) {
     out.append({digits.data(), digits.size()});
 }
 
-// Empty if no whole line is left.
-std::string_view take_answer(std::string_view& answers) {
-    const std::size_t end = answers.find('\n');
-    return end == std::string_view::npos ? "" : std::exchange(answers, answers.substr(end + 1)).substr(0, end);
-}
-
-enum class Taken : std::uint8_t { no, applied, parked, perhaps_refused };
-
-// Nearly every answer is one of these, so it is not parsed.
-Taken taken_in(std::string_view answer) {
-    for (const std::string_view start : {R"({"status":"saved")", R"({"status":"duplicate")"}) {
-        if (!answer.starts_with(start)) continue;
-        answer.remove_prefix(start.size());
-        if (answer.starts_with(R"(,"parked":)")) return Taken::parked;
-        return answer.starts_with(R"(,"forgotten":true,"perhaps_refused":true)") ? Taken::perhaps_refused
-                                                                                 : Taken::applied;
-    }
-    // As by `resume --skip` or `kill`. That was the operator's choice, and makes no record bad.
-    const bool was_dropped = answer.starts_with(R"({"status":"refused","by_handler":true,)") &&
-                             answer.find("an operator dropped it") != std::string_view::npos;
-    return was_dropped ? Taken::applied : Taken::no;
-}
-
 std::string detail_in(const boost::json::object& answer) {
     return std::string(answer.at(answer.contains("detail") ? "detail" : "status").as_string());
 }
@@ -86,6 +64,7 @@ PartitionFeeder::PartitionFeeder(const InOptions& options, std::int32_t partitio
       client_(client),
       refused_(refused),
       finder_(finder),
+      copied_(producer_, client),
       timeline_(from.timeline),
       history_(from.history),
       position_(from.position),
@@ -124,7 +103,6 @@ void PartitionFeeder::feed(const std::vector<Record>& records) {
             if (!answer.empty() && settle(input, answer)) input.record = nullptr;
             has_progress |= input.record == nullptr || (!was_blank && !input.why_refused.empty());
         }
-        spare_blanks();
         std::erase_if(open_, [](const Input& input) { return input.record == nullptr; });
         if (!options_.refused_to.empty()) {
             refused_.take(std::exchange(refusals_, {}), client_);
@@ -137,21 +115,6 @@ void PartitionFeeder::feed(const std::vector<Record>& records) {
     }
     refused_.take(refusals_, client_);
     if (!records.empty()) fed_through_ = static_cast<std::uint64_t>(records.back()->offset) + 1;
-}
-
-// Each blank takes a request. Of a process's bad records in a row, the last one's uses up the others' numbers too.
-void PartitionFeeder::spare_blanks() {
-    std::set<std::string_view> before_a_blank;
-    for (std::size_t place = open_.size(); place-- > 0;) {
-        Input& input = open_[place];
-        if (input.record == nullptr) continue;
-        if (input.why_refused.empty() || input.has_used_number) {
-            before_a_blank.erase(input.to);
-        } else if (!before_a_blank.insert(input.to).second) {
-            refusals_.push_back({std::exchange(input.record, nullptr), input.why_refused});
-        }
-    }
-    std::ranges::sort(refusals_, {}, [](const RefusedTopic::Refusal& each) { return each.record->offset; });
 }
 
 std::string PartitionFeeder::post(std::string_view batch) {
@@ -211,10 +174,12 @@ void PartitionFeeder::note_applied(const Input& input) {
     latest = std::max(latest, input.number());
 }
 
-void PartitionFeeder::note_perhaps_refused(const rd_kafka_message_t& record) {
-    log("A handler has had {}, and may have refused it.", place_of_record(options_, record));
-    if (!options_.refused_to.empty())
-        refusals_.push_back({&record, "perhaps: a handler has had it, and its answer is forgotten"});
+void PartitionFeeder::note_perhaps_refused(const Input& input) {
+    if (copied_.covers(input.to, input.number())) return;
+    log("A handler has had {}, and may have refused it.", place_of_record(options_, *input.record));
+    if (options_.refused_to.empty()) return;
+    refusals_.push_back({input.record, "perhaps: a handler has had it, and its answer is forgotten"});
+    copied_.note(input.to, input.number());
 }
 
 bool PartitionFeeder::settle(Input& input, std::string_view answer) {
@@ -224,7 +189,7 @@ bool PartitionFeeder::settle(Input& input, std::string_view answer) {
         } else if (taken == Taken::parked) {
             parked_[input.to].push_back({input.record->offset, std::string(input.line)});
         } else if (taken == Taken::perhaps_refused) {
-            note_perhaps_refused(*input.record);
+            note_perhaps_refused(input);
         }
         note_applied(input);
         return true;
@@ -260,6 +225,7 @@ bool PartitionFeeder::settle_refusal(Input& input, const boost::json::object& an
         throw std::runtime_error(fmt::format("cannot send {}: {}", place_of_record(options_, *input.record), detail));
     if (is_by_handler) {
         note_applied(input);
+        copied_.note(input.to, input.number());
     } else if (!is_blank && !options_.refused_to.empty()) {
         input.why_refused = detail;
         return false;
@@ -288,6 +254,7 @@ bool PartitionFeeder::settle_parked(const ParkedInput& input, std::string_view a
     }
     refusals_.push_back({record.get(), detail_in(line)});
     refused_.take(std::exchange(refusals_, {}), client_);
+    copied_.note(process_for(options_.to, *record), static_cast<std::uint64_t>(input.offset) + 1);
     return true;
 }
 
@@ -321,6 +288,8 @@ void PartitionFeeder::store_position() {
     std::uint64_t settled = fed_through_;
     for (const auto& [process, inputs] : parked_)
         settled = std::min(settled, static_cast<std::uint64_t>(inputs.front().offset));
+    const auto has_waiting_records = [&](const std::string& process) { return parked_.contains(process); };
+    copied_.store(settled, has_waiting_records, [&](std::string_view batch) { return post(batch); });
     if (settled == position_) return check_while_idle();
     raise_position(client_, producer_, position_, settled, timeline_);
     position_ = settled;

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/buffer.hpp"
+#include "tools/kafka/copied_refusals.hpp"
 #include "tools/kafka/positions.hpp"
 #include "tools/kafka/refused_topic.hpp"
 
@@ -47,11 +48,10 @@ private:
     void check_while_idle();
     void add_input(const rd_kafka_message_t& record);
     void fill_batch();
-    void spare_blanks();
     void append_line(const Input& input, std::uint64_t after);
     [[nodiscard]] std::string post(std::string_view batch);
     void note_applied(const Input& input);
-    void note_perhaps_refused(const rd_kafka_message_t& record);
+    void note_perhaps_refused(const Input& input);
     // These three return false if it must be sent again.
     bool settle(Input& input, std::string_view answer);
     bool settle_refusal(Input& input, const boost::json::object& answer);
@@ -66,6 +66,7 @@ private:
     PatientClient& client_;
     RefusedTopic& refused_;
     const RecordFinder& finder_;
+    CopiedRefusals copied_;
     std::string timeline_;
     std::string history_;
     Instant last_asked_ = steady_now();
