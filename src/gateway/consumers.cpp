@@ -90,14 +90,12 @@ void ask_everywhere(Calls& calls, const request::Any& request, OnChanged done) {
 
 // Only the shards that own some of the part are waited for. The others are told for the day when the parts change.
 void acknowledge_part(Calls& calls, const request::AcknowledgePart& request, OnChanged done) {
-    std::vector<ShardId> owners;
-    std::vector<ShardId> others;
-    for (const ShardId shard : every_shard(calls))
-        (request.part.overlaps(calls.layout().range_of(shard)) ? owners : others).push_back(shard);
+    const std::vector<ShardId> owners = owners_of(calls, request.part);
+    std::vector<ShardId> others = every_shard(calls);
     // Calls to a stopped shard would pile up.
-    std::erase_if(others, [&](ShardId shard) { return !calls.in_touch(shard); });
-    const auto ignore = [](const auto&... /*any*/) {};
-    ask_shards(calls, others, request, ignore, ignore);
+    std::erase_if(others,
+                  [&](ShardId shard) { return std::ranges::binary_search(owners, shard) || !calls.in_touch(shard); });
+    tell_shards(calls, others, request);
     change_everywhere([&](const auto&... callbacks) { ask_shards(calls, owners, request, callbacks...); },
                       std::move(done));
 }
@@ -107,7 +105,7 @@ class HistoryFindings {
 public:
     void take(const Map& map, ShardId shard, const answer::Any& answer) {
         const auto* const noted = std::get_if<answer::FollowedWithNotes>(&answer);
-        const auto* const found = noted != nullptr ? &noted->followed : std::get_if<answer::Followed>(&answer);
+        const auto* const found = followed_in(answer);
         shared_pasts_[shard] = noted != nullptr ? noted->shared_past : SharedPast{};
         if (shard != 0 || found == nullptr) return;
         const answer::Backlog& page = found->page;

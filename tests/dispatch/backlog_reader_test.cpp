@@ -140,6 +140,20 @@ struct BacklogOfTwoShards : testing::Test, BacklogSink {
         ASSERT_EQ(sent.size(), answers.size());
         for (std::size_t shard = 0; shard < sent.size(); ++shard) rig.answer(sent[shard].id, answers[shard]);
     }
+    std::vector<Stamp> acknowledgements_sent_if_shards_have(Stamp first, Stamp second) {
+        const std::vector<answer::Followed> answers{{.page = {.latest = 100}, .from = {first}},
+                                                    {.page = {.latest = 100}, .from = {second}}};
+        answer_poll(answers);
+        std::vector<SentRequest> sent = rig.sent();
+        if (sent.at(0).is<request::FollowPart>()) {
+            for (std::size_t shard = 0; shard < sent.size(); ++shard) rig.answer(sent[shard].id, answers.at(shard));
+            sent = rig.sent();
+        }
+        std::vector<Stamp> stamps(sent.size());
+        std::ranges::transform(sent, stamps.begin(),
+                               [](const SentRequest& each) { return each.as<request::Acknowledge>().through.stamp; });
+        return stamps;
+    }
     static std::string record_at(Stamp stamp) { return wire::encode(KeptRecord{wire::Fixed64{stamp}, "p/1", stamp}); }
 
     void on_open(Bookmark from, bool /*is_reset*/) override { note("open at", from); }
@@ -198,11 +212,29 @@ TEST_F(BacklogOfTwoShards, TellsAReaderThatResumesBehindAnAcknowledgementThatOnl
 TEST_F(BacklogOfTwoShards, PassesOnAnAcknowledgementThatOnlyOneShardHas) {
     split();
     read_after(std::nullopt);
-    for (int poll = 0; poll < 2; ++poll)
-        answer_poll({{.page = {.latest = 100}}, {.page = {.latest = 100}, .from = {30}}});
-    const std::vector<SentRequest> sent = rig.sent();
-    ASSERT_EQ(sent.size(), 2);
-    for (const SentRequest& each : sent) EXPECT_EQ(each.as<request::Acknowledge>().through.stamp, 30);
+    answer_poll({{.page = {.latest = 100}}, {.page = {.latest = 100}, .from = {30}}});
+    EXPECT_THAT(acknowledgements_sent_if_shards_have(0, 30), ElementsAre(30, 30));
+}
+
+TEST_F(BacklogOfTwoShards, DoesNotPassOnWhatOnlyAPartHasAcknowledged) {
+    split();
+    read_after(std::nullopt);
+    answer_poll({{.page = {.latest = 100}}, {.page = {.latest = 100}, .from = {30}}});
+    EXPECT_THAT(acknowledgements_sent_if_shards_have(0, 0), testing::Each(0));
+}
+
+TEST_F(BacklogOfTwoShards, HidesNoRecordBehindWhatAPartAcknowledgesWhileItOpens) {
+    split();
+    read_after(std::nullopt);
+    rig.pass(200ms);
+    const std::vector<SentRequest> first = rig.sent();
+    rig.answer(first.at(0).id, answer::Followed{.page = {.latest = 100}});
+    rig.pass(200ms);
+    rig.answer(rig.sent().at(0).id, answer::Followed{.page = {.latest = 100}, .from = {30}});
+    const std::string page = record_at(20);
+    rig.answer(first.at(1).id, answer::Followed{.page = {.records = page, .latest = 100}});
+    rig.pass(200ms);
+    EXPECT_THAT(seen, ElementsAre("open at 0", "record 20"));
 }
 
 TEST_F(BacklogOfTwoShards, HasNoGapForAReaderAtTheAcknowledgement) {

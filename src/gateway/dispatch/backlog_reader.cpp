@@ -22,6 +22,11 @@ std::uint32_t page_bytes_for(std::size_t shards) {
 
 }  // namespace
 
+const answer::Followed* followed_in(const answer::Any& answer) {
+    const auto* const noted = std::get_if<answer::FollowedWithNotes>(&answer);
+    return noted != nullptr ? &noted->followed : std::get_if<answer::Followed>(&answer);
+}
+
 BacklogReader::BacklogReader(Calls& calls, BacklogSink& sink, std::string consumer, std::string reach,
                              std::optional<Bookmark> after, std::optional<Range> part)
     : calls_(calls),
@@ -65,12 +70,24 @@ void BacklogReader::remind_of_resumption() {
 }
 
 // One that reached only some shards hides the others' records too. Unless those drop them, they may stay full for good.
-void BacklogReader::pass_on_acknowledgement(ShardId shard) {
-    if (least_acknowledged_ >= acknowledged_ || std::exchange(sources_[shard].was_sent_acknowledgement, true)) return;
-    const request::Acknowledge whole{consumer_, reach_, acknowledged_};
-    const auto ignore = [](const auto&... /*any*/) {};
-    gateway::ask_shards(calls_, {shard}, part_ ? request::Any(request::AcknowledgePart{whole, *part_}) : whole, ignore,
-                        ignore);
+// What the shards have told a stream of the whole may be only a part's doing, so they are asked as for a part.
+void BacklogReader::pass_on_acknowledgement() {
+    if (std::exchange(least_acknowledged_, acknowledged_) >= acknowledged_ || !calls_.speaks(protocol_of_0_6)) return;
+    const Range part = part_.value_or(all_points);
+    const auto furthest = std::make_shared<StreamPosition>();
+    const auto note = [furthest](ShardId /*shard*/, const answer::Any& answer) {
+        if (const answer::Followed* const followed = followed_in(answer))
+            *furthest = std::max(*furthest, followed->from);
+    };
+    const auto pass_on = [&calls = calls_, consumer = consumer_, reach = reach_, part,
+                          furthest](const auto& /*silent*/) {
+        const request::Acknowledge whole{consumer, reach, *furthest};
+        gateway::tell_shards(
+            calls, gateway::owners_of(calls, part),
+            part.width() == all_points.width() ? request::Any(whole) : request::AcknowledgePart{whole, part});
+    };
+    const request::ReadBacklog read{.consumer = consumer_, .reach = reach_, .page_bytes = 1};
+    gateway::ask_shards(calls_, gateway::owners_of(calls_, part), request::FollowPart{read, part}, note, pass_on);
 }
 
 // From its position, which is as good for the halves of a shard as it was for the whole.
@@ -204,6 +221,7 @@ BacklogReader::Source* BacklogReader::answered_source(std::uint64_t tag) {
 
 std::optional<BacklogSink::End> BacklogReader::check(ShardId shard, const answer::Followed& followed,
                                                      StreamPosition furthest) {
+    const bool is_first_answer = !births_[shard];
     if (std::exchange(births_[shard], followed.birth).value_or(followed.birth) != followed.birth)
         return BacklogSink::End::no_consumer;
     // The stream opens past all that was acknowledged, so the first answer of a shard's child is judged as any other.
@@ -212,9 +230,11 @@ std::optional<BacklogSink::End> BacklogReader::check(ShardId shard, const answer
     // Shards keep records for a stream of the whole, but not for that of a part.
     if (is_open_ && part_ && furthest > std::max(had, furthest_part_)) return BacklogSink::End::left_behind;
     if (is_open_) {
-        pass_on_acknowledgement(shard);
+        pass_on_acknowledgement();
     } else {
-        acknowledged_ = std::max(acknowledged_, followed.from);
+        // A later rise may be a part's acknowledgement, which must not hide the other shards' records.
+        StreamPosition& passed = is_first_answer || part_ ? acknowledged_ : furthest_part_;
+        passed = std::max(passed, followed.from);
         least_acknowledged_ = std::min(least_acknowledged_.value_or(followed.from), followed.from);
         furthest_part_ = std::max(furthest_part_, furthest);
     }
@@ -232,7 +252,7 @@ void BacklogReader::on_answer(std::uint64_t tag, const answer::Any& answer) {
     const auto* page = std::get_if<answer::Backlog>(&answer);
     const auto* const noted = std::get_if<answer::FollowedWithNotes>(&answer);
     if (noted != nullptr && noted->restored_recoveries) restored_recoveries_ = noted->restored_recoveries;
-    if (const auto* const followed = noted != nullptr ? &noted->followed : std::get_if<answer::Followed>(&answer)) {
+    if (const auto* const followed = followed_in(answer)) {
         if (const auto end =
                 check(static_cast<ShardId>(tag), *followed, noted != nullptr ? noted->furthest : StreamPosition{}))
             return std::exchange(sink_, nullptr)->on_end(*end);

@@ -8,6 +8,9 @@
 
 namespace tandem {
 
+// With or without notes. Null for any other answer.
+const answer::Followed* followed_in(const answer::Any& answer);
+
 class BacklogSink {
 public:
     virtual ~BacklogSink() = default;
@@ -53,7 +56,6 @@ private:
         bool more = true;
         bool is_asked = false;
         bool is_left_out = false;
-        bool was_sent_acknowledgement = false;
     };
 
     void start_afresh();
@@ -67,7 +69,7 @@ private:
     void deliver();
     void ask(bool all);
     void remind_of_resumption();
-    void pass_on_acknowledgement(ShardId shard);
+    void pass_on_acknowledgement();
     [[nodiscard]] Bookmark bookmark_at(StreamPosition position) const {
         return {position, latest_ / stamps_per_restore, issuer_};
     }

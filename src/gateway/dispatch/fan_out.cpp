@@ -68,6 +68,17 @@ std::vector<ShardId> every_shard(const Calls& calls) {
     return shards;
 }
 
+void tell_shards(Calls& calls, const std::vector<ShardId>& shards, const request::Any& request) {
+    const auto ignore = [](const auto&... /*any*/) {};
+    ask_shards(calls, shards, request, ignore, ignore);
+}
+
+std::vector<ShardId> owners_of(const Calls& calls, Range part) {
+    std::vector<ShardId> owners = every_shard(calls);
+    std::erase_if(owners, [&](ShardId shard) { return !part.overlaps(calls.layout().range_of(shard)); });
+    return owners;
+}
+
 bool is_amid_split(const Calls& calls, ShardId shard) {
     const auto is_unfinished = [&](ShardId each) {
         return each < calls.map()->shards.size() && calls.map()->shards[each].birth != Birth::whole;

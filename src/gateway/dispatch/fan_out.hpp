@@ -8,6 +8,8 @@
 namespace tandem::gateway {
 
 std::vector<ShardId> every_shard(const Calls& calls);
+// The shards that own some of the part.
+std::vector<ShardId> owners_of(const Calls& calls, Range part);
 
 // How many shards go on with a long job at a time.
 enum class Haste : bool { few_for_each_box, all_at_once };
@@ -18,6 +20,8 @@ enum class Haste : bool { few_for_each_box, all_at_once };
 void ask_shards(Calls& calls, const std::vector<ShardId>& shards, const request::Any& request,
                 std::function<void(ShardId, const answer::Any&)> on_answer,
                 std::function<void(std::vector<ShardId> silent)> on_done, Haste haste = Haste::few_for_each_box);
+// The same, for a request whose answers nobody awaits.
+void tell_shards(Calls& calls, const std::vector<ShardId>& shards, const request::Any& request);
 
 // Whether the map shows the shard as a parent or a child in a split that has not ended. It then takes inputs, but may
 // turn away what concerns both halves.
