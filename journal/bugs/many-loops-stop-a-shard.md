@@ -18,7 +18,11 @@ To halve the limit further would only move the number, and park more sound event
 **Cost.** It takes up to a quarter longer until all have parked.
 
 **What cannot be done.** If the loops come on messages that differ, a sound event of that same handler looks like the next loop until it is run. It waited 16 s behind the forty.
+The same holds for slow inputs. In ten seeds of the simulator, a quick event waited 7.7 to 18 s behind 400 inputs of 60 ms for its handler.
+An event of another handler waited 3.9 to 5.3 s there, and 1.6 to 7.8 s beside 800 inputs of 30 ms. Those waits were not traced.
+
+**Proposed, and not tried.** A respite could spare a process whose latest event of that handler was quick. That would help a busy bystander, but not a new one, and not when busy processes begin to loop.
 
 **A wrong guess.** Events were first put off before their process had started, and a read then showed an empty state. Two of 3,750 seeds found that. An input is now turned away sooner, and [such a process is not shown](put-off-message-starts-its-process.md).
 
-**Tests.** `ManyLoops.*`.
+**Tests.** `ManyLoops.*`. `KnownBugSlowHandlers.OnMessagesThatDiffer*` shows what is left, with slow inputs, since the simulator cannot end a loop.

@@ -69,6 +69,7 @@ Instant GatewayThread::end_turn() {
 NodeThread::NodeThread(const Site& site, LaneThread& lane)
     : Thread(site.world),
       lane_(lane),
+      options_(site.options),
       core_(std::make_unique<NodeCore>(node_options(site.options, site.box, lane.shelf()))) {}
 
 void NodeThread::take(std::string orders) {
@@ -87,8 +88,22 @@ void NodeThread::retire() {
     retired_ = true;
 }
 
+Duration NodeThread::time_taken() const {
+    return options_.handler_slowness == 0 ? Duration{} : options_.handler_slowness * options_.handler_time->load();
+}
+
+void NodeThread::begin_turn() {
+    if (!reports_.empty()) lane_.take_from_node(*this, take_all(reports_));  // Of a turn that has lasted until now.
+    taken_before_turn_ = time_taken();
+}
+
 Instant NodeThread::end_turn() {
     if (core_->has_backlog()) core_->work(reports_);
+    if (const Duration taken = time_taken() - taken_before_turn_; taken > Duration{}) {
+        busy_until_ = world().now() + taken;
+        pause_until(busy_until_);
+        return busy_until_;
+    }
     if (!reports_.empty()) {
         lane_.take_from_node(*this, take_all(reports_));
         if (per_turn_ > Duration{}) pause_until(world().now() + per_turn_);
@@ -194,7 +209,7 @@ void LaneThread::restart_stuck_nodes() {
     watch_nodes_at_ = world().now() + node_watch_interval;
     const std::vector<Duration> lags = lane_.node_lags();
     for (NodeId id = 0; id < static_cast<NodeId>(lags.size()); ++id) {
-        if (lags[id] < stuck_node) continue;
+        if (lags[id] < stuck_node || world().now() < nodes_[id]->busy_until() + node_watch_interval) continue;
         world().trace("b{} restarts a stuck node", self_.box);
         kill_node(id);
     }

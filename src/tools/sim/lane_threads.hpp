@@ -71,11 +71,17 @@ public:
     void kill();
     [[nodiscard]] bool retired() const { return retired_; }
     void retire();
+    [[nodiscard]] Instant busy_until() const { return busy_until_; }
 
 private:
+    void begin_turn() override;
     Instant end_turn() override;
+    [[nodiscard]] Duration time_taken() const;  // By the handlers of all nodes.
 
     LaneThread& lane_;
+    const Options& options_;
+    Duration taken_before_turn_{};
+    Instant busy_until_;
     std::unique_ptr<NodeCore> core_;
     Buffer reports_;
     Duration per_turn_{};

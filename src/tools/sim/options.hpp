@@ -40,6 +40,8 @@ struct Options {
     Trace trace = Trace::off;
     Instant (*handler_clock)() = nullptr;                 // Without one, no handler ever seems slow.
     const std::atomic<Duration>* handler_time = nullptr;  // Without one, none ever overruns.
+    // A node is busy for so many times what its handlers add to `handler_time`. With 2 it has half a core.
+    int handler_slowness = 0;
 
     // Each of these takes a random time up to the one given.
     Duration wake_delay{100};
