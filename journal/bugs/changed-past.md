@@ -16,6 +16,8 @@ For `ctx.state` the digest has three parts, because each alone misses something:
 A call of a method leads to all the program's methods that may implement it. A hash of the function's text would change when the bundler renames a variable. Whole bodies in the journal would be parsed at every resume. The syntax has the same hash
 with TypeScript 4.8 and 5.9. A journal of 0.6.0 has no digests and is judged as before, and a module of 0.6.0 passes over them.
 
+A model testing this renamed a variable, which made `{ cents }` into `{ cents: amount }`, and its deploy was refused. Both forms now have one hash.
+
 **Cost.** A deploy that changes a helper, or a sleep's length, now waits until no handler has that in its past. Each call of an async handler encodes its body twice, which halves the largest that an event can send. It adds six bytes a field to its journal.
 
-**Test.** `tests/typescript/pasts.test.ts`, which also pins the hashes.
+**Test.** `tests/typescript/pasts.test.ts`, which also pins the hashes, and "rename a variable" in `sound.test.ts`.

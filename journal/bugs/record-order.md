@@ -26,7 +26,9 @@ The search for such types also hung the build on a generic type that branches wi
 
 The next model to test it compared such texts by way of a helper and of a `Set`, and got wrong answers that 0.6.0 did not give. The compiler cannot follow a text, so `JSON.stringify` alone now keeps no order for a type that also comes in a message or a reply.
 
-**Still open.** Such a type's JSON has the type's order, as in 0.6.0. The type's order also applies if the keys are listed only through a type parameter, if the object came as another type with the same fields, or after a deploy has made a Map into a Store or added the field. `KnownBugKeyOrder.*` shows two of these cases.
+**Still open.** Such a type's JSON has the type's order, as in 0.6.0. The type's order also applies if the keys are listed only through a type parameter, if the object came as another type with the same fields, or after a deploy has made a Map into a Store or added the field.
+A deploy that reorders a type's fields reorders the objects that had the type's order, since nothing is noted for those.
+`Object.values` and the like give a stored object's own order, and its echo's in the type's order. In 0.6.0 the two agreed. A message has no room for an order, and no fix was tried. `KnownBugKeyOrder.*` shows four of these cases.
 Two such texts still differ if they are compared by way of a helper or a hash, and the program also lists that type's keys, gives it to a package or compares its JSON with a constant's.
 
 **Cost.** After a rebuild such a loop runs in the written order. A waiting handler's own copies keep their order. But one that steps through the stored object by position, across that deploy, can meet a key twice. Nothing refuses that, and the changelog names it.

@@ -146,6 +146,11 @@ const sound: Record<string, string> = {
         `const load = Array.from({ length: 800 }, (_, n) => ({ id: String(n), stage: "new" }));
         for (let n = 0; n < load.length; n++) ctx.state((p) => p.all.set(load[n]!.id, load[n]!))`,
     ),
+    "two thousand objects are stored ten at a time": process(
+        "all = new Store<string, Parcel>();",
+        `const load = Array.from({ length: 2000 }, (_, n) => ({ id: String(n), stage: "new" }));
+        for (let n = 0; n < 2000; n += 10) ctx.state((p) => { for (const it of load.slice(n, n + 10)) p.all.set(it.id, it); })`,
+    ),
     "five hundred objects with no id are dropped and changed, and as many others stay": process(
         "sold: Ticket[] = [];",
         `const all = Array.from({ length: 500 }, (_, n) => ({ seat: "a" + n, price: 1 }));
@@ -165,6 +170,9 @@ const sound: Record<string, string> = {
         const echo = await ctx.ask<Ticket, Ticket>("p/2", ctx.state((p) => p.last), 5000);
         if (!seen.has(JSON.stringify(echo))) text = "wrong"`,
     ),
+    "identity is only a short way to an empty list of changes": `const usual = { seat: "", price: 0 };
+        function changes(one: Ticket, other: Ticket) { if (one === other) return []; return one.seat === other.seat ? [] : ["seat"]; }
+        ${process("last = { ...usual };", `if (ctx.state((p) => changes(p.last, usual).length)) text = "wrong"`)}`,
     "identity only tells whether both objects are absent": `
         function same(one?: Ticket, other?: Ticket) { if (!one || !other) return one === other; return one.seat === other.seat; }
         ${process("last?: Ticket;", `if (ctx.state((p) => same(p.last, ticket))) text = "wrong"`)}`,
@@ -201,6 +209,12 @@ const losing: Record<string, string> = {
         `ctx.state((p) => { p.sold.push(ticket); }); ticket.price++; ctx.state((p) => { p.sold.push({ ...ticket }); });
         await meddle(); ctx.state((p) => p.sold.length)`,
         "this.sold.pop()",
+    ),
+    "was stored by its place in a list, out of their order": process(
+        parcels,
+        `const load = ["a", "b", "c", "d"].map((id) => ({ id, stage: "new" }));
+        ctx.state((p) => { for (const n of [1, 3, 2]) p.inbox.set(load[n]!.id, load[n]!); });
+        await meddle(); load[3]!.stage = "gone"`,
     ),
     "another event has given a new id": process(
         "last?: Parcel;",
@@ -271,6 +285,15 @@ await describe("the checks", { concurrency: 3 }, () => {
             write("fare.js", "/** In cents. */ export const fare = () => 1;");
             await deployWhileWaiting(cluster, program);
         });
+    });
+
+    test("let a deploy rename a variable after which a field was named", () => {
+        const program = process(
+            "last = { cents: 0 };",
+            "const cents = 2; ctx.state((p) => { p.last = { cents }; }); await ctx.sleep(1e6)",
+        );
+        const renamed = program.replace("const cents", "const amount").replace("{ cents }", "{ cents: amount }");
+        return withCluster(program, (cluster) => deployWhileWaiting(cluster, renamed));
     });
 
     const unrelated = {

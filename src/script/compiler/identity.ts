@@ -29,7 +29,7 @@ function isOutermostFunction(node: TS.Node): boolean {
 /** As in `a === b || a.id === b.id`, or `if (a === b) return true`. Copies then take the longer way to the same answer. */
 function isShortcut({ parent, operatorToken }: TS.BinaryExpression): boolean {
     if (operatorToken.getText().startsWith("!")) return false;
-    if (ts.isIfStatement(parent)) return /^\W*return (true|false|0)\W*$/.test(parent.thenStatement.getText());
+    if (ts.isIfStatement(parent)) return /^\W*return (true|false|0|\[\])\W*$/.test(parent.thenStatement.getText());
     return ts.isBinaryExpression(parent) && parent.operatorToken.kind === ts.SyntaxKind.BarBarToken;
 }
 

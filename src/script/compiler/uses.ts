@@ -108,7 +108,10 @@ export class Use {
     }
 
     private spellOther(node: TS.Node): void {
-        this.words.push(nameOfKind(node.kind));
+        // Renaming a variable makes `{ cents }` into `{ cents: amount }`.
+        this.words.push(
+            nameOfKind(ts.isShorthandPropertyAssignment(node) ? ts.SyntaxKind.PropertyAssignment : node.kind),
+        );
         if (ts.isLiteralExpression(node) || ts.isTemplateLiteralToken(node) || ts.isPrivateIdentifier(node))
             this.words.push(node.text);
         if (ts.isPrefixUnaryExpression(node) || ts.isPostfixUnaryExpression(node))

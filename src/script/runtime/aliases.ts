@@ -19,9 +19,6 @@ import { Store } from "./store.js";
 
 type Label = string | number;
 
-/** So many can each have a search of their own. */
-const fewObjects = 8;
-
 /** It is part of a journal. A replay skips the function of `ctx.state`, and finds the object again by this. */
 export interface Alias {
     /** The way from the function to the handler's object. */
@@ -40,7 +37,7 @@ export function describeAliases(use: object, taken: TakenObject[], fixedFields: 
     const missing = new Set<unknown>(taken.map(([object]) => object));
     const ways = new Map<unknown, Label[]>([[use, []]]);
     for (const [holder, way] of ways) {
-        for (const [object, place] of findFewItems(holder, missing)) {
+        for (const [object, place] of findItemsInOrder(holder, missing)) {
             ways.set(object, [...way, place]);
             missing.delete(object);
         }
@@ -67,13 +64,21 @@ export function describeAliases(use: object, taken: TakenObject[], fixedFields: 
     });
 }
 
-/** A loop that stores `rows[i]` would use up the event if each call listed all the rows. */
-function findFewItems(holder: unknown, objects: Set<unknown>): [object: unknown, place: number][] {
+/**
+ * A loop that stores `rows[i]` would use up the event if each call listed all the rows. This passes over the array once,
+ * and stops at the first object that is not further on in it.
+ */
+function findItemsInOrder(holder: unknown, objects: Set<unknown>): [object: unknown, place: number][] {
     // Only a plain array has numbered parts, so no getter or proxy runs.
-    if (objects.size > fewObjects || !Array.isArray(holder) || host.partsOf(holder, 0)[0] !== 0) return [];
-    return [...objects]
-        .map((object): [unknown, number] => [object, Array.prototype.indexOf.call(holder, object)])
-        .filter(([, place]) => place >= 0);
+    if (!Array.isArray(holder) || host.partsOf(holder, 0)[0] !== 0) return [];
+    const found: [unknown, number][] = [];
+    let place = 0;
+    for (const object of objects) {
+        place = Array.prototype.indexOf.call(holder, object, place);
+        if (place < 0) break;
+        found.push([object, place]);
+    }
+    return found;
 }
 
 /** They go into the journal, so they are few and short. */
@@ -210,7 +215,8 @@ export class Aliases {
      * only copies can be meant. Such a loop stores few objects at a time, and each costs a search.
      */
     noteReuse(use: StateUse, itsFunction: object, aliases: Alias[]): void {
-        for (const alias of aliases.length > fewObjects ? [] : aliases) {
+        const few = 8;
+        for (const alias of aliases.length > few ? [] : aliases) {
             const earlier = this.#latest.get(alias.from.reduce<unknown>(partOf, itsFunction));
             if (earlier?.use !== use || earlier.alias.to[0] !== alias.to[0]) continue;
             const [{ object, before }, { to }] = [earlier, earlier.alias];

@@ -145,6 +145,78 @@ TEST(KnownBugKeyOrder, IsKeptThoughItsJsonIsComparedWithAMessages) {
         "Object.keys(this.owed[0]!)");
 }
 
+// The echo has its type's order, and the stored object its own.
+TEST(KnownBugKeyOrder, OfAStoredObjectIsThatOfItsEcho) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Context, Flow } from "tandem";
+        interface Debt { principal: number; fees: number }
+        interface Compare {} interface Compared { agrees: boolean }
+        export class Loan {
+            owed: Debt = { fees: 1, principal: 2 };
+            onDebt(_: Context, echo: Debt): Compared {
+                return { agrees: Object.values(echo).join() === Object.values(this.owed).join() };
+            }
+            static async onCompare(ctx: Flow<Loan>, _: Compare): Promise<Compared> {
+                return ctx.ask<Debt, Compared>(ctx.self(), ctx.state((loan) => loan.owed), 60_000);
+            }
+        })";
+    TestCluster cluster({.module = build(folder, "loan", source), .boxes = 3});
+    EXPECT_EQ(cluster.send("loan/1", "Compare", "{}").at_pointer("/reply/agrees"), true);
+}
+
+// Nothing is noted for an object that has its type's order.
+TEST(KnownBugKeyOrder, OutlastsADeployThatReordersTheFields) {
+    const TempFolder folder;
+    const auto build_loan = [&](const std::string& first, const std::string& second) {
+        return build(folder, first, "interface Debt { " + first + ": number; " + second + R"(: number }
+            import type { Context } from "tandem";
+            interface List {} interface Listed { keys: string }
+            export class Loan {
+                owed: Debt[] = [];
+                onList(_: Context, __: List): Listed {
+                    this.owed.push({ fees: 1, principal: 2 });
+                    return { keys: Object.keys(this.owed[0]!).join() };
+                }
+            })");
+    };
+    TestCluster cluster({.module = build_loan("fees", "principal"), .boxes = 3});
+    cluster.send("loan/1", "List", "{}");
+    ASSERT_THAT(cluster.tandem({"deploy", build_loan("principal", "fees")}), prints());
+    EXPECT_EQ(cluster.send("loan/1", "List", "{}").at_pointer("/reply/keys"), "fees,principal");
+}
+
+// The build does not see that the constant itself can be the parameter.
+TEST(KnownBugIdentity, OfAParameterAndItsDefaultMayBeCompared) {
+    const TempFolder folder;
+    EXPECT_TRUE(exists(build(folder, "meter", R"(
+        import type { Context } from "tandem";
+        interface Tariff { cents: number }
+        const standard: Tariff = { cents: 5 };
+        function isStandard(tariff: Tariff = standard) { return tariff === standard; }
+        export class Meter {
+            tariff?: Tariff;
+            onTariff(_: Context, tariff: Tariff) { if (isStandard(this.tariff)) this.tariff = tariff; }
+        })")));
+}
+
+// Each comparison is checked for a locale, with the program's fuel.
+TEST(KnownBugWorkLimit, AllowsASortThatAnEarlierReleaseRan) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Flow } from "tandem";
+        interface Work {}
+        export class Clerk {
+            static async onWork(ctx: Flow<Clerk>, _: Work): Promise<void> {
+                const names = Array.from({ length: 16_000 }, (_, n) => "name" + ((n * 7919) % 100_003));
+                names.sort((one, other) => one.localeCompare(other));
+            }
+        })";
+    TestCluster cluster({.module = build(folder, "clerk", source), .boxes = 3});
+    cluster.send("clerk/1", "Work", "{}");
+    EXPECT_THAT(cluster.tandem({"inspect", "clerk/1"}), prints("handled 1 event"));
+}
+
 std::filesystem::path build_tariff(const TempFolder& folder, const std::string& first, const std::string& second) {
     const std::string source = "enum Band { " + first + ", " + second + R"( }
         import type { Context } from "tandem";
