@@ -1,6 +1,20 @@
-# Open: two kinds of late repeat stay in the journals
+# Two kinds of late repeat stayed in the journals, and one still does
 
-- **Found by** a model testing erasures. No fix has been tried for either.
-- **The erasure came before `tandem upgrade`.** Protocol 9 marks no number as erased, so the repeat looks like one to a process that has exited. The map's last 256 hashes could mark some. Erasing again cures it.
-- **A restored cluster is still held.** The request is logged and turned away before the shard looks at its number. A repeat after the release purges both. The shard would have to judge such inputs, also while it is half loaded.
-- **Tests.** `KnownBugLateRepeats.OfAnErasureFromBeforeTheUpgradeNeedAPurge` and `KnownBugHeldRepeat.*`.
+**Found by** a model testing erasures.
+
+## Fixed: a restored cluster is still held
+
+- **Cause.** The request was logged and turned away before the shard looked at its number or key.
+- **Fix.** From protocol 10 on, a held shard judges whether an input repeats an erased one, and asks for the purge as a released one does. A shard that is half loaded cannot judge.
+  It notes that an input came, and asks for one purge when the loading ends, if its part of the backup has the remains of any erasure.
+- **Cost.** Such a shard is purged once even if the inputs that came during its loading were harmless. That takes a whole snapshot, and `tandem replay` does not reach back past it.
+- **Not covered.** An input that reaches the new cluster before `tandem restore` has begun.
+- **Tests.** `HeldRepeat.*` and `RestoredErasure.*`.
+
+## Open: the erasure came before `tandem upgrade`
+
+- **Cause.** Protocol 9 marks no number as erased, so the repeat looks like one to a process that has exited. Erasing again cures it.
+- **Tried, and taken out.** In a shard that has had any erasure, a repeat counted as erased if its process was not running and its producer had sent nothing since the upgrade. The test below then passed, but two more stories failed.
+  A repeat to a neighbour that had only exited ordered a purge, which ends the shard's past for replays. And the repeat of an erased input still stayed if its name had begun again.
+- **Rejected, by reasoning.** The shard's keys name the erasures of the last day, and the map the last 256. Neither has the number at which an erased life ended, and nothing names the earlier ones.
+- **Test.** `KnownBugLateRepeats.OfAnErasureFromBeforeTheUpgradeNeedAPurge`.

@@ -426,6 +426,12 @@ struct Erased {
     bool was_running = false;
 };
 
+// From protocol 10 on, for a repeat under an erasure's key. The process may have begun again since `mark`.
+struct ErasedEarlier {
+    Erased erased;
+    ErasureMark mark;
+};
+
 // Nothing was done. See request::Guarded.
 struct MayBeRepeat {};
 
@@ -458,11 +464,12 @@ struct NeedsPurge {
 // From protocol 9 on. The shard has done a part of a long job, and does the next part when it gets the request again.
 struct Unfinished {};
 
-using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
-                         Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
-                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
-                         TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken,
-                         CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge, Remains>;
+using Any =
+    std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder, Renewed,
+                 Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut, CutPage, Restoring,
+                 Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed, TableList, Pauses,
+                 MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken, CallsWait, CallTotals,
+                 ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge, Remains, ErasedEarlier>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -86,9 +86,9 @@ TEST_F(Erase, ReachesOneThatHasExitedInShardsThatHaveSplitSinceAndInTheNextBacku
     EXPECT_THAT(cluster.tandem({"erase", "no-slash"}), fails_with(""));
 }
 
-using KnownBugHeldRepeat = Erase;
+using HeldRepeat = Erase;
 
-TEST_F(KnownBugHeldRepeat, IsPurgedFromARestoredCluster) {
+TEST_F(HeldRepeat, IsPurgedFromARestoredCluster) {
     ASSERT_TRUE(send_with_key().ok());
     ASSERT_THAT(cluster.tandem({"erase", "customer/17"}), prints());
     const TempFolder backup;
@@ -97,6 +97,8 @@ TEST_F(KnownBugHeldRepeat, IsPurgedFromARestoredCluster) {
     ASSERT_THAT(restored.tandem({"restore", "--from", backup.path()}), prints());
     ASSERT_EQ(restored.call(0, keyed_input()).status, 503);
     ASSERT_THAT(restored.tandem({"release"}), prints());
+    for (const BoxId box : restored.boxes())
+        EXPECT_TRUE(eventually([&] { return files_that_hold(restored.data(box), secret).empty(); })) << box;
     const auto is_purge_ordered = [&] { return !decode_map(read_journaled_map(restored.data(0)))->erasures.empty(); };
     EXPECT_TRUE(eventually(is_purge_ordered, std::chrono::seconds(6)));
 }

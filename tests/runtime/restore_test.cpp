@@ -250,5 +250,79 @@ TEST(Restore, ARestoredShardPurgesItsFilesForTheErasureOfAnyProcess) {
     EXPECT_TRUE(is<answer::Erased>(fresh.ask(shard, request::Erase{elsewhere, fresh.fresh_key()})));
 }
 
+class RestoredErasure : public testing::Test {
+protected:
+    // Whether the restored shard tells a probe so.
+    bool needs_purge() {
+        fresh.ask(shard, request::WhichModules{});
+        return wire::Reader(fresh.heard.back().payload).varint() == wire::tag_of<answer::Any, answer::NeedsPurge>;
+    }
+
+    void restore() {
+        take_cut(old);
+        restore_cut(old, fresh);
+    }
+
+    void restore_around(const request::Input& input) {
+        fresh.ask(shard, request::Restore{RestoreStep::begin});
+        EXPECT_TRUE(is<answer::Held>(fresh.ask(input)));
+        fresh.reload_backup(shard);
+        fresh.fail_over();
+        restore();
+    }
+
+    Rig old;
+    Rig fresh;
+    const std::string name = name_on(shard);
+    const std::string message = encode_message(Script{});
+    const request::Input numbered{name, producer_id("p"), 1, message};
+    const request::Input keyed{name, producer_id("key"), 0, message};
+    const request::Erase erase{name, producer_id("erasure")};
+};
+
+TEST_F(RestoredErasure, HasANumberedRepeatPurgedThoughTheShardIsHeld) {
+    old.ask(numbered);
+    old.ask(shard, erase);
+    restore();
+    const std::string other = encode_message(Script{{{Verb::exit}}});
+    fresh.ask(request::Input{name, numbered.producer, 1, other});
+    fresh.ask(request::Input{name, numbered.producer, 2, message});
+    fresh.ask(keyed);
+    EXPECT_FALSE(needs_purge());
+    EXPECT_TRUE(is<answer::Held>(fresh.ask(numbered)));
+    EXPECT_TRUE(needs_purge());
+}
+
+TEST_F(RestoredErasure, HasANumberedRepeatPurgedThatCameDuringTheLoading) {
+    old.ask(numbered);
+    old.ask(shard, erase);
+    old.serve(26h);
+    restore_around(numbered);
+    EXPECT_TRUE(needs_purge());
+}
+
+TEST_F(RestoredErasure, HasAKeyedRepeatPurgedThatCameDuringTheLoading) {
+    old.ask(keyed);
+    old.ask(shard, erase);
+    restore_around(keyed);
+    EXPECT_TRUE(needs_purge());
+}
+
+TEST_F(RestoredErasure, IsTheOnlyCauseOfSuchAPurge) {
+    old.ask(numbered);
+    restore_around(numbered);
+    fresh.ask(numbered);
+    EXPECT_FALSE(needs_purge());
+}
+
+TEST_F(RestoredErasure, KeepsItsMarkThroughAnotherErasureButIsBeforeAllOfTheNewLog) {
+    const ErasureMark first{shard, std::get<answer::Erased>(old.ask(shard, erase)).through};
+    old.ask(shard, request::Erase{name, old.fresh_key()});
+    EXPECT_EQ(std::get<answer::ErasedEarlier>(old.ask(shard, erase)).mark, first);
+    restore();
+    release(fresh);
+    EXPECT_EQ(std::get<answer::ErasedEarlier>(fresh.ask(shard, erase)).mark, ErasureMark{});
+}
+
 }  // namespace
 }  // namespace tandem::rig

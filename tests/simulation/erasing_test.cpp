@@ -1,7 +1,9 @@
 // Erasures under the random faults, and under a checked load that must not notice them.
 #include <ranges>
 
+#include "base/box_ids.hpp"
 #include "gateway/dispatch/erase.hpp"
+#include "gateway/dispatch/fan_out.hpp"
 #include "simulation/cell.hpp"
 #include "simulation/nemesis.hpp"
 #include "simulation/story.hpp"
@@ -401,15 +403,96 @@ TEST_F(ErasuresAndRecoveries, ALifeThatBeganAfterAnErasureIsKept) {
     EXPECT_TRUE(holds(cluster.machine(away).disk, secret_of(1)));
 }
 
-using KnownBugRepeatedErasure = ErasuresAndRecoveries;
+struct RepeatedErasure : ErasuresAndRecoveries {
+    ErasedProcess listed(std::size_t place) { return cluster.map().later.since_9.erased.at(place); }
+};
 
-TEST_F(KnownBugRepeatedErasure, SparesALaterLifeAtARecoveryToo) {
+TEST_F(RepeatedErasure, SparesALaterLifeAtARecoveryToo) {
     erase(0);
     start(0, secret_of(1));
     const BoxId away = switch_a_member_off();
     erase(0);  // It has the same key, and so does nothing.
     recover_from(away);
     EXPECT_TRUE(holds(cluster.machine(away).disk, secret_of(1)));
+}
+
+TEST_F(RepeatedErasure, IsAcceptedThoughItsShardHasBeenSetBackSinceTheFirst) {
+    erase(0);
+    start(0, secret_of(1));
+    recover_from(switch_a_member_off());
+    ASSERT_NE(cluster.map().shards[0].forked, Epoch{});
+    erase(0);
+    EXPECT_EQ(listed(1), listed(0));
+}
+
+TEST_F(RepeatedErasure, KeepsItsMarkInEitherHalfOfASplit) {
+    for (std::size_t customer = 0; customer < customers; ++customer) erase(customer);
+    ASSERT_EQ(cluster.change(change::SplitShards{2}), std::nullopt);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.map().shard_count() == 2 && cluster.at_rest(); }));
+    ASSERT_NE(cluster.shard_of(name_of_customer(0)), cluster.shard_of(name_of_customer(3)));
+    for (std::size_t customer = 0; customer < customers; ++customer) erase(customer);
+    for (std::size_t place = 0; place < customers; ++place) EXPECT_EQ(listed(customers + place), listed(place));
+}
+
+struct RepeatOfErasedInput : ErasuresAndRecoveries {
+    RepeatOfErasedInput() {
+        start(0, secret_of(0));
+        erase(0);
+        EXPECT_TRUE(cluster.run_until([&] { return !is_on_a_disk(); }));
+        purged_at_first = cluster.map().erasures.at(0).through;
+    }
+
+    bool is_on_a_disk() {
+        return std::ranges::any_of(box_ids(cluster.box_count()),
+                                   [&](BoxId box) { return holds(cluster.machine(box).disk, secret_of(0)); });
+    }
+
+    // As a real gateway does, this one has the boxes purge what the answer asks for.
+    void ask_through(BoxId box, const request::Any& request) {
+        Host* const host = cluster.host(box);
+        host->lane(0).gateway().post_soon([host, &dispatcher = host->lane(0).gateway().dispatcher(), request] {
+            dispatcher.late_purges().set_ask([host](const std::vector<Erasure>& erasures) {
+                host->post_soon([host, erasures] { host->request(change::Purge{erasures}, ignore); });
+            });
+            gateway::ask_shards(dispatcher.calls(), {0}, request, ignore, ignore);
+        });
+    }
+
+    void repeat_through(BoxId box) {
+        ask_through(box, request::Input{name, producer_id("operator"), 1, message});
+        ASSERT_TRUE(cluster.run_until([&] { return is_on_a_disk(); }));
+    }
+
+    void expect_a_purge(BoxId prober) {
+        cluster.run_for(15s);
+        ask_through(prober, request::WhichModules{});
+        cluster.run_for(15s);
+        // A simulated disk also loses an entry to any snapshot, where a real one keeps it for replays.
+        EXPECT_GT(cluster.map().erasures.at(0).through, purged_at_first);
+        EXPECT_FALSE(is_on_a_disk());
+    }
+
+    static constexpr auto ignore = [](const auto&... /*answer*/) {};
+    Position purged_at_first;
+    const std::string name = name_of_customer(0);
+    const std::string message = encode_message(Start{"operator", 1, {}, secret_of(0)});
+};
+
+TEST_F(RepeatOfErasedInput, LeavesEveryDisk) {
+    ASSERT_NO_FATAL_FAILURE(repeat_through(0));
+    expect_a_purge(0);
+}
+
+using KnownBugUncommittedRepeat = RepeatOfErasedInput;
+
+TEST_F(KnownBugUncommittedRepeat, LeavesTheDiskOfThePrimaryThatDied) {
+    const BoxId primary = cluster.primary_of(name).value();
+    cluster.partition({primary});
+    ASSERT_NO_FATAL_FAILURE(repeat_through(primary));
+    cluster.power_off(primary);
+    cluster.run_for(10s);
+    cluster.end_faults();
+    expect_a_purge(primary);
 }
 
 }  // namespace

@@ -121,9 +121,12 @@ std::vector<ErasedProcess> erasures_still_needed(const Map& map) {
 }
 
 Refusal make(Map& map, const change::PurgeProcess& erasure) {
-    const ErasureMark mark = erasure.process.mark;
-    if (mark.shard >= map.shard_count()) return "there is no such shard";
-    if (epoch_of(mark.at.term) < map.shards[mark.shard].forked) return "a recovery has set its shard back";
+    if (erasure.process.mark.shard >= map.shard_count()) return "there is no such shard";
+    // The answers count, and not the mark: that of a repeat may have outlasted a recovery.
+    const auto may_be_undone = [&](const Erasure& each) {
+        return each.shard < map.shards.size() && epoch_of(each.through.term) < map.shards[each.shard].forked;
+    };
+    if (std::ranges::any_of(erasure.purge.erasures, may_be_undone)) return "a recovery has set its shard back";
     std::vector<ErasedProcess> erased = erasures_still_needed(map);
     if (erased.size() >= most_erasures_remembered) {
         return fmt::format("{} erasures wait for boxes that are away; start those boxes or remove them", erased.size());

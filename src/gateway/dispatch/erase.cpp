@@ -12,12 +12,16 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
     const auto change = std::make_shared<change::PurgeProcess>();
     change->process = {wire::Fixed64{hash64(erase.name)}, point_of(erase.name)};
     const auto remains = std::make_shared<Remains>();
-    const auto on_answer = [result, change, remains, &calls](ShardId shard, const answer::Any& answer) {
+    const auto on_erased = [result, change, &calls](ShardId shard, const answer::Erased& erased, ErasureMark mark) {
+        change->purge.erasures.push_back({shard, erased.through});
+        if (shard == calls.layout().shard_at(change->process.point)) change->process.mark = mark;
+        result->was_running |= erased.was_running;
+    };
+    const auto on_answer = [result, remains, on_erased](ShardId shard, const answer::Any& answer) {
         if (const auto* erased = std::get_if<answer::Erased>(&answer)) {
-            change->purge.erasures.push_back({shard, erased->through});
-            if (shard == calls.layout().shard_at(change->process.point))
-                change->process.mark = {shard, erased->through};
-            result->was_running |= erased->was_running;
+            on_erased(shard, *erased, {shard, erased->through});
+        } else if (const auto* earlier = std::get_if<answer::ErasedEarlier>(&answer)) {
+            on_erased(shard, earlier->erased, earlier->mark);
         } else if (const auto* read = std::get_if<Remains>(&answer)) {
             if (!read->producers.empty()) *remains = *read;
         } else if (std::holds_alternative<answer::MayBeRepeat>(answer)) {

@@ -20,4 +20,12 @@ struct Hold {
     Duration postponement{};  // From the served times of the latest item::Head to this shard's.
 };
 
+// A shard that is half loaded cannot tell whether an input repeats an erased one. If both of these hold when the
+// loading ends, it takes that to be so.
+struct SeenInRestore {
+    bool input = false;
+    bool erased_producer = false;
+    friend bool operator==(const SeenInRestore&, const SeenInRestore&) = default;
+};
+
 }  // namespace tandem::runtime

@@ -15,6 +15,7 @@
 #include "runtime/outside/call_keys.hpp"
 #include "runtime/outside/call_queues.hpp"
 #include "runtime/outside/positions.hpp"
+#include "runtime/serve/erasing.hpp"
 #include "runtime/serve/resume_tallies.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/estate.hpp"
@@ -38,6 +39,10 @@ bool read_whole(ByteView bytes, const auto& read) {
 int finality_of(ByteView reply) {
     if (notice_in(reply, Notice::Kind::awaited) || notice_in(reply, Notice::Kind::parked)) return 0;
     return reply.empty() ? 1 : 2;
+}
+
+SeenInRestore& seen_in_restore(ShardState& shard) {
+    return shard.later.since_9.since_10.seen_in_restore;
 }
 
 // Each returns false if the item is malformed.
@@ -205,6 +210,8 @@ private:
             keep_ids_above(log.latest_id());
         }
         process.producers.postpone(hold_.postponement);
+        if (shard_.protocol >= protocol_of_0_6_1 && !process.producers.erased_numberings().empty())
+            seen_in_restore(shard_).erased_producer = true;
         if (process.timers) {
             process.timers->follow_clock_steps(shard_.later.since_9.since_10.restored_clock_stepped);
             process.timers->rebase_clock_steps(shard_.clock_stepped());
@@ -236,10 +243,28 @@ void load_part(Turn& turn, ByteView bytes) {
     turn.killed = true;  // The census has changed.
 }
 
+void finish_loading(Turn& turn) {
+    sort_backlogs(turn);
+    const SeenInRestore seen = seen_in_restore(turn.shard);
+    if (seen.input && (seen.erased_producer || has_lately_erased_any(turn.shard))) turn.note_erased_trace();
+}
+
+void answer_held(Turn& turn, Subscriber client, ByteView payload) {
+    wire::Reader reader(payload);
+    if (turn.shard.protocol >= protocol_of_0_6_1 && reader.varint() == wire::tag_of<request::Any, request::Input>) {
+        seen_in_restore(turn.shard).input = true;
+        const auto input = reader.get<request::Input>();
+        if (reader.ok() && turn.shard.hold->phase == Phase::loaded)
+            return answer_held_input(turn, client, input, reader.rest());
+    }
+    turn.answer(client, answer::Held{});
+}
+
 void release(Turn& turn) {
     ShardState& shard = turn.shard;
     shard.was_restored = shard.hold->phase == Phase::loaded;
     shard.hold.reset();
+    seen_in_restore(shard) = {};
     if (!shard.was_restored || shard.protocol < protocol_of_0_6_1) return;
     doubt_positions(shard);
     // Another history may have given out ids during the hold. This era has no record yet, so its offset can change.
@@ -287,7 +312,7 @@ schema::Problem take_step(Turn& turn, const request::Restore& restore) {
             if (!shard.hold || shard.hold->backup != restore.backup) return "this backup is not being restored";
             if (shard.hold->phase == Phase::failed) return std::string(unreadable);
             if (awaits_backup(shard) || !shard.hold->partial_item.empty()) return "a part of the backup is missing";
-            if (std::exchange(shard.hold->phase, Phase::loaded) == Phase::loading) sort_backlogs(turn);
+            if (std::exchange(shard.hold->phase, Phase::loaded) == Phase::loading) finish_loading(turn);
             return std::nullopt;
         case RestoreStep::check_release:
         case RestoreStep::release:
@@ -338,7 +363,7 @@ void begin_held_entry(Turn& turn, const Entry& entry) {
 bool admit_while_held(Turn& turn, Subscriber client, ByteView request) {
     using namespace request;  // NOLINT(google-build-using-namespace)
     if (awaits_release(request)) {
-        turn.answer(client, answer::Held{});
+        answer_held(turn, client, request);
         return false;
     }
     if (turn.shard.hold->phase == Phase::loaded || is_any_of<Restore, RestorePart, WhichModules>(request)) return true;

@@ -92,6 +92,11 @@ public:
         only_uses_number() ? take_blank() : try_to_apply();
     }
 
+    void answer_held() {
+        if (input_.seq == 0 ? find_key() != nullptr : may_repeat_its_number()) note_repeat();
+        answer(answer::Held{});
+    }
+
 private:
     void answer(const auto& answer) {
         line_.on_answer(answer);
@@ -228,10 +233,19 @@ private:
         must_wait ? answer(answer::Withheld{}) : answer(acknowledgement);
     }
 
+    [[nodiscard]] const Keys::Use* find_key() const {
+        const Keys::Use* const use = shard_.keys.find(input_.process, key_);
+        return use != nullptr ? use : shard_.keys.find(input_.process, KeyId{input_.producer});  // As 0.4.0 kept it.
+    }
+
+    [[nodiscard]] bool may_repeat_its_number() const {
+        if (process_ == nullptr || input_.seq > process_->producers.numbering(input_.producer).seq) return false;
+        return (limits_.empty() || !is_anothers_producer()) && !had_other_input().value_or(false);
+    }
+
     // These three answer the input if they return false. What they look at, no handler can change.
     bool has_new_key() {
-        const Keys::Use* use = shard_.keys.find(input_.process, key_);
-        if (use == nullptr) use = shard_.keys.find(input_.process, KeyId{input_.producer});  // As 0.4.0 kept it.
+        const Keys::Use* const use = find_key();
         if (use == nullptr) return true;
         note_repeat();
         const bool is_other = differs([&](InputDigest digest) { return use->had_other_input(digest); });
@@ -455,6 +469,12 @@ void take_input(Turn& turn, Subscriber client, const request::Input& input, Byte
         if (!message.empty()) chosen.message = message;
     }
     Arrival(turn, client, chosen, read).take();
+}
+
+void answer_held_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes) {
+    InputNotes read;
+    if (!notes.empty() && !read.read(notes)) return turn.answer(client, answer::Held{});
+    Arrival(turn, client, input, read).answer_held();
 }
 
 schema::Problem check_name(const Turn& turn, std::string_view name) {

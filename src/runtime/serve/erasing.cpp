@@ -77,6 +77,31 @@ void put_remains_back(Turn& turn, const LedgerEntry& entry) {
     shard.processes.tidy(process);
 }
 
+// No process can have this name, so no erasure drops what its keys hold.
+constexpr std::string_view owner_of_erasures = "all erasures";
+
+void keep_under_key(ShardState& shard, std::string_view owner, KeyId key, const auto& value) {
+    shard.keys.add(owner, key, 0, "", shard.served());
+    shard.keys.set_reply(owner, key.low, wire::encode(value));
+}
+
+struct KeptMark {
+    ErasureMark mark;
+    std::uint64_t restores = 0;  // Behind the log that the mark is in.
+};
+
+KeyId key_of_mark(const request::Erase& erase) {
+    return KeyId{wire::Fixed64{hash64(erase.name, static_cast<std::uint64_t>(erase.once))}};
+}
+
+// Where the erasure with that key was carried out. Empty if that was before protocol 10.
+std::optional<ErasureMark> find_mark(const ShardState& shard, const request::Erase& erase) {
+    const auto kept = wire::decode<KeptMark>(shard.keys.reply(owner_of_erasures, key_of_mark(erase).low));
+    if (!kept) return std::nullopt;
+    // One that came with a backup lies before all of this cluster's logs.
+    return kept->restores == restores_behind(shard.era) ? kept->mark : ErasureMark{};
+}
+
 // The time of a name's erasure is kept as one of its keys. A key lasts a day from its first use, so each hour has its
 // own.
 KeyId key_of_erasure_time(WallTime served) {
@@ -86,8 +111,7 @@ KeyId key_of_erasure_time(WallTime served) {
 
 void note_erasure_time(ShardState& shard, std::string_view name) {
     const KeyId key = key_of_erasure_time(shard.served());
-    shard.keys.add(name, key, 0, "", shard.served());
-    shard.keys.set_reply(name, key.low, wire::encode(shard.now));
+    for (const std::string_view owner : {name, owner_of_erasures}) keep_under_key(shard, owner, key, shard.now);
 }
 
 // Erases those of which this shard may have something again. Returns whether any was running.
@@ -122,6 +146,10 @@ std::optional<WallTime> lately_erased_at(const ShardState& shard, std::string_vi
     return std::nullopt;
 }
 
+bool has_lately_erased_any(const ShardState& shard) {
+    return shard.keys.has_any_of(owner_of_erasures);
+}
+
 void kill_process(Turn& turn, Process& process) {
     // After a failure that came only on a replay, the mail begins with inputs that had been applied.
     std::uint64_t inputs = process.ties ? process.ties->inputs_in_mail : 0;
@@ -150,13 +178,20 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
         return turn.answer(client, answer::Busy{});
     }
     const KeyId once = key_of_erasure(erase.once);
-    if (shard.keys.find(erase.name, once) == nullptr) {
+    const ErasureMark here{shard.id, shard.position};
+    const bool is_repeat = shard.keys.find(erase.name, once) != nullptr;
+    if (!is_repeat) {
         const bool was_running = erase_traces(turn, {hash64(erase.name)});
         shard.keys.add(erase.name, once, 0, was_running ? "was running" : "", shard.served());
-        if (shard.protocol >= protocol_of_0_6_1) note_erasure_time(shard, erase.name);
+        if (shard.protocol >= protocol_of_0_6_1) {
+            note_erasure_time(shard, erase.name);
+            keep_under_key(shard, owner_of_erasures, key_of_mark(erase), KeptMark{here, restores_behind(shard.era)});
+        }
     }
-    if (shard.protocol >= protocol_of_0_6) shard.later.since_9.latest_erasure = {shard.id, shard.position};
-    turn.answer(client, answer::Erased{shard.position, !shard.keys.find(erase.name, once)->reply.empty()});
+    if (shard.protocol >= protocol_of_0_6) shard.later.since_9.latest_erasure = here;
+    const answer::Erased erased{shard.position, !shard.keys.find(erase.name, once)->reply.empty()};
+    const std::optional<ErasureMark> earlier = is_repeat ? find_mark(shard, erase) : std::nullopt;
+    earlier ? turn.answer(client, answer::ErasedEarlier{erased, *earlier}) : turn.answer(client, erased);
 }
 
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& repeat) {

@@ -15,5 +15,6 @@ Remains remains_of(ShardState& shard, std::string_view name);
 void kill_process(Turn& turn, Process& process);
 // The latest erasure of that name, which is remembered for at least 23 hours. From protocol 10 on.
 std::optional<WallTime> lately_erased_at(const ShardState& shard, std::string_view name);
+bool has_lately_erased_any(const ShardState& shard);
 
 }  // namespace tandem::runtime

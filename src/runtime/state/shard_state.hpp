@@ -71,6 +71,7 @@ struct StateOfProtocol10 {
     std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
     std::uint64_t unfit_deploy = 0;           // The `began` of the latest request::PrepareIfFit that failed its check.
     std::optional<ErasureMark> latest_trace;  // The last entry that has put something erased back into a log.
+    wire::Tail<SeenInRestore> seen_in_restore;
     friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
 };
 
