@@ -84,4 +84,4 @@ A fourth model read the changes from there to `2daec60`, and found the MQTT brid
 |---|---|---|
 | `LargeState.HasItsFieldsPairedOnce...` | Putting the timed test back had overwritten it | Both are there |
 | TypeScript's "lost after a move" | It went with a rule that parked sound code, so that silent loss is back | It is an expected failure, which no longer also changes the moved copy |
-| `expect_memory_to_level_off` | Memory has [5 s to come under the bound](bugs/three-tests-sample-a-moment.md), so only lasting growth fails. The model called that a weaker test, since the spikes were not traced | Still so. Trace them, and then take the 5 s out |
+| `expect_memory_to_level_off` | Memory had 5 s to come under the bound. The model called that a weaker test, since the spikes were not traced | [The 5 s are gone](bugs/three-tests-sample-a-moment.md) |

@@ -27,13 +27,13 @@ protected:
 
     Traffic traffic_of(const std::string& name) { return client.read<FlooderState>(name).value().traffic; }
 
-    // The most that all hosts and nodes together hold during that time.
-    std::uint64_t peak_memory(Duration length) {
-        std::uint64_t peak = 0;
-        for (const Instant end = steady_now() + length; steady_now() < end; std::this_thread::sleep_for(250ms)) {
-            peak = std::max(peak, sum_of(memory_of));
+    // What all hosts and nodes together hold, four times a second.
+    std::vector<std::uint64_t> sample_memory(Duration length) {
+        std::vector samples{sum_of(memory_of)};
+        for (const Instant end = steady_now() + length; steady_now() < end; samples.push_back(sum_of(memory_of))) {
+            std::this_thread::sleep_for(250ms);
         }
-        return peak;
+        return samples;
     }
 
     // Waits for the senders to stop, and returns how much they sent.
@@ -74,8 +74,8 @@ TEST_P(TightLoad, FloodsSlowTheirSendersAndMemoryLevelsOff) {
     client.send("flooder/self", Spin{});
     client.flush();
 
-    const std::uint64_t early = peak_memory(feed.length / 2);
-    const std::uint64_t late = peak_memory(feed.length / 2);
+    const std::uint64_t early = std::ranges::max(sample_memory(feed.length / 2));
+    const std::uint64_t late = std::ranges::max(sample_memory(feed.length / 2));
     report("memory in the first half", static_cast<double>(early) / mib, "MiB");
     report("memory in the second half", static_cast<double>(late) / mib, "MiB");
     EXPECT_LT(late, early * 3 / 2);
@@ -104,11 +104,11 @@ protected:
             const std::string to = receiver();
             client.call(senders[to].emplace_back(next_sender()), Flood{to, parcels_each, 1ms, 1ms});
         }
-        std::this_thread::sleep_for(1s);
     }
 
+    // The least within a second, since the sum swings by up to 200 MiB in that time.
     std::uint64_t memory_after(std::string_view what) {
-        const std::uint64_t memory = sum_of(memory_of);
+        const std::uint64_t memory = std::ranges::min(sample_memory(1s));
         report(fmt::format("memory after {}", what), static_cast<double>(memory) / mib, "MiB");
         report(fmt::format("spilled after {}", what), static_cast<double>(sum_of(spilled_by)) / mib, "MiB");
         return memory;
@@ -120,9 +120,7 @@ protected:
             wave();
             memory.push_back(memory_after(fmt::format("wave {}", sent)));
         }
-        // Passing spikes are larger than this bound. The backlog stays, and so would any memory that it held.
-        const std::uint64_t bound = memory.at(waves - 3) + 3 * bytes_of_a_wave / 2;
-        EXPECT_TRUE(eventually([&] { return sum_of(memory_of) < bound; }, 5s)) << "over the last three waves";
+        EXPECT_LT(memory.back(), memory.at(waves - 5) + 5 * bytes_of_a_wave / 2) << "over the last five waves";
         EXPECT_GT(sum_of(spilled_by), waves * bytes_of_a_wave / 2);
     }
 
@@ -135,7 +133,7 @@ protected:
         EXPECT_EQ(figure("divergences"), 0);
     }
 
-    int waves = 6;
+    int waves = 8;
     std::int64_t parcels_each = 1500;
     std::map<std::string, std::vector<std::string>> senders;  // By receiver.
     int names = 0;
@@ -223,7 +221,7 @@ TEST_F(StoppedShard, SendsToItWaitOnDiskThroughAFailoverOfTheirOwn) {
 // With few senders in a wave, it takes more waves to reach every lane and node, and to fill what each keeps in memory.
 TEST_F(StoppedShard, BurstsOfTwoMegabytesLevelOffToo) {
     parcels_each = 10'000;
-    waves = 10;
+    waves = 12;
     send_to_it_through_a_failover();
 }
 
