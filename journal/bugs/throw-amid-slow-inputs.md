@@ -15,7 +15,7 @@ On a machine with twice as much work as cores, a bystander waited over 5 s in 5 
 | 22.2 | It comes to the throw, and the primary logs the Park |
 | 24.1 | The other backup has run the rest and serves. The bystander has waited 16.2 s |
 
-`Replicator::choose_vanguard` passes over a backup whose log trails, but not one whose node does.
+`Replicator::choose_vanguard` passed over a backup whose log trailed, but not one whose node did.
 
 | A bystander's longest wait in ten seeds, s | A core for each node | Half a core |
 |---|---|---|
@@ -23,9 +23,9 @@ On a machine with twice as much work as cores, a bystander waited over 5 s in 5 
 | A throw | 14.5 to 18.0 | 23.8 to 36.4 |
 | A throw, and a failed primary also passes over a backup whose node is behind | 2.8 to 4.8 | 6.8 to 11.5 |
 
-**Proposed.** The last row is a change of two lines. Its price is that both backups may come to the failing event, so that none is left to take over without a reload.
+**Fixed in part,** as in the last row. Its price is that both backups may come to the failing event, so that none is left to take over without a reload.
 A whole cure would also keep the vanguard from running ahead while the primary's node is only busy. That was not tried.
 
-**Test.** `KnownBugSlowHandlers.AmidWhichAnInputThrows*` has half a core.
+**Tests.** `SlowHandlers.*` has a core for each node, and `KnownBugSlowHandlers.AmidWhichAnInputThrows*` half a core.
 
 **A lead.** 300 inputs of 70 ms took 44 s twice, where they took 19 and 32 s before the respite. Each respite may have the backups loaded again.

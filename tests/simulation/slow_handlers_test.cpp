@@ -128,10 +128,18 @@ TEST(KnownBugSlowHandlers, OnMessagesThatDifferHoldUpNoQuickEventOfTheSameHandle
 }
 
 // journal/bugs/throw-amid-slow-inputs.md
-TEST(KnownBugSlowHandlers, AmidWhichAnInputThrowsHoldUpNoOtherProcess) {
-    Toilers toilers(/*slowness=*/2);
+double longest_wait_beside_a_throw(int slowness) {
+    Toilers toilers(slowness);
     toilers.send_to_members(401, [](int nth) { return Toil{30'000, nth, /*throws=*/nth == 400}; });
-    EXPECT_LT(toilers.longest_wait_of_bystander(Greet{}), 5);
+    return toilers.longest_wait_of_bystander(Greet{});
+}
+
+TEST(SlowHandlers, AmidWhichAnInputThrowsHoldUpNoOtherProcess) {
+    EXPECT_LT(longest_wait_beside_a_throw(/*slowness=*/1), 5);
+}
+
+TEST(KnownBugSlowHandlers, AmidWhichAnInputThrowsHoldUpNoOtherProcessOnFewCores) {
+    EXPECT_LT(longest_wait_beside_a_throw(/*slowness=*/2), 5);
 }
 
 // journal/bugs/seventeenth-broadcast-stops-a-shard.md

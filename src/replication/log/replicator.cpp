@@ -296,7 +296,9 @@ bool Replicator::wants_another_member() const {
 // box to take over.
 void Replicator::choose_vanguard() {
     const auto drawbacks = [&](const Follower& follower) {
-        return std::pair(follower.behind_since < lane_.now - vanguard_may_trail_for,
+        // Only after a fault, since a vanguard runs ahead of the transcripts, and each backup would in turn.
+        const bool delays_verdict = replica_.fault() && follower.readiness == peer::Readiness::behind;
+        return std::pair(delays_verdict || follower.behind_since < lane_.now - vanguard_may_trail_for,
                          follower.box == lane_.plan_of(replica_.shard()).home);
     };
     const Follower* best = nullptr;
