@@ -214,6 +214,16 @@ struct KafkaWrites : testing::Test {
             [&] { return start_bridge(cluster, kafka, denied)->finish().status == 1 && kafka.count("orders") != 0; }));
     }
     bool is_acknowledged() { return cluster.client().get("/v1/consumers/orders").at("records") == 0; }
+    std::string first_id() {
+        rest::OutputReader reader(cluster.cluster_file(), {"/v1/consumers/orders/output?"});
+        return reader.next(patience).value().whole_id;
+    }
+    // At the place of that id, and from a consumer of the same name.
+    static KafkaRecord of_other_cluster(std::string id, const std::string& number) {
+        char& digit_of_cluster = id.at(27);
+        digit_of_cluster = digit_of_cluster == '0' ? '1' : '0';
+        return {"home/a", "{}", {{"tandem-id", id}, {"tandem-number", number}, {"tandem-source", "orders"}}};
+    }
 
     MockKafka kafka{{{"orders", 1}}, 1};
     TestCluster cluster{{.module = PLANT, .boxes = 3}};
@@ -270,13 +280,45 @@ TEST_F(KafkaWrites, AreNotRepeatedFromBehindTheOlderOrForeignRecordsOfOthers) {
 
 TEST_F(KafkaWrites, AreNotRepeatedThoughARecoveryHasChangedTheirIds) {
     order();
-    std::string id =
-        rest::OutputReader(cluster.cluster_file(), {"/v1/consumers/orders/output?"}).next(patience).value().whole_id;
+    std::string id = first_id();
     id.back() = 'x';
     kafka.write("orders", {{"home/a", "{}", {{"tandem-id", id}, {"tandem-source", "orders"}}}});
     const auto next = start();
     EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
     EXPECT_EQ(kafka.count("orders"), 1);
+}
+
+TEST_F(KafkaWrites, AreNotRepeatedThoughARestoreHasChangedTheirCluster) {
+    order();
+    kafka.write("orders", {of_other_cluster(first_id(), "1")});
+    const auto next = start();
+    EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
+    EXPECT_EQ(kafka.count("orders"), 1);
+}
+
+TEST_F(KafkaWrites, AreNotMistakenForAnotherClustersOfTheSameMicrosecond) {
+    order();
+    kafka.write("orders", {of_other_cluster(first_id(), "7")});
+    const auto bridge = start();
+    EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
+    EXPECT_EQ(kafka.count("orders"), 2);
+}
+
+TEST_F(KafkaWrites, AreNotLeftToTheBridgeOfAnotherCluster) {
+    order();
+    const std::string id = first_id();
+    std::int64_t others = 0;
+    const auto write_later_record = [&] {
+        kafka.write("orders", {of_other_cluster(fmt::format("001f{:012x}{}", ++others, id.substr(16)), "1")});
+    };
+    write_later_record();
+    rd_kafka_mock_broker_set_rtt(kafka.mock(), 1, 20);  // So that the other writes between any two readings.
+    const auto bridge = start();
+    EXPECT_TRUE(eventually([&] {
+        write_later_record();
+        return is_acknowledged();
+    }));
+    EXPECT_EQ(kafka.count("orders"), others + 1);
 }
 
 TEST_F(KafkaWrites, AreLeftToItsSuccessorByABridgeThatWakesUntilThatOneEnds) {
@@ -315,6 +357,17 @@ TEST_F(KnownBugKafkaWrites, AreNotRepeatedByABridgeThatWasFrozenWithARecordInIts
     frozen->signal(SIGCONT);
     stop(*frozen);
     EXPECT_EQ(kafka.count("orders"), 1);
+}
+
+TEST_F(KnownBugKafkaWrites, AreNotRepeatedFromBehindTheOlderRecordsOfAnotherCluster) {
+    order();
+    const std::string older_id = std::string(16, '0') + first_id().substr(16);
+    ASSERT_NO_FATAL_FAILURE(write_without_acknowledging());
+    constexpr std::size_t others = 4100;
+    kafka.write("orders", std::vector(others, of_other_cluster(older_id, "1")));
+    const auto next = start();
+    EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
+    EXPECT_EQ(kafka.count("orders"), 1 + others);
 }
 
 TEST_F(KafkaWrites, RefuseAPartitionerThatIgnoresTheKey) {

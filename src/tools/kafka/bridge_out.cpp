@@ -67,7 +67,7 @@ private:
             return log("Another reader of {} has acknowledged some records.", options_.consumer);
         }
         OtherWriters::Verdict verdict{};
-        while ((verdict = others_.judge(event.whole_id)) == OtherWriters::Verdict::ask_again) {
+        while ((verdict = others_.judge(event.whole_id, event.data)) == OtherWriters::Verdict::ask_again) {
             if (must_end()) return;
             tend(10);
         }
@@ -79,7 +79,7 @@ private:
     // False if it must end first.
     bool write(const rest::Event& event) {
         std::string_view body;
-        std::array<Header, 5> headers{{{"tandem-number"},
+        std::array<Header, 5> headers{{{number_header},
                                        {"tandem-plain-id"},
                                        {"tandem-type"},
                                        {id_header, event.whole_id},

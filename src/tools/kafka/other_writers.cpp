@@ -1,5 +1,6 @@
 #include "tools/kafka/other_writers.hpp"
 
+#include "module/schema/json_reader.hpp"
 #include "tools/kafka/running.hpp"
 
 namespace tandem::kafka {
@@ -11,6 +12,16 @@ constexpr Duration beat_interval = 50ms;
 constexpr Duration shortest_freeze = 800ms;
 constexpr Duration time_for_other_writer = 5s;
 constexpr Duration tail_reading_interval = 1s;
+
+std::string number_in(std::string_view record_json) {
+    std::string number;
+    schema::JsonReader json(record_json, record_json.size());
+    json.object([&](std::string_view key) {
+        if (key == "number") return static_cast<void>(number = json.number());
+        json.skip();
+    });
+    return number;
+}
 
 }  // namespace
 
@@ -30,8 +41,10 @@ bool FreezeWatch::has_been_frozen() {
     return has_been_frozen_ && has_been_frozen_.exchange(false);
 }
 
-OtherWriters::Verdict OtherWriters::judge(const std::string& whole_id) {
-    if (freeze_watch_.has_been_frozen()) {
+OtherWriters::Verdict OtherWriters::judge(const std::string& whole_id, std::string_view record_json) {
+    // After a restore, what seemed to be another cluster's bridge can turn out to be this one's successor.
+    const bool has_joined_other = other_clusters_.erase(std::string(cluster_in_id(whole_id))) != 0;
+    if (freeze_watch_.has_been_frozen() || has_joined_other) {
         doubt_ = std::max(doubt_, Doubt::may_be_replaced);
         waits_until_.reset();
     }
@@ -39,11 +52,13 @@ OtherWriters::Verdict OtherWriters::judge(const std::string& whole_id) {
     if (doubt_ == Doubt::none && ids.empty()) return Verdict::unwritten;
     const std::string id(place_in_id(whole_id));
     ids.erase(ids.begin(), ids.lower_bound(id));
-    if (doubt_ != Doubt::none && !ids.contains(id) && steady_now() >= next_reading_) {
-        read_topic(id);
+    const bool is_place_taken = !ids.empty() && ids.begin()->starts_with(id);
+    const bool is_written = is_place_taken && (ids.contains(id) || ids.contains(id + number_in(record_json)));
+    if (doubt_ != Doubt::none && !is_written && steady_now() >= next_reading_) {
+        read_topic(whole_id);
         return Verdict::ask_again;  // It may have been frozen meanwhile.
     }
-    if (!ids.contains(id)) return doubt_ == Doubt::none ? Verdict::unwritten : Verdict::ask_again;
+    if (!is_written) return doubt_ == Doubt::none ? Verdict::unwritten : Verdict::ask_again;
     ids.erase(id);
     waits_until_.reset();
     return Verdict::written;
@@ -55,9 +70,10 @@ void OtherWriters::start_again() {
     waits_until_.reset();
 }
 
-void OtherWriters::read_topic(const std::string& first_id) {
+void OtherWriters::read_topic(const std::string& whole_id) {
     const Instant began = steady_now();
-    const std::string earlier = std::exchange(written_, find_written_ids(options_, first_id)).latest_of_source;
+    const std::string earlier = std::exchange(written_, find_written_ids(options_, whole_id)).latest_of_source;
+    other_clusters_.merge(written_.other_clusters);
     if (written_.latest_of_source > earlier) {
         waits_until_.reset();
         // The first reading cannot tell a bridge that was killed from one that is at work.

@@ -33,7 +33,7 @@ public:
     explicit OtherWriters(const OutOptions& options) : options_(options) {}
 
     // For each record in turn. While another bridge is writing, this one stands by, and none is `unwritten`.
-    Verdict judge(const std::string& whole_id);
+    Verdict judge(const std::string& whole_id, std::string_view record_json);
     // Another reader has acknowledged records that this one has not had.
     void expect_one() { doubt_ = Doubt::may_be_replaced; }
     // For a stream that begins again at the acknowledgement.
@@ -42,12 +42,13 @@ public:
 private:
     enum class Doubt : std::uint8_t { none, may_follow_another, may_be_replaced, stands_by };
 
-    void read_topic(const std::string& first_id);
+    void read_topic(const std::string& whole_id);
 
     const OutOptions& options_;
     FreezeWatch freeze_watch_;
     Doubt doubt_ = Doubt::may_follow_another;
     WrittenIds written_;
+    std::set<std::string> other_clusters_;  // Of all readings.
     Instant next_reading_;
     std::optional<Instant> waits_until_;  // For the record that is being judged.
 };

@@ -22,8 +22,8 @@ std::string_view header_of(const rd_kafka_message_t& record, const char* name) {
 
 class TailReader {
 public:
-    TailReader(const OutOptions& options, std::string_view first_id, WrittenIds& ids)
-        : options_(options), first_id_(first_id), ids_(ids) {}
+    TailReader(const OutOptions& options, std::string_view whole_id, WrittenIds& ids)
+        : options_(options), first_id_(place_in_id(whole_id)), cluster_(cluster_in_id(whole_id)), ids_(ids) {}
 
     // Reads so many records of each partition. False if some partition may have more of the ids before those.
     bool read(std::int64_t depth) {
@@ -70,21 +70,34 @@ private:
                 open -= std::exchange(tail.has_ended, true) ? 0 : 1;
                 continue;
             }
-            const std::string_view id = place_in_id(header_of(*record, id_header));
-            const std::string_view source = header_of(*record, source_header);  // A bridge of 0.6.0 named none.
-            if (id >= first_id_ && (source.empty() || source == source_)) ids_.all.emplace(id);
-            if (source == source_) {
-                if (!tail.begins_earlier.has_value()) tail.begins_earlier = id < first_id_;
-                if (id >= first_id_ && id > ids_.latest_of_source) ids_.latest_of_source = id;
-            }
-            ++tail.records;
+            take(*record, tail);
         }
         return RD_KAFKA_RESP_ERR_NO_ERROR;
+    }
+
+    void take(const rd_kafka_message_t& record, Tail& tail) {
+        ++tail.records;
+        const std::string_view whole_id = header_of(record, id_header);
+        const std::string_view id = place_in_id(whole_id);
+        const std::string_view cluster = cluster_in_id(whole_id);
+        const std::string_view source = header_of(record, source_header);  // A bridge of 0.6.0 named none.
+        if (id >= first_id_ && (source.empty() || source == source_))
+            ids_.all.insert(std::string(id).append(cluster == cluster_ ? "" : header_of(record, number_header)));
+        if (source != source_) return;
+        if (!tail.begins_earlier.has_value()) tail.begins_earlier = id < first_id_;
+        if (id < first_id_) return;
+        // A cluster that has the very record which is sought shares this one's past.
+        if (cluster != cluster_ && id != first_id_) {
+            ids_.other_clusters.emplace(cluster);
+        } else if (id > ids_.latest_of_source) {
+            ids_.latest_of_source = id;
+        }
     }
 
     const OutOptions& options_;
     std::string source_ = source_of(options_);
     std::string_view first_id_;
+    std::string_view cluster_;
     WrittenIds& ids_;
     Instant limit_ = steady_now() + time_to_read_tails;
 };
@@ -95,10 +108,10 @@ std::string source_of(const OutOptions& options) {
     return options.part.empty() ? options.consumer : options.consumer + " " + options.part;
 }
 
-WrittenIds find_written_ids(const OutOptions& options, std::string_view first_id) {
+WrittenIds find_written_ids(const OutOptions& options, std::string_view whole_id) {
     WrittenIds ids;
     try {
-        TailReader reader(options, first_id, ids);
+        TailReader reader(options, whole_id, ids);
         for (std::int64_t depth = first_depth; !reader.read(depth);) depth *= 8;
         ids.are_all_read = true;
     } catch (const std::runtime_error& error) {

@@ -8,6 +8,7 @@
 namespace tandem::kafka {
 
 inline constexpr const char* id_header = "tandem-id";
+inline constexpr const char* number_header = "tandem-number";
 inline constexpr const char* source_header = "tandem-source";
 
 // The consumer and its part. Only the records of one source lie in the order of their ids.
@@ -19,15 +20,24 @@ inline std::string_view place_in_id(std::string_view id) {
     return id.substr(0, digits_of_place);
 }
 
+// A restore changes this, and so does a recovery that makes a new cluster. Empty for an id from before protocol 8.
+inline std::string_view cluster_in_id(std::string_view id) {
+    constexpr std::size_t digits_before = 27;
+    constexpr std::size_t digits = 8;
+    return id.size() < digits_before + digits ? std::string_view() : id.substr(digits_before, digits);
+}
+
 // Each is cut to its place.
 struct WrittenIds {
+    // Another cluster may have a record of its own at the same place, so there the record's number follows the place.
     std::set<std::string> all;
-    std::string latest_of_source;  // Empty if none is of this bridge's source.
+    std::string latest_of_source;          // Empty if none is of this bridge's source and cluster.
+    std::set<std::string> other_clusters;  // Those that gave out some of the ids to a source of the same name.
     bool are_all_read = false;
 };
 
-// The ids from `first_id` on that lie at the ends of the topic's partitions. Kafka has each of them. Some are missing
+// The ids from `whole_id` on that lie at the ends of the topic's partitions. Kafka has each of them. Some are missing
 // if it cannot be read within a few seconds, which is logged.
-WrittenIds find_written_ids(const OutOptions& options, std::string_view first_id);
+WrittenIds find_written_ids(const OutOptions& options, std::string_view whole_id);
 
 }  // namespace tandem::kafka
