@@ -200,21 +200,32 @@ TEST(KnownBugIdentity, OfAParameterAndItsDefaultMayBeCompared) {
         })")));
 }
 
-// Each comparison is checked for a locale, with the program's fuel.
-TEST(KnownBugWorkLimit, AllowsASortThatAnEarlierReleaseRan) {
+// 0.6.0 ran this body of an async handler in one event.
+void expect_enough_fuel(const std::string& body) {
     const TempFolder folder;
-    const std::string source = R"(
+    const std::string head = R"(
         import type { Flow } from "tandem";
         interface Work {}
         export class Clerk {
-            static async onWork(ctx: Flow<Clerk>, _: Work): Promise<void> {
-                const names = Array.from({ length: 16_000 }, (_, n) => "name" + ((n * 7919) % 100_003));
-                names.sort((one, other) => one.localeCompare(other));
-            }
-        })";
-    TestCluster cluster({.module = build(folder, "clerk", source), .boxes = 3});
+            rows: { n: number }[] = [];
+            static async onWork(ctx: Flow<Clerk>, _: Work): Promise<void> {)";
+    TestCluster cluster({.module = build(folder, "clerk", head + body + "}}"), .boxes = 3});
     cluster.send("clerk/1", "Work", "{}");
     EXPECT_THAT(cluster.tandem({"inspect", "clerk/1"}), prints("handled 1 event"));
+}
+
+// Each comparison is checked for a locale, with the program's fuel.
+TEST(KnownBugWorkLimit, AllowsALargeSort) {
+    expect_enough_fuel(R"(
+        const names = Array.from({ length: 16_000 }, (_, n) => "name" + ((n * 7919) % 100_003));
+        names.sort((one, other) => one.localeCompare(other));)");
+}
+
+// Each call notes the way to every row in the journal.
+TEST(KnownBugWorkLimit, AllowsAGrowingListToBeStoredAgainAndAgain) {
+    expect_enough_fuel(R"(
+        const rows: { n: number }[] = [];
+        while (rows.push({ n: 1 }) < 400) ctx.state((clerk) => { clerk.rows = [...rows]; });)");
 }
 
 std::filesystem::path build_tariff(const TempFolder& folder, const std::string& first, const std::string& second) {
