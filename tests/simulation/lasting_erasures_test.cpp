@@ -1,0 +1,226 @@
+// An erasure stays done, and does no more, through recoveries and repeats.
+#include "base/box_ids.hpp"
+#include "gateway/dispatch/fan_out.hpp"
+#include "simulation/customers.hpp"
+
+namespace tandem::sim {
+namespace {
+
+class ErasuresAndRecoveries : public testing::Test {
+protected:
+    explicit ErasuresAndRecoveries(Protocol protocol = newest_protocol) : story(one_shard(protocol)) {
+        story.expect_loss();
+    }
+
+    static Options one_shard(Protocol protocol) {
+        Options options = with_boxes(9);
+        options.shards = 1;
+        options.protocol = protocol;
+        return options;
+    }
+
+    void start(std::size_t customer, const std::string& secret) {
+        client.send(name_of_customer(customer), encode_message(Start{"operator", 1, {}, secret}));
+        cluster.run_for(2s);
+    }
+
+    void erase(std::size_t customer) { erase_customer(cluster, customer); }
+
+    BoxId switch_a_member_off() {
+        const BoxId away = story.member(1);
+        cluster.power_off(away);
+        cluster.run_for(1s);
+        return away;
+    }
+
+    void recover_from(BoxId away) {
+        change::Recover recover;
+        for (const Member& member : Members(cluster.map().shards[0].members())) {
+            cluster.power_off(member.box);
+            recover.gone.push_back(cluster.map().boxes[member.box].name);
+        }
+        cluster.start(away);
+        cluster.run_for(3s);
+        ASSERT_EQ(cluster.change(recover), std::nullopt);
+        cluster.run_for(10s);
+    }
+
+    Story story;
+    Cluster& cluster = story.cluster;
+    Client& client = cluster.add_client("operator");
+};
+
+TEST_F(ErasuresAndRecoveries, AnErasureOutlastsARecoveryFromABoxThatWasAway) {
+    start(0, secret_of(0));
+    const BoxId away = switch_a_member_off();
+    erase(0);
+    recover_from(away);
+    EXPECT_FALSE(holds(cluster.machine(away).disk, secret_of(0)));
+}
+
+TEST_F(ErasuresAndRecoveries, AnErasureOutlastsARecoveryOfAShardThatIsSplitting) {
+    for (std::size_t customer = 0; customer < customers; ++customer) start(customer, secret_of(customer));
+    const BoxId keeper = story.member(1);
+    const Disk::Files earlier = cluster.machine(keeper).disk.shards.at(0);
+    for (std::size_t customer = 0; customer < customers; ++customer) erase(customer);
+    ASSERT_EQ(cluster.change(change::SplitShards{2}), std::nullopt);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.map().shard_count() == 2; }));
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        cluster.power_off(box);
+        cluster.machine(box).disk.shards.erase(0);
+    }
+    cluster.machine(keeper).disk.shards[0] = earlier;
+    cluster.end_faults();
+    cluster.run_for(5s);
+    ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
+    cluster.run_for(30s);
+    EXPECT_THAT(cluster.map().later.set_back, testing::IsEmpty());
+    EXPECT_EQ(cluster.map().shards.at(1).birth, Birth::whole);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        for (std::size_t customer = 0; customer < customers; ++customer)
+            EXPECT_FALSE(holds(cluster.machine(box).disk, secret_of(customer))) << box << ' ' << customer;
+    }
+}
+
+TEST_F(ErasuresAndRecoveries, AnErasureThatTheMapNoLongerListsOutlastsARecoveryAndALaterLifeIsKept) {
+    start(0, secret_of(0));
+    erase(1);
+    start(1, secret_of(1));
+    const BoxId keeper = story.member(1);
+    const Disk::Files earlier = cluster.machine(keeper).disk.shards.at(0);
+    erase(0);
+    for (std::size_t other = 2; other < 260; ++other) erase(other);
+    ASSERT_EQ(cluster.map().later.since_9.erased.size(), 256);
+    for (BoxId box = 0; box < cluster.box_count(); ++box) {
+        cluster.power_off(box);
+        cluster.machine(box).disk.shards.erase(0);
+    }
+    cluster.machine(keeper).disk.shards[0] = earlier;
+    cluster.end_faults();
+    cluster.run_for(5s);
+    ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
+    cluster.run_for(30s);
+    EXPECT_THAT(cluster.map().later.set_back, testing::IsEmpty());
+    for (BoxId box = 0; box < cluster.box_count(); ++box) EXPECT_FALSE(holds(cluster.machine(box).disk, secret_of(0)));
+    EXPECT_TRUE(holds(cluster.machine(keeper).disk, secret_of(1)));
+}
+
+TEST_F(ErasuresAndRecoveries, ALifeThatBeganAfterAnErasureIsKept) {
+    start(0, secret_of(0));
+    erase(0);
+    start(0, secret_of(1));
+    const BoxId away = switch_a_member_off();
+    recover_from(away);
+    EXPECT_THAT(cluster.map().later.set_back, testing::IsEmpty());
+    EXPECT_TRUE(holds(cluster.machine(away).disk, secret_of(1)));
+}
+
+struct RepeatedErasure : ErasuresAndRecoveries {
+    ErasedProcess listed(std::size_t place) { return cluster.map().later.since_9.erased.at(place); }
+};
+
+TEST_F(RepeatedErasure, SparesALaterLifeAtARecoveryToo) {
+    erase(0);
+    start(0, secret_of(1));
+    const BoxId away = switch_a_member_off();
+    erase(0);  // It has the same key, and so does nothing.
+    recover_from(away);
+    EXPECT_TRUE(holds(cluster.machine(away).disk, secret_of(1)));
+}
+
+TEST_F(RepeatedErasure, IsAcceptedThoughItsShardHasBeenSetBackSinceTheFirst) {
+    erase(0);
+    start(0, secret_of(1));
+    recover_from(switch_a_member_off());
+    ASSERT_NE(cluster.map().shards[0].forked, Epoch{});
+    erase(0);
+    EXPECT_EQ(listed(1), listed(0));
+}
+
+TEST_F(RepeatedErasure, KeepsItsMarkInEitherHalfOfASplit) {
+    for (std::size_t customer = 0; customer < customers; ++customer) erase(customer);
+    ASSERT_EQ(cluster.change(change::SplitShards{2}), std::nullopt);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.map().shard_count() == 2 && cluster.at_rest(); }));
+    ASSERT_NE(cluster.shard_of(name_of_customer(0)), cluster.shard_of(name_of_customer(3)));
+    for (std::size_t customer = 0; customer < customers; ++customer) erase(customer);
+    for (std::size_t place = 0; place < customers; ++place) EXPECT_EQ(listed(customers + place), listed(place));
+}
+
+struct KnownBugRepeatedErasure : ErasuresAndRecoveries {
+    KnownBugRepeatedErasure() : ErasuresAndRecoveries(protocol_of_0_6) {}
+};
+
+TEST_F(KnownBugRepeatedErasure, FromBeforeTheUpgradeSparesALaterLifeAtARecovery) {
+    erase(0);
+    ASSERT_EQ(cluster.change(change::Upgrade{}), std::nullopt);
+    ASSERT_EQ(cluster.change(change::SetSpares{cluster.options().spares}), std::nullopt);  // The upgrade adds one.
+    start(0, secret_of(1));
+    const BoxId away = switch_a_member_off();
+    erase(0);
+    recover_from(away);
+    EXPECT_TRUE(holds(cluster.machine(away).disk, secret_of(1)));
+}
+
+struct RepeatOfErasedInput : ErasuresAndRecoveries {
+    RepeatOfErasedInput() {
+        start(0, secret_of(0));
+        erase(0);
+        EXPECT_TRUE(cluster.run_until([&] { return !is_on_a_disk(); }));
+        purged_at_first = cluster.map().erasures.at(0).through;
+    }
+
+    bool is_on_a_disk() {
+        return std::ranges::any_of(box_ids(cluster.box_count()),
+                                   [&](BoxId box) { return holds(cluster.machine(box).disk, secret_of(0)); });
+    }
+
+    // As a real gateway does, this one has the boxes purge what the answer asks for.
+    void ask_through(BoxId box, const request::Any& request) {
+        Host* const host = cluster.host(box);
+        host->lane(0).gateway().post_soon([host, &dispatcher = host->lane(0).gateway().dispatcher(), request] {
+            dispatcher.late_purges().set_ask([host](const std::vector<Erasure>& erasures) {
+                host->post_soon([host, erasures] { host->request(change::Purge{erasures}, ignore); });
+            });
+            gateway::ask_shards(dispatcher.calls(), {0}, request, ignore, ignore);
+        });
+    }
+
+    void repeat_through(BoxId box) {
+        ask_through(box, request::Input{name, producer_id("operator"), 1, message});
+        ASSERT_TRUE(cluster.run_until([&] { return is_on_a_disk(); }));
+    }
+
+    void expect_a_purge(BoxId prober) {
+        cluster.run_for(15s);
+        ask_through(prober, request::WhichModules{});
+        cluster.run_for(15s);
+        // A simulated disk also loses an entry to any snapshot, where a real one keeps it for replays.
+        EXPECT_GT(cluster.map().erasures.at(0).through, purged_at_first);
+        EXPECT_FALSE(is_on_a_disk());
+    }
+
+    static constexpr auto ignore = [](const auto&... /*answer*/) {};
+    Position purged_at_first;
+    const std::string name = name_of_customer(0);
+    const std::string message = encode_message(Start{"operator", 1, {}, secret_of(0)});
+};
+
+TEST_F(RepeatOfErasedInput, LeavesEveryDisk) {
+    ASSERT_NO_FATAL_FAILURE(repeat_through(0));
+    expect_a_purge(0);
+}
+
+using KnownBugUncommittedRepeat = RepeatOfErasedInput;
+
+TEST_F(KnownBugUncommittedRepeat, LeavesTheDiskOfThePrimaryThatDied) {
+    const BoxId primary = cluster.primary_of(name).value();
+    cluster.partition({primary});
+    ASSERT_NO_FATAL_FAILURE(repeat_through(primary));
+    cluster.power_off(primary);
+    cluster.run_for(10s);
+    cluster.end_faults();
+    expect_a_purge(primary);
+}
+
+}  // namespace
+}  // namespace tandem::sim
