@@ -167,7 +167,11 @@ TEST_P(SavedFolders, OpenWhole) {
         const std::string identity = os::read_file(cluster().data(box) / "lane-0/identity");
         EXPECT_EQ(storage::parse_any_block(identity).value().header.format, storage::disk_format);
     }
-    for (const BoxId box : cluster().boxes()) EXPECT_THAT(os::read_file(cluster().log(box)), Not(HasSubstr("damaged")));
+    for (const BoxId box : cluster().boxes()) {
+        const std::string log = os::read_file(cluster().log(box));
+        EXPECT_THAT(log, Not(HasSubstr("damaged")));
+        EXPECT_THAT(log, Not(HasSubstr("a copy of its data folder")));  // These releases left no stamp.
+    }
 }
 
 using SavedBackups = SavedData;

@@ -83,6 +83,7 @@ std::optional<Map> convert_map_of_0_4(ByteView plain) {
     const auto old = wire::decode<OldMap>(plain);
     if (!old) return std::nullopt;
     Map map;
+    map.protocol = first_rolling_protocol;  // A coordinator raises it, as it does for 0.5.0.
     map.version = old->version;
     map.lanes = old->lanes;
     const bool has_run = std::ranges::any_of(old->boxes, [](const OldBox& box) { return box.incarnation != 0; });
