@@ -1,0 +1,15 @@
+# Copies differ after beginning from different snapshots of 0.4.0
+
+- **Found by** a model testing upgrades. 0.6.0 has it too.
+- **How it shows.** A cluster of 0.4.0 with snapshots was stopped, and started with this version. Four or five of six shards raised "the copies of shard N have different states after the same entries". Every state that clients read was right.
+- **Cause.** Replaying an entry of format 2 keeps more than a snapshot of format 2 holds, so a copy's state depends on where its snapshot lies. Replaying the same logs from each snapshot, and comparing the saved bytes, showed four differences:
+
+  | | From an entry | From a snapshot |
+  |---|---|---|
+  | A producer's replies | Each one | Only the latest |
+  | The time of a reply | The entry's | The snapshot's |
+  | The process of an idempotency key | Its hash | Zero |
+  | The shard's unserved time | The log's first entry adds all the time since 1970 | Zero |
+
+- **Open.** `format_2::leave` could level all four. That was not built, because it also runs at each `Begin` that 0.5.0 to 0.6.0 logged. A copy that replayed one would then differ from a copy with a later snapshot, in a cluster that agrees today. The shard learns its protocol only after that `Begin`, so the levelling needs an event of its own.
+- **Test.** `KnownBugSnapshotsOf04.LeadToOneStateWhicheverACopyBeginsFrom`.
