@@ -11,5 +11,6 @@
   | The process of an idempotency key | Its hash | Zero |
   | The shard's unserved time | The log's first entry adds all the time since 1970 | Zero |
 
+- **Not ruled out.** There may be more, since only the first records that differed were read. The alert came only with a busy ring of messages and timers. That ring may add a difference, or only bring on the checkpoint that compares the copies.
 - **Open.** `format_2::leave` could level all four. That was not built, because it also runs at each `Begin` that 0.5.0 to 0.6.0 logged. A copy that replayed one would then differ from a copy with a later snapshot, in a cluster that agrees today. The shard learns its protocol only after that `Begin`, so the levelling needs an event of its own.
 - **Test.** `KnownBugSnapshotsOf04.LeadToOneStateWhicheverACopyBeginsFrom`.
