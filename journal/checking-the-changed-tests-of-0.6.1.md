@@ -85,3 +85,10 @@ A fourth model read the changes from there to `2daec60`, and found the MQTT brid
 | `LargeState.HasItsFieldsPairedOnce...` | Putting the timed test back had overwritten it | Both are there |
 | TypeScript's "lost after a move" | It went with a rule that parked sound code, so that silent loss is back | It is an expected failure, which no longer also changes the moved copy |
 | `expect_memory_to_level_off` | Memory had 5 s to come under the bound. The model called that a weaker test, since the spikes were not traced | [The 5 s are gone](bugs/three-tests-sample-a-moment.md) |
+
+A fifth read the changes from there to `5d53141`. It found the others as strict or stricter.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `expect_memory_to_level_off` | A steady leak fails as it first did. But growth of 150 to 250 MiB that then flattens passes, and so does a spike within a second | Still so. Sound runs grew by up to 149 MiB before they flattened, so the first bound judged chance |
+| `FiveBoxes.AKilledOrFrozenSeat...` | The leader that the status names no longer needs a running etcd at once | Still so. The test also waits while there is no leader, as the model advised |

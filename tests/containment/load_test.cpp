@@ -106,7 +106,7 @@ protected:
         }
     }
 
-    // The least within a second, since the sum swings by up to 200 MiB in that time.
+    // The least within a second, since the sum swings by up to 300 MiB with each wave.
     std::uint64_t memory_after(std::string_view what) {
         const std::uint64_t memory = std::ranges::min(sample_memory(1s));
         report(fmt::format("memory after {}", what), static_cast<double>(memory) / mib, "MiB");

@@ -144,7 +144,9 @@ TEST_F(FiveBoxes, AKilledOrFrozenSeatIsReplacedWithoutAFailover) {
         BoxId box = 0;
         pid_t before = 0;
         ASSERT_TRUE(eventually([&] {  // The status may still name a leader whose seat is being replaced.
-            box = leader();
+            const json::value name = etcd().at("leader");
+            if (name.is_null()) return false;
+            box = cluster.box_named(name.as_string());
             before = etcd_of(box);
             return before != 0;
         }));

@@ -99,8 +99,10 @@ TEST_F(HeldRepeat, IsPurgedFromARestoredCluster) {
     ASSERT_THAT(restored.tandem({"release"}), prints());
     for (const BoxId box : restored.boxes())
         EXPECT_TRUE(eventually([&] { return files_that_hold(restored.data(box), secret).empty(); })) << box;
-    const auto is_purge_ordered = [&] { return !decode_map(read_journaled_map(restored.data(0)))->erasures.empty(); };
-    EXPECT_TRUE(eventually(is_purge_ordered, std::chrono::seconds(6)));
+    EXPECT_TRUE(eventually([&] {
+        const auto map = decode_map(read_journaled_map(restored.data(0)));
+        return map && !map->erasures.empty();
+    }));
 }
 
 using KnownBugEarlierBackup = Erase;
