@@ -644,6 +644,12 @@ An entry says so if a part of its bug is still open.
 - [`restore --at` loaded what happened after that time](bugs/cut-dated-by-a-clock-that-stepped.md)
 - [`stock.get(id) ?? 0` did not build](bugs/default-of-zero-refused.md)
 - [`tandem release` said that a cluster was running, and inputs got 503](bugs/release-lifts-one-hold.md)
+- [Open: the checks of 0.6.1 used up events that 0.6.0 could run](bugs/checks-use-up-an-event.md)
+- [The folders of 0.4.0 were taken for copies](bugs/folders-of-0-4-taken-for-copies.md)
+- [A sound process could park as its output grew](bugs/growing-output-parks-its-process.md)
+- [`kafka out` stood by for the bridge of another cluster](bugs/kafka-out-stands-by-for-another-cluster.md)
+- [An erasure that was repeated under its key ended a later life at a recovery](bugs/repeated-erasure-moves-its-mark.md)
+- [Looking at a consumer could drop another part's unread records](bugs/viewer-acknowledges.md)
 
 ## Bugs that are open
 
@@ -660,10 +666,11 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 - [After a restore, a new call without a name can get the key of an undone one](bugs/unnamed-call-after-a-restore.md)
 - [After an outage of an operator's etcd, four boxes wait for a dead one](bugs/etcd-outage-needs-a-dead-box.md)
 - [An erased process returns from an earlier backup](bugs/erased-process-in-an-earlier-copy.md)
-- [An erasure that is repeated under its key ends a later life at a recovery](bugs/repeated-erasure-moves-its-mark.md)
 - [An input is applied twice once its identity is gone](bugs/key-repeated-after-a-day.md)
 - [An input that throws amid slow ones stops its shard for over five seconds](bugs/throw-amid-slow-inputs.md)
 - [Plain ids fall when an operator returns to a majority that was wrongly named as gone](bugs/ids-fall-in-a-kept-majority.md)
 - [Two kinds of late repeat stay in the journals](bugs/repeats-that-are-not-purged.md)
 - [What a restore cannot know](bugs/what-a-restore-cannot-know.md)
 - [`jobs.indexOf(job)` removed another client's job](bugs/copies-compared-by-identity.md)
+- [A change of mode during a blackout gives readers a needless `reset`](bugs/chmod-resets-readers.md)
+- [Copies differ after beginning from different snapshots of 0.4.0](bugs/copies-differ-after-snapshots-of-0-4.md)
