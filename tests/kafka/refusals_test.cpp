@@ -29,6 +29,9 @@ struct KafkaRefusals : testing::Test {
     std::int64_t cents_of(const std::string& shop) {
         return cluster.client().get("/v1/processes/shop/" + shop).at("state").at("cents").as_int64();
     }
+    std::int64_t copied_mark_of(const std::string& shop) {
+        return cluster.client().get("/v1/producers/tills:0:copied?process=shop/" + shop).at("next").as_int64() - 1;
+    }
 
     MockKafka kafka{{{"sales", 1}, {"bad", 1}}, 1};
     TestCluster cluster{{.module = SHOPS, .boxes = 3}};
@@ -103,6 +106,7 @@ TEST_F(KafkaRefusals, ThatWereCopiedAndThenForgottenCastNoDoubtOnRecordsBehindAP
     kafka.write("sales", {sale("burnt", 1), sale("sound", 5), sale("sound", 6), sale("sound", 0)});
     auto bridge = start();
     ASSERT_TRUE(eventually([&] { return kafka.count("bad") != 0; }));
+    ASSERT_TRUE(eventually([&] { return copied_mark_of("sound") == 4; }));
     bridge->signal(SIGTERM);
     ASSERT_EQ(bridge->finish().status, 0);
     run(cluster, {"erase", "shop/sound"});  // It forgets the refusal, as ten minutes would.
