@@ -46,4 +46,12 @@ We tried the rule that guesses nothing: where any code can drop or replace an ob
 Such a copy has the same bytes as another object that was always there, and only one of the two loses a change.
 We built the rule that needs no identity: park unless some copy equals the handler's object. It parked 8 of the 18 sound handlers in the tests, among them each that takes its object out first. So it was dropped.
 
+A model testing the last two exceptions found three more changes that are lost in silence, as in 0.6.0. No fix was tried.
+
+| The program | Why it does not park |
+|---|---|
+| The copy gets another `id` by a spread or a generic setter, or two fields swap their objects | What is in the place looks like a successor with another `id`. Without that exception the sound search above parks |
+| Another item of the array equals the changed object for a while, and the copy has changed in another field | The twin is taken for the copy. Without that exception an item that is changed on both sides can park |
+| An array's item has no `id`, and a `Float32` that is rounded when it is stored | The copy differs in a fixed field, so it looks like another object |
+
 **Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown", and "a change to an object with no id". `sound.test.ts` has the programs that the first form got wrong. `KnownBugStoredObject.That*` and `KnownBugReplacedObject.*` show what is left.

@@ -23,7 +23,7 @@ A higher limit for every event was not chosen, since it would bring each endless
 **Cost.** An event that spends all its fuel on such calls takes longer than in 0.6.0. With kept orders it took 0.26 to 0.59 s on a crowded machine, where 0.6.0 took 0.24 to 0.41 s. With five times as many threads as cores it took 1.3 s, with or without them.
 
 **What stays.** The search for a stored object's copy still burns fuel, and so does the way to one that lies deeper than a list's item, as in `rows[i].item`. See [the cost of the watch](kept-alias.md).
-So do the check for a locale in each `localeCompare`, and [the digest](changed-past.md) of each message that an async handler sends. A sort of 16,000 names and 800 sends of 1,000 rows ran in 0.6.0, and now park. No fix was tried for those.
+So do the check for a locale in each `localeCompare`, and [the digest](changed-past.md) of each message that an async handler sends. A sort of 16,000 names and 800 sends of 1,000 rows ran in 0.6.0, and now park. So does one `ctx.state` that stores an object of 200 rows under 2,000 keys. With 1,000 keys it runs. No fix was tried for those.
 Nor for a handler that stores a growing list again and again, as in `p.rows = [...rows]`. Each call notes every row in the journal. With a wait after each, 150 rounds took 27 times as long as in 0.6.0, and 450 parked.
 
-**Test.** `tests/typescript/sound.test.ts`: "as often as 0.6.0 could", "eight hundred objects", "ten at a time" and "five hundred objects with no id". `KnownBugWorkLimit.*` shows the sort and the growing list.
+**Test.** `tests/typescript/sound.test.ts`: "as often as 0.6.0 could", "eight hundred objects", "ten at a time" and "five hundred objects with no id". `KnownBugWorkLimit.*` shows the sort, the growing list and the 2,000 keys.

@@ -14,3 +14,5 @@ wider results was no cure, since it would park code that works. What is no data,
 **What that broke.** A model testing the fix found two handlers that ran in 0.6.0 and now parked. One stored such a result in a field of the narrow type, where its other fields were refused. Those very fields are now left out there.
 The other read a narrow view of 20,000 items, and used up its work. The rest is no longer recorded if the handler only reads plain values out of the result, and a deploy that would then pass it on is refused.
 Dropping the fields wherever the type is written out would have cured both, but brought back the silent loss there. A very large result that is passed on still costs its whole size. `tests/typescript/pasts.test.ts` has both handlers.
+
+**Still open.** A handler that copies such a result, as by `JSON.parse(JSON.stringify(...))`, and stores the copy in a field of the narrow type, parks for the undeclared fields. It ran in 0.6.0. No fix was tried. `KnownBugNarrowedResult.*` shows it.

@@ -25,6 +25,7 @@ And a stored object's JSON no longer equalled that of its echo in a message, or 
 The search for such types also hung the build on a generic type that branches without end. It now opens at most 200 of one family.
 
 The next model to test it compared such texts by way of a helper and of a `Set`, and got wrong answers that 0.6.0 did not give. The compiler cannot follow a text, so `JSON.stringify` alone now keeps no order for a type that also comes in a message or a reply.
+At first any message with the same field names had that effect, and a model testing it booked a slot twice. Now the program must spell the message's own type as JSON. If it does, all types with those names still lose their order.
 
 **Still open.** Such a type's JSON has the type's order, as in 0.6.0. The type's order also applies if the keys are listed only through a type parameter, if the object came as another type with the same fields, or after a deploy has made a Map into a Store or added the field.
 A deploy that reorders a type's fields reorders the objects that had the type's order, since nothing is noted for those.
@@ -33,4 +34,4 @@ Two such texts still differ if they are compared by way of a helper or a hash, a
 
 **Cost.** After a rebuild such a loop runs in the written order. A waiting handler's own copies keep their order. But one that steps through the stored object by position, across that deploy, can meet a key twice. Nothing refuses that, and the changelog names it.
 
-**Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`, all of `orders.test.ts`, and the tuple and the two echoes in `sound.test.ts`.
+**Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`, all of `orders.test.ts`, and the tuple, the two echoes and "has the same fields" in `sound.test.ts`.

@@ -170,9 +170,19 @@ const sound: Record<string, string> = {
         const echo = await ctx.ask<Ticket, Ticket>("p/2", ctx.state((p) => p.last), 5000);
         if (!seen.has(JSON.stringify(echo))) text = "wrong"`,
     ),
-    "identity is only a short way to an empty list of changes": `const usual = { seat: "", price: 0 };
-        function changes(one: Ticket, other: Ticket) { if (one === other) return []; return one.seat === other.seat ? [] : ["seat"]; }
-        ${process("last = { ...usual };", `if (ctx.state((p) => changes(p.last, usual).length)) text = "wrong"`)}`,
+    "a stored object keeps its JSON, though a message's type has the same fields": `interface Sell { seat: string; price: Int }
+        ${process(
+            "last: Ticket = { price: 1, seat: '' }; onSell(_: Context, __: Sell) {}",
+            `await meddle(); if (ctx.state((p) => JSON.stringify(p.last)) !== '{"price":1,"seat":""}') text = "wrong"`,
+        )}`,
+    "identity is left for when an object is absent": `
+        const same = (a?: Ticket, b?: Ticket) => (a && b ? a.seat === b.seat : a === b);
+        function alike(a?: Ticket, b?: Ticket) { if (a !== undefined && b != null) return a.seat === b.seat; return a === b; }
+        function equal(a?: Ticket, b?: Ticket) { if (a === undefined || b == null) { return a === b; } return a.seat === b.seat; }
+        ${process(
+            "last?: Ticket;",
+            `if (ctx.state((p) => same(p.last, ticket) || alike(p.last, ticket) || equal(p.last, ticket))) text = "wrong"`,
+        )}`,
     "identity only tells whether both objects are absent": `
         function same(one?: Ticket, other?: Ticket) { if (!one || !other) return one === other; return one.seat === other.seat; }
         ${process("last?: Ticket;", `if (ctx.state((p) => same(p.last, ticket))) text = "wrong"`)}`,
@@ -269,6 +279,32 @@ await describe("the checks", { concurrency: 3 }, () => {
             ${process("last?: Ticket;", "ctx.state((p) => same(p.last, ticket))")}`;
         await assert.rejects(build(program), /by their identity/);
     });
+
+    const decidedByIdentity = {
+        "after a test that both are absent": "if (!a && !b) return true; return a === b",
+        "after a test that both are null": "if (a == null && b == null) return true; return a === b",
+        "after a test that either is there": "if (a || b) return a === b; return true",
+        "after a test for absence that goes on": "if (!a || !b) console.log('none'); return a === b",
+        "to leave one out of a list": "if (a === b) return []; return [a]",
+    };
+    for (const [what, body] of Object.entries(decidedByIdentity)) {
+        const program = `function judge(a?: Ticket, b?: Ticket) { ${body}; }
+            ${process("last?: Ticket;", "ctx.state((p) => { judge(p.last, ticket); })")}`;
+        test(`refuse to compare objects by identity ${what}`, () =>
+            assert.rejects(build(program), /by their identity/));
+    }
+
+    for (const [what, pattern] of Object.entries({ changes: "{ fee = 7 }", drops: "{ fee: fee }" })) {
+        const program = process(
+            "fees = 0; terms: { fee?: number } = {};",
+            `ctx.state((p) => { let fee: number | undefined; ({ fee = 5 } = p.terms); p.fees += fee ?? 0; });
+            await ctx.sleep(1e6)`,
+        );
+        test(`refuse a deploy that ${what} a default in an assignment's pattern`, () =>
+            withCluster(program, (cluster) =>
+                assert.rejects(deployWhileWaiting(cluster, program.replace("{ fee = 5 }", pattern)), /ctx\.state/),
+            ));
+    }
 
     test("keep no order for a type whose stored objects are compared as JSON", () => {
         const fields = "old: Ticket = { seat: '', price: 1 }; next: Ticket = { price: 1, seat: '' };";

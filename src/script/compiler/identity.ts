@@ -29,8 +29,38 @@ function isOutermostFunction(node: TS.Node): boolean {
 /** As in `a === b || a.id === b.id`, or `if (a === b) return true`. Copies then take the longer way to the same answer. */
 function isShortcut({ parent, operatorToken }: TS.BinaryExpression): boolean {
     if (operatorToken.getText().startsWith("!")) return false;
-    if (ts.isIfStatement(parent)) return /^\W*return (true|false|0|\[\])\W*$/.test(parent.thenStatement.getText());
+    if (ts.isIfStatement(parent)) return /^\W*return (true|false|0)\W*$/.test(parent.thenStatement.getText());
     return ts.isBinaryExpression(parent) && parent.operatorToken.kind === ts.SyntaxKind.BarBarToken;
+}
+
+/** The test that leads straight to this value, and the outcome with which it does. */
+function testBefore(node: TS.Node): [test: TS.Node, outcome: boolean] | undefined {
+    const { parent } = node;
+    if (ts.isReturnStatement(parent) || ts.isParenthesizedExpression(parent)) return testBefore(parent);
+    if (ts.isConditionalExpression(parent) && node !== parent.condition)
+        return [parent.condition, node === parent.whenTrue];
+    if (ts.isIfStatement(parent) && node !== parent.expression)
+        return [parent.expression, node === parent.thenStatement];
+    if (!ts.isBlock(parent)) return undefined;
+    const previous = parent.statements[parent.statements.indexOf(node as TS.Statement) - 1];
+    if (!previous) return testBefore(parent);
+    if (!ts.isIfStatement(previous) || previous.elseStatement) return undefined;
+    const last = ts.isBlock(previous.thenStatement) ? previous.thenStatement.statements.at(-1) : previous.thenStatement;
+    return last && ts.isReturnStatement(last) ? [previous.expression, false] : undefined;
+}
+
+/** As in `if (!a || !b) return a === b`, or `a && b ? a.id === b.id : a === b`. One side is sure to be absent. */
+function comparesAbsence(comparison: TS.BinaryExpression): boolean {
+    const [test, outcome] = testBefore(comparison) ?? [];
+    if (!test || !ts.isBinaryExpression(test) || test.operatorToken.getText() !== (outcome ? "||" : "&&")) return false;
+    const tests = (part: TS.Node, side: TS.Node): boolean => {
+        const plain = part
+            .getText()
+            .replace(/^(.*?)\s*!==?\s*(null|undefined)$/, "$1")
+            .replace(/^(.*?)\s*===?\s*(null|undefined)$/, "!$1");
+        return plain === (outcome ? "!" : "") + side.getText();
+    };
+    return [comparison.left, comparison.right].every((side) => tests(test.left, side) || tests(test.right, side));
 }
 
 class Identities {
@@ -53,7 +83,7 @@ class Identities {
 
     visit = (node: TS.Node): void => {
         if (ts.isBinaryExpression(node) && /^[!=]==?$/.test(node.operatorToken.getText())) {
-            if (!isShortcut(node) && !this.comparesAbsence(node)) this.compare(node, node.left, node.right);
+            if (!isShortcut(node) && !comparesAbsence(node)) this.compare(node, node.left, node.right);
         } else if (ts.isCallExpression(node) && ts.isPropertyAccessExpression(node.expression) && node.arguments[0]) {
             const { name, expression } = node.expression;
             if (/^(indexOf|lastIndexOf|includes)$/.test(name.text) && this.isOfCollection(node))
@@ -76,22 +106,6 @@ class Identities {
             node,
             "this compares objects by their identity, but the process has only copies. Compare a field, such as an id",
         );
-    }
-
-    /** As in `if (!a || !b) return a === b`. Where such a test has found both, their types say so. */
-    private comparesAbsence(comparison: TS.BinaryExpression): boolean {
-        const sides = [comparison.left, comparison.right];
-        const types = sides.map((side) => this.source.checker.getTypeAtLocation(side));
-        const scope = ts.findAncestor(comparison, ts.isFunctionLike);
-        if (!scope || types.some((type) => type === type.getNonNullableType())) return false;
-        const tested: string[][] = [];
-        const subjectOf = (test: TS.Node): string => test.getText().replace(/^!|\s*[!=]==?\s*(null|undefined)$/, "");
-        forEachNode(scope, (node) => {
-            if (node.end > comparison.pos || !ts.isBinaryExpression(node)) return;
-            if (["&&", "||"].includes(node.operatorToken.getText()))
-                tested.push([node.left, node.right].map(subjectOf));
-        });
-        return tested.some((pair) => sides.every((side) => pair.includes(side.getText())));
     }
 
     /** Of `"open" | { why: string }`, the strings may well be all that is meant. */

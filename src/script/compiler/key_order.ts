@@ -27,7 +27,7 @@ export class KeyOrders {
         const { types, spelled, received, compared } = new Enumerations(source);
         this.enumerated = new Set([...spelled].map((type) => asSet(keysOf(type))));
         // Any text may end up as a key, which a stored object must share with its echo in a message.
-        for (const type of received) this.enumerated.delete(asSet(keysOf(type)));
+        for (const type of received) if (spelled.has(type)) this.enumerated.delete(asSet(keysOf(type)));
         for (const type of types) this.enumerated.add(asSet(keysOf(type)));
         for (const type of compared) this.enumerated.delete(asSet(keysOf(type)));
         const noteMaking = (node: TS.Node): void => {

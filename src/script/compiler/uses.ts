@@ -134,6 +134,7 @@ export class Use {
         if (ts.isShorthandPropertyAssignment(node)) {
             this.words.push(node.name.text);
             this.spellName(node.name, this.source.checker.getShorthandAssignmentValueSymbol(node));
+            if (node.objectAssignmentInitializer) this.spell(node.objectAssignmentInitializer);
             return;
         }
         if (ts.isBindingElement(node) && ts.isObjectBindingPattern(node.parent)) {

@@ -77,6 +77,97 @@ TEST(KnownBugStoredObject, ThatHappensToEqualItsCopyLosesNoChangeInSilence) {
     EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), AnyOf(prints("tried twice"), prints("an object was changed")));
 }
 
+// Runs the body as an async handler of a process with these fields, and inspects the process.
+auto inspect_shop_after(const std::string& fields, const std::string& body) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import { Store, type Float32, type Flow, type Int } from "tandem";
+        interface Buy {}
+        export class Shop {
+            static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> {)";
+    TestCluster cluster({.module = build(folder, "shop", source + body + "}\n" + fields + "}"), .boxes = 3});
+    cluster.send("shop/1", "Buy", "{}");
+    return cluster.tandem({"inspect", "shop/1"});
+}
+
+// The copy has the bytes of a successor with another id.
+TEST(KnownBugStoredObject, ThatGetsItsIdByASpreadLosesNoChangeInSilence) {
+    const std::string body = R"(
+        const order = { id: "draft", lines: ["tea"] };
+        ctx.state((shop) => { shop.order = order; });
+        ctx.state((shop) => { shop.order = { ...shop.order, id: "a" }; });
+        order.lines.push("coffee");)";
+    EXPECT_THAT(inspect_shop_after("order = { id: '', lines: [''] };", body),
+                AnyOf(prints("coffee"), prints("an object was changed")));
+}
+
+TEST(KnownBugStoredObject, ThatHasATwinForAWhileLosesNoChangeInSilence) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Context, Flow } from "tandem";
+        interface Buy {} interface Retry {} interface Sweep {} interface Done {}
+        export class Shop {
+            orders = [{ name: "a", status: "paid", tries: 0 }];
+            outcome = "";
+            onRetry(_: Context, __: Retry): Done { this.orders[1]!.tries++; return {}; }
+            onSweep(_: Context, __: Sweep): Done { this.orders.shift(); return {}; }
+            static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<Done> {
+                const order = { name: "a", status: "new", tries: 0 };
+                ctx.state((shop) => { shop.orders.push(order); });
+                await ctx.ask<Retry, Done>(ctx.self(), {}, 60_000);
+                order.status = "paid";
+                ctx.state((shop) => { shop.outcome = "ended as "; });
+                await ctx.ask<Sweep, Done>(ctx.self(), {}, 60_000);
+                ctx.state((shop) => { shop.outcome += shop.orders[0]!.status; });
+                return {};
+            }
+        })";
+    TestCluster cluster({.module = build(folder, "shop", source), .boxes = 3});
+    cluster.send("shop/1", "Buy", "{}");
+    EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), AnyOf(prints("ended as paid"), prints("an object was changed")));
+}
+
+// An item with no id is told by its other fields, and the copy's has been rounded.
+TEST(KnownBugStoredObject, ThatHasARoundedFloatLosesNoChangeInSilence) {
+    const std::string body = R"(
+        const order = { kilos: 229.9, status: "new" };
+        ctx.state((shop) => { shop.orders.push(order); });
+        order.status = "paid";)";
+    EXPECT_THAT(inspect_shop_after("orders: { kilos: Float32; status: string }[] = [];", body),
+                AnyOf(prints("paid"), prints("an object was changed")));
+}
+
+TEST(KnownBugWorkLimit, AllowsOneLargeObjectUnderManyKeys) {
+    const std::string body = R"(
+        const terms = { rates: Array.from({ length: 200 }, (_, cents) => ({ zone: "z", cents })) };
+        ctx.state((shop) => { for (let n = 0; n < 2000; n++) shop.terms.set(n, terms); });)";
+    EXPECT_THAT(inspect_shop_after("terms = new Store<Int, { rates: { zone: string; cents: Int }[] }>();", body),
+                prints("handled 1 event"));
+}
+
+// The result has fields that its type does not declare, and their copies are not known to be stored elsewhere.
+TEST(KnownBugNarrowedResult, MayBeCopiedAndStored) {
+    const std::string body = R"(
+        const picked = JSON.parse(JSON.stringify(ctx.state((shop): { id: string }[] => shop.all)));
+        ctx.state((shop) => { shop.picked = picked; });)";
+    EXPECT_THAT(inspect_shop_after("all = [{ id: 'a', tags: ['new'] }]; picked: { id: string }[] = [];", body),
+                prints("handled 1 event"));
+}
+
+// The build cannot tell this from a helper that leaves an object out of a list.
+TEST(KnownBugIdentity, MayBeAShortWayToAnEmptyList) {
+    const TempFolder folder;
+    EXPECT_TRUE(exists(build(folder, "meter", R"(
+        import type { Context } from "tandem";
+        interface Tariff { cents: number }
+        const standard: Tariff = { cents: 5 };
+        function changes(a: Tariff, b: Tariff) { if (a === b) return []; return a.cents === b.cents ? [] : ["cents"]; }
+        export class Meter {
+            tariff: Tariff = { cents: 5 };
+            onTariff(_: Context, tariff: Tariff) { if (!changes(this.tariff, standard).length) this.tariff = tariff; }
+        })")));
+}
+
 // The successor has the bytes that the copy would have, had an event changed it in place.
 TEST(KnownBugReplacedObject, MayBeChangedThoughItsSuccessorHasItsId) {
     const TempFolder folder;
@@ -114,6 +205,18 @@ TEST(KnownBugStoredObject, IsFoundInASetOfItsHandler) {
         })";
     TestCluster cluster({.module = build(folder, "yard", source), .boxes = 3});
     EXPECT_EQ(cluster.send("yard/1", "Job", R"({"id":"a"})").at_pointer("/reply/place"), 0);
+}
+
+// The build takes the early return for a short way to the same answer.
+TEST(KnownBugStoredObject, IsFoundByAFilterThatReturnsEarly) {
+    const std::string body = R"(
+        const order = { id: "a" };
+        ctx.state((shop) => { shop.orders.push(order); });
+        ctx.state((shop) => {
+            const others = shop.orders.filter((each) => { if (each === order) return false; return true; });
+            shop.outcome = others.length + " others";
+        });)";
+    EXPECT_THAT(inspect_shop_after("orders: { id: string }[] = []; outcome = '';", body), prints("0 others"));
 }
 
 // The process has these further members, and the expression `keys` lists the keys of its debt.
