@@ -17,10 +17,10 @@ answer::Any input_with_key(Rig& rig, std::string_view key, int nth = 0) {
     return rig.ask(request::Input{name_on(shard, nth), producer_id(key), 0, encode_message(Script{})});
 }
 
-void take_cut(Rig& rig) {
-    ASSERT_TRUE(is<answer::Done>(rig.ask(shard, request::OpenCut{cut})));
-    ASSERT_TRUE(is<answer::Cut>(rig.ask(shard, request::AdvanceCut{cut, CutStep::take})));
-    ASSERT_TRUE(is<answer::Done>(rig.ask(shard, request::AdvanceCut{cut, CutStep::seal})));
+void take_cut(Rig& rig, ShardId of = shard) {
+    ASSERT_TRUE(is<answer::Done>(rig.ask(of, request::OpenCut{cut})));
+    ASSERT_TRUE(is<answer::Cut>(rig.ask(of, request::AdvanceCut{cut, CutStep::take})));
+    ASSERT_TRUE(is<answer::Done>(rig.ask(of, request::AdvanceCut{cut, CutStep::seal})));
 }
 
 void restore_cut(Rig& from, Rig& into) {
@@ -322,6 +322,98 @@ TEST_F(RestoredErasure, KeepsItsMarkThroughAnotherErasureButIsBeforeAllOfTheNewL
     restore();
     release(fresh);
     EXPECT_EQ(std::get<answer::ErasedEarlier>(fresh.ask(shard, erase)).mark, ErasureMark{});
+}
+
+// The backups of a process's own shard and of a neighbour go into one shard, as in a restore into fewer shards.
+struct MergedErasure : testing::Test {
+    static constexpr ShardId owner = shard + 1;
+    const std::string name = name_on(owner);
+    const request::Erase erase{name, producer_id("erasure")};
+    Rig old;
+    Rig fresh;
+
+    explicit MergedErasure(Protocol of_old = newest_protocol) : old(first_version, false, of_old) {}
+
+    void SetUp() override {
+        // A restored neighbour takes part in the erasure, as one that a split has left does.
+        Rig empty(first_version, false, protocol_of_0_6);
+        take_cut(empty);
+        restore_cut(empty, old);
+        release(old);
+        old.run(name, {{Verb::add, 1}});
+        ASSERT_TRUE(is<answer::Erased>(old.ask(shard, erase)));
+    }
+
+    void merge() {
+        std::string items;
+        for (const ShardId from : {shard, owner}) {
+            take_cut(old, from);
+            items += std::get<answer::CutPage>(old.ask(from, request::ReadCut{cut, {}, 1'000'000})).bytes;
+        }
+        fresh.ask(owner, request::Restore{RestoreStep::begin});
+        ASSERT_TRUE(is<answer::Done>(fresh.ask(owner, request::RestorePart{{}, 0, items})));
+        for (const RestoreStep step : {RestoreStep::finish, RestoreStep::release})
+            ASSERT_TRUE(is<answer::Restoring>(fresh.ask(owner, request::Restore{step})));
+    }
+};
+
+TEST_F(MergedErasure, ThatOnlyTheNeighbourTookIsCarriedOutByItsRepeat) {
+    ASSERT_TRUE(is<answer::ErasedEarlier>(old.ask(shard, erase)));
+    merge();
+    ASSERT_EQ(fresh.state(name).total, 1);
+    EXPECT_TRUE(is<answer::Erased>(fresh.ask(owner, erase)));
+    EXPECT_FALSE(is<answer::State>(fresh.ask(request::Read{name})));
+}
+
+TEST_F(MergedErasure, ThatTheOwnerTookTooSparesALaterLife) {
+    old.ask(owner, erase);
+    old.run(name, {{Verb::add, 2}});
+    merge();
+    EXPECT_TRUE(std::get<answer::ErasedEarlier>(fresh.ask(owner, erase)).erased.was_running);
+    EXPECT_EQ(fresh.state(name).total, 2);
+}
+
+struct KnownBugMergedErasure : MergedErasure {
+    KnownBugMergedErasure() : MergedErasure(protocol_of_0_6) {}
+};
+
+TEST_F(KnownBugMergedErasure, ThatBrokeOffBeforeTheUpgradeIsCarriedOutByItsRepeat) {
+    merge();
+    fresh.ask(owner, erase);
+    EXPECT_FALSE(is<answer::State>(fresh.ask(request::Read{name})));
+}
+
+struct KeyedErasure : testing::Test {
+    Rig rig;
+    const std::string name = name_on(shard);
+    const request::Erase erase{name, producer_id("erasure")};
+};
+
+TEST_F(KeyedErasure, GetsItsFirstAnswerAfterOtherErasures) {
+    const request::Erase second{name, rig.fresh_key()};
+    rig.run(name, {{Verb::add, 1}});
+    ASSERT_TRUE(std::get<answer::Erased>(rig.ask(shard, erase)).was_running);
+    ASSERT_FALSE(std::get<answer::Erased>(rig.ask(shard, second)).was_running);
+    rig.reload_backup(shard);
+    rig.fail_over();
+    rig.ask(shard, request::Erase{name, rig.fresh_key()});
+    EXPECT_TRUE(std::get<answer::ErasedEarlier>(rig.ask(shard, erase)).erased.was_running);
+    EXPECT_FALSE(std::get<answer::ErasedEarlier>(rig.ask(shard, second)).erased.was_running);
+}
+
+using KnownBugKeyedErasure = KeyedErasure;
+
+TEST_F(KnownBugKeyedErasure, ThatARecoveryRepeatedSparesALaterLife) {
+    rig.run(name, {{Verb::add, 1}});
+    const LogIndex before = rig.shards[shard].position.index;
+    const ErasureMark mark{shard, std::get<answer::Erased>(rig.ask(shard, erase)).through};
+    rig.go_back_to(shard, before);
+    const request::RepeatErasures lost{{{wire::Fixed64{hash64(name)}, point_of(name), mark}}};
+    ASSERT_TRUE(std::get<answer::Erased>(rig.ask(shard, lost)).was_running);
+    rig.run(name, {{Verb::add, 2}});
+    ASSERT_EQ(rig.state(name).total, 2);
+    rig.ask(shard, erase);
+    EXPECT_TRUE(is<answer::State>(rig.ask(request::Read{name})));
 }
 
 }  // namespace

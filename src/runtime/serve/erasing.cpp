@@ -85,6 +85,16 @@ void keep_under_key(ShardState& shard, std::string_view owner, KeyId key, const 
     shard.keys.set_reply(owner, key.low, wire::encode(value));
 }
 
+// A restore can bring several shards' keys together. Only that of the process's own shard says that it was erased, so
+// the others keep a different one, unless they have that already.
+KeyId key_in_this_shard(const Turn& turn, const request::Erase& erase) {
+    const ShardState& shard = turn.shard;
+    const KeyId of_owner = key_of_erasure(erase.once);
+    if (shard.protocol < protocol_of_0_6_1 || turn.shard_of(erase.name) == shard.id) return of_owner;
+    if (shard.keys.find(erase.name, of_owner) != nullptr) return of_owner;
+    return KeyId{wire::Fixed64{hash64("in another shard", static_cast<std::uint64_t>(of_owner.low))}};
+}
+
 struct KeptMark {
     ErasureMark mark;
     std::uint64_t restores = 0;  // Behind the log that the mark is in.
@@ -177,12 +187,14 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
         TANDEM_RARE("an erasure waits for a split");
         return turn.answer(client, answer::Busy{});
     }
-    const KeyId once = key_of_erasure(erase.once);
+    const KeyId once = key_in_this_shard(turn, erase);
     const ErasureMark here{shard.id, shard.position};
     const bool is_repeat = shard.keys.find(erase.name, once) != nullptr;
     if (!is_repeat) {
         const bool was_running = erase_traces(turn, {hash64(erase.name)});
-        shard.keys.add(erase.name, once, 0, was_running ? "was running" : "", shard.served());
+        // With a digest, a later erasure leaves a notice in place of the reply, which so stays empty or not.
+        const InputDigest digest = shard.protocol >= protocol_of_0_6_1 ? digest_from(hash64("erase")) : 0;
+        shard.keys.add(erase.name, once, digest, was_running ? "was running" : "", shard.served());
         if (shard.protocol >= protocol_of_0_6_1) {
             note_erasure_time(shard, erase.name);
             keep_under_key(shard, owner_of_erasures, key_of_mark(erase), KeptMark{here, restores_behind(shard.era)});

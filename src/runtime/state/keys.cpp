@@ -53,7 +53,7 @@ void Keys::drop_replies(wire::Fixed64 hash_of_process, bool tells_repeats) {
     if (!bytes_by_process_.contains(hash_of_process)) return;
     for (auto& [id, use] : uses_) {
         if (use.process != hash_of_process || use.reply.empty()) continue;
-        if (!tells_repeats || use.digest == 0) {  // An erasure's own key has no digest.
+        if (!tells_repeats || use.digest == 0) {  // What an erasure notes for itself has no digest.
             replace_reply(use, {});
         } else if (notice_in(use.reply, Notice::Kind::refused)) {
             replace_reply(use, seal(Notice{Notice::Kind::refused, "the reason was erased with the process"}));
