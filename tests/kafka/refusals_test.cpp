@@ -26,6 +26,16 @@ struct KafkaRefusals : testing::Test {
                             {"in", "--topic", "sales", "--to", "shop/$key", "--message", "Sale", "--name", "tills",
                              "--refused-to", "bad"});
     }
+    [[nodiscard]] kafka::InOptions in_options() const {
+        kafka::InOptions options;
+        options.settings = {{"bootstrap.servers", kafka.brokers()}};
+        options.topic = "sales";
+        options.to = "shop/$key";
+        options.message = "Sale";
+        options.name = "tills";
+        options.refused_to = "bad";
+        return options;
+    }
     std::int64_t cents_of(const std::string& shop) {
         return cluster.client().get("/v1/processes/shop/" + shop).at("state").at("cents").as_int64();
     }
@@ -76,13 +86,7 @@ TEST_F(KafkaRefusals, StandThoughTheRecordWouldBeValidWhenItIsReadAgain) {
 TEST_F(KafkaRefusals, StandThoughTheBridgeEndsJustAfterItsFirstCopyOfSeveralInARow) {
     const std::vector cents{1, 2, 4};
     for (const int each : cents) kafka.write("sales", {{"sound", fmt::format(R"({{"cents":{},"tip":1}})", each)}});
-    kafka::InOptions options;
-    options.settings = {{"bootstrap.servers", kafka.brokers()}};
-    options.topic = "sales";
-    options.to = "shop/$key";
-    options.message = "Sale";
-    options.name = "tills";
-    options.refused_to = "bad";
+    const kafka::InOptions options = in_options();
     kafka::PatientClient client(load_cluster_file(cluster.folder().path() / "cluster.json"), 0,
                                 [&] { return kafka.count("bad") != 0; });
     const kafka::RecordFinder finder(options.settings, options.topic);
@@ -115,6 +119,66 @@ TEST_F(KafkaRefusals, ThatWereCopiedAndThenForgottenCastNoDoubtOnRecordsBehindAP
     ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 4; }));
     for (const KafkaRecord& record : kafka.read("bad"))
         EXPECT_EQ(record.headers.at("tandem-refusal"), "it has no worth") << record.value;
+}
+
+TEST_F(KafkaRefusals, AreFoundAmongMoreWaitingRecordsThanABatchMayHave) {
+    constexpr int waiting = 10'100;
+    kafka.write("sales", std::vector(waiting, sale("burnt", 1)));
+    kafka.write("sales", {sale("burnt", 0), sale("sound", 5)});
+    const auto bridge = start();
+    ASSERT_TRUE(eventually([&] { return cents_of("sound") == 5; }));
+    run(cluster, {"resume", "shop/burnt", "--skip"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == waiting + 2; }));
+    EXPECT_EQ(kafka.count("bad"), 1);
+    EXPECT_EQ(cents_of("burnt"), waiting);
+}
+
+using KnownBugKafkaRefusals = KafkaRefusals;
+
+TEST_F(KnownBugKafkaRefusals, AreNotSuspectedOfAParkedProcessThatWasKilledOrErased) {
+    for (const char* shop : {"shop/killed", "shop/erased"}) {
+        for (const char* message : {"Open", "Fire"}) cluster.send(shop, message, "{}");
+    }
+    kafka.write("sales", {sale("burnt", 1), sale("killed", 2), sale("erased", 3), sale("sound", 5)});
+    auto bridge = start();
+    ASSERT_TRUE(eventually([&] { return cents_of("sound") == 5; }));
+    kafka.write("sales", {sale("sound", 1)});  // It is sent only once all the others have their answers.
+    ASSERT_TRUE(eventually([&] { return cents_of("sound") == 6; }));
+    run(cluster, {"kill", "shop/killed"});
+    run(cluster, {"erase", "shop/erased"});
+    bridge->signal(SIGTERM);
+    ASSERT_EQ(bridge->finish().status, 0);
+    run(cluster, {"erase", "shop/killed"});  // It forgets the answer, as ten minutes would.
+    run(cluster, {"resume", "shop/burnt", "--skip"});
+    bridge = start();
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 5; }));
+    EXPECT_EQ(kafka.count("bad"), 0);
+}
+
+TEST_F(KnownBugKafkaRefusals, AreReportedOfRecordsThatWaitedWhileTheBridgeGotAnotherToken) {
+    kafka.write("sales", {sale("burnt", 0), sale("burnt", 1)});
+    const TempFolder files;
+    std::unique_ptr<Program> bridge;
+    int sold = 0;
+    for (const char* name : {"old", "new"}) {
+        std::ifstream admins(cluster.folder().path() / "cluster.json");
+        boost::json::value access = rest::parse_json(std::string(std::istreambuf_iterator<char>(admins), {}));
+        const std::string token = fmt::format(R"({{"name":"{}","role":"send"}})", name);
+        access.at("token") = cluster.client().ask({"POST", "/v1/tokens", token}).at("token");
+        std::ofstream(files / name) << access;
+        bridge.reset();
+        bridge = std::make_unique<Program>(std::vector<std::string>{
+            tandem_program(), "--cluster", files / name, "bridge", "kafka", "in", "--topic", "sales", "--to",
+            "shop/$key", "--message", "Sale", "--name", "tills", "--refused-to", "bad", "--brokers", kafka.brokers()});
+        for (const int cents : {1, 2}) {  // The second is sent only once all before it have their answers.
+            kafka.write("sales", {sale("sound", cents)});
+            sold += cents;
+            ASSERT_TRUE(eventually([&] { return cents_of("sound") == sold; }));
+        }
+    }
+    run(cluster, {"resume", "shop/burnt", "--skip"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 6; }));
+    EXPECT_NE(kafka.count("bad"), 0);
 }
 
 // A cluster can have such a record from before its upgrade.

@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t most_batch_bytes = std::size_t{4} << 20U;
+constexpr std::ptrdiff_t most_repeats_in_a_batch = 4000;  // The cluster refuses over 10,000 lines.
 constexpr std::size_t largest_value = std::size_t{1} << 20U;
 constexpr Duration idle_check_interval = 10s;  // Each check costs a commit on every shard.
 
@@ -263,7 +264,8 @@ void PartitionFeeder::ask_after_parked() {
     const auto ask_after = [&](std::vector<ParkedInput*> inputs) {
         for (auto next = inputs.begin(), first = next; first != inputs.end();) {
             batch_.clear();
-            while (next != inputs.end() && batch_.size() <= most_batch_bytes) batch_.append((*next++)->line);
+            while (next != inputs.end() && next - first < most_repeats_in_a_batch && batch_.size() <= most_batch_bytes)
+                batch_.append((*next++)->line);
             const std::string body = post(batch_.view());
             for (std::string_view answers = body; first != next; ++first) {
                 if (settle_parked(**first, take_answer(answers))) (*first)->line.clear();
