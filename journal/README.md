@@ -650,6 +650,9 @@ An entry says so if a part of its bug is still open.
 - [`kafka out` stood by for the bridge of another cluster](bugs/kafka-out-stands-by-for-another-cluster.md)
 - [An erasure that was repeated under its key ended a later life at a recovery](bugs/repeated-erasure-moves-its-mark.md)
 - [Looking at a consumer could drop another part's unread records](bugs/viewer-acknowledges.md)
+- [After a restore, the repeat of an erasure that had broken off erased nothing](bugs/half-an-erasure-in-a-backup.md)
+- [`kafka in` exited when over 10,000 records waited at parked processes](bugs/kafka-too-many-waiting-records.md)
+- [The repeat of an erasure got another answer](bugs/repeated-erasure-answers-otherwise.md)
 
 ## Bugs that are open
 
@@ -674,3 +677,6 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 - [`jobs.indexOf(job)` removed another client's job](bugs/copies-compared-by-identity.md)
 - [A change of mode during a blackout gives readers a needless `reset`](bugs/chmod-resets-readers.md)
 - [Copies differ after beginning from different snapshots of 0.4.0](bugs/copies-differ-after-snapshots-of-0-4.md)
+- [`kafka in` copies applied records of a process that was parked](bugs/kafka-applied-records-of-a-parked-process.md)
+- [`kafka in` only logs the refusal of a record that waited while its token changed](bugs/kafka-refusal-after-a-change-of-token.md)
+- [A recovery repeats an erasure, but forgets its key](bugs/recovery-forgets-an-erasures-key.md)

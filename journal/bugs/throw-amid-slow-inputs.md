@@ -24,6 +24,7 @@ On a machine with twice as much work as cores, a bystander waited over 5 s in 5 
 | A throw, and a failed primary also passes over a backup whose node is behind | 2.8 to 4.8 | 6.8 to 11.5 |
 
 **Fixed in part,** as in the last row. Its price is that both backups may come to the failing event, so that none is left to take over without a reload.
+On real boxes at a load of 50 to 60 it showed no gain: in 40 rounds each, the median wait was 4.75 s without it and 5.6 s with it, and the longest 9.9 and 11.2 s. Quiet cores were not tried.
 A whole cure would also keep the vanguard from running ahead while the primary's node is only busy. That was not tried.
 
 **Tests.** `SlowHandlers.*` has a core for each node, and `KnownBugSlowHandlers.AmidWhichAnInputThrows*` half a core.
