@@ -57,6 +57,18 @@ Tracing single seeds paid better than running more. Waits that had passed for ov
 | About 71c569f4, with uneven handler times on every seed | 47,419 | 24. Nineteen waited 5 to 8 s, and those that were looked at had tight windows. One sound box was replaced. In 14039873 a record bore the time of a box whose clock had stepped back at the founding. Those two were not traced |
 | d274ed32 | 37,602 | 1, which is fixed |
 
+## The last six
+
+| Part | Commit | Finds | What held |
+|---|---|---|---|
+| Clients' records against the promises | 373099f5 | 3, one [a loss that a fix had caused](bugs/viewer-acknowledges.md) | 26 storms with about 400 faults. A 27th hung, likely through its harness. Seven runs waited 6 to 18 s, on a machine too busy to judge that |
+| The release | 373099f5 | 3, one of them as above | 15 rolls from 0.6.0, back and forward again, with 107,850 calls to services and 43,140 TypeScript handlers. The folders of e863c47, 8bf2345, cc92af2 and ba46442 opened whole, and the backups of the last three were restored |
+| A new application in TypeScript, and the connectors | 373099f5 | 8, of which 7 were new since 0.6.0 | 21,891 answers as in Node, through kills, deploys, splits and restores |
+| The fixes to erasure, consumers and `kafka in` | 017ae23b | 6, none caused by them | Storms of parts, refusals and large outputs, also in a roll |
+| The fixes to TypeScript, `kafka out` and the vanguard | 5d531413 | 8, of which 6 were caused by TypeScript's. Four of those are mended | 21,626 inputs amid 133 failing handlers, and 4,900 records of two clusters |
+
+The first three stopped after 30 to 58 minutes. Of 33,299 new seeds from 16,000,000 at 5d531413, none failed.
+
 ## The finders' scripts
 
 Of the 201 scripts for bugs of 0.5.0 and 0.5.1, 200 held at 6fa84eb7. The other shows [what a restore cannot know](bugs/what-a-restore-cannot-know.md).
@@ -65,6 +77,9 @@ Of the 120 for 0.6.0, 116 held with a build of 69822c00 and the fix of 825baf46,
 Two of the 116 roll from the previous release, which is now 0.6.0, and so [prove less](checking-the-changed-tests-of-0.6.1.md).
 
 With the code of 91dc76a9, all 120 held in one run, and again with `--control`, as did nine runs with extra flags. The same 200 of the older 201 held.
+
+At 5d531413, 119 of the 120 held with and without `--control`, again with 0.6.0 as the previous release. The other often timed out while it opened 200 connections on a crowded machine, as it did with the build before, and held on quiet cores.
+Of the older 201, 199 held. One shows what a restore cannot know. `saved_behind_mail` gave up in two of three runs on a busy machine, since a resumed process still answered 429 while it worked off 15,000 inputs.
 
 ## What went wrong
 

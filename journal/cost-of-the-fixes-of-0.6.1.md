@@ -1,6 +1,6 @@
 # What the fixes of 0.6.1 cost
 
-They take about 4% more cores at full size, and 3 to 7% against the two quiet runs of 0.6.0 in the last series. The p50, the p99 and the wait at a death are within the spread between runs. The p99 was far worse in two earlier runs, for a cause that was not found. We keep the fixes.
+They take 2 to 5% more cores at full size, by the medians of each series. The p50, the p99 and the wait at a death are within the spread between runs. The p99 was far worse in two earlier runs, for a cause that was not found. We keep the fixes.
 
 Both commits ran `tandem bench --full --fault kill --seconds 15` in turn, on a fresh virtual machine with 32 AMD EPYC cores. Every run carried 2 million messages a second, passed its audit and took no sound box down.
 The first run of each was a warm-up, and stands in brackets.
@@ -50,4 +50,18 @@ With the fixes to parkings, timers and reads, which add a hash to each event:
 | Longest wait in the death, ms | 182, 128, 128 | 131, 145, 165 |
 | Peak memory, GiB | 20.7, 20.3, 20.3 | 20.2, 20.3, 20.4 |
 
-No fix was measured by itself. This load has no backup, no TypeScript and no bridge, so it does not show what [holding answers at a cut](bugs/cut-broke-a-clients-order.md), the digests of a handler's calls or the bridges' checks cost.
+With all the release's fixes:
+
+| | 0.6.0 (ba46442) | 1e0c30e9 |
+|---|---|---|
+| Cores that other tenants took | 1.28, 1.99, 0.22 | 0.03, 0.19, 0.02 |
+| Slowest sync, ms | 26, 16, 41 | 38, 45, 16 |
+| Cores | 13.2, 13.7, 13.4 | 13.7, 13.7, 13.4 |
+| Steady p50, ms | 111, 46, 50 | 44, 51, 38 |
+| Steady p99, ms | 184, 92, 213 | 197, 238, 125 |
+| Longest wait in the death, ms | 267, 192, 153 | 138, 139, 145 |
+| Peak memory, GiB | 20.1, 20.4, 20.4 | 20.4, 20.6, 20.3 |
+
+One fix is far dearer: `kafka in` needs [8.9 s for 1,000 invalid records](bugs/kafka-record-refused-and-applied.md) of one process, where it needed 0.12.
+
+No fix was measured by itself under this load. This load has no backup, no TypeScript and no bridge, so it does not show what [holding answers at a cut](bugs/cut-broke-a-clients-order.md), the digests of a handler's calls or the bridges' checks cost.

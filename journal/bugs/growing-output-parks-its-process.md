@@ -14,8 +14,8 @@ To check that, a preloaded `memcpy` was slowed to 200 MB/s for blocks over 100 M
 | An output in segments | A page of records would end at a segment's end, and so differ between a copy that was loaded and one that ran |
 | Not charging a handler for the runtime's time | A loop of such calls must still end |
 
-**Wrong guesses.** That another test had killed this one through a reused process id: nothing signals an id that it has not just read or still owns. That a take-over left the stream stuck: with hosts and nodes frozen at random, no stream stuck. Taking 80 GiB of memory first did not make fresh pages slow on that machine.
+**Wrong guesses.** That another test had killed this one through a reused process id: a search of the tests found no likely case. That a take-over left the stream stuck: with hosts and nodes frozen at random, no stream stuck. Taking 80 GiB of memory first did not make fresh pages slow on that machine.
 
-**Cost.** Not measurable by itself. AddressSanitizer does not watch the ends of a mapped buffer.
+**Cost.** It was not measured by itself. AddressSanitizer does not watch the ends of a mapped buffer.
 
 **Tests.** `LargeBuffer.*`.
