@@ -622,6 +622,7 @@ An entry says so if a part of its bug is still open.
 - [Three sound pieces of TypeScript parked their process](bugs/sound-code-parks.md)
 - [Three tests failed by chance](bugs/three-tests-sample-a-moment.md)
 - [Three tests failed the gate when the machine's disk stalled](bugs/gate-fails-when-the-disk-stalls.md)
+- [Three tests failed the gate on a disk that was nearly full](bugs/gate-fails-on-a-full-disk.md)
 - [Timers filled the disks](bugs/timers-fill-the-disks.md)
 - [Timers fired early when most clocks stepped forward](bugs/timers-and-stepped-clocks.md)
 - [Two clients could both set a table on one version](bugs/two-set-a-table-on-one-version.md)

@@ -92,3 +92,11 @@ A fifth read the changes from there to `5d53141`. It found the others as strict 
 |---|---|---|
 | `expect_memory_to_level_off` | A steady leak fails as it first did. But growth of 150 to 250 MiB that then flattens passes, and so does a spike within a second | Still so. Sound runs grew by up to 149 MiB before they flattened, so the first bound judged chance |
 | `FiveBoxes.AKilledOrFrozenSeat...` | The leader that the status names no longer needs a running etcd at once | Still so. The test also waits while there is no leader, as the model advised |
+
+A sixth read the changes from there to `1e0c30e`, and found three that are less strict.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `HeldRepeat` | It waits 60 s for the purge, where the expected failure gave up after 6 | Still so |
+| `KafkaRefusals.ThatWereCopiedAndThenForgotten...` | It no longer stops the bridge between a copy and its mark | Still so |
+| A sound program in TypeScript that begins with `if (a === b) return []` | It had to build, and is now refused | It is the expected failure `KnownBugIdentity`, and has a row in the README |

@@ -11,6 +11,7 @@ import re
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +31,10 @@ BUILDS = {"plain": ROOT / "build", "sanitized": ROOT / "build-sanitize"}
 # How GoogleTest, a fault scenario, Python's unittest and a sanitizer begin a complaint.
 COMPLAINT = re.compile(r"^(.*: Failure$|BROKEN |FAIL: |ERROR: |.*(Sanitizer|runtime error): )", re.MULTILINE)
 COMPLAINT_LENGTH = 900
+GIB = 1 << 30
+# A box takes no extra copies with under 16 GiB free, and keeps a shorter past with under a twentieth of its disk.
+ROOM_OF_A_BOX = 16 * GIB
+DATA_OF_THE_TESTS = 12 * GIB
 
 
 @dataclass
@@ -62,6 +67,17 @@ def read_first_complaint(junit: Path, test: str) -> str:
     return output[found.start() if found else -COMPLAINT_LENGTH:][:COMPLAINT_LENGTH].rstrip()
 
 
+def describe_lack_of_room() -> str:
+    """Empty if the disk on which the tests' boxes keep their data has room enough."""
+    folder = tempfile.gettempdir()
+    disk = shutil.disk_usage(folder)
+    needed = max(ROOM_OF_A_BOX, disk.total // 20) + DATA_OF_THE_TESTS
+    if disk.free >= needed:
+        return ""
+    return (f"The disk of {folder} has {disk.free // GIB} GiB free, and the cluster tests need {needed // GIB}. "
+            "Boxes that are short of room act otherwise than the tests expect. Make room, or set TMPDIR.")
+
+
 class Gate:
     def __init__(self, jobs: int, only: str) -> None:
         self.jobs = jobs
@@ -71,6 +87,7 @@ class Gate:
         self.tests: list[Test] = []
         self.outcomes: dict[str, str] = {}
         self.complaints: dict[str, str] = {}
+        self.lack_of_room = ""
 
     def run_phase(self, name: str, *command: str | Path, pooled: bool = True) -> bool:
         phase = Phase(name, time.monotonic() - self.began)
@@ -124,6 +141,7 @@ class Gate:
         if all([each.result() for each in built]) and clusters:
             # A cluster's own syncs would wait for all that the compilers have written.
             self.run_phase("sync", "sync", "--file-system", ROOT, pooled=False)
+            self.lack_of_room = describe_lack_of_room()
             self.run_tests("cluster tests", [test for test in self.tests if test.needs_cluster], pooled=False)
 
     def print_usage_of_tests(self) -> None:
@@ -149,6 +167,8 @@ class Gate:
         # Last, since a service that runs the gate may keep only the end of its output.
         for name, complaint in self.complaints.items():
             print(f"{complaint}\nFAILED: {name}")
+        if self.lack_of_room:
+            print(self.lack_of_room)
         counts = Counter(self.outcomes.values())
         print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
         if failed_phases := [phase.name for phase in self.phases if not phase.passed]:
