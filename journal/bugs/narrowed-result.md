@@ -15,4 +15,10 @@ wider results was no cure, since it would park code that works. What is no data,
 The other read a narrow view of 20,000 items, and used up its work. The rest is no longer recorded if the handler only reads plain values out of the result, and a deploy that would then pass it on is refused.
 Dropping the fields wherever the type is written out would have cured both, but brought back the silent loss there. A very large result that is passed on still costs its whole size. `tests/typescript/pasts.test.ts` has both handlers.
 
-**Still open.** A handler that copies such a result, as by `JSON.parse(JSON.stringify(...))`, and stores the copy in a field of the narrow type, parks for the undeclared fields. It ran in 0.6.0. No fix was tried. `KnownBugNarrowedResult.*` shows it.
+**Copies.** A handler that copied such a result by `JSON.parse(JSON.stringify(...))`, and stored the copy in a field of the narrow type, parked for the undeclared fields. It ran in 0.6.0.
+Those fields were known by their identity, which a copied list or object lacks. Now they are also left out of an object that equals, in all of its fields, the JSON of one in a result. Storing it does just what storing the result does.
+`NarrowedResult.MayBeCopiedAndStored` shows that, and so does "copied as JSON" in `tests/typescript/sound.test.ts`.
+
+**Still open.** If the handler changes such an object in the copy before it stores it, the process still parks. So it does for a deep copy that keeps what JSON would change, such as a `Date`.
+Comparing only the undeclared field would cure both, but would drop in silence a field of the handler's own that happens to be equal, such as an empty list. "Refuse to drop an undeclared field" in `sound.test.ts` guards against that.
+A copy by a spread, as in `{ ...result, id }`, works. `KnownBugNarrowedResult.*` shows the changed copy.

@@ -18,52 +18,90 @@ std::pair<std::string_view, std::string_view> around_stack(std::string_view text
     return {text.substr(0, first), text.substr(std::min(text.find(')', last), text.size()))};
 }
 
+void add_double(double number, detail::ShapeHash& hash) {
+    std::isnan(number) ? hash.add("NaN") : hash.add(std::bit_cast<std::uint64_t>(number));
+}
+
 }  // namespace
 
 void Digest::add_message(TypeId type, std::string_view bytes) {
-    hashes_["'s type"].add(shapes_[type].type.name);
+    at("'s type").hash.add(shapes_[type].type.name);
     ValueReader reader(shapes_, bytes, engine_);
-    add_encoded(reader, type, "", 0, Width::compact);
+    add_encoded(reader, type, at(""), 0, Width::compact);
 }
 
-void Digest::add_encoded(ValueReader& reader, TypeId type, const std::string& path, std::size_t depth, Width width) {
+Digest::Place& Digest::at(const std::string& path) {
+    auto& [key, place] = *places_.try_emplace(path).first;
+    place.path = key;
+    return place;
+}
+
+const std::vector<Digest::Place*>& Digest::fields_at(Place& place, TypeId type) {
+    const auto [known, is_new] = place.fields.try_emplace(type);
+    if (!is_new) return known->second;
+    for (const description::Part& field : shapes_[type].type.parts)
+        known->second.push_back(&at(std::string(place.path) + "." + field.name));
+    return known->second;
+}
+
+void Digest::add_encoded(ValueReader& reader, TypeId type, Place& place, std::size_t depth, Width width) {
     constexpr std::size_t most_fields_in_a_path = 6;  // A type may hold itself.
     const Shape& shape = shapes_[type];
     const std::vector<description::Part>& parts = shape.type.parts;
     detail::Input& in = reader.input();
-    detail::ShapeHash& hash = hashes_[path];
     if (shape.type.kind == Kind::optional) {
-        in.flag() ? add_encoded(reader, parts[0].type, path, depth, Width::compact) : hash.add("absent");
+        if (in.flag()) return add_encoded(reader, parts[0].type, place, depth, Width::compact);
+        add_name("absent", place.hash);
     } else if (shape.type.kind == Kind::variant) {
-        add_encoded(reader, parts.at(in.varint()).type, path, depth, Width::compact);
+        add_encoded(reader, parts.at(in.varint()).type, place, depth, Width::compact);
     } else if (shape.type.kind == Kind::structure) {
         if (parts.empty()) in.flag();
-        for (const description::Part& field : parts) {
-            const std::string its_path = depth < most_fields_in_a_path ? path + "." + field.name : path;
-            add_encoded(reader, field.type, its_path, depth + 1, Width::compact);
+        const std::vector<Place*>* const fields = depth < most_fields_in_a_path ? &fields_at(place, type) : nullptr;
+        for (std::size_t field = 0; field < parts.size(); ++field) {
+            Place& its_place = fields == nullptr ? place : *(*fields)[field];
+            add_encoded(reader, parts[field].type, its_place, depth + 1, Width::compact);
         }
-    } else if (!parts.empty() && shape.form != Form::typed_array) {
-        add_items(reader, shape, path, depth);
+    } else if (shape.type.kind == Kind::boolean) {
+        add_bytes(in.flag() ? "true" : "false", place.hash);
+    } else if (shape.type.kind == Kind::text) {
+        add_text(in.take(in.count(1)), place.hash);
+    } else if (shape.form == Form::typed_array) {
+        const std::size_t size_of_item = shapes_[parts[0].type].type.size;
+        add_bytes(in.take(in.count(size_of_item) * size_of_item), place.hash);
+    } else if (!parts.empty()) {
+        add_items(reader, shape, place, depth);
     } else {
-        const Value value = reader.read(type, width);
-        // An enumerator counts by its name, since a deploy may give it another number.
-        const auto is_it = [&](const auto& each) {
-            return static_cast<double>(each.number) == engine_.number_of(value);
-        };
-        const auto named = std::ranges::find_if(shape.enumerators, is_it);
-        named == shape.enumerators.end() ? add_surface(value, hash) : hash.add(named->name);
-        engine_.release(value);
+        add_number(reader, type, width, place.hash);
     }
 }
 
-void Digest::add_items(ValueReader& reader, const Shape& shape, const std::string& path, std::size_t depth) {
+void Digest::add_number(ValueReader& reader, TypeId type, Width width, detail::ShapeHash& hash) const {
+    const Shape& shape = shapes_[type];
+    if (shape.form == Form::bigint) {
+        const Value value = reader.read(type, width);
+        add_surface(value, hash);
+        return engine_.release(value);
+    }
+    const double number = reader.take_number(shape, width);
+    // An enumerator counts by its name, since a deploy may give it another number.
+    const auto is_it = [&](const auto& each) { return static_cast<double>(each.number) == number; };
+    const auto named = std::ranges::find_if(shape.enumerators, is_it);
+    named == shape.enumerators.end() ? add_double(number, hash) : add_name(named->name, hash);
+}
+
+void Digest::add_items(ValueReader& reader, const Shape& shape, Place& place, std::size_t depth) {
     const Kind kind = shape.type.kind;
     const Width width = kind == Kind::list || kind == Kind::set ? Width::full : Width::compact;
     const std::size_t count = kind == Kind::tuple ? 1 : reader.input().count(1);
-    const std::string of_items = path.ends_with("[]") ? path : path + "[]";
-    hashes_[path].add(count);
+    place.hash.add(count);
+    if (count > 0 && place.items == nullptr)
+        place.items = place.path.ends_with("[]") ? &place : &at(std::string(place.path) + "[]");
+    // Writing a plain item burns too little to cover its hash as well.
+    constexpr std::size_t fuel_for_an_item = 2;
+    if (shapes_[shape.type.parts.at(0).type].type.kind != Kind::structure) burn(count * fuel_for_an_item);
     for (std::size_t left = count; left > 0; --left) {
-        for (const description::Part& part : shape.type.parts) add_encoded(reader, part.type, of_items, depth, width);
+        for (const description::Part& part : shape.type.parts)
+            add_encoded(reader, part.type, *place.items, depth, width);
     }
 }
 
@@ -73,7 +111,7 @@ void Digest::add_nearest_parts(Value root) {
     for (std::size_t next = 0; next < found.size(); ++next) {
         const auto [path, value] = found[next];
         // The compiler has a better hash of the function that a handler gives to ctx.state.
-        if (next > 0 || engine_.kind_of(root) != engine_other) add_glance(value, hashes_[path]);
+        if (next > 0 || engine_.kind_of(root) != engine_other) add_glance(value, at(path).hash);
         if (found.size() == most_parts) continue;
         const Value parts = engine_(tandem_engine_parts_of, value, 0, most_parts - found.size(), /*opens_image=*/1);
         const std::size_t count = engine_(tandem_engine_length_of, parts);
@@ -143,31 +181,41 @@ void Digest::add_package(Value value, detail::ShapeHash& hash) const {
     if (const File* const file = program_.file_at(line); file != nullptr && file->hash != 0) hash.add(file->hash);
 }
 
-// It burns fuel, or a loop of calls would meet the node's limit first.
+// Without this, a loop of calls would meet the node's limit first.
+void Digest::burn(std::size_t fuel) const {
+    engine_.machine().raw()->fuel -= static_cast<std::int64_t>(fuel);
+}
+
+void Digest::add_name(std::string_view name, detail::ShapeHash& hash) const {
+    burn(name.size());
+    hash.add(name);
+}
+
 void Digest::add_bytes(std::string_view bytes, detail::ShapeHash& hash) const {
     constexpr std::size_t word = sizeof(std::uint64_t);
-    engine_.machine().raw()->fuel -= static_cast<std::int64_t>(bytes.size() / word);
+    burn(bytes.size() / word);
     hash.add(bytes.size());
-    for (std::size_t at = 0; at < bytes.size(); at += word) {
+    for (std::size_t done = 0; done < bytes.size(); done += word) {
         std::uint64_t bits = 0;
-        std::memcpy(&bits, bytes.data() + at, std::min(word, bytes.size() - at));
+        std::memcpy(&bits, bytes.data() + done, std::min(word, bytes.size() - done));
         hash.add(bits);
     }
+}
+
+void Digest::add_text(std::string_view text, detail::ShapeHash& hash) const {
+    const auto [before, after] = around_stack(text);
+    add_bytes(before, hash);
+    if (!after.empty()) add_bytes(after, hash);
 }
 
 // All that a value is apart from its parts.
 void Digest::add_surface(Value value, detail::ShapeHash& hash) const {
     const std::uint32_t kind = engine_.kind_of(value);
     if (kind == engine_number || kind == engine_date) {
-        const double number = engine_.number_of(value);
-        std::isnan(number) ? hash.add("NaN") : hash.add(std::bit_cast<std::uint64_t>(number));
+        add_double(engine_.number_of(value), hash);
     } else if (kind == engine_string || kind == engine_bigint || value == undefined || value == null ||
                has_tag(value, engine_tag_bool)) {
-        engine_.with_text(value, [&](std::string_view text) {
-            const auto [before, after] = around_stack(text);
-            add_bytes(before, hash);
-            if (!after.empty()) add_bytes(after, hash);
-        });
+        engine_.with_text(value, [&](std::string_view text) { add_text(text, hash); });
     } else if (kind >= engine_typed_array) {
         add_bytes(engine_.bytes_at(engine_(tandem_engine_bytes_of, value)), hash);
     } else if (kind == engine_map || kind == engine_set) {
@@ -184,12 +232,12 @@ Value Digest::to_value() const {
     constexpr unsigned bits_of_a_digit = 6;
     std::string paths;
     std::string hashes;
-    for (const auto& [path, hash] : hashes_) {
+    for (const auto& [path, place] : places_) {
         for (const char letter : path) paths += letter == '\n' ? ' ' : letter;
         paths += '\n';
-        const std::uint64_t folded = hash.value() ^ (hash.value() >> 28U);
-        for (unsigned place = 0; place < digits_of_a_hash; ++place)
-            hashes += digits[(folded >> (bits_of_a_digit * place)) % digits.size()];
+        const std::uint64_t folded = place.hash.value() ^ (place.hash.value() >> 28U);
+        for (unsigned digit = 0; digit < digits_of_a_hash; ++digit)
+            hashes += digits[(folded >> (bits_of_a_digit * digit)) % digits.size()];
     }
     const Value pair = engine_(tandem_engine_new_collection, engine_array);
     engine_(tandem_engine_add, pair, engine_.string(paths), undefined);

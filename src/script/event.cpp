@@ -92,9 +92,11 @@ Value Event::read(TypeId type, std::string_view bytes, std::optional<KeyOrders> 
     return ValueReader(program_.shapes, bytes, engine_, orders ? &*orders : nullptr).read_whole(type);
 }
 
-void Event::write_message(TypeId type, Value value, abi::Output& out) const {
+void Event::write_message(TypeId type, Value value, detail::Scratch& out) {
     detail::put_bytes(out, &program_.fingerprints[type], sizeof(std::uint32_t));
     ValueWriter(program_.shapes, out, engine_).write_whole(type, value);
+    if (latest_message_ && type != program_.plan.own.awaited)
+        latest_message_ = Written{type, std::string(open_message(out.view()).body)};
 }
 
 void Event::attend(const Class& its_class, State& state) {
@@ -252,6 +254,7 @@ void Event::run_handler(std::size_t place, std::string_view body) {
         const Value message = read(handler.takes, body);
         if (handler.is_async) {
             const Value process = tagged(engine_tag_int, class_ - program_.classes.data());
+            latest_message_ = Written();
             engine_.call(program_.start_flow, undefined, process, engine_.string(handler.name), message);
             return;
         }
@@ -273,6 +276,7 @@ void Event::resume_flow(std::string_view awaited, std::optional<TypeId> reply, s
             engine_(tandem_engine_add, result, read(*reply, body), undefined);
         }
         const Value process = tagged(engine_tag_int, class_ - program_.classes.data());
+        latest_message_ = Written();
         engine_.call(program_.resume_flow, undefined, process, read(program_.plan.own.awaited, awaited), result);
     });
 }

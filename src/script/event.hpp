@@ -59,6 +59,11 @@ private:
         KeptOrders orders;
     };
 
+    struct Written {
+        TypeId type = 0;
+        std::string body;
+    };
+
     [[noreturn]] void explain_failure(std::string_view place) const;
     void require_variables_unchanged(std::string_view place) const;
     void require_copies_unchanged() const;
@@ -67,7 +72,7 @@ private:
     Value make_object(State& state, std::size_t first_store, const Class* its_class, bool is_table = false);
     std::size_t open_stores(State& state, bool is_of_table = false);
     Value read(TypeId type, std::string_view bytes, std::optional<KeyOrders> orders = {}) const;
-    void write_message(TypeId type, Value value, abi::Output& out) const;
+    void write_message(TypeId type, Value value, detail::Scratch& out);
     [[nodiscard]] bool is_waiting(std::string_view awaited) const;  // Else an operator has ended that handler.
     void log_dropped(TypeId reply, std::string_view why, std::string_view start_of_handler) const;
     [[nodiscard]] bool ignores_reply(const abi::Asker& asker, TypeId reply) const;
@@ -85,6 +90,7 @@ private:
     State* state_ = nullptr;
     std::vector<OpenStore> stores_;  // The script knows each by its place. Those of `state_` come first.
     std::optional<double> clock_ms_;
+    std::optional<Written> latest_message_;  // Kept only while an async handler runs, whose journal needs its digest.
     Watch results_of_state_;
     Watch tables_;
     std::uint32_t walk_of_handler_ = 0;  // What the latest function of `ctx.state` could reach.

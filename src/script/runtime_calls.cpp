@@ -13,6 +13,7 @@ public:
         static constexpr std::array all = std::to_array<Entry>({
             {"copy", &run<RuntimeCall, &RuntimeCall::copy>},
             {"digestMessage", &run<RuntimeCall, &RuntimeCall::digest_message>},
+            {"digestLatestMessage", &run<RuntimeCall, &RuntimeCall::digest_latest_message>},
             {"digest", &run<RuntimeCall, &RuntimeCall::digest>},
             {"hashOfWhole", &run<RuntimeCall, &RuntimeCall::hash_of_whole>},
             {"setHashOfCallback", &run<RuntimeCall, &RuntimeCall::set_hash_of_callback>},
@@ -47,8 +48,17 @@ private:
         const TypeId type = next_type();
         detail::Scratch out;
         ValueWriter(shapes(), out, engine_).write_whole(type, next());
+        return digest_of(type, out.view());
+    }
+
+    Value digest_latest_message() {
+        if (!event_.latest_message_) throw Trap("no async handler is running");
+        return digest_of(event_.latest_message_->type, event_.latest_message_->body);
+    }
+
+    Value digest_of(TypeId type, std::string_view body) {
         Digest digest(event_.program_, engine_);
-        digest.add_message(type, out.view());
+        digest.add_message(type, body);
         return digest.to_value();
     }
 

@@ -3,6 +3,14 @@
 #include "script/values.hpp"
 
 namespace tandem::script {
+namespace {
+
+double as_double(const Shape& integer, std::uint64_t bits) {
+    const bool is_signed = integer.type.kind == Kind::signed_integer;
+    return is_signed ? static_cast<double>(static_cast<std::int64_t>(bits)) : static_cast<double>(bits);
+}
+
+}  // namespace
 
 Value ValueReader::read_whole(TypeId type) {
     const Value value = Misfit::within([&] { return shapes_[type].type.name; }, [&] { return read(type); });
@@ -32,12 +40,8 @@ Value ValueReader::read(TypeId type, Width width) {
         case Kind::signed_integer:
         case Kind::unsigned_integer:
             return read_integer(shape, width);
-        case Kind::floating: {
-            float narrow = 0;
-            double wide = 0;
-            shape.type.size == sizeof narrow ? in_.copy_to(&narrow, sizeof narrow) : in_.copy_to(&wide, sizeof wide);
-            return read_number(shape, shape.type.size == sizeof narrow ? narrow : wide);
-        }
+        case Kind::floating:
+            return read_number(shape, take_number(shape, width));
         case Kind::text:
             return read_text(shape);
         case Kind::optional:
@@ -54,7 +58,15 @@ Value ValueReader::read(TypeId type, Width width) {
     }
 }
 
-Value ValueReader::read_integer(const Shape& shape, Width width) {
+double ValueReader::take_number(const Shape& shape, Width width) {
+    if (shape.type.kind != Kind::floating) return as_double(shape, take_integer(shape, width));
+    float narrow = 0;
+    double wide = 0;
+    shape.type.size == sizeof narrow ? in_.copy_to(&narrow, sizeof narrow) : in_.copy_to(&wide, sizeof wide);
+    return shape.type.size == sizeof narrow ? narrow : wide;
+}
+
+std::uint64_t ValueReader::take_integer(const Shape& shape, Width width) {
     const bool is_signed = shape.type.kind == Kind::signed_integer;
     std::uint64_t bits = 0;
     if (width == Width::full || shape.type.size == 1) {
@@ -64,9 +76,15 @@ Value ValueReader::read_integer(const Shape& shape, Width width) {
     } else {
         bits = is_signed ? detail::unzigzag(in_.varint()) : in_.varint();
     }
+    return bits;
+}
+
+Value ValueReader::read_integer(const Shape& shape, Width width) {
+    const bool is_signed = shape.type.kind == Kind::signed_integer;
+    const std::uint64_t bits = take_integer(shape, width);
     if (shape.form == Form::bigint)
         return engine_ == nullptr ? undefined : (*engine_)(tandem_engine_new_bigint, bits, is_signed ? 1 : 0);
-    const double number = is_signed ? static_cast<double>(static_cast<std::int64_t>(bits)) : static_cast<double>(bits);
+    const double number = as_double(shape, bits);
     if (checks_ && !holds_number(shape, number)) {
         throw Misfit(describe(shape),
                      is_signed ? std::to_string(static_cast<std::int64_t>(bits)) : std::to_string(bits));

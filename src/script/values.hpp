@@ -64,12 +64,15 @@ public:
     // Defines the struct's first `count` fields on the object, also those that are undefined.
     void read_fields(TypeId type, std::size_t count, Value object, bool omits_undefined = false);
 
+    // An integer, a date or a float, unchecked and with no work for the engine.
+    double take_number(const Shape& shape, Width width);
     detail::Input& input() { return in_; }
     void require_finished() const;
     // Whether what it has read is far within the engine's limits on work, memory and depth.
     [[nodiscard]] bool was_small() const;
 
 private:
+    std::uint64_t take_integer(const Shape& shape, Width width);
     Value read_integer(const Shape& shape, Width width);
     Value read_number(const Shape& shape, double number);
     Value read_text(const Shape& shape);
@@ -161,7 +164,7 @@ private:
     KeyOrders* orders_ = nullptr;
     std::vector<std::uint32_t> key_ranks_;  // These two are of the latest object, and spare each an allocation.
     std::vector<std::uint32_t> key_order_;
-    Value may_leave_out_;  // A function of the name and the value of a field that would be refused.
+    Value may_leave_out_;  // A function of the name, the value and the holder of a field that would be refused.
     std::size_t depth_ = 0;
 };
 

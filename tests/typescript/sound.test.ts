@@ -2,6 +2,7 @@
 // program is a module of its own.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { inspect } from "node:util";
 import { buildText, TestCluster, write, type Cluster } from "./support.js";
 
 const build = (program: string): Promise<string> =>
@@ -164,6 +165,27 @@ const sound: Record<string, string> = {
         if (ctx.state((p) => Object.keys(p.rows[999]!).join("")) !== "fedcba") text = "wrong"`,
         "for (let n = 0; n < 1000; n++) this.rows.push({ f: n, e: n, d: n, c: n, b: n, a: n })",
     ),
+    "it sorts sixteen thousand names with localeCompare": process(
+        "",
+        `const names = Array.from({ length: 16_000 }, (_, n) => "name" + ((n * 7919) % 100_003));
+        names.sort((one, other) => one.localeCompare(other))`,
+    ),
+    "one large object is stored under two thousand keys": process(
+        "terms = new Store<Int, { rates: { zone: string; cents: Int }[] }>();",
+        `const terms = { rates: Array.from({ length: 200 }, (_, cents) => ({ zone: "z", cents })) };
+        ctx.state((p) => { for (let n = 0; n < 2000; n++) p.terms.set(n, terms); })`,
+    ),
+    "it emits a thousand rows eight hundred times": `interface Page { rows: Ticket[] }
+        ${process(
+            "",
+            `const rows = Array.from({ length: 1000 }, (_, price) => ({ seat: "1a", price }));
+            for (let n = 0; n < 800; n++) ctx.emit<Page>({ rows })`,
+        )}`,
+    "a result is copied as JSON, which changes a field that its type lacks, and the copy is stored": process(
+        "all = [{ id: 'a', tags: ['new'], at: new Date(5) }]; picked: { id: string }[] = [];",
+        `const picked = JSON.parse(JSON.stringify(ctx.state((p): { id: string }[] => p.all))); await meddle();
+        ctx.state((p) => { p.picked = picked; }); if (ctx.state((p) => p.picked[0]!.id) !== "a") text = "wrong"`,
+    ),
     "a stored object's JSON is a key, by which its echo is found": process(
         "last: Ticket = { price: 1, seat: '' }; onTicket(_: Context, one: Ticket): Ticket { return one; }",
         `const seen = new Set([ctx.state((p) => JSON.stringify(p.last))]);
@@ -226,6 +248,17 @@ const losing: Record<string, string> = {
         ctx.state((p) => { for (const n of [1, 3, 2]) p.inbox.set(load[n]!.id, load[n]!); });
         await meddle(); load[3]!.stage = "gone"`,
     ),
+    "was stored again and again in a growing list": process(
+        "van: Parcel[] = [];",
+        `const load = [parcel];
+        while (load.push({ id: String(load.length), stage: "new" }) < 5) { ctx.state((p) => { p.van = [...load]; }); await meddle(); }
+        parcel.stage = "gone"`,
+    ),
+    "was stored twice, and then under many keys of which only the first is not brought up to date": process(
+        parcels,
+        `for (const key of "xxyz") ctx.state((p) => { p.inbox.set(key, parcel); }); await meddle();
+        parcel.stage = "gone"; ctx.state((p) => { for (const key of "yz") p.inbox.set(key, parcel); })`,
+    ),
     "another event has given a new id": process(
         "last?: Parcel;",
         `ctx.state((p) => { p.last = parcel; }); await meddle(); parcel.stage = "gone"`,
@@ -266,6 +299,33 @@ await describe("the checks", { concurrency: 3 }, () => {
     for (const [what, program] of Object.entries(losing)) {
         test(`notice a lost change to an object that ${what}`, () =>
             withCluster(program, (cluster) => assert.rejects(cluster.call("p/1", "Go"), /changed after ctx.state/)));
+    }
+
+    test("keep a journal that grows no faster than a list that is stored again and again", () => {
+        const body = `const load: Parcel[] = [];
+            while (load.push({ ...parcel }) <= 60) { ctx.state((p) => { p.van = [...load]; }); await meddle(); }
+            await ctx.sleep(1e6)`;
+        return withCluster(process("van: Parcel[] = [];", body), async (cluster) => {
+            await cluster.submit("p/1", "Go");
+            await cluster.runFor(5000);
+            const state = await cluster.state<{ van: unknown[] }>("p/1");
+            assert.equal(state.van.length, 60);
+            assert.equal(inspect(state, { depth: null, maxStringLength: null }).match(/"from"/g)?.length, 60);
+        });
+    });
+
+    const ownFields = {
+        "is changed in a copy of a result": `const one = JSON.parse(JSON.stringify(head)); one.tags.push("own")`,
+        "only happens to equal a result's": `const one = { id: "b", tags: [] }`,
+        "has only the JSON of a result's": `const one = { id: "a", tags: Object.assign([], { toJSON: () => [], 0: "own" }) }`,
+    };
+    for (const [what, making] of Object.entries(ownFields)) {
+        const program = process(
+            "order = { id: 'a', tags: [] as string[] }; head = { id: '' };",
+            `const head = ctx.state((p): { id: string } => p.order); ${making}; ctx.state((p) => { p.head = one; ctx.log(head); })`,
+        );
+        test(`refuse to drop an undeclared field that ${what}`, () =>
+            withCluster(program, (cluster) => assert.rejects(cluster.call("p/1", "Go"), /the field tags/)));
     }
 
     test("refuse to store an object whose class a type guard tests", async () => {

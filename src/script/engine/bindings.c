@@ -33,6 +33,7 @@ static JSContext* js;
 static JSValue unhandled;  // A map from each rejected promise that has no handler to its reason.
 
 #include "contents.h"
+#include "locales.h"
 #include "parts.h"
 // This one needs parts.h.
 #include "copies.h"
@@ -80,6 +81,7 @@ void engine_start(void) {
     JS_SetStripInfo(js->rt, JS_STRIP_SOURCE);
     JS_SetHostPromiseRejectionTracker(js->rt, track_rejection, NULL);
     unhandled = engine_new_collection(engine_map);
+    refuse_locales();
     is_started = 1;
 }
 

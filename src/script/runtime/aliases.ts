@@ -13,6 +13,7 @@ import {
     type MayBeOwn,
 } from "./copies.js";
 import { host, type Outline, type StateUse, type TakenObject } from "./host.js";
+import type { Call } from "./journal.js";
 import { MovedCopies } from "./moved.js";
 import { pack, unpack, type Packed } from "./packed.js";
 import { Store } from "./store.js";
@@ -138,7 +139,8 @@ const mostAliases = 2000;
 
 interface Watched {
     object: unknown;
-    /** These two are of the latest call that has put it there. */
+    /** These three are of the latest call that has put it there. */
+    call: Call;
     alias: Alias;
     use: StateUse;
     /** How many calls of `ctx.state` the handler had passed by then. */
@@ -192,21 +194,31 @@ export class Aliases {
         return mostAliases - this.#all.length;
     }
 
-    /** An object that is stored in one place again and again counts once. */
-    add(use: StateUse, itsFunction: object, aliases: Alias[]): void {
-        for (const alias of aliases) {
+    /**
+     * An object that is stored in one place again and again counts once. Only its latest alias then stays in the journal,
+     * which would otherwise grow by a whole list whenever that list is stored.
+     */
+    add(use: StateUse, itsFunction: object, call: Call): void {
+        const [outdated, theirCalls] = [new Set<Alias>(), new Set<Call>()];
+        for (const alias of call.aliases ?? []) {
             const object = alias.from.reduce<unknown>(partOf, itsFunction);
             let watched = this.#latest.get(object);
             if (watched && host.areAlike(watched.alias.to, alias.to)) {
                 this.#unwatchedLike(watched.alias).delete(watched);
                 delete watched.alias.behindSince;
-                Object.assign(watched, { alias, use, storedAt: this.#calls });
+                if (!watched.alias.isReused) outdated.add(watched.alias);
+                theirCalls.add(watched.call);
+                Object.assign(watched, { call, alias, use, storedAt: this.#calls });
             } else {
-                this.#all.push((watched = { object, alias, use, storedAt: this.#calls }));
+                this.#all.push((watched = { object, call, alias, use, storedAt: this.#calls }));
                 this.#latest.set(object, watched);
             }
             if (alias.isReused) this.#reused.set(object, (this.#reused.get(object) ?? new Set<StateUse>()).add(use));
             this.#unwatchedLike(alias).add(watched);
+        }
+        for (const earlier of theirCalls) {
+            earlier.aliases = earlier.aliases?.filter((alias) => !outdated.has(alias));
+            if (earlier.aliases?.length === 0) delete earlier.aliases;
         }
     }
 
@@ -245,17 +257,28 @@ export class Aliases {
         this.#given = given;
         const due = this.#unwatched.get(given);
         if (!due) return;
-        for (const watched of due) [watched.before, watched.since] = [host.snapshot(watched.object), given];
+        // An object may lie in many places, which share one snapshot.
+        const snapshots = new Map<unknown, unknown>();
+        for (const watched of due) {
+            const before = snapshots.get(watched.object) ?? host.snapshot(watched.object);
+            snapshots.set(watched.object, (watched.before = before));
+            watched.since = given;
+        }
         due.clear();
     }
 
     /** `inReach` has the fields that the handler can yet change, and is undefined if that is any. */
     requireNoChangeLost(inReach: string[] | undefined): void {
         let search: Search | undefined;
+        const unchanged = new Map<unknown, unknown>(); // Objects, by their snapshots.
         for (const watched of this.#all) {
             const { object, alias, before } = watched;
             delete alias.behindSince;
-            if (this.#isReused(watched) || host.areAlike(before, object)) continue;
+            if (this.#isReused(watched) || unchanged.get(before) === object) continue;
+            if (host.areAlike(before, object)) {
+                unchanged.set(before, object);
+                continue;
+            }
             const [field, isItem] = [alias.to[0] as string, alias.to.includes(null)];
             const canCatchUp = inReach?.includes(field) ?? true;
             // Searching an array for each of its items would use up the event.

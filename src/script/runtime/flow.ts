@@ -9,7 +9,8 @@ let replay: Replay;
 export let isInFlow = false;
 
 const self = (): string => replay.journal.self;
-const body = (type: TypeMark, message: unknown) => (): Digest => host.digestMessage(type, message);
+const body = (type: TypeMark, message: unknown) => (): Digest =>
+    replay.rehearsal ? host.digestMessage(type, message) : host.digestLatestMessage();
 const plain = (value: unknown) => (): Digest => host.digest(value);
 
 // As with a plain context, its methods work when they are taken off it.
@@ -81,8 +82,8 @@ const contextInState = Object.freeze({
     defer: (): never => host.fail("an async handler cannot defer. Return its reply"),
 });
 
-export const isUnseenField = (name: string, value: unknown): boolean =>
-    isInFlow && replay.unseenFields.has(name, value);
+export const isUnseenField = (name: string, value: unknown, holder: object): boolean =>
+    isInFlow && replay.unseenFields.has(name, value, holder);
 
 /** Returns the context for that handler. */
 export function enterFlow(its: Replay): object {

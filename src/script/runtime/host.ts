@@ -60,6 +60,8 @@ export interface Host {
     copy: (type: TypeMark, value: unknown) => unknown;
     /** Of all of a message. It throws if the type cannot hold it. */
     digestMessage: (type: TypeMark, message: unknown) => Digest;
+    /** The same, for the one that an async handler has just sent, which is not written a second time. */
+    digestLatestMessage: () => Digest;
     /** Of any value's nearest parts. Those of a function are the handler's variables that it uses. */
     digest: (value: unknown) => Digest;
     /** Of all its data, and the marks of its functions. It is below 2^31. */

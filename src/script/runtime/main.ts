@@ -4,7 +4,6 @@ import { context, type TableHandle } from "./context.js";
 import { flow, isInFlow, isUnseenField } from "./flow.js";
 import { Flows } from "./flows.js";
 import { host, type Outline, type TypeMark } from "./host.js";
-import { refuseLocales } from "./locales.js";
 import { Store } from "./store.js";
 import { freezeVariables, keepVariables } from "./variables.js";
 
@@ -37,7 +36,6 @@ export function upgradeMessage(place: number, hook: unknown): void {
 const log = (...parts: unknown[]): void => (isInFlow ? flow : context).log(...parts);
 // The engine's own generator would begin again in every event.
 Math.random = (): number => (isInFlow ? flow : context).random();
-refuseLocales();
 // A digest must not depend on the code of this release.
 for (const own of [flow, context]) host.markAsScratch(own);
 Object.assign(globalThis, {

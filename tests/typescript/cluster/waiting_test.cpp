@@ -137,18 +137,32 @@ TEST(KnownBugStoredObject, ThatHasARoundedFloatLosesNoChangeInSilence) {
                 AnyOf(prints("paid"), prints("an object was changed")));
 }
 
-TEST(KnownBugWorkLimit, AllowsOneLargeObjectUnderManyKeys) {
+// Each copy is read back, to see that it has the change.
+TEST(KnownBugWorkLimit, AllowsOneLargeObjectToBeChangedUnderManyKeys) {
     const std::string body = R"(
         const terms = { rates: Array.from({ length: 200 }, (_, cents) => ({ zone: "z", cents })) };
-        ctx.state((shop) => { for (let n = 0; n < 2000; n++) shop.terms.set(n, terms); });)";
+        for (const cents of [1, 2]) {
+            terms.rates[0]!.cents = cents;
+            ctx.state((shop) => { for (let n = 0; n < 1200; n++) shop.terms.set(n, terms); });
+        })";
     EXPECT_THAT(inspect_shop_after("terms = new Store<Int, { rates: { zone: string; cents: Int }[] }>();", body),
                 prints("handled 1 event"));
 }
 
-// The result has fields that its type does not declare, and their copies are not known to be stored elsewhere.
-TEST(KnownBugNarrowedResult, MayBeCopiedAndStored) {
+// The result has fields that its type does not declare.
+TEST(NarrowedResult, MayBeCopiedAndStored) {
     const std::string body = R"(
         const picked = JSON.parse(JSON.stringify(ctx.state((shop): { id: string }[] => shop.all)));
+        ctx.state((shop) => { shop.picked = picked; });)";
+    EXPECT_THAT(inspect_shop_after("all = [{ id: 'a', tags: ['new'] }]; picked: { id: string }[] = [];", body),
+                prints("handled 1 event"));
+}
+
+// The copy looks like an object of the handler's own, whose undeclared field must not be dropped.
+TEST(KnownBugNarrowedResult, MayBeCopiedAndChangedAndStored) {
+    const std::string body = R"(
+        const picked = JSON.parse(JSON.stringify(ctx.state((shop): { id: string }[] => shop.all)));
+        picked[0].id = "b";
         ctx.state((shop) => { shop.picked = picked; });)";
     EXPECT_THAT(inspect_shop_after("all = [{ id: 'a', tags: ['new'] }]; picked: { id: string }[] = [];", body),
                 prints("handled 1 event"));
@@ -317,14 +331,7 @@ void expect_enough_fuel(const std::string& body) {
     EXPECT_THAT(cluster.tandem({"inspect", "clerk/1"}), prints("handled 1 event"));
 }
 
-// Each comparison is checked for a locale, with the program's fuel.
-TEST(KnownBugWorkLimit, AllowsALargeSort) {
-    expect_enough_fuel(R"(
-        const names = Array.from({ length: 16_000 }, (_, n) => "name" + ((n * 7919) % 100_003));
-        names.sort((one, other) => one.localeCompare(other));)");
-}
-
-// Each call notes the way to every row in the journal.
+// Each call works out the way to every row.
 TEST(KnownBugWorkLimit, AllowsAGrowingListToBeStoredAgainAndAgain) {
     expect_enough_fuel(R"(
         const rows: { n: number }[] = [];
