@@ -10,16 +10,29 @@ namespace tandem {
 
 void ErasureLedger::add(std::span<const LedgerEntry> erased) {
     for (const LedgerEntry& entry : erased) {
-        const auto name = static_cast<std::uint64_t>(entry.process.hash);
-        const Rank rank{entry.process.mark, !entry.remains.producers.empty()};
-        const auto [known, is_new] = latest_.try_emplace(name, rank);
-        if (!is_new) {
-            if (rank <= known->second) continue;
-            digest_ ^= hash64(wire::encode(std::exchange(known->second, rank)), name);
-        }
-        digest_ ^= hash64(wire::encode(rank), name);
-        entries_.push_back(entry);
+        const bool has_new_key = note_key(entry);
+        if (note_rank(entry) || has_new_key) entries_.push_back(entry);
     }
+}
+
+bool ErasureLedger::note_rank(const LedgerEntry& entry) {
+    const auto name = static_cast<std::uint64_t>(entry.process.hash);
+    const Rank rank{entry.process.mark, !entry.remains.producers.empty()};
+    const auto [known, is_new] = latest_.try_emplace(name, rank);
+    if (!is_new) {
+        if (rank <= known->second) return false;
+        digest_ ^= hash64(wire::encode(std::exchange(known->second, rank)), name);
+    }
+    digest_ ^= hash64(wire::encode(rank), name);
+    return true;
+}
+
+bool ErasureLedger::note_key(const LedgerEntry& entry) {
+    if (!entry.remains.key) return false;
+    const std::uint64_t use = hash64(wire::encode(entry.process), static_cast<std::uint64_t>(entry.remains.key->once));
+    if (!keys_.insert(use).second) return false;
+    digest_ ^= use;
+    return true;
 }
 
 void ErasureLedger::on_map(MapPtr map) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <set>
 
@@ -64,6 +65,9 @@ private:
         std::uint64_t whole_in = 0;  // The version of the map in which it was last read to the end.
     };
 
+    // These return whether the entry tells anything new.
+    bool note_rank(const LedgerEntry& entry);
+    bool note_key(const LedgerEntry& entry);
     [[nodiscard]] bool is_shared() const { return map_ && map_->protocol >= protocol_of_0_6_1 && !entries_.empty(); }
 
     BoxId self_;
@@ -71,7 +75,8 @@ private:
     MapPtr map_;
     std::vector<LedgerEntry> entries_;
     boost::unordered_flat_map<std::uint64_t, Rank> latest_;  // By the name's hash.
-    std::uint64_t digest_ = 0;                               // Of those, in any order.
+    boost::unordered_flat_set<std::uint64_t> keys_;  // A name's later erasure does not replace an earlier's key.
+    std::uint64_t digest_ = 0;                       // Of both, in any order.
     std::map<BoxId, Source> sources_;
     std::set<BoxId> differing_;
 };

@@ -47,12 +47,25 @@ struct ErasedNumbering {
     friend bool operator==(const ErasedNumbering&, const ErasedNumbering&) = default;
 };
 
-// What stays of an erased process, so that no repeat of an input brings it back. Empty if it had no producer.
+// What a shard needs to know an erasure's repeat, and to give it the first answer.
+struct ErasureKey {
+    wire::Fixed64 once{};  // As in request::Erase: a hash, and never the client's text.
+    WallTime used_at;
+    bool was_running = false;
+    bool is_bare = false;  // As in request::Guarded.
+    friend bool operator==(const ErasureKey&, const ErasureKey&) = default;
+};
+
+// What stays of an erased process, so that no repeat of an input brings it back, and no repeat of the erasure ends a
+// later life.
 struct Remains {
     static constexpr std::size_t most_producers = 1000;
 
     std::string name;
     std::vector<ErasedNumbering> producers;
+    std::optional<ErasureKey> key;  // An erasure from before `protocol_of_0_6_1` has none.
+
+    [[nodiscard]] bool empty() const { return producers.empty() && !key; }
     friend bool operator==(const Remains&, const Remains&) = default;
 };
 

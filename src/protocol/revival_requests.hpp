@@ -59,6 +59,7 @@ struct RepeatEarlierErasures {
 // After an erasure. Answered by Remains.
 struct ReadRemains {
     ByteView name;
+    wire::Fixed64 once{};  // The erasure's.
 };
 
 }  // namespace request

@@ -74,6 +74,16 @@ TEST_F(ErasureLedgers, RemainsLeaveTheMapAndStillReachABoxThatMissedThem) {
     EXPECT_THAT(ledgers[1].entries(), testing::Contains(LedgerEntry{erased(1), remains}));
 }
 
+TEST_F(ErasureLedgers, TheKeyOfAnErasureReachesABoxThatKnowsOnlyALaterOneOfThatName) {
+    const LedgerEntry first{erased(1, 5), {"customer/1", {}, ErasureKey{wire::Fixed64{7}}}};
+    const LedgerEntry second{erased(1, 9), {"customer/1", {}, ErasureKey{wire::Fixed64{8}}}};
+    ledgers[0].add(std::array{first, second, first});
+    ledgers[1].add(std::array{second});
+    tick();
+    EXPECT_THAT(ledgers[1].entries(), testing::ElementsAre(second, first));
+    EXPECT_EQ(tick(), 0);
+}
+
 TEST_F(ErasureLedgers, ASetBackNeedsAFreshReadingOfEveryServingBox) {
     map.later.since_9.erased = {erased(1)};
     spread_map();

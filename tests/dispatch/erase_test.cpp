@@ -57,6 +57,19 @@ TEST_F(Erasures, PurgeTheLogThroughTheSecondAnswer) {
                 testing::ElementsAre(testing::Field(&Erasure::through, second)));
 }
 
+TEST_F(Erasures, GiveTheMapTheirKeyThoughTheProcessHadNoProducer) {
+    change::Any purge;
+    const auto on_end = [&](const ErasedFromState& erased) { purge = erased.purge; };
+    erase_from_state(rig.dispatcher.calls(), {"w/1", ProducerId{7}}, on_end, {}, /*is_bare=*/true);
+    rig.answer(rig.sent().at(0).id, Fence{});
+    rig.answer(rig.sent().at(0).id, answer::Erased{});
+    rig.answer(rig.sent().at(0).id, answer::Erased{});
+    const SentRequest read = rig.sent().at(0);
+    rig.answer(read.id, Remains{"w/1", {}, ErasureKey{read.as<request::ReadRemains>().once}});
+    EXPECT_EQ(std::get<change::PurgeProcessWithRemains>(purge).remains.key,
+              (ErasureKey{.once = ProducerId{7}, .is_bare = true}));
+}
+
 TEST_F(Erasures, GoOnBehindOneThatGetsNoConsent) {
     const Consent refusing{.confirm = [](CommandVersion /*version*/, const Consent::Then& then) { then(false); }};
     queue.add({"w/1", {}, refusing, [this](const ErasedFromState& erased) { outcomes.push_back(erased.outcome); }});

@@ -86,6 +86,40 @@ TEST_F(Erase, ReachesOneThatHasExitedInShardsThatHaveSplitSinceAndInTheNextBacku
     EXPECT_THAT(cluster.tandem({"erase", "no-slash"}), fails_with(""));
 }
 
+// So many that both halves of a split get some.
+struct ErasedUnderAKey : Customers {
+    static constexpr int customers = 12;
+
+    static std::string name_of(int customer) { return fmt::format("customer/{}", customer); }
+    static boost::json::value post(TestCluster& to, int customer, std::string_view action, const std::string& body) {
+        const std::string path = fmt::format("{}/{}", rest::process_path(name_of(customer)), action);
+        return to.client().ask({"POST", path, body, {{"Idempotency-Key", "once"}}});
+    }
+    static void expect_repeats_to_spare_new_lives(TestCluster& in) {
+        for (int customer = 0; customer < customers; ++customer) {
+            post(in, customer, "inputs/Remember", body_with("new"));
+            EXPECT_EQ(post(in, customer, "erase", "").at("was_running"), true);
+            EXPECT_EQ(in.state(name_of(customer)).at("text"), "new");
+        }
+    }
+};
+
+TEST_F(ErasedUnderAKey, BeginAgainAndOutliveItsRepeatAfterASplitAndAfterARestore) {
+    for (int customer = 0; customer < customers; ++customer) {
+        tell(name_of(customer), "old");
+        post(cluster, customer, "erase", "");
+    }
+    ASSERT_THAT(cluster.tandem({"split", "--to", "8"}), prints());
+    const TempFolder backup;
+    ASSERT_THAT(cluster.tandem({"backup", "--to", backup.path()}), prints());
+    expect_repeats_to_spare_new_lives(cluster);
+
+    TestCluster restored({.module = CUSTOMERS, .boxes = 3, .shards = 5});
+    ASSERT_THAT(restored.tandem({"restore", "--from", backup.path()}), prints());
+    ASSERT_THAT(restored.tandem({"release"}), prints());
+    expect_repeats_to_spare_new_lives(restored);
+}
+
 using HeldRepeat = Erase;
 
 TEST_F(HeldRepeat, IsPurgedFromARestoredCluster) {

@@ -80,6 +80,10 @@ TEST_F(ErasuresAndRecoveries, AnErasureOutlastsARecoveryOfAShardThatIsSplitting)
         for (std::size_t customer = 0; customer < customers; ++customer)
             EXPECT_FALSE(holds(cluster.machine(box).disk, secret_of(customer))) << box << ' ' << customer;
     }
+    // Both halves have the erasures' keys again.
+    for (std::size_t customer = 0; customer < customers; ++customer) erase(customer);
+    const std::vector<ErasedProcess> listed = cluster.map().later.since_9.erased;
+    for (std::size_t place = 0; place < customers; ++place) EXPECT_EQ(listed.at(customers + place), listed.at(place));
 }
 
 TEST_F(ErasuresAndRecoveries, AnErasureThatTheMapNoLongerListsOutlastsARecoveryAndALaterLifeIsKept) {
@@ -134,6 +138,20 @@ TEST_F(RepeatedErasure, IsAcceptedThoughItsShardHasBeenSetBackSinceTheFirst) {
     recover_from(switch_a_member_off());
     ASSERT_NE(cluster.map().shards[0].forked, Epoch{});
     erase(0);
+    EXPECT_EQ(listed(1), listed(0));
+}
+
+TEST_F(RepeatedErasure, SparesALifeThatBeganAfterARecoveryHadRepeatedTheFirst) {
+    start(0, secret_of(0));
+    const BoxId away = switch_a_member_off();
+    erase(0);
+    recover_from(away);
+    start(0, secret_of(1));
+    ASSERT_TRUE(holds(cluster.machine(away).disk, secret_of(1)));
+    erase(0);
+    cluster.run_for(5s);
+    EXPECT_TRUE(holds(cluster.machine(away).disk, secret_of(1)));
+    EXPECT_FALSE(holds(cluster.machine(away).disk, secret_of(0)));
     EXPECT_EQ(listed(1), listed(0));
 }
 

@@ -17,13 +17,14 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
         if (shard == calls.layout().shard_at(change->process.point)) change->process.mark = mark;
         result->was_running |= erased.was_running;
     };
-    const auto on_answer = [result, remains, on_erased](ShardId shard, const answer::Any& answer) {
+    const auto on_answer = [result, remains, on_erased, is_bare](ShardId shard, const answer::Any& answer) {
         if (const auto* erased = std::get_if<answer::Erased>(&answer)) {
             on_erased(shard, *erased, {shard, erased->through});
         } else if (const auto* earlier = std::get_if<answer::ErasedEarlier>(&answer)) {
             on_erased(shard, earlier->erased, earlier->mark);
         } else if (const auto* read = std::get_if<Remains>(&answer)) {
-            if (!read->producers.empty()) *remains = *read;
+            if (!read->empty()) *remains = *read;
+            if (remains->key) remains->key->is_bare = is_bare;
         } else if (std::holds_alternative<answer::MayBeRepeat>(answer)) {
             result->outcome = Outcome::may_be_repeat;
         } else if (!std::holds_alternative<answer::Done>(answer)) {
@@ -32,17 +33,17 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
     };
     const auto on_end = [result, change, remains, &calls,
                          report = std::move(done)](const std::vector<ShardId>& silent) {
-        result->purge =
-            remains->producers.empty() ? change::Any(*change) : change::PurgeProcessWithRemains{*change, *remains};
+        result->purge = remains->empty() ? change::Any(*change) : change::PurgeProcessWithRemains{*change, *remains};
         if (!silent.empty() && result->outcome != Outcome::withdrawn) result->outcome = Outcome::unanswered;
         if (!silent.empty() && std::ranges::all_of(silent, std::bind_front(is_amid_split, std::cref(calls))))
             result->why_unanswered = explain_unended_split(silent.front());
         report(*result);
     };
-    const auto read_remains = [=, &calls, name = std::string(erase.name)](const std::vector<ShardId>& silent) {
+    const auto read_remains = [=, &calls, name = std::string(erase.name),
+                               once = erase.once](const std::vector<ShardId>& silent) {
         if (!silent.empty() || result->outcome != Outcome::done || !calls.speaks(protocol_of_0_6_1))
             return on_end(silent);
-        ask_shards(calls, {calls.shard_of(name)}, request::ReadRemains{name}, on_answer, on_end);
+        ask_shards(calls, {calls.shard_of(name)}, request::ReadRemains{name, once}, on_answer, on_end);
     };
     // The process's last records may be logged only after its erasure (protocol/transcript.hpp). A shard's first answer
     // has waited for them, so the position in its second lies beyond them.

@@ -143,7 +143,7 @@ private:
         std::set<std::pair<wire::Fixed64, ErasureMark>> listed;
         for (const ErasedProcess& process : map().later.since_9.erased) listed.emplace(process.hash, process.mark);
         std::erase_if(all, [&](const LedgerEntry& entry) {
-            return entry.remains.producers.empty() && listed.contains({entry.process.hash, entry.process.mark});
+            return entry.remains.empty() && listed.contains({entry.process.hash, entry.process.mark});
         });
         earlier_erasures_ = std::move(all);
     }

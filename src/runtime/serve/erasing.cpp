@@ -1,6 +1,7 @@
 #include "runtime/serve/erasing.hpp"
 
 #include "base/rare.hpp"
+#include "protocol/bare_commands.hpp"
 #include "runtime/consume/consumers.hpp"
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/mail_notes.hpp"
@@ -66,17 +67,6 @@ bool holds_childs_seed(const ShardState& shard) {
     return shard.splitting && shard.splitting->bequest && !shard.splitting->bequest->seed.empty();
 }
 
-// Its producers may send the lost inputs again, as a bridge does by itself.
-void put_remains_back(Turn& turn, const LedgerEntry& entry) {
-    ShardState& shard = turn.shard;
-    const Remains& remains = entry.remains;
-    if (remains.producers.empty() || entry.process.mark <= shard.later.since_9.latest_erasure) return;
-    if (!is_process_name(remains.name) || turn.shard_of(remains.name) != shard.id) return;
-    Process& process = shard.processes.find_or_add(remains.name);
-    for (const ErasedNumbering& erased : remains.producers) process.producers.put_back(erased);
-    shard.processes.tidy(process);
-}
-
 // No process can have this name, so no erasure drops what its keys hold.
 constexpr std::string_view owner_of_erasures = "all erasures";
 
@@ -98,18 +88,60 @@ KeyId key_in_this_shard(const Turn& turn, const request::Erase& erase) {
 struct KeptMark {
     ErasureMark mark;
     std::uint64_t restores = 0;  // Behind the log that the mark is in.
+    WallTime made_at;
 };
 
 KeyId key_of_mark(const request::Erase& erase) {
     return KeyId{wire::Fixed64{hash64(erase.name, static_cast<std::uint64_t>(erase.once))}};
 }
 
-// Where the erasure with that key was carried out. Empty if that was before protocol 10.
+// Empty if the erasure with that key was carried out before protocol 10.
+std::optional<KeptMark> find_kept_mark(const ShardState& shard, const request::Erase& erase) {
+    return wire::decode<KeptMark>(shard.keys.reply(owner_of_erasures, key_of_mark(erase).low));
+}
+
+// Where the erasure with that key was carried out.
 std::optional<ErasureMark> find_mark(const ShardState& shard, const request::Erase& erase) {
-    const auto kept = wire::decode<KeptMark>(shard.keys.reply(owner_of_erasures, key_of_mark(erase).low));
+    const std::optional<KeptMark> kept = find_kept_mark(shard, erase);
     if (!kept) return std::nullopt;
     // One that came with a backup lies before all of this cluster's logs.
     return kept->restores == restores_behind(shard.era) ? kept->mark : ErasureMark{};
+}
+
+void keep_mark(ShardState& shard, const request::Erase& erase, ErasureMark mark, WallTime made_at) {
+    keep_under_key(shard, owner_of_erasures, key_of_mark(erase), KeptMark{mark, restores_behind(shard.era), made_at});
+}
+
+void keep_answer(ShardState& shard, std::string_view name, KeyId once, bool was_running) {
+    // With a digest, a later erasure leaves a notice in place of the reply, which so stays empty or not.
+    const InputDigest digest = shard.protocol >= protocol_of_0_6_1 ? digest_from(hash64("erase")) : 0;
+    shard.keys.add(name, once, digest, was_running ? "was running" : "", shard.served());
+}
+
+bool found_it_running(const ShardState& shard, std::string_view name, KeyId once) {
+    const Keys::Use* const use = shard.keys.find(name, once);
+    return use != nullptr && !use->reply.empty();
+}
+
+// The name may begin a new life before the erasure's client repeats it.
+void put_key_back(ShardState& shard, const request::Erase& erase, ErasureMark mark, const ErasureKey& key) {
+    if (shard.now - key.used_at > limits::key_age) return;  // Its client may by now mean a new erasure.
+    keep_answer(shard, erase.name, key_of_erasure(erase.once), key.was_running);
+    keep_mark(shard, erase, mark, key.used_at);
+    if (key.is_bare) shard.keys.add(erase.name, key_of_bare(mark_of_bare_erasure), 0, "", shard.served());
+}
+
+void put_remains_back(Turn& turn, const LedgerEntry& entry) {
+    ShardState& shard = turn.shard;
+    const Remains& remains = entry.remains;
+    if (entry.process.mark <= shard.later.since_9.latest_erasure) return;
+    if (!is_process_name(remains.name) || turn.shard_of(remains.name) != shard.id) return;
+    if (remains.key) put_key_back(shard, {remains.name, remains.key->once}, entry.process.mark, *remains.key);
+    // Its producers may send the lost inputs again, as a bridge does by itself.
+    if (remains.producers.empty()) return;
+    Process& process = shard.processes.find_or_add(remains.name);
+    for (const ErasedNumbering& erased : remains.producers) process.producers.put_back(erased);
+    shard.processes.tidy(process);
 }
 
 // The time of a name's erasure is kept as one of its keys. A key lasts a day from its first use, so each hour has its
@@ -192,16 +224,14 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
     const bool is_repeat = shard.keys.find(erase.name, once) != nullptr;
     if (!is_repeat) {
         const bool was_running = erase_traces(turn, {hash64(erase.name)});
-        // With a digest, a later erasure leaves a notice in place of the reply, which so stays empty or not.
-        const InputDigest digest = shard.protocol >= protocol_of_0_6_1 ? digest_from(hash64("erase")) : 0;
-        shard.keys.add(erase.name, once, digest, was_running ? "was running" : "", shard.served());
+        keep_answer(shard, erase.name, once, was_running);
         if (shard.protocol >= protocol_of_0_6_1) {
             note_erasure_time(shard, erase.name);
-            keep_under_key(shard, owner_of_erasures, key_of_mark(erase), KeptMark{here, restores_behind(shard.era)});
+            keep_mark(shard, erase, here, shard.now);
         }
     }
     if (shard.protocol >= protocol_of_0_6) shard.later.since_9.latest_erasure = here;
-    const answer::Erased erased{shard.position, !shard.keys.find(erase.name, once)->reply.empty()};
+    const answer::Erased erased{shard.position, found_it_running(shard, erase.name, once)};
     const std::optional<ErasureMark> earlier = is_repeat ? find_mark(shard, erase) : std::nullopt;
     earlier ? turn.answer(client, answer::ErasedEarlier{erased, *earlier}) : turn.answer(client, erased);
 }
@@ -223,15 +253,17 @@ void serve_erase(Turn& turn, Subscriber client, const request::RepeatEarlierEras
     turn.answer(client, answer::Done{});
 }
 
-Remains remains_of(ShardState& shard, std::string_view name) {
-    const Process* const process = shard.processes.find_to_read(name);
-    if (process == nullptr) return {};
-    std::vector<ErasedNumbering> producers = process->producers.erased_numberings();
-    if (producers.empty()) return {};
+Remains remains_of(ShardState& shard, const request::ReadRemains& read) {
+    Remains remains{std::string(read.name)};
+    if (const std::optional<KeptMark> kept = find_kept_mark(shard, {read.name, read.once}))
+        remains.key =
+            ErasureKey{read.once, kept->made_at, found_it_running(shard, read.name, key_of_erasure(read.once))};
+    if (const Process* const process = shard.processes.find_to_read(read.name))
+        remains.producers = process->producers.erased_numberings();
     // Those that read a log, and so go back by themselves, have the highest numbers.
-    std::ranges::stable_sort(producers, std::greater(), &ErasedNumbering::seq);
-    producers.resize(std::min(producers.size(), Remains::most_producers));
-    return {std::string(name), std::move(producers)};
+    std::ranges::stable_sort(remains.producers, std::greater(), &ErasedNumbering::seq);
+    remains.producers.resize(std::min(remains.producers.size(), Remains::most_producers));
+    return remains;
 }
 
 }  // namespace tandem::runtime

@@ -9,7 +9,7 @@ namespace tandem::runtime {
 void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase);
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& repeat);
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatEarlierErasures& repeat);
-Remains remains_of(ShardState& shard, std::string_view name);
+Remains remains_of(ShardState& shard, const request::ReadRemains& read);
 
 // As `tandem kill` does. The caller tidies the process afterwards.
 void kill_process(Turn& turn, Process& process);

@@ -44,6 +44,10 @@ KeyId key_of_erasure(ProducerId once) {
     return key_in_space("erase", once);
 }
 
+KeyId key_of_bare(std::string_view kind) {
+    return key_in_space(kind, {});
+}
+
 bool passes_guard(Turn& turn, Subscriber client, const request::Guarded& guarded) {
     ShardState& shard = turn.shard;
     const Process* const process = shard.processes.find_to_read(guarded.process);
@@ -59,7 +63,7 @@ bool passes_guard(Turn& turn, Subscriber client, const request::Guarded& guarded
         return false;
     }
     if (!guarded.is_bare || !destruction) return true;
-    const KeyId mark = key_in_space(destruction->kind, {});
+    const KeyId mark = key_of_bare(destruction->kind);
     if (shard.keys.find(guarded.process, mark) == nullptr) {
         if (destruction->leaves_mark) shard.keys.add(guarded.process, mark, 0, "", shard.served());
         return true;

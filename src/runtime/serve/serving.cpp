@@ -207,7 +207,7 @@ public:
     void operator()(const request::KeepTables& keep) { serve_table(turn_, client_, keep); }
     void operator()(const request::RepeatErasures& repeat) { serve_erase(turn_, client_, repeat); }
     void operator()(const request::RepeatEarlierErasures& repeat) { serve_erase(turn_, client_, repeat); }
-    void operator()(const request::ReadRemains& read) { answer(remains_of(shard_, read.name)); }
+    void operator()(const request::ReadRemains& read) { answer(remains_of(shard_, read)); }
 
     void operator()(const request::PutConsumer& put) {
         if (const schema::Problem problem = check_new_consumer(turn_, put.spec)) return refuse(*problem);
