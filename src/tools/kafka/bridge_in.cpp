@@ -7,6 +7,7 @@
 #include <list>
 #include <thread>
 
+#include "tools/kafka/batches.hpp"
 #include "tools/kafka/bridges.hpp"
 #include "tools/kafka/partition_feeder.hpp"
 
@@ -15,7 +16,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t records_in_a_batch = 4000;
 constexpr Duration position_interval = 1s;  // Storing it costs a commit on every shard.
 constexpr int poll_ms = 100;
 constexpr int query_ms = 2000;
@@ -226,7 +226,7 @@ private:
     [[nodiscard]] std::vector<Record> take_records(Reader& reader) {
         std::vector<Record> records;
         guarded([&] {
-            for (int wait_ms = poll_ms; records.size() < records_in_a_batch; wait_ms = 0) {
+            for (int wait_ms = poll_ms; records.size() < most_batch_lines; wait_ms = 0) {
                 Record record(rd_kafka_consume_queue(reader.queue.get(), wait_ms));
                 if (!record) break;
                 reader.has_caught_up |= record->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;

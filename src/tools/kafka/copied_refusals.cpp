@@ -3,14 +3,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
-#include "tools/kafka/answers.hpp"
-
 namespace tandem::kafka {
-namespace {
-
-constexpr std::size_t marks_in_a_batch = 4000;
-
-}  // namespace
 
 CopiedRefusals::CopiedRefusals(const std::string& partitions_producer, PatientClient& client)
     : producer_(partitions_producer + ":copied"), client_(client) {}
@@ -32,30 +25,23 @@ void CopiedRefusals::note(const std::string& process, std::uint64_t number) {
 }
 
 void CopiedRefusals::store(std::uint64_t position, const std::function<bool(const std::string&)>& has_waiting_records,
-                           const std::function<std::string(std::string_view)>& post) {
+                           const PostBatch& post) {
     const auto is_passed = [&](const auto& mark) { return mark.second <= position; };
     std::erase_if(looked_up_, is_passed);
     std::erase_if(unstored_, is_passed);
-    for (auto next = unstored_.begin(); next != unstored_.end();) {
-        std::string batch;
-        std::vector<Marks::iterator> sent;
-        for (; next != unstored_.end() && sent.size() < marks_in_a_batch; ++next) {
-            if (has_waiting_records(next->first)) continue;
-            const boost::json::object blank{{"blank", true},     {"producer", producer_},
-                                            {"to", next->first}, {"seq", next->second},
-                                            {"after", 0},        {"position", 0}};
-            batch += boost::json::serialize(blank) + '\n';
-            sent.push_back(next);
-        }
-        if (sent.empty()) return;
-        const std::string body = post(batch);
-        std::string_view answers = body;
-        for (const Marks::iterator mark : sent) {
-            // One that is refused, as by a process with too many producers, is given up.
-            const std::string_view answer = take_answer(answers);
-            if (!answer.empty() && rest::parse_json(answer).at("status") != "unknown") unstored_.erase(mark);
-        }
+    std::vector<Marks::iterator> due;
+    for (auto mark = unstored_.begin(); mark != unstored_.end(); ++mark) {
+        if (!has_waiting_records(mark->first)) due.push_back(mark);
     }
+    const auto line_of = [&](Marks::iterator mark) {
+        const boost::json::object blank{{"blank", true},       {"producer", producer_}, {"to", mark->first},
+                                        {"seq", mark->second}, {"after", 0},            {"position", 0}};
+        return boost::json::serialize(blank) + '\n';
+    };
+    post_in_batches(due, line_of, post, [&](Marks::iterator mark, std::string_view answer) {
+        // One that is refused, as by a process with too many producers, is given up.
+        if (!answer.empty() && rest::parse_json(answer).at("status") != "unknown") unstored_.erase(mark);
+    });
 }
 
 }  // namespace tandem::kafka

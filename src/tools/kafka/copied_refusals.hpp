@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "tools/kafka/batches.hpp"
 #include "tools/kafka/running.hpp"
 
 namespace tandem::kafka {
@@ -21,7 +22,7 @@ public:
     // Stores the marks beyond `position`. It keeps for its next call those that get no answer, and those of processes
     // that may yet refuse an earlier record.
     void store(std::uint64_t position, const std::function<bool(const std::string& process)>& has_waiting_records,
-               const std::function<std::string(std::string_view batch)>& post);
+               const PostBatch& post);
 
 private:
     using Marks = std::map<std::string, std::uint64_t>;  // By process.

@@ -7,15 +7,13 @@
 #include "module/schema/json.hpp"
 #include "module/schema/json_reader.hpp"
 #include "module/schema/utf8.hpp"
-#include "tools/kafka/answers.hpp"
+#include "tools/kafka/batches.hpp"
 
 namespace tandem::kafka {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t most_batch_bytes = std::size_t{4} << 20U;
-constexpr std::ptrdiff_t most_repeats_in_a_batch = 4000;  // The cluster refuses over 10,000 lines.
 constexpr std::size_t largest_value = std::size_t{1} << 20U;
 constexpr Duration idle_check_interval = 10s;  // Each check costs a commit on every shard.
 
@@ -261,16 +259,11 @@ bool PartitionFeeder::settle_parked(const ParkedInput& input, std::string_view a
 
 // A repeat gets the handler's answer. A process's later inputs are asked after only once its first has run.
 void PartitionFeeder::ask_after_parked() {
-    const auto ask_after = [&](std::vector<ParkedInput*> inputs) {
-        for (auto next = inputs.begin(), first = next; first != inputs.end();) {
-            batch_.clear();
-            while (next != inputs.end() && next - first < most_repeats_in_a_batch && batch_.size() <= most_batch_bytes)
-                batch_.append((*next++)->line);
-            const std::string body = post(batch_.view());
-            for (std::string_view answers = body; first != next; ++first) {
-                if (settle_parked(**first, take_answer(answers))) (*first)->line.clear();
-            }
-        }
+    const auto ask_after = [&](const std::vector<ParkedInput*>& inputs) {
+        post_in_batches(inputs, std::mem_fn(&ParkedInput::line), std::bind_front(&PartitionFeeder::post, this),
+                        [&](ParkedInput* input, std::string_view answer) {
+                            if (settle_parked(*input, answer)) input->line.clear();
+                        });
     };
     std::vector<ParkedInput*> asked;
     asked.reserve(parked_.size());
@@ -291,7 +284,7 @@ void PartitionFeeder::store_position() {
     for (const auto& [process, inputs] : parked_)
         settled = std::min(settled, static_cast<std::uint64_t>(inputs.front().offset));
     const auto has_waiting_records = [&](const std::string& process) { return parked_.contains(process); };
-    copied_.store(settled, has_waiting_records, [&](std::string_view batch) { return post(batch); });
+    copied_.store(settled, has_waiting_records, std::bind_front(&PartitionFeeder::post, this));
     if (settled == position_) return check_while_idle();
     raise_position(client_, producer_, position_, settled, timeline_);
     position_ = settled;
