@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "client/rest/stream_id.hpp"
 #include "gateway/dispatch/commands.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/text.hpp"
@@ -13,15 +14,7 @@
 namespace tandem::gateway {
 namespace {
 
-constexpr std::size_t stamp_digits = 16;
-constexpr std::size_t point_digits = 8;
-constexpr std::size_t restores_digits = 3;
-constexpr std::size_t checksum_digits = 5;
-constexpr std::size_t id_digits = stamp_digits + point_digits + restores_digits + checksum_digits;
-// From protocol 8 on, its issuer comes before the checksum.
-constexpr std::size_t hash_digits = 8;
-constexpr std::size_t recoveries_digits = 4;
-constexpr std::size_t long_id_digits = id_digits + 2 * hash_digits + recoveries_digits;
+namespace stream_id = rest::stream_id;
 
 char* write_hex(char* at, std::uint64_t value, std::size_t digits) {
     constexpr std::string_view symbols = "0123456789abcdef";
@@ -166,31 +159,31 @@ ConsumerPart checked_part(std::string consumer, const std::optional<std::string>
 }
 
 void append_id(std::string_view consumer, Bookmark bookmark, Buffer& out) {
-    char* const start = out.reserve(long_id_digits);
-    char* at = write_hex(start, bookmark.position.stamp, stamp_digits);
-    at = write_hex(at, bookmark.position.point, point_digits);
-    at = write_hex(at, bookmark.restores, restores_digits);
+    char* const start = out.reserve(stream_id::all_digits);
+    char* at = write_hex(start, bookmark.position.stamp, stream_id::stamp_digits);
+    at = write_hex(at, bookmark.position.point, stream_id::point_digits);
+    at = write_hex(at, bookmark.restores, stream_id::restores_digits);
     if (const std::optional<Issuer>& issuer = bookmark.issuer) {
-        at = write_hex(at, issuer->cluster, hash_digits);
-        at = write_hex(at, issuer->birth, hash_digits);
-        at = write_hex(at, issuer->recoveries, recoveries_digits);
+        at = write_hex(at, issuer->cluster, stream_id::cluster_digits);
+        at = write_hex(at, issuer->birth, stream_id::birth_digits);
+        at = write_hex(at, issuer->recoveries, stream_id::recoveries_digits);
     }
-    write_hex(at, hash64(ByteView(start, at), hash64(consumer)), checksum_digits);
-    out.grow(bookmark.issuer ? long_id_digits : id_digits);
+    write_hex(at, hash64(ByteView(start, at), hash64(consumer)), stream_id::checksum_digits);
+    out.grow(bookmark.issuer ? stream_id::all_digits : stream_id::digits_without_issuer);
 }
 
 std::optional<Bookmark> bookmark_of(std::string_view consumer, std::string_view id) {
     if (id.empty()) return std::nullopt;
     Bookmark bookmark;
-    if (id.size() >= id_digits) {
-        const char* at = read_hex(id.data(), bookmark.position.stamp, stamp_digits);
-        at = read_hex(at, bookmark.position.point, point_digits);
-        at = read_hex(at, bookmark.restores, restores_digits);
-        if (id.size() == long_id_digits) {
+    if (id.size() >= stream_id::digits_without_issuer) {
+        const char* at = read_hex(id.data(), bookmark.position.stamp, stream_id::stamp_digits);
+        at = read_hex(at, bookmark.position.point, stream_id::point_digits);
+        at = read_hex(at, bookmark.restores, stream_id::restores_digits);
+        if (id.size() == stream_id::all_digits) {
             Issuer& issuer = bookmark.issuer.emplace();
-            at = read_hex(at, issuer.cluster, hash_digits);
-            at = read_hex(at, issuer.birth, hash_digits);
-            read_hex(at, issuer.recoveries, recoveries_digits);
+            at = read_hex(at, issuer.cluster, stream_id::cluster_digits);
+            at = read_hex(at, issuer.birth, stream_id::birth_digits);
+            read_hex(at, issuer.recoveries, stream_id::recoveries_digits);
         }
     }
     Buffer expected;

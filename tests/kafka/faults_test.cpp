@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "client/rest/output_reader.hpp"
+#include "client/rest/stream_id.hpp"
 #include "kafka/forwarder.hpp"
 #include "kafka/plant_rig.hpp"
 #include "support/outcomes.hpp"
@@ -220,7 +221,7 @@ struct KafkaWrites : testing::Test {
     }
     // At the place of that id, and from a consumer of the same name.
     static KafkaRecord of_other_cluster(std::string id, const std::string& number) {
-        char& digit_of_cluster = id.at(27);
+        char& digit_of_cluster = id.at(rest::stream_id::digits_before_issuer);
         digit_of_cluster = digit_of_cluster == '0' ? '1' : '0';
         return {"home/a", "{}", {{"tandem-id", id}, {"tandem-number", number}, {"tandem-source", "orders"}}};
     }

@@ -34,8 +34,9 @@ void CopiedRefusals::store(std::uint64_t position, const std::function<bool(cons
         if (!has_waiting_records(mark->first)) due.push_back(mark);
     }
     const auto line_of = [&](Marks::iterator mark) {
-        const boost::json::object blank{{"blank", true},       {"producer", producer_}, {"to", mark->first},
-                                        {"seq", mark->second}, {"after", 0},            {"position", 0}};
+        const boost::json::object blank{{"blank", true},     {"producer", producer_},
+                                        {"to", mark->first}, {"seq", mark->second},
+                                        {"after", 0},        {"position", 0}};
         return boost::json::serialize(blank) + '\n';
     };
     post_in_batches(due, line_of, post, [&](Marks::iterator mark, std::string_view answer) {

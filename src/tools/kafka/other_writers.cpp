@@ -1,5 +1,6 @@
 #include "tools/kafka/other_writers.hpp"
 
+#include "client/rest/stream_id.hpp"
 #include "module/schema/json_reader.hpp"
 #include "tools/kafka/running.hpp"
 
@@ -43,14 +44,14 @@ bool FreezeWatch::has_been_frozen() {
 
 OtherWriters::Verdict OtherWriters::judge(const std::string& whole_id, std::string_view record_json) {
     // After a restore, what seemed to be another cluster's bridge can turn out to be this one's successor.
-    const bool has_joined_other = other_clusters_.erase(std::string(cluster_in_id(whole_id))) != 0;
+    const bool has_joined_other = other_clusters_.erase(std::string(rest::stream_id::cluster_in(whole_id))) != 0;
     if (freeze_watch_.has_been_frozen() || has_joined_other) {
         doubt_ = std::max(doubt_, Doubt::may_be_replaced);
         waits_until_.reset();
     }
     std::set<std::string>& ids = written_.all;
     if (doubt_ == Doubt::none && ids.empty()) return Verdict::unwritten;
-    const std::string id(place_in_id(whole_id));
+    const std::string id(rest::stream_id::place_in(whole_id));
     ids.erase(ids.begin(), ids.lower_bound(id));
     const bool is_place_taken = !ids.empty() && ids.begin()->starts_with(id);
     const bool is_written = is_place_taken && (ids.contains(id) || ids.contains(id + number_in(record_json)));

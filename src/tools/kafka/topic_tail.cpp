@@ -1,9 +1,12 @@
 #include "tools/kafka/topic_tail.hpp"
 
+#include "client/rest/stream_id.hpp"
 #include "tools/kafka/running.hpp"
 
 namespace tandem::kafka {
 namespace {
+
+namespace stream_id = rest::stream_id;
 
 constexpr Duration time_to_read_tails = std::chrono::seconds(5);
 constexpr std::size_t most_written_ids = 1'000'000;
@@ -23,7 +26,10 @@ std::string_view header_of(const rd_kafka_message_t& record, const char* name) {
 class TailReader {
 public:
     TailReader(const OutOptions& options, std::string_view whole_id, WrittenIds& ids)
-        : options_(options), first_id_(place_in_id(whole_id)), cluster_(cluster_in_id(whole_id)), ids_(ids) {}
+        : options_(options),
+          first_id_(stream_id::place_in(whole_id)),
+          cluster_(stream_id::cluster_in(whole_id)),
+          ids_(ids) {}
 
     // Reads so many records of each partition. False if some partition may have more of the ids before those.
     bool read(std::int64_t depth) {
@@ -78,8 +84,8 @@ private:
     void take(const rd_kafka_message_t& record, Tail& tail) {
         ++tail.records;
         const std::string_view whole_id = header_of(record, id_header);
-        const std::string_view id = place_in_id(whole_id);
-        const std::string_view cluster = cluster_in_id(whole_id);
+        const std::string_view id = stream_id::place_in(whole_id);
+        const std::string_view cluster = stream_id::cluster_in(whole_id);
         const std::string_view source = header_of(record, source_header);  // A bridge of 0.6.0 named none.
         if (id >= first_id_ && (source.empty() || source == source_))
             ids_.all.insert(std::string(id).append(cluster == cluster_ ? "" : header_of(record, number_header)));

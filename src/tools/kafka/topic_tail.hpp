@@ -14,19 +14,6 @@ inline constexpr const char* source_header = "tandem-source";
 // The consumer and its part. Only the records of one source lie in the order of their ids.
 std::string source_of(const OutOptions& options);
 
-// The rest of an id says who gave it out, which a recovery or a restore changes.
-inline std::string_view place_in_id(std::string_view id) {
-    constexpr std::size_t digits_of_place = 24;
-    return id.substr(0, digits_of_place);
-}
-
-// A restore changes this, and so does a recovery that makes a new cluster. Empty for an id from before protocol 8.
-inline std::string_view cluster_in_id(std::string_view id) {
-    constexpr std::size_t digits_before = 27;
-    constexpr std::size_t digits = 8;
-    return id.size() < digits_before + digits ? std::string_view() : id.substr(digits_before, digits);
-}
-
 // Each is cut to its place.
 struct WrittenIds {
     // Another cluster may have a record of its own at the same place, so there the record's number follows the place.

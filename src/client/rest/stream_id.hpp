@@ -1,0 +1,34 @@
+// The parts of an id in a consumer's stream, each of so many hexadecimal digits. A gateway writes them in this order.
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+namespace tandem::rest::stream_id {
+
+inline constexpr std::size_t stamp_digits = 16;
+inline constexpr std::size_t point_digits = 8;
+inline constexpr std::size_t restores_digits = 3;
+// These three name its issuer, from protocol 8 on.
+inline constexpr std::size_t cluster_digits = 8;
+inline constexpr std::size_t birth_digits = 8;
+inline constexpr std::size_t recoveries_digits = 4;
+inline constexpr std::size_t checksum_digits = 5;
+
+inline constexpr std::size_t place_digits = stamp_digits + point_digits;
+inline constexpr std::size_t digits_before_issuer = place_digits + restores_digits;
+inline constexpr std::size_t digits_without_issuer = digits_before_issuer + checksum_digits;
+inline constexpr std::size_t all_digits = digits_without_issuer + cluster_digits + birth_digits + recoveries_digits;
+
+// The rest of an id says who gave it out, which a recovery or a restore changes.
+inline std::string_view place_in(std::string_view id) {
+    return id.substr(0, place_digits);
+}
+
+// A restore changes this, and so does a recovery that makes a new cluster. Empty for an id with no issuer.
+inline std::string_view cluster_in(std::string_view id) {
+    if (id.size() < digits_before_issuer + cluster_digits) return {};
+    return id.substr(digits_before_issuer, cluster_digits);
+}
+
+}  // namespace tandem::rest::stream_id
