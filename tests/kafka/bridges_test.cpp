@@ -1,7 +1,6 @@
 // The example power plant between two topics of librdkafka's mock cluster.
 #include <gmock/gmock.h>
 
-#include <csignal>
 #include <fstream>
 
 #include "kafka/plant_rig.hpp"
@@ -140,8 +139,7 @@ TEST(KafkaOut, AcknowledgesOnlyWhatKafkaHasAndWritesNothingTwiceAfterAStop) {
     EXPECT_EQ(backlog(), 3);
     rd_kafka_mock_broker_set_up(kafka.mock(), 1);
     EXPECT_TRUE(eventually([&] { return backlog() == 0; }));
-    bridge->signal(SIGTERM);
-    EXPECT_EQ(bridge->finish().status, 0);
+    stop(*bridge);
 
     cluster.send("home/a", "Dispatch", R"({"mode":"discharge"})");
     bridge = start_bridge(cluster, kafka, words);

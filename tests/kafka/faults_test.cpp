@@ -27,16 +27,28 @@ void answer_once(const MockKafka& kafka, std::int16_t request, int code) {
     rd_kafka_mock_push_request_errors_array(kafka.mock(), request, 1, &error);
 }
 
+// For a mock of one broker.
+bool has_used_its_answers(const MockKafka& kafka, std::int16_t request) {
+    std::size_t left = 0;
+    rd_kafka_mock_broker_error_stack_cnt(kafka.mock(), 1, request, &left);
+    return left == 0;
+}
+
+void delay_next_fetch(const MockKafka& kafka, int milliseconds) {
+    rd_kafka_mock_broker_push_request_error_rtts(kafka.mock(), 1, fetch_request, 1, RD_KAFKA_RESP_ERR_NO_ERROR,
+                                                 milliseconds);
+}
+
+// A reader fetches again only once it has passed on the answer to its last fetch.
+bool has_fetched_twice(const MockKafka& kafka) {
+    for (int fetch = 0; fetch < 2; ++fetch) delay_next_fetch(kafka, 0);
+    return eventually([&] { return has_used_its_answers(kafka, fetch_request); });
+}
+
 // The mock drops the oldest records of a partition that has over 5 MB.
 void write_until_the_oldest_go(const MockKafka& kafka, const std::string& home) {
     const KafkaRecord large{home, std::string(500'000, ' ') + R"({"watt_hours":1})"};
     kafka.write("readings", std::vector(15, large), {{"compression.codec", "none"}});
-}
-
-void stop(Program& bridge) {
-    bridge.signal(SIGTERM);
-    const Outcome outcome = bridge.finish();
-    ASSERT_EQ(outcome.status, 0) << outcome;
 }
 
 TEST(KafkaIn, ReadsOnAfterEachErrorThatKafkaCallsRetriable) {
@@ -97,7 +109,7 @@ TEST(KafkaIn, TakesAnotherDestinationOnlyAfterAStopInGoodOrderAndThenRepeatsNoth
     const auto again = bridge_to("home/a");
     kafka.write("readings", {reading("a", 1)});
     ASSERT_TRUE(eventually([&] { return position_of(cluster, "meters:0") == 1; }));
-    std::this_thread::sleep_for(1s);
+    ASSERT_TRUE(has_fetched_twice(kafka));  // So the bridge has been told that it is at the end.
     kafka.write("readings", std::vector(records, reading("a", 1)));
     ASSERT_TRUE(eventually([&] { return cluster.state("home/a").at("readings") != 1; }));
     stop(*again);
@@ -268,6 +280,15 @@ TEST_F(KafkaWrites, AreNotRepeatedAfterABridgeThatEndedBeforeItsAcknowledgement)
     EXPECT_EQ(kafka.count("orders"), 4);
 }
 
+TEST_F(KafkaWrites, AreNotRepeatedThoughKafkaStallsWhileTheNextBridgeLooksForThem) {
+    order();
+    kafka.write("orders", {{"home/a", "{}", {{"tandem-id", first_id()}, {"tandem-source", "orders"}}}});
+    delay_next_fetch(kafka, 6000);  // Longer than one reading may take.
+    const auto next = start();
+    EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
+    EXPECT_EQ(kafka.count("orders"), 1);
+}
+
 TEST_F(KafkaWrites, AreNotRepeatedFromBehindTheOlderOrForeignRecordsOfOthers) {
     order();
     ASSERT_NO_FATAL_FAILURE(write_without_acknowledging());
@@ -347,11 +368,7 @@ TEST_F(KnownBugKafkaWrites, AreNotRepeatedByABridgeThatWasFrozenWithARecordInIts
     rd_kafka_mock_broker_push_request_error_rtts(kafka.mock(), 1, produce_request, 1,
                                                  RD_KAFKA_RESP_ERR_NOT_ENOUGH_REPLICAS, 0);
     order();
-    ASSERT_TRUE(eventually([&] {
-        std::size_t errors_left = 0;
-        rd_kafka_mock_broker_error_stack_cnt(kafka.mock(), 1, produce_request, &errors_left);
-        return errors_left == 0;
-    }));
+    ASSERT_TRUE(eventually([&] { return has_used_its_answers(kafka, produce_request); }));
     frozen->signal(SIGSTOP);
     const auto next = start();
     ASSERT_TRUE(eventually([&] { return is_acknowledged(); }));

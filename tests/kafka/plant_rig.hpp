@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
+
 #include "kafka/mock_kafka.hpp"
 #include "support/test_cluster.hpp"
 
@@ -32,6 +34,12 @@ inline std::unique_ptr<Program> start_bridge(const TestCluster& cluster, const M
                  {cluster.command(), "--cluster", cluster.folder().path() / "cluster.json", "bridge", "kafka"});
     words.insert(words.end(), {"--brokers", kafka.brokers()});
     return std::make_unique<Program>(words);
+}
+
+inline void stop(Program& bridge) {
+    bridge.signal(SIGTERM);
+    const Outcome outcome = bridge.finish();
+    ASSERT_EQ(outcome.status, 0) << outcome;
 }
 
 inline std::unique_ptr<Program> bridge_readings(const TestCluster& cluster, const MockKafka& kafka,

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration beat_interval = 50ms;
 constexpr Duration shortest_freeze = 800ms;
 constexpr Duration time_for_other_writer = 5s;
+constexpr Duration longest_stall = 1min;
 constexpr Duration tail_reading_interval = 1s;
 
 std::string number_in(std::string_view record_json) {
@@ -68,6 +69,7 @@ OtherWriters::Verdict OtherWriters::judge(const std::string& whole_id, std::stri
 void OtherWriters::start_again() {
     doubt_ = std::max(doubt_, Doubt::may_follow_another);
     written_ = {};
+    stalled_since_.reset();
     waits_until_.reset();
 }
 
@@ -75,6 +77,7 @@ void OtherWriters::read_topic(const std::string& whole_id) {
     const Instant began = steady_now();
     const std::string earlier = std::exchange(written_, find_written_ids(options_, whole_id)).latest_of_source;
     other_clusters_.merge(written_.other_clusters);
+    if (written_.has_stalled && !stalled_since_) stalled_since_ = began;
     if (written_.latest_of_source > earlier) {
         waits_until_.reset();
         // The first reading cannot tell a bridge that was killed from one that is at work.
@@ -82,6 +85,8 @@ void OtherWriters::read_topic(const std::string& whole_id) {
             log("Another bridge is writing these records, so this one stands by.");
     } else if (doubt_ == Doubt::stands_by && !written_.are_all_read) {
         waits_until_.reset();  // In an outage of Kafka's, the other bridge waits too.
+    } else if (doubt_ == Doubt::may_follow_another && written_.has_stalled && began - *stalled_since_ < longest_stall) {
+        next_reading_ = began + tail_reading_interval;
     } else if (doubt_ == Doubt::may_follow_another || began >= waits_until_.value_or(Instant::max())) {
         if (std::exchange(doubt_, Doubt::none) == Doubt::stands_by) log("The other bridge has stopped writing.");
     } else if (!waits_until_) {

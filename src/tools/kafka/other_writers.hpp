@@ -50,7 +50,8 @@ private:
     WrittenIds written_;
     std::set<std::string> other_clusters_;  // Of all readings.
     Instant next_reading_;
-    std::optional<Instant> waits_until_;  // For the record that is being judged.
+    std::optional<Instant> stalled_since_;  // Of the readings since the stream began.
+    std::optional<Instant> waits_until_;    // For the record that is being judged.
 };
 
 }  // namespace tandem::kafka

@@ -10,6 +10,8 @@ namespace stream_id = rest::stream_id;
 
 constexpr Duration time_to_read_tails = std::chrono::seconds(5);
 constexpr std::size_t most_written_ids = 1'000'000;
+constexpr std::size_t bytes_of_a_long_reading = 10'000'000;
+constexpr std::size_t bytes_around_a_record = 100;
 constexpr std::int64_t first_depth = 4000;
 
 // Empty if the record has none.
@@ -55,7 +57,9 @@ private:
         bool has_ended = false;
     };
 
-    static void require(rd_kafka_resp_err_t error) {
+    void require(rd_kafka_resp_err_t error) {
+        const bool is_late = error == RD_KAFKA_RESP_ERR__TIMED_OUT || error == RD_KAFKA_RESP_ERR__TRANSPORT;
+        ids_.has_stalled = is_late && bytes_read_ < bytes_of_a_long_reading;
         if (error != RD_KAFKA_RESP_ERR_NO_ERROR) throw KafkaError(error, rd_kafka_err2str(error));
     }
 
@@ -83,6 +87,7 @@ private:
 
     void take(const rd_kafka_message_t& record, Tail& tail) {
         ++tail.records;
+        bytes_read_ += record.key_len + record.len + bytes_around_a_record;
         const std::string_view whole_id = header_of(record, id_header);
         const std::string_view id = stream_id::place_in(whole_id);
         const std::string_view cluster = stream_id::cluster_in(whole_id);
@@ -105,6 +110,7 @@ private:
     std::string_view first_id_;
     std::string_view cluster_;
     WrittenIds& ids_;
+    std::size_t bytes_read_ = 0;
     Instant limit_ = steady_now() + time_to_read_tails;
 };
 

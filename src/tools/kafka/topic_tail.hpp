@@ -21,6 +21,7 @@ struct WrittenIds {
     std::string latest_of_source;          // Empty if none is of this bridge's source and cluster.
     std::set<std::string> other_clusters;  // Those that gave out some of the ids to a source of the same name.
     bool are_all_read = false;
+    bool has_stalled = false;  // Time ran out though there was little to read, so another reading may find more.
 };
 
 // The ids from `whole_id` on that lie at the ends of the topic's partitions. Kafka has each of them. Some are missing
