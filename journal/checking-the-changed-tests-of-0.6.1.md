@@ -98,5 +98,5 @@ A sixth read the changes from there to `1e0c30e`, and found three that are less 
 | Test | What was lost | Now |
 |---|---|---|
 | `HeldRepeat` | It waits 60 s for the purge, where the expected failure gave up after 6 | Still so |
-| `KafkaRefusals.ThatWereCopiedAndThenForgotten...` | It no longer stops the bridge between a copy and its mark | Still so |
+| `KafkaRefusals.ThatWereCopiedAndThenForgotten...` | It no longer stops the bridge between a copy and its mark | `AreMarkedByABridgeThatIsStoppedBetweenTheCopyAndItsMark` does |
 | A sound program in TypeScript that begins with `if (a === b) return []` | It had to build, and is now refused | It is the expected failure `KnownBugIdentity`, and has a row in the README |

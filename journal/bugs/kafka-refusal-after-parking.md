@@ -13,3 +13,4 @@
   One further position for the whole partition would be simpler. But it cannot say which records still waited, so it would hide the refusals of a process that was resumed while no bridge ran.
 - **Its cost.** Each such process keeps one more producer's number, and a bridge that starts asks once for each. A bridge that is killed within a second of a copy has not marked it. If the next starts over 10 minutes later, it copies that process's records since the mark before as `perhaps:`.
 - **Test.** `KafkaRefusals.AreReportedOfRecordsThatWaitedAtAParkedProcess`, `AreNotMadeOfRecordsThatAnOperatorHasDropped` and `ThatWereCopiedAndThenForgottenCastNoDoubtOnRecordsBehindAParkedProcess`.
+  The two `KafkaRefusals.AreMarkedBy*` end a bridge between a copy and its mark, with SIGTERM and as by a kill.

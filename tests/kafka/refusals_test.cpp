@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <set>
 
 #include "kafka/plant_rig.hpp"
@@ -11,6 +12,21 @@
 
 namespace tandem::support {
 namespace {
+
+const ServiceResponse no_outcome{200, "{\"status\":\"unknown\"}\n"};
+
+// For the requests of `kafka in`, whose methods follow from their targets and bodies.
+ServiceResponse pass_on(const ServiceRequest& request, const ClusterFile& cluster) {
+    rest::Request passed{.target = request.target, .body = request.body};
+    if (!request.body.empty()) passed.method = "PUT";
+    if (request.target == "/v1/inputs") {
+        passed.method = "POST";
+        passed.headers["Accept"] = "application/x-ndjson;replies=immediate";
+    }
+    rest::Response response = rest::Client(cluster, patience).call(passed);
+    return {static_cast<int>(response.status), response.body,
+            "Content-Type: " + response.headers["content-type"] + "\r\n"};
+}
 
 struct KafkaRefusals : testing::Test {
     KafkaRefusals() {
@@ -21,12 +37,15 @@ struct KafkaRefusals : testing::Test {
     static KafkaRecord sale(const std::string& shop, int cents) {
         return {shop, fmt::format(R"({{"cents":{}}})", cents)};
     }
-    std::unique_ptr<Program> start() {
-        return start_bridge(cluster, kafka,
-                            {"in", "--topic", "sales", "--to", "shop/$key", "--message", "Sale", "--name", "tills",
-                             "--refused-to", "bad"});
+    std::unique_ptr<Program> start() { return start_with(cluster.cluster_file()); }
+    std::unique_ptr<Program> start_with(const ClusterFile& access) {
+        save_cluster_file(access, files / "cluster.json");
+        return std::make_unique<Program>(std::vector<std::string>{
+            tandem_program(), "--cluster", files / "cluster.json", "bridge", "kafka", "in", "--topic", "sales", "--to",
+            "shop/$key", "--message", "Sale", "--name", "tills", "--refused-to", "bad", "--brokers", kafka.brokers()});
     }
-    [[nodiscard]] kafka::InOptions in_options() const {
+    // As a bridge does that is killed before it stores a position or a mark. To it, any refusal may have expired.
+    void feed_all(std::function<bool()> is_stopped, const std::function<void(kafka::PartitionFeeder&)>& then = {}) {
         kafka::InOptions options;
         options.settings = {{"bootstrap.servers", kafka.brokers()}};
         options.topic = "sales";
@@ -34,17 +53,42 @@ struct KafkaRefusals : testing::Test {
         options.message = "Sale";
         options.name = "tills";
         options.refused_to = "bad";
-        return options;
+        kafka::PatientClient client(cluster.cluster_file(), 0, std::move(is_stopped));
+        const kafka::RecordFinder finder(options.settings, options.topic);
+        std::vector<kafka::Record> records;
+        while (std::ssize(records) < kafka.count("sales"))
+            records.push_back(finder.find(0, std::ssize(records), client));
+        kafka::RefusedTopic refused(options);
+        kafka::PartitionFeeder feeder(options, 0, read_position_and_timeline(client, "tills:0"), client, refused,
+                                      finder,
+                                      /*refusals_last=*/{});
+        feeder.feed(records);
+        if (then) then(feeder);
     }
     std::int64_t cents_of(const std::string& shop) {
         return cluster.client().get("/v1/processes/shop/" + shop).at("state").at("cents").as_int64();
     }
-    std::int64_t copied_mark_of(const std::string& shop) {
-        return cluster.client().get("/v1/producers/tills:0:copied?process=shop/" + shop).at("next").as_int64() - 1;
+    bool is_parked(const std::string& shop) { return cluster.inspect("shop/" + shop).at("parked").is_object(); }
+    // It writes two more records. The second is sent only once all before it have their answers.
+    void wait_until_all_are_answered() {
+        for (int written = 0; written < 2; ++written) {
+            const std::int64_t before = cents_of("sound");
+            kafka.write("sales", {sale("sound", 1)});
+            ASSERT_TRUE(eventually([&] { return cents_of("sound") == before + 1; }));
+        }
     }
+    std::int64_t latest_number(const std::string& producer, const std::string& shop) {
+        return cluster.client()
+                   .get(fmt::format("/v1/producers/{}?process=shop/{}", producer, shop))
+                   .at("next")
+                   .as_int64() -
+               1;
+    }
+    std::int64_t copied_mark_of(const std::string& shop) { return latest_number("tills:0:copied", shop); }
 
     MockKafka kafka{{{"sales", 1}, {"bad", 1}}, 1};
     TestCluster cluster{{.module = SHOPS, .boxes = 3}};
+    TempFolder files;
 };
 
 TEST_F(KafkaRefusals, AreReportedOfRecordsThatWaitedAtAParkedProcess) {
@@ -63,7 +107,7 @@ TEST_F(KafkaRefusals, AreReportedOfRecordsThatWaitedAtAParkedProcess) {
 TEST_F(KafkaRefusals, AreNotMadeOfRecordsThatAnOperatorHasDropped) {
     kafka.write("sales", {sale("burnt", 1), sale("sound", 5)});
     const auto bridge = start();
-    ASSERT_TRUE(eventually([&] { return cents_of("sound") == 5; }));
+    ASSERT_TRUE(eventually([&] { return cents_of("sound") == 5 && latest_number("tills:0", "burnt") == 1; }));
     run(cluster, {"kill", "shop/burnt"});
     ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 2; }));
     EXPECT_EQ(kafka.count("bad"), 0);
@@ -86,15 +130,7 @@ TEST_F(KafkaRefusals, StandThoughTheRecordWouldBeValidWhenItIsReadAgain) {
 TEST_F(KafkaRefusals, StandThoughTheBridgeEndsJustAfterItsFirstCopyOfSeveralInARow) {
     const std::vector cents{1, 2, 4};
     for (const int each : cents) kafka.write("sales", {{"sound", fmt::format(R"({{"cents":{},"tip":1}})", each)}});
-    const kafka::InOptions options = in_options();
-    kafka::PatientClient client(load_cluster_file(cluster.folder().path() / "cluster.json"), 0,
-                                [&] { return kafka.count("bad") != 0; });
-    const kafka::RecordFinder finder(options.settings, options.topic);
-    std::vector<kafka::Record> records;
-    while (records.size() < cents.size()) records.push_back(finder.find(0, std::ssize(records), client));
-    kafka::RefusedTopic refused(options);
-    kafka::PartitionFeeder feeder(options, 0, read_position_and_timeline(client, "tills:0"), client, refused, finder);
-    ASSERT_THROW(feeder.feed(records), kafka::Stopped);
+    ASSERT_THROW(feed_all([&] { return kafka.count("bad") != 0; }), kafka::Stopped);
 
     run(cluster, {"deploy", SHOPS_WITH_TIPS});
     const auto bridge = start();
@@ -111,14 +147,43 @@ TEST_F(KafkaRefusals, ThatWereCopiedAndThenForgottenCastNoDoubtOnRecordsBehindAP
     auto bridge = start();
     ASSERT_TRUE(eventually([&] { return kafka.count("bad") != 0; }));
     ASSERT_TRUE(eventually([&] { return copied_mark_of("sound") == 4; }));
-    bridge->signal(SIGTERM);
-    ASSERT_EQ(bridge->finish().status, 0);
+    ASSERT_NO_FATAL_FAILURE(stop(*bridge));
     run(cluster, {"erase", "shop/sound"});  // It forgets the refusal, as ten minutes would.
     run(cluster, {"resume", "shop/burnt", "--skip"});
     bridge = start();
     ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 4; }));
     for (const KafkaRecord& record : kafka.read("bad"))
         EXPECT_EQ(record.headers.at("tandem-refusal"), "it has no worth") << record.value;
+}
+
+// The bridge's box is a proxy, which stops the bridge at its first try to store the mark, and loses that try.
+TEST_F(KafkaRefusals, AreMarkedByABridgeThatIsStoppedBetweenTheCopyAndItsMark) {
+    kafka.write("sales", {sale("burnt", 1), sale("sound", 0)});
+    std::promise<pid_t> started;
+    std::atomic<bool> is_stopped = false;
+    const HttpService proxy([&, access = cluster.cluster_file()](const ServiceRequest& request) {
+        if (request.body.find("tills:0:copied") != std::string::npos && !is_stopped.exchange(true)) {
+            ::kill(started.get_future().get(), SIGTERM);
+            return no_outcome;
+        }
+        return pass_on(request, access);
+    });
+    const auto bridge = start_with({.endpoints = {proxy.url()}, .token = "any"});
+    started.set_value(bridge->pid());
+    const Outcome outcome = bridge->finish();
+    ASSERT_EQ(outcome.status, 0) << outcome;
+    EXPECT_EQ(kafka.count("bad"), 1);
+    EXPECT_EQ(copied_mark_of("sound"), 2);
+}
+
+TEST_F(KafkaRefusals, AreMarkedByTheNextBridgeIfOneIsKilledBetweenTheCopyAndItsMark) {
+    kafka.write("sales", {sale("burnt", 1), sale("sound", 5), sale("sound", 0)});
+    feed_all([] { return false; });
+    ASSERT_EQ(kafka.count("bad"), 1);
+    ASSERT_EQ(copied_mark_of("sound"), 0);
+    const auto bridge = start();
+    ASSERT_TRUE(eventually([&] { return copied_mark_of("sound") == 3; }));
+    for (const KafkaRecord& record : kafka.read("bad")) EXPECT_EQ(record.headers.at("tandem-offset"), "2");
 }
 
 TEST_F(KafkaRefusals, AreFoundAmongMoreWaitingRecordsThanABatchMayHave) {
@@ -133,9 +198,7 @@ TEST_F(KafkaRefusals, AreFoundAmongMoreWaitingRecordsThanABatchMayHave) {
     EXPECT_EQ(cents_of("burnt"), waiting);
 }
 
-using KnownBugKafkaRefusals = KafkaRefusals;
-
-TEST_F(KnownBugKafkaRefusals, AreNotSuspectedOfAParkedProcessThatWasKilledOrErased) {
+TEST_F(KafkaRefusals, AreNotSuspectedOfAParkedProcessThatWasKilledOrErased) {
     for (const char* shop : {"shop/killed", "shop/erased"}) {
         for (const char* message : {"Open", "Fire"}) cluster.send(shop, message, "{}");
     }
@@ -146,8 +209,7 @@ TEST_F(KnownBugKafkaRefusals, AreNotSuspectedOfAParkedProcessThatWasKilledOrEras
     ASSERT_TRUE(eventually([&] { return cents_of("sound") == 6; }));
     run(cluster, {"kill", "shop/killed"});
     run(cluster, {"erase", "shop/erased"});
-    bridge->signal(SIGTERM);
-    ASSERT_EQ(bridge->finish().status, 0);
+    ASSERT_NO_FATAL_FAILURE(stop(*bridge));
     run(cluster, {"erase", "shop/killed"});  // It forgets the answer, as ten minutes would.
     run(cluster, {"resume", "shop/burnt", "--skip"});
     bridge = start();
@@ -155,26 +217,86 @@ TEST_F(KnownBugKafkaRefusals, AreNotSuspectedOfAParkedProcessThatWasKilledOrEras
     EXPECT_EQ(kafka.count("bad"), 0);
 }
 
+TEST_F(KafkaRefusals, AndSkipsAreMarkedThoughLaterRecordsWaitAtTheirProcess) {
+    kafka.write("sales", {sale("burnt", 1), sale("sound", 0), sale("sound", -1), sale("sound", -2)});
+    const auto bridge = start();
+    ASSERT_TRUE(eventually([&] { return copied_mark_of("sound") == 2 && is_parked("sound"); }));
+    run(cluster, {"resume", "shop/sound", "--skip"});
+    ASSERT_TRUE(eventually([&] { return copied_mark_of("sound") == 3; }));
+    EXPECT_EQ(kafka.count("bad"), 1);
+}
+
+TEST_F(KafkaRefusals, AreReportedOfAProcessThatHasParkedAgain) {
+    kafka.write("sales", {sale("burnt", 1), sale("burnt", 0), sale("burnt", -1)});
+    const auto bridge = start();
+    ASSERT_NO_FATAL_FAILURE(wait_until_all_are_answered());
+    run(cluster, {"resume", "shop/burnt", "--skip"});
+    ASSERT_TRUE(eventually([&] { return kafka.count("bad") != 0; }));
+    EXPECT_EQ(kafka.read("bad").at(0).headers.at("tandem-offset"), "1");
+    EXPECT_TRUE(is_parked("burnt"));
+}
+
+// The proxy answers the second shop's record as a gateway does that has given up on a process with a full mail.
+TEST_F(KafkaRefusals, AreReportedWhileAnotherProcessHoldsUpThePartition) {
+    kafka.write("sales", {sale("burnt", 0)});
+    std::atomic<bool> is_held_up = false;
+    const HttpService proxy([&, access = cluster.cluster_file()](const ServiceRequest& request) {
+        if (request.body.find("shop/full") == std::string::npos) return pass_on(request, access);
+        is_held_up = true;
+        return no_outcome;
+    });
+    const auto bridge = start_with({.endpoints = {proxy.url()}, .token = "any"});
+    ASSERT_NO_FATAL_FAILURE(wait_until_all_are_answered());
+    kafka.write("sales", {sale("full", 1)});
+    ASSERT_TRUE(eventually([&] { return is_held_up.load(); }));
+    run(cluster, {"resume", "shop/burnt", "--skip"});
+    ASSERT_TRUE(eventually([&] { return kafka.count("bad") != 0; }));
+    EXPECT_EQ(kafka.read("bad").at(0).headers.at("tandem-refusal"), "it has no worth");
+}
+
+TEST_F(KafkaRefusals, OfWaitingRecordsAreSuspectedByABridgeThatCouldNotAskInTime) {
+    kafka.write("sales", {sale("burnt", 0), sale("burnt", 1)});
+    const auto wake_too_late = [&](kafka::PartitionFeeder& feeder) {
+        run(cluster, {"resume", "shop/burnt", "--skip"});
+        ASSERT_TRUE(eventually([&] { return cents_of("burnt") == 1; }));
+        run(cluster, {"erase", "shop/burnt"});  // It forgets the refusal, as ten minutes would.
+        ASSERT_TRUE(eventually([&] {
+            feeder.store_position();
+            return feeder.has_stored_all();
+        }));
+    };
+    feed_all([] { return false; }, wake_too_late);
+    const std::vector<KafkaRecord> bad = kafka.read("bad");
+    ASSERT_EQ(bad.size(), 1U);
+    EXPECT_EQ(bad[0].headers.at("tandem-offset"), "0");
+    EXPECT_THAT(bad[0].headers.at("tandem-refusal"), testing::StartsWith("perhaps:"));
+}
+
+TEST_F(KafkaRefusals, OfManyWaitingRecordsAreCopiedTogether) {
+    constexpr int refused = 5000;
+    kafka.write("sales", std::vector(refused, sale("burnt", 0)));
+    const auto bridge = start();
+    ASSERT_NO_FATAL_FAILURE(wait_until_all_are_answered());
+    run(cluster, {"resume", "shop/burnt", "--skip"});
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == refused + 2; }));
+    std::set<int> offsets;
+    for (const KafkaRecord& record : kafka.read("bad")) offsets.insert(std::stoi(record.headers.at("tandem-offset")));
+    ASSERT_EQ(offsets.size(), refused);
+    EXPECT_EQ(*offsets.rbegin(), refused - 1);
+}
+
+using KnownBugKafkaRefusals = KafkaRefusals;
+
 TEST_F(KnownBugKafkaRefusals, AreReportedOfRecordsThatWaitedWhileTheBridgeGotAnotherToken) {
     kafka.write("sales", {sale("burnt", 0), sale("burnt", 1)});
-    const TempFolder files;
     std::unique_ptr<Program> bridge;
-    int sold = 0;
     for (const char* name : {"old", "new"}) {
-        std::ifstream admins(cluster.folder().path() / "cluster.json");
-        boost::json::value access = rest::parse_json(std::string(std::istreambuf_iterator<char>(admins), {}));
+        ClusterFile access = cluster.cluster_file();
         const std::string token = fmt::format(R"({{"name":"{}","role":"send"}})", name);
-        access.at("token") = cluster.client().ask({"POST", "/v1/tokens", token}).at("token");
-        std::ofstream(files / name) << access;
+        access.token = cluster.client().ask({"POST", "/v1/tokens", token}).at("token").as_string();
         bridge.reset();
-        bridge = std::make_unique<Program>(std::vector<std::string>{
-            tandem_program(), "--cluster", files / name, "bridge", "kafka", "in", "--topic", "sales", "--to",
-            "shop/$key", "--message", "Sale", "--name", "tills", "--refused-to", "bad", "--brokers", kafka.brokers()});
-        for (const int cents : {1, 2}) {  // The second is sent only once all before it have their answers.
-            kafka.write("sales", {sale("sound", cents)});
-            sold += cents;
-            ASSERT_TRUE(eventually([&] { return cents_of("sound") == sold; }));
-        }
+        bridge = start_with(access);
+        ASSERT_NO_FATAL_FAILURE(wait_until_all_are_answered());
     }
     run(cluster, {"resume", "shop/burnt", "--skip"});
     ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 6; }));

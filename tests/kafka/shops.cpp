@@ -1,4 +1,5 @@
-// A shop takes sales only once it has been opened, and refuses one of no worth. A fire parks it.
+// A shop takes sales only once it has been opened, and refuses one of no worth. A fire parks it, and so
+// does a sale of a negative sum.
 #include <tandem/tandem.hpp>
 
 struct Open {};
@@ -25,6 +26,7 @@ struct Shop {
     static void on(tandem::Context& /*ctx*/, const Fire& /*fire*/) { throw std::runtime_error("it burns"); }
     void on(tandem::Context& ctx, const Sale& sale) {
         if (sale.cents == 0) return ctx.refuse("it has no worth");
+        if (sale.cents < 0) throw std::runtime_error("the till jams");
         cents += sale.cents;
     }
 };

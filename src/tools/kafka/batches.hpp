@@ -35,7 +35,7 @@ void post_in_batches(const std::vector<Item>& items, const auto& line_of, const 
     }
 }
 
-enum class Taken : std::uint8_t { no, applied, parked, perhaps_refused };
+enum class Taken : std::uint8_t { no, applied, parked, dropped, perhaps_refused };
 
 // Nearly every answer is one of these, so it is not parsed.
 inline Taken taken_in(std::string_view answer) {
@@ -49,7 +49,7 @@ inline Taken taken_in(std::string_view answer) {
     // As by `resume --skip` or `kill`. That was the operator's choice, and makes no record bad.
     const bool was_dropped = answer.starts_with(R"({"status":"refused","by_handler":true,)") &&
                              answer.find("an operator dropped it") != std::string_view::npos;
-    return was_dropped ? Taken::applied : Taken::no;
+    return was_dropped ? Taken::dropped : Taken::no;
 }
 
 }  // namespace tandem::kafka

@@ -24,14 +24,13 @@ void CopiedRefusals::note(const std::string& process, std::uint64_t number) {
     mark = std::max(mark, number);
 }
 
-void CopiedRefusals::store(std::uint64_t position, const std::function<bool(const std::string&)>& has_waiting_records,
-                           const PostBatch& post) {
+void CopiedRefusals::store(std::uint64_t position, const IsOpen& is_open, const PostBatch& post) {
     const auto is_passed = [&](const auto& mark) { return mark.second <= position; };
     std::erase_if(looked_up_, is_passed);
     std::erase_if(unstored_, is_passed);
     std::vector<Marks::iterator> due;
     for (auto mark = unstored_.begin(); mark != unstored_.end(); ++mark) {
-        if (!has_waiting_records(mark->first)) due.push_back(mark);
+        if (!is_open(mark->first, mark->second)) due.push_back(mark);
     }
     const auto line_of = [&](Marks::iterator mark) {
         const boost::json::object blank{{"blank", true},     {"producer", producer_},

@@ -17,12 +17,12 @@ public:
 
     // Whether a stored mark shows that the record with this number has been copied if it was refused.
     [[nodiscard]] bool covers(const std::string& process, std::uint64_t number);
-    // The record must be in the topic by the next `store`.
+    // The record must be in the topic by the next `store`, unless it needs no copy.
     void note(const std::string& process, std::uint64_t number);
-    // Stores the marks beyond `position`. It keeps for its next call those that get no answer, and those of processes
-    // that may yet refuse an earlier record.
-    void store(std::uint64_t position, const std::function<bool(const std::string& process)>& has_waiting_records,
-               const PostBatch& post);
+    // Whether a record of that process may yet be refused, whose number is at most this.
+    using IsOpen = std::function<bool(const std::string& process, std::uint64_t number)>;
+    // Stores the marks beyond `position`. It keeps for its next call those that get no answer, or are open.
+    void store(std::uint64_t position, const IsOpen& is_open, const PostBatch& post);
 
 private:
     using Marks = std::map<std::string, std::uint64_t>;  // By process.

@@ -16,6 +16,11 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t largest_value = std::size_t{1} << 20U;
 constexpr Duration idle_check_interval = 10s;  // Each check costs a commit on every shard.
+constexpr Duration parked_check_interval = 1s;
+// Asking after all waiting records takes about 10 kB a second, and comes round long before a refusal is forgotten.
+constexpr Duration sweep_interval_per_byte = 100us;
+constexpr Duration longest_sweep_interval = 2min;
+constexpr const char* answer_is_forgotten = "perhaps: a handler has had it, and its answer is forgotten";
 
 std::string process_for(std::string_view pattern, const rd_kafka_message_t& record) {
     constexpr std::string_view key = "$key";
@@ -56,13 +61,15 @@ std::string detail_in(const boost::json::object& answer) {
 }  // namespace
 
 PartitionFeeder::PartitionFeeder(const InOptions& options, std::int32_t partition, const PositionRead& from,
-                                 PatientClient& client, RefusedTopic& refused, const RecordFinder& finder)
+                                 PatientClient& client, RefusedTopic& refused, const RecordFinder& finder,
+                                 Duration refusals_last)
     : options_(options),
       partition_(partition),
       producer_(producer_of(options, partition)),
       client_(client),
       refused_(refused),
       finder_(finder),
+      refusals_last_(refusals_last),
       copied_(producer_, client),
       timeline_(from.timeline),
       history_(from.history),
@@ -93,7 +100,7 @@ void PartitionFeeder::feed(const std::vector<Record>& records) {
     if (!options_.refused_to.empty()) refused_.take(std::exchange(refusals_, {}), client_);
     while (!open_.empty()) {
         fill_batch();
-        const std::string body = post(batch_.view());
+        const std::string body = try_to_post(batch_.view()).value_or("");
         std::string_view answers = body;
         bool has_progress = false;
         for (Input& input : open_) {
@@ -105,6 +112,8 @@ void PartitionFeeder::feed(const std::vector<Record>& records) {
         std::erase_if(open_, [](const Input& input) { return input.record == nullptr; });
         if (!options_.refused_to.empty()) {
             refused_.take(std::exchange(refusals_, {}), client_);
+            // One process can hold up the partition until the cluster has forgotten what another has refused.
+            if (!open_.empty() && steady_now() - asked_after_parked_at_ >= parked_check_interval) ask_after_parked();
         } else if (!refusals_.empty()) {  // All before the first bad record are applied, and then the bridge stops.
             const auto offset_of = [](const RefusedTopic::Refusal& refusal) { return refusal.record->offset; };
             const std::int64_t bad = offset_of(std::ranges::min(refusals_, {}, offset_of));
@@ -116,19 +125,27 @@ void PartitionFeeder::feed(const std::vector<Record>& records) {
     if (!records.empty()) fed_through_ = static_cast<std::uint64_t>(records.back()->offset) + 1;
 }
 
-std::string PartitionFeeder::post(std::string_view batch) {
+std::optional<std::string> PartitionFeeder::try_to_post(std::string_view batch) {
     const rest::Request request{"POST",
                                 "/v1/inputs",
                                 std::string(batch),
                                 {{"Accept", "application/x-ndjson;replies=immediate"}, {"Tandem-History", history_}}};
+    posted_at_ = steady_now();
     std::optional<rest::Response> response = client_.try_to_call(request);
-    for (; !response; response = client_.try_to_call(request)) {
+    if (!response) {
         // A cluster answers 503 for good to the mark of one that has parted from it.
         if (read_position_and_timeline(client_, producer_).timeline != timeline_) throw WentBack();
+        return std::nullopt;
     }
     if (response->status == 410) throw WentBack();
     if (!response->ok()) throw std::runtime_error(response->problem());
     return std::move(response->body);
+}
+
+std::string PartitionFeeder::post(std::string_view batch) {
+    while (true) {
+        if (std::optional<std::string> answers = try_to_post(batch)) return std::move(*answers);
+    }
 }
 
 // Each line names its process's number before, and the position. With both the shard knows that it has missed nothing.
@@ -173,12 +190,24 @@ void PartitionFeeder::note_applied(const Input& input) {
     latest = std::max(latest, input.number());
 }
 
+void PartitionFeeder::note_parked(const Input& input) {
+    auto& [process, inputs] = *parked_.try_emplace(input.to).first;
+    const std::int64_t offset = input.record->offset;
+    inputs.insert(std::ranges::upper_bound(inputs, offset, {}, &ParkedInput::offset),
+                  {offset, std::string(input.line), posted_at_, process});
+}
+
+// For each number that the cluster keeps as a refusal, which it also does of a record that was dropped or erased.
+void PartitionFeeder::mark(std::string_view process, std::uint64_t number) {
+    if (!options_.refused_to.empty()) copied_.note(std::string(process), number);
+}
+
 void PartitionFeeder::note_perhaps_refused(const Input& input) {
     if (copied_.covers(input.to, input.number())) return;
     log("A handler has had {}, and may have refused it.", place_of_record(options_, *input.record));
     if (options_.refused_to.empty()) return;
-    refusals_.push_back({input.record, "perhaps: a handler has had it, and its answer is forgotten"});
-    copied_.note(input.to, input.number());
+    refusals_.push_back({input.record, answer_is_forgotten});
+    mark(input.to, input.number());
 }
 
 bool PartitionFeeder::settle(Input& input, std::string_view answer) {
@@ -186,7 +215,9 @@ bool PartitionFeeder::settle(Input& input, std::string_view answer) {
         if (!input.why_refused.empty()) {
             refusals_.push_back({input.record, input.why_refused});
         } else if (taken == Taken::parked) {
-            parked_[input.to].push_back({input.record->offset, std::string(input.line)});
+            note_parked(input);
+        } else if (taken == Taken::dropped) {
+            mark(input.to, input.number());
         } else if (taken == Taken::perhaps_refused) {
             note_perhaps_refused(input);
         }
@@ -224,7 +255,7 @@ bool PartitionFeeder::settle_refusal(Input& input, const boost::json::object& an
         throw std::runtime_error(fmt::format("cannot send {}: {}", place_of_record(options_, *input.record), detail));
     if (is_by_handler) {
         note_applied(input);
-        copied_.note(input.to, input.number());
+        mark(input.to, input.number());
     } else if (!is_blank && !options_.refused_to.empty()) {
         input.why_refused = detail;
         return false;
@@ -233,36 +264,62 @@ bool PartitionFeeder::settle_refusal(Input& input, const boost::json::object& an
     return true;
 }
 
-bool PartitionFeeder::settle_parked(const ParkedInput& input, std::string_view answer) {
+bool PartitionFeeder::settle_parked(ParkedInput& input, std::string_view answer) {
     const Taken taken = taken_in(answer);
+    if (taken == Taken::parked) input.waited_at = posted_at_;
     if (answer.empty() || taken == Taken::parked) return false;
     if (taken == Taken::applied) return true;
-    const boost::json::object line = rest::parse_json(answer).as_object();
-    if (line.at("status") == "unknown") return false;
-    if (taken == Taken::no && !line.contains("by_handler")) throw WentBack();  // It was no repeat.
-    if (taken == Taken::perhaps_refused) {  // An erasure forgets the answers, and then no copy may be made.
+    if (taken == Taken::no) {
+        const boost::json::object line = rest::parse_json(answer).as_object();
+        if (line.at("status") == "unknown") return false;
+        if (!line.contains("by_handler")) throw WentBack();  // It was no repeat.
+        late_refusals_[input.offset] = detail_in(line);
+    } else if (taken == Taken::perhaps_refused) {
         log("The answer to offset {} of partition {} of {} is forgotten, and may have been a refusal.", input.offset,
             partition_, options_.topic);
-        return true;
+        // An erasure forgets the answers sooner, and then no copy may be made.
+        if (!options_.refused_to.empty() && steady_now() - input.waited_at >= refusals_last_)
+            late_refusals_[input.offset] = answer_is_forgotten;
     }
-    const Record record = finder_.find(partition_, input.offset, client_);
-    if (!record || record->offset != input.offset) {
-        log("Kafka no longer has the record at offset {} of partition {} of {}, which its handler has refused: {}",
-            input.offset, partition_, options_.topic, answer);
-        return true;
-    }
-    refusals_.push_back({record.get(), detail_in(line)});
-    refused_.take(std::exchange(refusals_, {}), client_);
-    copied_.note(process_for(options_.to, *record), static_cast<std::uint64_t>(input.offset) + 1);
+    mark(input.process, static_cast<std::uint64_t>(input.offset) + 1);
     return true;
 }
 
-// A repeat gets the handler's answer. A process's later inputs are asked after only once its first has run.
+void PartitionFeeder::copy_late_refusals() {
+    for (auto next = late_refusals_.begin(); next != late_refusals_.end();) {
+        const std::int64_t last = late_refusals_.rbegin()->first;
+        const std::vector<Record> records = finder_.find_from(partition_, next->first, last, client_);
+        const auto offset_of = [](const Record& record) { return record->offset; };
+        std::vector<RefusedTopic::Refusal> refusals;
+        const auto end =
+            late_refusals_.upper_bound(std::max(next->first, records.empty() ? 0 : records.back()->offset));
+        for (; next != end; ++next) {
+            const auto& [offset, why] = *next;
+            const auto found = std::ranges::lower_bound(records, offset, {}, offset_of);
+            if (found != records.end() && (*found)->offset == offset) {
+                refusals.push_back({found->get(), why});
+            } else {
+                log("Kafka no longer has the record at offset {} of partition {} of {}, which its handler has refused: "
+                    "{}",
+                    offset, partition_, options_.topic, why);
+            }
+        }
+        refused_.take(refusals, client_);
+    }
+    late_refusals_.clear();
+}
+
+// A repeat gets the handler's answer. A process's later inputs are asked after once its first has run. If it has parked
+// again, those that it has applied are still said to wait, so now and then a sweep asks after them all.
 void PartitionFeeder::ask_after_parked() {
+    asked_after_parked_at_ = steady_now();
+    const bool is_sweep = asked_after_parked_at_ >= next_sweep_;
+    std::int64_t bytes = 0;
     const auto ask_after = [&](const std::vector<ParkedInput*>& inputs) {
         post_in_batches(inputs, std::mem_fn(&ParkedInput::line), std::bind_front(&PartitionFeeder::post, this),
                         [&](ParkedInput* input, std::string_view answer) {
                             if (settle_parked(*input, answer)) input->line.clear();
+                            bytes += std::ssize(input->line);
                         });
     };
     std::vector<ParkedInput*> asked;
@@ -270,10 +327,13 @@ void PartitionFeeder::ask_after_parked() {
     for (auto& [process, inputs] : parked_) asked.push_back(&inputs.front());
     ask_after(std::exchange(asked, {}));
     for (auto& [process, inputs] : parked_) {
-        if (!inputs.front().line.empty()) continue;
+        if (!is_sweep && !inputs.front().line.empty()) continue;
         for (ParkedInput& later : std::span(inputs).subspan(1)) asked.push_back(&later);
     }
     ask_after(asked);
+    if (is_sweep)
+        next_sweep_ = steady_now() + std::min<Duration>(bytes * sweep_interval_per_byte, longest_sweep_interval);
+    copy_late_refusals();
     for (auto& [process, inputs] : parked_) std::erase_if(inputs, [](const auto& each) { return each.line.empty(); });
     std::erase_if(parked_, [](const auto& named) { return named.second.empty(); });
 }
@@ -283,8 +343,11 @@ void PartitionFeeder::store_position() {
     std::uint64_t settled = fed_through_;
     for (const auto& [process, inputs] : parked_)
         settled = std::min(settled, static_cast<std::uint64_t>(inputs.front().offset));
-    const auto has_waiting_records = [&](const std::string& process) { return parked_.contains(process); };
-    copied_.store(settled, has_waiting_records, std::bind_front(&PartitionFeeder::post, this));
+    const auto is_open = [&](const std::string& process, std::uint64_t number) {
+        const auto waiting = parked_.find(process);
+        return waiting != parked_.end() && std::cmp_less(waiting->second.front().offset, number);
+    };
+    copied_.store(settled, is_open, std::bind_front(&PartitionFeeder::post, this));
     if (settled == position_) return check_while_idle();
     raise_position(client_, producer_, position_, settled, timeline_);
     position_ = settled;
