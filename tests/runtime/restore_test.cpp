@@ -226,6 +226,29 @@ TEST(Restore, ADeployIntoAHeldShardCanBeTakenBackThoughMessagesAreOnTheirWay) {
     EXPECT_TRUE(is<answer::Modules>(fresh.ask(shard, request::Check{first_version, {"Account.tips", "Pay.tip"}})));
 }
 
+TEST(Restore, LeavesAGroupsLongJobHoldingUpNoOtherDeadlineThoughALetterWasOnItsWay) {
+    std::string group = "w/{job}";
+    while (first_shard_of(group + "boss", shard_count) != shard) group.insert(3, "x");
+    const std::string boss = group + "boss";
+    Rig old;
+    old.run(name_on(shard), {});
+    old.run(boss, {{Verb::watch, 0, name_on(shard)}});  // So that its record has ties.
+    old.stopped = {0};
+    old.run(boss, {{Verb::send, 0, name_on(0)}, {Verb::add, 1}});
+    take_cut(old);
+    Rig fresh;
+    restore_cut(old, fresh);
+    release(fresh);
+    fresh.pass(200ms);
+    ASSERT_EQ(fresh.state(name_on(0)).total, 1);
+
+    fresh.run(boss, {{Verb::send_each, 20'000, group + "worker"}, {Verb::add, 1}});
+    fresh.run(name_on(0), {{Verb::deadline, 1}, {Verb::emit, 1}});
+    fresh.pass(500ms);
+    EXPECT_LT(fresh.state(group + "worker").total, 20'000);
+    EXPECT_EQ(fresh.records(name_on(0)).size(), 1);
+}
+
 TEST(Restore, EveryNameGoesToAShardThatOverlapsItsOldOne) {
     for (const auto& [before, after] : {std::pair(40U, 7U), {7U, 40U}, {12U, 12U}, {1U, 250U}, {2000U, 3U}}) {
         const Layout old(before);

@@ -154,6 +154,7 @@ void load_ties(Process& process, wire::Reader& in, std::uint32_t format, Spill* 
         ties.broadcasts_in_mail += mail.cause == Cause::broadcast ? 1 : 0;
         ties.replies_in_mail.add(mail.message);
     });
+    ties.unsent_leaving = 0;  // A restore has put the letters that were on their way here already.
     ties.unsent.for_each([&](const Unsent& unsent) {
         ties.unsent_leaving +=
             std::visit([](const auto& letter) { return leaves_group(letter); }, unsent.letter()) ? 1 : 0;
