@@ -654,6 +654,8 @@ An entry says so if a part of its bug is still open.
 - [After a restore, the repeat of an erasure that had broken off erased nothing](bugs/half-an-erasure-in-a-backup.md)
 - [`kafka in` exited when over 10,000 records waited at parked processes](bugs/kafka-too-many-waiting-records.md)
 - [The repeat of an erasure got another answer](bugs/repeated-erasure-answers-otherwise.md)
+- [A reader with another consumer's id skipped a restored backlog](bugs/foreign-id-skips-a-restored-backlog.md)
+- [After a restore, a group's long job held up every deadline](bugs/restored-letters-counted-twice.md)
 
 ## Bugs that are open
 

@@ -23,7 +23,9 @@ TEST(Bookmarks, AreGoodOnlyInTheirOwnLineOfHistory) {
     EXPECT_EQ(judge(restored + 500, std::nullopt), "go on") << "an id of 0.5.0";
     EXPECT_EQ(judge(100, Issuer{1, 10}), "go on") << "within the backup";
     EXPECT_EQ(judge(101, Issuer{1, 10}), "go on, reset") << "past the backup";
-    EXPECT_EQ(judge(50, Issuer{1, 11}), "go on, reset") << "of a consumer that the backup lacks";
+    EXPECT_EQ(judge(50, Issuer{1, 11}), "start, reset") << "of a consumer that the backup lacks";
+    EXPECT_EQ(judge(101, Issuer{4, 40}), "start, reset") << "of a cluster that stood in for the one backed up";
+    EXPECT_EQ(judge(101, Issuer{4, 40}, 2), "start, reset") << "likewise, where that one had been restored";
     EXPECT_EQ(judge(restored + 500, Issuer{3, 30}), "start, reset") << "of another restore";
     EXPECT_EQ(judge(restored + 50, Issuer{3, 30}, 2), "start, reset") << "of a restore beside the one backed up";
     EXPECT_EQ(judge(restored + 500, Issuer{2, 19}), "start") << "of a deleted consumer";

@@ -48,8 +48,8 @@ Standing standing_of(const Bookmark& bookmark, const ConsumerHistory& here) {
     const bool has_backups_recoveries = issuer->recoveries == here.restored_recoveries.value_or(0);
     const bool is_in_line = has_backups_recoveries || issuer->recoveries == 0;
     if (is_of_parent) return {is_in_line, is_past_cut || !has_backups_recoveries};
-    // Every restored cluster descends from the first, but any other may be a branch beside this one's line.
-    return {is_in_line && bookmark.restores == 0 && here.restores > 0, true};
+    // Nothing shows that its reader ever read this consumer's backlog.
+    return {false, true};
 }
 
 }  // namespace tandem
