@@ -656,6 +656,7 @@ An entry says so if a part of its bug is still open.
 - [The repeat of an erasure got another answer](bugs/repeated-erasure-answers-otherwise.md)
 - [A reader with another consumer's id skipped a restored backlog](bugs/foreign-id-skips-a-restored-backlog.md)
 - [After a restore, a group's long job held up every deadline](bugs/restored-letters-counted-twice.md)
+- [A recovery repeated an erasure, but forgot its key](bugs/recovery-forgets-an-erasures-key.md)
 
 ## Bugs that are open
 
@@ -682,4 +683,3 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 - [Copies differ after beginning from different snapshots of 0.4.0](bugs/copies-differ-after-snapshots-of-0-4.md)
 - [`kafka in` copies applied records of a process that was parked](bugs/kafka-applied-records-of-a-parked-process.md)
 - [`kafka in` only logs the refusal of a record that waited while its token changed](bugs/kafka-refusal-after-a-change-of-token.md)
-- [A recovery repeats an erasure, but forgets its key](bugs/recovery-forgets-an-erasures-key.md)
