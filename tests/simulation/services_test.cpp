@@ -42,14 +42,16 @@ struct ServiceCalls : testing::Test {
 
     void send(int payer, const auto& message) { client.send(fmt::format("payer/{}", payer), encode_message(message)); }
 
-    Payer state_of(int payer) {
-        const std::string name = fmt::format("payer/{}", payer);
-        std::optional<Payer> state;
+    Payer state_of(int payer) { return state_of<Payer>(fmt::format("payer/{}", payer)); }
+
+    template <class State>
+    State state_of(const std::string& name) {
+        std::optional<State> state;
         client.call(cluster.shard_of(name), request::Read{name}, [&](const answer::Any& any) {
             EXPECT_TRUE(decode_value(std::get<answer::State>(any).state, state.emplace()));
         });
         EXPECT_TRUE(cluster.run_until([&] { return state.has_value(); }));
-        return state.value_or(Payer{});
+        return state.value_or(State{});
     }
 
     [[nodiscard]] BoxId calling_box() const {
@@ -137,6 +139,20 @@ TEST_F(ServiceCalls, AnAnswerThatTakesAsLongAsAnAttemptMayIsLateOnce) {
     EXPECT_EQ(state_of(0).late, 1);
 }
 
+TEST_F(ServiceCalls, ALateAnswerArrivesOnceThoughTheCallingBoxIsCutOffForLongWhileShardsSplit) {
+    serve({}, [](const Payment& /*payment*/) { return std::pair(CallKind::replied, 4s); });
+    for (int payer = 0; payer < 12; ++payer) send(payer, Pay{.timeout_ms = 1000});
+    cluster.run_for(2s);
+    cluster.partition({calling_box()});
+    cluster.run_for(20s);
+    std::ignore = cluster.change(change::SplitShards{8});
+    cluster.run_for(130s);
+    cluster.end_faults();
+    cluster.run_for(20s);
+    EXPECT_EQ(attempts, 12U);
+    for (int payer = 0; payer < 12; ++payer) EXPECT_EQ(state_of(payer).late, 1) << payer;
+}
+
 // The other boxes cannot tell this from the next test, in which the first attempt has paid.
 TEST_F(ServiceCalls, OneThatHasTimedOutIsNotMadeAgainWhenTheCallingBoxDies) {
     serve({}, [](const Payment& /*payment*/) { return std::pair(CallKind::failed, 4s); });
@@ -212,6 +228,56 @@ TEST_F(ServiceCalls, ThoseThatAlwaysFailHoldUpNoOthersAndAServiceThatIsDownIsSpa
     for (int payer = 1; payer < 9; ++payer) send(payer, Pay{});
     cluster.run_for(3s);
     for (int payer = 1; payer < 9; ++payer) EXPECT_EQ(state_of(payer).paid, 1);
+}
+
+// All its orders have one name.
+struct CallsWithOneName : ServiceCalls {
+    void open_shop(Duration takes, CallKind first_outcome = CallKind::replied) {
+        const auto shop = [=, this](const ServiceCall& call) {
+            EXPECT_GE(cluster.world().now(), busy_until) << "attempts with one key overlap";
+            busy_until = cluster.world().now() + takes;
+            bodies.emplace(call.request);
+            const CallKind kind = ++attempts == 1 ? first_outcome : CallKind::replied;
+            return ServiceAnswer{{kind, encode_message(payers::Receipt{})}, takes};
+        };
+        ASSERT_EQ(cluster.serve({.name = "shop"}, shop), std::nullopt);
+    }
+    void order(int item) { client.send("buyer/a", encode_message(payers::Order{{item}, "the name"})); }
+    int paid_after(Duration time) {
+        cluster.run_for(time);
+        return state_of<payers::Buyer>("buyer/a").paid;
+    }
+
+    Instant busy_until;
+    std::set<std::string> bodies;
+};
+
+TEST_F(CallsWithOneName, ShareAnAttemptIfTheyAreEqual) {
+    open_shop(2s);
+    for (int count = 0; count < 40; ++count) order(1);
+    EXPECT_EQ(paid_after(5s), 40);
+    EXPECT_EQ(attempts, 1U);
+}
+
+TEST_F(CallsWithOneName, AreAllAnsweredThoughTheyAreVeryManyAndTheFirstAttemptFails) {
+    open_shop(500ms, CallKind::failed);
+    for (int count = 0; count < 600; ++count) order(1);
+    EXPECT_EQ(paid_after(60s), 600);
+}
+
+TEST_F(CallsWithOneName, TakeTurnsWithNoPauseIfTheyDiffer) {
+    open_shop(20ms);
+    for (int item = 0; item < 40; ++item) order(item);
+    EXPECT_EQ(paid_after(5s), 40);
+    EXPECT_EQ(bodies.size(), 40U);
+}
+
+using KnownBugCallsWithOneName = CallsWithOneName;
+
+TEST_F(KnownBugCallsWithOneName, TakeTurnsWithNoPauseIfTheyDifferAndTheServiceIsSlow) {
+    open_shop(1s);
+    for (int item = 0; item < 40; ++item) order(item);
+    EXPECT_EQ(paid_after(60s), 40);
 }
 
 }  // namespace

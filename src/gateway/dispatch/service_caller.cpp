@@ -13,10 +13,14 @@ constexpr Duration room_reserved_for = 250ms;     // A shard that is stopped mus
 constexpr Duration ask_for_others_after = 200ms;
 constexpr Duration ask_idle_shard_after = 5s;
 constexpr Duration rest_while_all_fail = 1s;
+constexpr Duration busy_tick_interval = 50ms;
+constexpr Duration answer_offered_for = 180s;  // By then its shard could not tell it from a repeat.
+constexpr std::size_t most_namesakes = 256;    // The shard hands the others out again, as if they had failed.
 
 }  // namespace
 
 // One call, from when its shard hands it out until the shard has the answer or the attempt has failed.
+// Attempts with one key do not overlap, so the *namesakes* that are handed out meanwhile wait with it.
 class ServiceCaller::Job final : public Caller, public std::enable_shared_from_this<Job> {
 public:
     Job(std::shared_ptr<ServiceCaller> owner, ShardId shard, const KeptRecord& record, const answer::CallsTaken& taken)
@@ -33,12 +37,34 @@ public:
     [[nodiscard]] const ServiceCall& call() const { return call_; }
     [[nodiscard]] Instant start_by() const { return start_by_; }
 
-    void answer(CallOutcome outcome) {
-        outcome_ = std::move(outcome);
-        send_answer();
+    void add_namesake(std::shared_ptr<Job> job) {
+        if (namesakes_.size() < most_namesakes) namesakes_.push_back(std::move(job));
     }
-    // If the call is still open, its shard will count a failure.
-    void end() { owner_->sources_[shard_].under_way.erase(call_.key.low); }
+
+    void answer(CallOutcome outcome) {
+        outcome_ = std::make_shared<const CallOutcome>(std::move(outcome));
+        send_answer();
+        // One with another body makes its own attempt, so that the service can refuse it.
+        for (std::shared_ptr<Job>& job : std::exchange(namesakes_, {})) {
+            if (job->call_.key.high == call_.key.high && job->call_.request == call_.request) {
+                job->outcome_ = outcome_;
+                job->send_answer();
+            } else {
+                namesakes_.push_back(std::move(job));
+            }
+        }
+    }
+
+    // If the call is still open, its shard will count a failure. Without an answer, so it will for the namesakes.
+    void end() {
+        Source& source = owner_->sources_[shard_];
+        const auto turn = source.under_way.find(call_.key.low);
+        if (turn == source.under_way.end() || turn->second.lock().get() != this) return;
+        source.under_way.erase(turn);
+        if (!outcome_ || owner_->is_stopped_ || namesakes_.empty()) return;
+        for (std::shared_ptr<Job>& job : std::exchange(namesakes_, {})) owner_->admit(source, std::move(job));
+        owner_->advance();
+    }
 
     void on_answer(std::uint64_t /*tag*/, const answer::Any& answer) override {
         const auto* const modules = std::get_if<answer::Modules>(&answer);
@@ -46,15 +72,26 @@ public:
         module_ = modules->current;
         send_answer();
     }
-    void on_failure(std::uint64_t /*tag*/, Failure /*failure*/) override { end(); }
+    void on_failure(std::uint64_t /*tag*/, Failure /*failure*/) override { offer_again(); }
 
 private:
+    // If the ask has timed out, the call is not made again, so this is the only copy of its answer.
+    void offer_again() { owner_->calls_.now() < start_by_ + answer_offered_for ? send_answer() : end(); }
+
+    void wait_for_module() {
+        ++owner_->unread_;
+        owner_->at_next_tick_.emplace_back([job = shared_from_this()] {
+            --job->owner_->unread_;
+            job->offer_again();
+        });
+    }
+
     void send_answer() {
         Outside& outside = owner_->outside_;
-        const std::optional<Outside::Reply> reply = outcome_.kind == CallOutcome::Kind::replied
-                                                        ? outside.read_reply(call_, asker_, outcome_.text, module_)
-                                                        : Outside::Reply{.problem = outcome_.text};
-        if (!reply) return end();
+        const std::optional<Outside::Reply> reply = outcome_->kind == CallOutcome::Kind::replied
+                                                        ? outside.read_reply(call_, asker_, outcome_->text, module_)
+                                                        : Outside::Reply{.problem = outcome_->text};
+        if (!reply) return wait_for_module();
         const std::string type = reply->message.empty() ? outside.type_of(call_) : std::string();
         Calls& calls = owner_->calls_;
         calls.call(calls.shard_of(asker_),
@@ -71,7 +108,8 @@ private:
     Stamp since_;
     ModuleHash module_;
     Instant start_by_;
-    CallOutcome outcome_;
+    std::shared_ptr<const CallOutcome> outcome_;  // Null until the service has answered.
+    std::vector<std::shared_ptr<Job>> namesakes_;
 };
 
 void ServiceCaller::set_place(const ServicePlace* place) {
@@ -116,7 +154,7 @@ void ServiceCaller::tick() {
 
 Duration ServiceCaller::tick_interval() const {
     const bool is_busy = attempts_ != 0 || !resting_.empty() || std::ranges::any_of(sources_, &Source::has_others);
-    return is_busy ? 50ms : 1s;
+    return is_busy ? busy_tick_interval : 1s;
 }
 
 void ServiceCaller::ask(ShardId shard, std::uint32_t most) {
@@ -127,17 +165,25 @@ void ServiceCaller::ask(ShardId shard, std::uint32_t most) {
     reserved_ += most;
     request::TakeCalls take{.service = service_,
                             .most = most,
-                            .under_way = {source.under_way.begin(), source.under_way.end()},
                             .salt = wire::Fixed64{calls_.map()->origin},
                             .quota_bytes = place_ ? place_->quota_bytes : 0,
                             .trouble = trouble_};
+    take.under_way.reserve(source.under_way.size());
+    for (const auto& [key, job] : source.under_way) take.under_way.push_back(key);
     std::ranges::sort(take.under_way);  // A hash table's order must not reach the log.
     calls_.call(shard, std::move(take), shared_from_this(), shard);
 }
 
 std::size_t ServiceCaller::room() const {
     const std::size_t wanted = place_ ? place_->at_once + lately_ended_.size() : 0;
-    return wanted - std::min(wanted, attempts_ + resting_.size() + ready_.size() + reserved_);
+    return wanted - std::min(wanted, attempts_ + resting_.size() + ready_.size() + reserved_ + unread_);
+}
+
+void ServiceCaller::admit(Source& source, std::shared_ptr<Job> job) {
+    std::weak_ptr<Job>& turn = source.under_way[job->call().key.low];
+    if (const std::shared_ptr<Job> first = turn.lock()) return first->add_namesake(std::move(job));
+    turn = job;
+    ready_.push_back(std::move(job));
 }
 
 void ServiceCaller::advance() {
@@ -197,10 +243,8 @@ void ServiceCaller::on_answer(std::uint64_t tag, const answer::Any& answer) {
     Source& source = sources_[shard];
     source.is_asked = false;
     reserved_ -= std::exchange(source.reserved, 0);
-    for (wire::Reader in(taken->calls); !in.done();) {
-        auto job = std::make_shared<Job>(shared_from_this(), shard, in.get<KeptRecord>(), *taken);
-        if (source.under_way.insert(job->call().key.low).second) ready_.push_back(std::move(job));
-    }
+    for (wire::Reader in(taken->calls); !in.done();)
+        admit(source, std::make_shared<Job>(shared_from_this(), shard, in.get<KeptRecord>(), *taken));
     if (taken->has_more || source.ask_again_at == Instant::min()) list(shard);
     source.has_others = taken->has_others;
     source.ask_again_at = calls_.now() + (taken->has_others ? ask_for_others_after : ask_idle_shard_after);
@@ -238,7 +282,7 @@ void ServiceCallers::on_map() {
     });
     for (const std::string& name : names) {
         std::shared_ptr<ServiceCaller>& caller = callers_[name];
-        if (!caller) caller = std::make_shared<ServiceCaller>(calls_, *outside_, name);
+        if (!caller) caller = std::make_shared<ServiceCaller>(calls_, *outside_, at_next_tick_, name);
         const auto place = std::ranges::find(places, name, &ServicePlace::name);
         caller->set_place(place == places.end() ? nullptr : &*place);
         caller->tick();
@@ -255,10 +299,12 @@ void ServiceCallers::recover(ShardId shard) {
 }
 
 void ServiceCallers::tick() {
+    for (const auto& chore : std::exchange(at_next_tick_, {})) chore();
     for (const auto& [name, caller] : callers_) caller->tick();
 }
 
 std::optional<Duration> ServiceCallers::tick_interval() const {
+    if (!at_next_tick_.empty()) return busy_tick_interval;
     std::optional<Duration> soonest;
     for (const auto& [name, caller] : callers_)
         soonest = std::min(caller->tick_interval(), soonest.value_or(Duration::max()));

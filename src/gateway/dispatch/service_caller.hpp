@@ -1,11 +1,11 @@
-// Makes the calls of all shards to one outside service, and gives each shard the answers. It holds nothing that
-// matters: a call that it drops, or that dies with its box, is handed out again by its shard. Does no I/O.
+// Makes the calls of all shards to one outside service, and gives each shard the answers. A call that it drops, or
+// that dies with its box, is handed out again by its shard as long as the ask is open. Does no I/O.
 //
 // It starts an attempt only within a second of asking the shard for that call, and a shard's answer passes the gate.
 // So a box that is cut off, or wakes from a pause, calls nobody.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
 #include "gateway/dispatch/calls.hpp"
@@ -15,8 +15,11 @@ namespace tandem {
 
 class ServiceCaller final : public Caller, public std::enable_shared_from_this<ServiceCaller> {
 public:
-    ServiceCaller(Calls& calls, Outside& outside, std::string service)
-        : calls_(calls), outside_(outside), service_(std::move(service)) {}
+    using Chores = std::vector<std::function<void()>>;
+
+    // Its owner runs `at_next_tick`, even after it has stopped this caller.
+    ServiceCaller(Calls& calls, Outside& outside, Chores& at_next_tick, std::string service)
+        : calls_(calls), outside_(outside), at_next_tick_(at_next_tick), service_(std::move(service)) {}
 
     // With no place, it only has the shards drop the calls that have ended.
     void set_place(const ServicePlace* place);
@@ -35,7 +38,8 @@ private:
     class Job;
 
     struct Source {
-        boost::unordered_flat_set<wire::Fixed64> under_way;
+        // By key, the job whose turn it is. Asks that have one name have one key.
+        boost::unordered_flat_map<wire::Fixed64, std::weak_ptr<Job>> under_way;
         Instant asked_at;
         Instant ask_again_at;
         std::uint32_t reserved = 0;  // Room for the calls that its answer may bring.
@@ -52,12 +56,14 @@ private:
 
     void list(ShardId shard);
     void ask(ShardId shard, std::uint32_t most);
+    void admit(Source& source, std::shared_ptr<Job> job);
     void advance();
     void finish(const std::shared_ptr<Job>& job, CallOutcome outcome);
     [[nodiscard]] std::size_t room() const;
 
     Calls& calls_;
     Outside& outside_;
+    Chores& at_next_tick_;
     std::string service_;
     std::shared_ptr<const ServicePlace> place_;
     bool is_stopped_ = false;
@@ -68,6 +74,7 @@ private:
     std::deque<Instant> lately_ended_;  // A measure of how many calls to have ready.
     std::size_t attempts_ = 0;
     std::size_t reserved_ = 0;
+    std::size_t unread_ = 0;  // Answers that wait for this box to get their shard's module.
     std::uint64_t failures_in_a_row_ = 0;
     std::string trouble_;
 };
@@ -97,6 +104,7 @@ private:
     Endpoint self_;
     Outside* outside_ = nullptr;
     std::map<std::string, std::shared_ptr<ServiceCaller>, std::less<>> callers_;
+    ServiceCaller::Chores at_next_tick_;
 };
 
 }  // namespace tandem
