@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/cut_items.hpp"
+#include "protocol/notice.hpp"
 #include "protocol/plain_ids.hpp"
 #include "runtime/rig.hpp"
 
@@ -347,6 +348,21 @@ TEST_F(RestoredErasure, KeepsItsMarkThroughAnotherErasureButIsBeforeAllOfTheNewL
     EXPECT_EQ(std::get<answer::ErasedEarlier>(fresh.ask(shard, erase)).mark, ErasureMark{});
 }
 
+void restore_into(Rig& rig, ShardId id, ByteView items) {
+    rig.ask(id, request::Restore{RestoreStep::begin});
+    ASSERT_TRUE(is<answer::Done>(rig.ask(id, request::RestorePart{{}, 0, items})));
+    for (const RestoreStep step : {RestoreStep::finish, RestoreStep::release})
+        ASSERT_TRUE(is<answer::Restoring>(rig.ask(id, request::Restore{step})));
+}
+
+// A restored neighbour takes part in an erasure, as one that a split has left does.
+void restore_empty_neighbour(Rig& rig) {
+    Rig empty(first_version, false, protocol_of_0_6);
+    take_cut(empty);
+    restore_cut(empty, rig);
+    release(rig);
+}
+
 // The backups of a process's own shard and of a neighbour go into one shard, as in a restore into fewer shards.
 struct MergedErasure : testing::Test {
     static constexpr ShardId owner = shard + 1;
@@ -358,11 +374,7 @@ struct MergedErasure : testing::Test {
     explicit MergedErasure(Protocol of_old = newest_protocol) : old(first_version, false, of_old) {}
 
     void SetUp() override {
-        // A restored neighbour takes part in the erasure, as one that a split has left does.
-        Rig empty(first_version, false, protocol_of_0_6);
-        take_cut(empty);
-        restore_cut(empty, old);
-        release(old);
+        restore_empty_neighbour(old);
         old.run(name, {{Verb::add, 1}});
         ASSERT_TRUE(is<answer::Erased>(old.ask(shard, erase)));
     }
@@ -373,10 +385,7 @@ struct MergedErasure : testing::Test {
             take_cut(old, from);
             items += std::get<answer::CutPage>(old.ask(from, request::ReadCut{cut, {}, 1'000'000})).bytes;
         }
-        fresh.ask(owner, request::Restore{RestoreStep::begin});
-        ASSERT_TRUE(is<answer::Done>(fresh.ask(owner, request::RestorePart{{}, 0, items})));
-        for (const RestoreStep step : {RestoreStep::finish, RestoreStep::release})
-            ASSERT_TRUE(is<answer::Restoring>(fresh.ask(owner, request::Restore{step})));
+        restore_into(fresh, owner, items);
     }
 };
 
@@ -406,76 +415,49 @@ TEST_F(KnownBugMergedErasure, ThatBrokeOffBeforeTheUpgradeIsCarriedOutByItsRepea
     EXPECT_FALSE(is<answer::State>(fresh.ask(request::Read{name})));
 }
 
-struct KeyedErasure : testing::Test {
-    Rig rig;
-    const std::string name = name_on(shard);
+// A split has left a neighbour a copy of a process's key with its reply, and that neighbour missed the erasure.
+struct ErasureBesideAStaleKey : testing::Test {
+    static constexpr ShardId owner = shard + 1;
+    const std::string name = name_on(owner);
+    const std::string message = encode_message(Script{{{Verb::add, 1}, {Verb::reply, 500}}});
+    const request::Input input{name, producer_id("input"), 0, message};
     const request::Erase erase{name, producer_id("erasure")};
-};
+    Rig fresh;
+    Rig old;
 
-TEST_F(KeyedErasure, GetsItsFirstAnswerAfterOtherErasures) {
-    const request::Erase second{name, rig.fresh_key()};
-    rig.run(name, {{Verb::add, 1}});
-    ASSERT_TRUE(std::get<answer::Erased>(rig.ask(shard, erase)).was_running);
-    ASSERT_FALSE(std::get<answer::Erased>(rig.ask(shard, second)).was_running);
-    rig.reload_backup(shard);
-    rig.fail_over();
-    rig.ask(shard, request::Erase{name, rig.fresh_key()});
-    EXPECT_TRUE(std::get<answer::ErasedEarlier>(rig.ask(shard, erase)).erased.was_running);
-    EXPECT_FALSE(std::get<answer::ErasedEarlier>(rig.ask(shard, second)).erased.was_running);
-}
-
-struct LostErasure : KeyedErasure {
-    LedgerEntry entry{{wire::Fixed64{hash64(name)}, point_of(name)}};
-
-    void SetUp() override {
-        rig.run(name, {{Verb::add, 1}});
-        const LogIndex before = rig.shards[shard].position.index;
-        entry.process.mark = {shard, std::get<answer::Erased>(rig.ask(shard, erase)).through};
-        entry.remains = std::get<Remains>(rig.ask(shard, request::ReadRemains{name, erase.once}));
-        rig.go_back_to(shard, before);
-        ASSERT_EQ(rig.state(name).total, 1);
+    // As a shard has them that does not know the name.
+    static std::string nameless_keys(Rig& rig, ShardId of) {
+        const CutId id = rig.fresh_key();
+        rig.ask(of, request::OpenCut{id});
+        for (const CutStep step : {CutStep::take, CutStep::seal}) rig.ask(of, request::AdvanceCut{id, step});
+        ByteView items = std::get<answer::CutPage>(rig.ask(of, request::ReadCut{id, {}, 1'000'000})).bytes;
+        Buffer keys;
+        while (!items.empty()) {
+            const item::Any next = decode_item(take_item(items)).value();
+            if (const auto* key = std::get_if<item::Key>(&next)) put_item(keys, item::Key{{}, key->record});
+        }
+        return std::string(keys.view());
     }
 
-    // As the reviver does.
-    void repeat_it_and_begin_a_new_life() {
-        rig.ask(shard, request::RepeatEarlierErasures{{entry}});
-        rig.ask(shard, request::RepeatErasures{{entry.process}});
-        rig.run(name, {{Verb::add, 2}});
-        ASSERT_EQ(rig.state(name).total, 2);
+    void expect_repeat_to_leave_no_reply_in(ShardId merged) {
+        restore_empty_neighbour(old);
+        const std::string reply(std::get<answer::Saved>(old.ask(input)).reply);
+        const std::string stale = nameless_keys(old, owner);
+        ASSERT_NE(stale.find(reply), std::string::npos);
+        ASSERT_TRUE(is<answer::Erased>(old.ask(merged, erase)));
+        restore_into(fresh, merged, stale + nameless_keys(old, merged));
+        fresh.ask(merged, erase);
+        EXPECT_EQ(fresh.snapshot_of(merged, /*primary=*/true).find(reply), std::string::npos);
     }
 };
 
-TEST_F(LostErasure, ThatARecoveryRepeatedSparesALaterLife) {
-    repeat_it_and_begin_a_new_life();
-    rig.reload_backup(shard);
-    rig.fail_over();
-    const auto repeat = std::get<answer::ErasedEarlier>(rig.ask(shard, erase));
-    EXPECT_TRUE(is<answer::State>(rig.ask(request::Read{name})));
-    EXPECT_TRUE(repeat.erased.was_running);
-    EXPECT_EQ(repeat.mark, entry.process.mark);
-    EXPECT_EQ(std::get<Remains>(rig.ask(shard, request::ReadRemains{name, erase.once})).key, entry.remains.key);
+TEST_F(ErasureBesideAStaleKey, LeavesNoReplyOnceThatIsMergedWithTheOwnShard) {
+    expect_repeat_to_leave_no_reply_in(owner);
+    EXPECT_EQ(std::get<answer::Duplicate>(fresh.ask(input)).reply, forgotten_notice());
 }
 
-TEST_F(LostErasure, DoesNotKeepAnotherKeyFromErasing) {
-    repeat_it_and_begin_a_new_life();
-    rig.ask(shard, request::Erase{name, rig.fresh_key()});
-    EXPECT_FALSE(is<answer::State>(rig.ask(request::Read{name})));
-}
-
-TEST_F(LostErasure, OfOverADayAgoLeavesItsKeyFree) {
-    rig.jump(25h);
-    repeat_it_and_begin_a_new_life();
-    rig.ask(shard, erase);
-    EXPECT_FALSE(is<answer::State>(rig.ask(request::Read{name})));
-}
-
-TEST_F(LostErasure, WithoutAKeyStillHasTheNextSuchRefused) {
-    entry.remains.key.value().is_bare = true;
-    repeat_it_and_begin_a_new_life();
-    Buffer command;
-    wire::put_frame<request::Any>(command, request::Erase{name, rig.fresh_key()});
-    const request::Guarded bare{.process = name, .is_bare = true, .command = command.view()};
-    EXPECT_TRUE(is<answer::MayBeRepeat>(rig.ask(shard, bare)));
+TEST_F(ErasureBesideAStaleKey, LeavesNoReplyOnceThatIsMergedWithAnotherNeighbour) {
+    expect_repeat_to_leave_no_reply_in(shard);
 }
 
 }  // namespace

@@ -35,8 +35,9 @@ bool read_whole(ByteView bytes, const auto& read) {
     return in.ok() && in.done();
 }
 
-// An outcome replaces a notice that it is still to come, and never the other way round.
-int finality_of(ByteView reply) {
+// An outcome replaces a notice that it is still to come, and an erasure replaces the outcome.
+int finality_of(ByteView reply, Protocol protocol) {
+    if (protocol >= protocol_of_0_6_1 && is_erased_reply(reply)) return 3;
     if (notice_in(reply, Notice::Kind::awaited) || notice_in(reply, Notice::Kind::parked)) return 0;
     return reply.empty() ? 1 : 2;
 }
@@ -130,7 +131,8 @@ public:
                 // A process comes after its own shard's keys.
                 const bool has_own =
                     !shard_.processes.name_with_hash(static_cast<std::uint64_t>(known.process)).empty();
-                return !has_own && finality_of(loaded.reply) > finality_of(known.reply);
+                return !has_own &&
+                       finality_of(loaded.reply, shard_.protocol) > finality_of(known.reply, shard_.protocol);
             };
             shard_.keys.load_key(in, hold_.postponement, is_truer);
         });

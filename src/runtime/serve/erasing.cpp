@@ -108,6 +108,15 @@ std::optional<ErasureMark> find_mark(const ShardState& shard, const request::Era
     return kept->restores == restores_behind(shard.era) ? kept->mark : ErasureMark{};
 }
 
+// A restore can merge a shard that took the erasure with one that missed it. In any but the process's own, no later
+// life has to be spared, so the erasure is carried out once more.
+bool has_carried_out(const Turn& turn, const request::Erase& erase, KeyId once) {
+    const ShardState& shard = turn.shard;
+    if (shard.keys.find(erase.name, once) == nullptr) return false;
+    if (shard.protocol < protocol_of_0_6_1 || !shard.was_restored || turn.shard_of(erase.name) == shard.id) return true;
+    return find_mark(shard, erase).value_or(ErasureMark{}) != ErasureMark{};
+}
+
 void keep_mark(ShardState& shard, const request::Erase& erase, ErasureMark mark, WallTime made_at) {
     keep_under_key(shard, owner_of_erasures, key_of_mark(erase), KeptMark{mark, restores_behind(shard.era), made_at});
 }
@@ -221,7 +230,7 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
     }
     const KeyId once = key_in_this_shard(turn, erase);
     const ErasureMark here{shard.id, shard.position};
-    const bool is_repeat = shard.keys.find(erase.name, once) != nullptr;
+    const bool is_repeat = has_carried_out(turn, erase, once);
     if (!is_repeat) {
         const bool was_running = erase_traces(turn, {hash64(erase.name)});
         keep_answer(shard, erase.name, once, was_running);

@@ -15,7 +15,16 @@ wire::Fixed64 mix(std::string_view process, wire::Fixed64 low) {
     return wire::Fixed64{hash64(process, static_cast<std::uint64_t>(low))};
 }
 
+ByteView erased_refusal() {
+    static const std::string sealed = seal(Notice{Notice::Kind::refused, "the reason was erased with the process"});
+    return sealed;
+}
+
 }  // namespace
+
+bool is_erased_reply(ByteView reply) {
+    return reply == forgotten_notice() || reply == erased_refusal();
+}
 
 const Keys::Use* Keys::find(std::string_view process, KeyId key) const {
     const auto found = uses_.find(KeyId{mix(process, key.low), key.high});
@@ -56,7 +65,7 @@ void Keys::drop_replies(wire::Fixed64 hash_of_process, bool tells_repeats) {
         if (!tells_repeats || use.digest == 0) {  // What an erasure notes for itself has no digest.
             replace_reply(use, {});
         } else if (notice_in(use.reply, Notice::Kind::refused)) {
-            replace_reply(use, seal(Notice{Notice::Kind::refused, "the reason was erased with the process"}));
+            replace_reply(use, erased_refusal());
         } else {
             replace_reply(use, forgotten_notice());
         }

@@ -14,6 +14,9 @@
 
 namespace tandem::runtime {
 
+// Whether it is what `drop_replies` leaves in place of a reply.
+bool is_erased_reply(ByteView reply);
+
 class Keys {
 public:
     struct Use {
