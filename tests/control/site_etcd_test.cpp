@@ -308,6 +308,33 @@ protected:
     std::optional<etcd::SiteEtcd> box;
 };
 
+using Knocks = UnhelpfulEtcd;
+
+// The coordinator's next reading then shows both writes as one.
+TEST_F(Knocks, AreAnsweredThoughTheMapHasOnlyJustChanged) {
+    start_etcd("--unsafe-no-fsync");
+    connect();
+    box->answer_knocks(true);
+    const auto map_with = [](std::uint64_t version) {
+        Map map = first_map(std::vector<Box>(5), 1, 1, "");
+        map.version = version;
+        return std::make_shared<const std::string>(encode_map(map));
+    };
+    std::atomic<int> stored = 0;
+    std::atomic<bool> is_answered = false;
+    etcd::SiteEtcd asker(BoxConfig{.etcd = {.urls = {url}}}, {.on_reading = [](etcd::StoreReading /*reading*/) {},
+                                                              .on_stored = [&](const Blob& /*map*/) { ++stored; },
+                                                              .on_founding_ended = [] {}});
+    ASSERT_TRUE(comes_to_read());
+    asker.start();
+    asker.found(map_with(1));
+    ASSERT_TRUE(eventually([&] { return stored == 1; }) && comes_to_read());
+    asker.try_swap(1, 2, map_with(2));
+    ASSERT_TRUE(eventually([&] { return stored == 2; }));
+    asker.knock([&] { is_answered = true; });
+    EXPECT_TRUE(eventually([&] { return is_answered.load(); }));
+}
+
 TEST_F(UnhelpfulEtcd, OneThatIsFullIsNotFlooded) {
     start_etcd("--quota-backend-bytes=1");
     connect();

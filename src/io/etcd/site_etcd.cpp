@@ -20,6 +20,7 @@ constexpr Duration gap_after_failure = 50ms;
 constexpr Duration longest_gap_after_refusals = 2s;
 constexpr Duration login_limit = 5s;  // etcd hashes the password slowly, on purpose.
 constexpr Duration knock_patience = 3s;
+constexpr Duration knocks_repeated_for = 3 * reading_gap;
 constexpr Duration gap_awaiting_answer = 100ms;
 constexpr Duration refused_map_is_wanted_for = 15s;
 
@@ -94,17 +95,23 @@ void SiteEtcd::found(Blob map) {
 }
 
 void SiteEtcd::knock(std::function<void()> on_answer) {
-    loop_.post([this, on_answer = std::move(on_answer)] { await_answer(0, steady_now() + knock_patience, on_answer); });
+    loop_.post([this, on_answer = std::move(on_answer)] { keep_knocking(0, steady_now(), on_answer); });
 }
 
-// `knock` is the knock's revision, or zero while it has yet to be written.
-void SiteEtcd::await_answer(std::uint64_t knock, Instant until, const std::function<void()>& on_answer) {
-    const std::string prefix = key_prefix_of(own_);
-    call(knock == 0 ? knock_request(prefix) : last_answer_request(prefix), [=, this](const Client::Outcome& outcome) {
-        if (outcome.reply && knock != 0 && read_revision(*outcome.reply) > knock) return on_answer();
-        const std::uint64_t written = outcome.reply && knock == 0 ? read_swap(*outcome.reply).revision : knock;
-        if (steady_now() < until)
-            run_after(answer_timer_, gap_awaiting_answer, [=, this] { await_answer(written, until, on_answer); });
+// One knock is not enough: the coordinator cannot tell it from a swap that it reads at the same time.
+// `first` is the first knock's revision, or zero while none has been written.
+void SiteEtcd::keep_knocking(std::uint64_t first, Instant began, const std::function<void()>& on_answer) {
+    if (first != 0 && steady_now() >= began + knocks_repeated_for) return look_for_answer(first, began, on_answer);
+    call(knock_request(key_prefix_of(own_)), [=, this](const Client::Outcome& outcome) {
+        look_for_answer(outcome.reply && first == 0 ? read_swap(*outcome.reply).revision : first, began, on_answer);
+    });
+}
+
+void SiteEtcd::look_for_answer(std::uint64_t first, Instant began, const std::function<void()>& on_answer) {
+    call(last_answer_request(key_prefix_of(own_)), [=, this](const Client::Outcome& outcome) {
+        if (outcome.reply && first != 0 && read_revision(*outcome.reply) > first) return on_answer();
+        if (steady_now() < began + knock_patience)
+            run_after(answer_timer_, gap_awaiting_answer, [=, this] { keep_knocking(first, began, on_answer); });
     });
 }
 

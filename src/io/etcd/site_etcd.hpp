@@ -68,7 +68,8 @@ private:
     void note_success();
     void try_writing();
     void take_reading();
-    void await_answer(std::uint64_t knock, Instant until, const std::function<void()>& on_answer);
+    void keep_knocking(std::uint64_t first, Instant began, const std::function<void()>& on_answer);
+    void look_for_answer(std::uint64_t first, Instant began, const std::function<void()>& on_answer);
     void check_origin(const std::string& prefix, std::uint64_t stored);
 
     Loop loop_{"etcd-site", Loop::Priority::urgent};
