@@ -657,6 +657,12 @@ An entry says so if a part of its bug is still open.
 - [A reader with another consumer's id skipped a restored backlog](bugs/foreign-id-skips-a-restored-backlog.md)
 - [After a restore, a group's long job held up every deadline](bugs/restored-letters-counted-twice.md)
 - [A recovery repeated an erasure, but forgot its key](bugs/recovery-forgets-an-erasures-key.md)
+- [`recover` missed a living majority if the map had only just changed](bugs/knock-lost-beside-a-swap.md)
+- [A service's late answer was lost if its shard was out of reach for ten seconds](bugs/late-answer-lost-in-a-short-cut.md)
+- [`kafka in` asked after a waiting record too late, and lost its refusal](bugs/kafka-refusal-asked-after-too-late.md)
+- [`kafka in` stood for many minutes when a resumed process refused many records](bugs/kafka-many-late-refusals.md)
+- [`kafka out` wrote records twice if Kafka stalled as it started](bugs/kafka-out-repeats-after-a-stall.md)
+- [`kafka in` copied applied records of a process that was parked](bugs/kafka-applied-records-of-a-parked-process.md)
 
 ## Bugs that are open
 
@@ -681,5 +687,5 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 - [`jobs.indexOf(job)` removed another client's job](bugs/copies-compared-by-identity.md)
 - [A change of mode during a blackout gives readers a needless `reset`](bugs/chmod-resets-readers.md)
 - [Copies differ after beginning from different snapshots of 0.4.0](bugs/copies-differ-after-snapshots-of-0-4.md)
-- [`kafka in` copies applied records of a process that was parked](bugs/kafka-applied-records-of-a-parked-process.md)
 - [`kafka in` only logs the refusal of a record that waited while its token changed](bugs/kafka-refusal-after-a-change-of-token.md)
+- [Asks with one name timed out at a sound service](bugs/asks-with-one-name-back-off.md)
