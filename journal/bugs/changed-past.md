@@ -18,7 +18,9 @@ with TypeScript 4.8 and 5.9. A journal of 0.6.0 has no digests and is judged as 
 
 A model testing this renamed a variable, which made `{ cents }` into `{ cents: amount }`, and its deploy was refused. Both forms now have one hash.
 The next changed the default in `({ fee = 5 } = terms)`, and its deploy was accepted: a handler added 5 and took back 7. The hash had left out such a default, and now has it.
+A third changed the constant in `const { [band]: fee } = p.rates`. The hash had only the key's text, and now follows a computed key as it does any expression.
+The same mistake hid a getter that a pattern takes by a quoted key, or in an assignment, as in `({ fee } = terms)`. Those are followed too.
 
 **Cost.** A deploy that changes a helper, or a sleep's length, now waits until no handler has that in its past. Each call of an async handler encodes its body twice, which halves the largest that an event can send. It adds six bytes a field to its journal.
 
-**Test.** `tests/typescript/pasts.test.ts`, which also pins the hashes, and "rename a variable" and "a default in an assignment's pattern" in `sound.test.ts`.
+**Test.** `tests/typescript/pasts.test.ts`, which also pins the hashes, and "rename a variable", "a default in an assignment's pattern" and "in a pattern" in `sound.test.ts`.

@@ -16,9 +16,9 @@ The other read a narrow view of 20,000 items, and used up its work. The rest is 
 Dropping the fields wherever the type is written out would have cured both, but brought back the silent loss there. A very large result that is passed on still costs its whole size. `tests/typescript/pasts.test.ts` has both handlers.
 
 **Copies.** A handler that copied such a result by `JSON.parse(JSON.stringify(...))`, and stored the copy in a field of the narrow type, parked for the undeclared fields. It ran in 0.6.0.
-Those fields were known by their identity, which a copied list or object lacks. Now they are also left out of an object that equals, in all of its fields, the JSON of one in a result. Storing it does just what storing the result does.
-`NarrowedResult.MayBeCopiedAndStored` shows that, and so does "copied as JSON" in `tests/typescript/sound.test.ts`.
+Those fields were known by their identity, which a copied list or object lacks. We tried leaving them out of any object that equals, in all of its fields, the JSON of one in a result.
+A model testing that stored an order, looked at it through a narrow type, and then put its own order into a narrow field. The lines were dropped in silence, where 0.6.0 parks. An original equals its copy, so the rule was undone.
 
-**Still open.** If the handler changes such an object in the copy before it stores it, the process still parks. So it does for a deep copy that keeps what JSON would change, such as a `Date`.
-Comparing only the undeclared field would cure both, but would drop in silence a field of the handler's own that happens to be equal, such as an empty list. "Refuse to drop an undeclared field" in `sound.test.ts` guards against that.
-A copy by a spread, as in `{ ...result, id }`, works. `KnownBugNarrowedResult.*` shows the changed copy.
+**Still open.** Storing a deep copy parks the process. Any rule that goes by value would drop a field of the handler's own that happens to be equal. "Refuse to drop an undeclared field" in `tests/typescript/sound.test.ts` guards against that.
+A copy by a spread, as in `{ ...result, id }`, works, since the fields are known one by one. But a number or a string has no identity. So one of the handler's own, with the name and the value of such a field, is dropped where 0.6.0 parks.
+No fix was tried for that, since knowing the result itself by its identity would park the spread. `KnownBugNarrowedResult.*` shows both.

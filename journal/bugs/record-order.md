@@ -25,13 +25,18 @@ And a stored object's JSON no longer equalled that of its echo in a message, or 
 The search for such types also hung the build on a generic type that branches without end. It now opens at most 200 of one family.
 
 The next model to test it compared such texts by way of a helper and of a `Set`, and got wrong answers that 0.6.0 did not give. The compiler cannot follow a text, so `JSON.stringify` alone now keeps no order for a type that also comes in a message or a reply.
-At first any message with the same field names had that effect, and a model testing it booked a slot twice. Now the program must spell the message's own type as JSON. If it does, all types with those names still lose their order.
+At first any message with the same field names had that effect, and a model testing it booked a slot twice. We then required that the program spell the message's own type as JSON. If it does, all types with those names still lose their order.
+That was too narrow. The next model compared a stored `Slot` with a message's `Wish`, a `Readonly<Slot>` and a `...rest`, by way of `map(key)`, and found a taken slot free. 0.6.0 had been right.
+Now a type also loses its order if any message, or the rest of one, has its fields in the same order. Only then can the type's order make the two texts equal. The slot that was booked twice came with its fields in another order, and stays right.
+With the same order it is booked twice again, as in 0.6.0, and so a checksum of such an object fails. The compiler cannot tell those programs from the ones above, and we chose the answers that 0.6.0 gives.
 
-**Still open.** Such a type's JSON has the type's order, as in 0.6.0. The type's order also applies if the keys are listed only through a type parameter, if the object came as another type with the same fields, or after a deploy has made a Map into a Store or added the field.
+**Still open.** Such a type's JSON has the type's order, as in 0.6.0, even if the message never becomes a text.
+A stored object keeps its own order if its type has an optional field that the message's lacks, and their texts can then differ. In 0.6.0 they agreed. Matching types by their shared fields would cost more types their order, and was not tried.
+The type's order also applies if the keys are listed only through a type parameter, if the object came as another type with the same fields, or after a deploy has made a Map into a Store or added the field.
 A deploy that reorders a type's fields reorders the objects that had the type's order, since nothing is noted for those.
-`Object.values` and the like give a stored object's own order, and its echo's in the type's order. In 0.6.0 the two agreed. A message has no room for an order, and no fix was tried. `KnownBugKeyOrder.*` shows four of these cases.
+`Object.values` and the like give a stored object's own order, and its echo's in the type's order. In 0.6.0 the two agreed. A message has no room for an order, and no fix was tried. `KnownBugKeyOrder.*` shows six of these cases.
 Two such texts still differ if they are compared by way of a helper or a hash, and the program also lists that type's keys, gives it to a package or compares its JSON with a constant's.
 
 **Cost.** After a rebuild such a loop runs in the written order. A waiting handler's own copies keep their order. But one that steps through the stored object by position, across that deploy, can meet a key twice. Nothing refuses that, and the changelog names it.
 
-**Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`, all of `orders.test.ts`, and the tuple, the two echoes and "has the same fields" in `sound.test.ts`.
+**Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`, all of `orders.test.ts`, and the tuple, the two echoes, "has the same fields", "of another type" and "the rest of a message" in `sound.test.ts`.

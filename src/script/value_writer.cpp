@@ -179,8 +179,8 @@ void ValueWriter::require_declared(const Shape& shape, Value object) const {
         const std::string name = engine_.text_of(engine_.item(entries, place));
         const Value value = engine_.item(entries, place + 1);
         if (value == undefined || std::ranges::count(shape.type.parts, name, &description::Part::name) != 0) continue;
-        if (may_leave_out_ == undefined || engine_.call(may_leave_out_, undefined, engine_.item(entries, place), value,
-                                                        object) != tagged(engine_tag_bool, 1))
+        if (may_leave_out_ == undefined ||
+            engine_.call(may_leave_out_, undefined, engine_.item(entries, place), value) != tagged(engine_tag_bool, 1))
             throw Misfit("an object with only its declared fields",
                          "one with the field " + name + ", which would be forgotten");
     }

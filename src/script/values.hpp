@@ -164,7 +164,7 @@ private:
     KeyOrders* orders_ = nullptr;
     std::vector<std::uint32_t> key_ranks_;  // These two are of the latest object, and spare each an allocation.
     std::vector<std::uint32_t> key_order_;
-    Value may_leave_out_;  // A function of the name, the value and the holder of a field that would be refused.
+    Value may_leave_out_;  // A function of the name and the value of a field that would be refused.
     std::size_t depth_ = 0;
 };
 

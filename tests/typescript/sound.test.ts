@@ -2,7 +2,6 @@
 // program is a module of its own.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { inspect } from "node:util";
 import { buildText, TestCluster, write, type Cluster } from "./support.js";
 
 const build = (program: string): Promise<string> =>
@@ -29,6 +28,14 @@ const keepParcel = `ctx.state((p) => { p.inbox.set("x", parcel); })`;
 const reseat = "reseat(one: Ticket) { one.seat = '9z'; }";
 const shelves = (item: string): string =>
     `shelves: { id: string; all: ${item}[] }[] = [{ id: "low", all: [] }, { id: "high", all: [] }];`;
+
+/** `onSell` has this parameter, and looks for `sell` by its JSON among the stored tickets. */
+const echoed = (parameter: string, message: string): string => `const key = (one: Ticket) => JSON.stringify(one);
+    ${process(
+        `sold: Ticket[] = [{ price: 5, seat: "1a" }];
+        onSell(_: Context, ${parameter}): Told { return { text: this.sold.map(key).includes([sell].map(key)[0]!) ? "right" : "wrong" }; }`,
+        `await meddle(); text = (await ctx.ask<Sell, Told>(ctx.self(), ${message}, 5000)).text`,
+    )}`;
 
 const sound: Record<string, string> = {
     "each object in a tuple keeps its own order of keys": process(
@@ -181,22 +188,25 @@ const sound: Record<string, string> = {
             `const rows = Array.from({ length: 1000 }, (_, price) => ({ seat: "1a", price }));
             for (let n = 0; n < 800; n++) ctx.emit<Page>({ rows })`,
         )}`,
-    "a result is copied as JSON, which changes a field that its type lacks, and the copy is stored": process(
-        "all = [{ id: 'a', tags: ['new'], at: new Date(5) }]; picked: { id: string }[] = [];",
-        `const picked = JSON.parse(JSON.stringify(ctx.state((p): { id: string }[] => p.all))); await meddle();
-        ctx.state((p) => { p.picked = picked; }); if (ctx.state((p) => p.picked[0]!.id) !== "a") text = "wrong"`,
-    ),
     "a stored object's JSON is a key, by which its echo is found": process(
         "last: Ticket = { price: 1, seat: '' }; onTicket(_: Context, one: Ticket): Ticket { return one; }",
         `const seen = new Set([ctx.state((p) => JSON.stringify(p.last))]);
         const echo = await ctx.ask<Ticket, Ticket>("p/2", ctx.state((p) => p.last), 5000);
         if (!seen.has(JSON.stringify(echo))) text = "wrong"`,
     ),
-    "a stored object keeps its JSON, though a message's type has the same fields": `interface Sell { seat: string; price: Int }
+    "a stored object keeps its JSON, though a message's type has the same fields": `interface Sell { price: Int; seat: string }
         ${process(
             "last: Ticket = { price: 1, seat: '' }; onSell(_: Context, __: Sell) {}",
             `await meddle(); if (ctx.state((p) => JSON.stringify(p.last)) !== '{"price":1,"seat":""}') text = "wrong"`,
         )}`,
+    "a stored object has the JSON of an equal message of another type": `interface Sell extends Ticket {}
+        ${echoed("sell: Sell", "ticket")}`,
+    "a stored object has the JSON of the rest of a message": `interface Sell { to: string; seat: string; price: Int }
+        ${echoed("{ to, ...sell }: Sell", "{ to: '', ...ticket }")}`,
+    "identity is left for when an object is absent, in parentheses or an assignment": `
+        const same = (a?: Ticket, b?: Ticket) => (a && b) ? a.seat === b.seat : a === b;
+        function alike(a?: Ticket, b?: Ticket) { let is; if (!a || !b) is = a === b; else is = a.seat === b.seat; return is; }
+        ${process("last?: Ticket;", `if (ctx.state((p) => same(p.last, ticket) || alike(p.last, ticket))) text = "wrong"`)}`,
     "identity is left for when an object is absent": `
         const same = (a?: Ticket, b?: Ticket) => (a && b ? a.seat === b.seat : a === b);
         function alike(a?: Ticket, b?: Ticket) { if (a !== undefined && b != null) return a.seat === b.seat; return a === b; }
@@ -301,22 +311,21 @@ await describe("the checks", { concurrency: 3 }, () => {
             withCluster(program, (cluster) => assert.rejects(cluster.call("p/1", "Go"), /changed after ctx.state/)));
     }
 
-    test("keep a journal that grows no faster than a list that is stored again and again", () => {
-        const body = `const load: Parcel[] = [];
-            while (load.push({ ...parcel }) <= 60) { ctx.state((p) => { p.van = [...load]; }); await meddle(); }
-            await ctx.sleep(1e6)`;
-        return withCluster(process("van: Parcel[] = [];", body), async (cluster) => {
-            await cluster.submit("p/1", "Go");
-            await cluster.runFor(5000);
-            const state = await cluster.state<{ van: unknown[] }>("p/1");
-            assert.equal(state.van.length, 60);
-            assert.equal(inspect(state, { depth: null, maxStringLength: null }).match(/"from"/g)?.length, 60);
+    test("notice a lost change to the first of two objects that were one before a deploy", () => {
+        const body = `const twin = parcel; ctx.state((p) => { p.van.push(parcel); }); ctx.state((p) => { p.van.push(twin); });
+            await ctx.sleep(60_000); parcel.stage = "gone"`;
+        const program = process("van: Parcel[] = [];", body);
+        return withCluster(program, async (cluster) => {
+            await deployWhileWaiting(cluster, program.replace("twin = parcel", "twin = { ...parcel }"));
+            await cluster.runFor(61_000);
+            await assert.rejects(cluster.call("p/1", "Meddle"), /changed after ctx.state/);
         });
     });
 
     const ownFields = {
         "is changed in a copy of a result": `const one = JSON.parse(JSON.stringify(head)); one.tags.push("own")`,
         "only happens to equal a result's": `const one = { id: "b", tags: [] }`,
+        "is in an object that equals a result": `const one = { id: "a", tags: [] }`,
         "has only the JSON of a result's": `const one = { id: "a", tags: Object.assign([], { toJSON: () => [], 0: "own" }) }`,
     };
     for (const [what, making] of Object.entries(ownFields)) {
@@ -363,6 +372,26 @@ await describe("the checks", { concurrency: 3 }, () => {
         test(`refuse a deploy that ${what} a default in an assignment's pattern`, () =>
             withCluster(program, (cluster) =>
                 assert.rejects(deployWhileWaiting(cluster, program.replace("{ fee = 5 }", pattern)), /ctx\.state/),
+            ));
+    }
+
+    const takings = {
+        "a computed key": ["const { [band]: fee } = p.terms", '"day"', '"night"'],
+        "a getter that has a computed key": ["const { [band]: fee } = new Terms()", "101", "202"],
+        "a getter that has a quoted key": ["const { 'day': fee } = new Terms()", "101", "202"],
+        "an assigned getter": ["let day; ({ day } = new Terms()); const fee = day", "101", "202"],
+        "a getter that a loop assigns": [
+            "let fee = 0; for ({ it: { day: fee } } of [{ it: new Terms() }]);",
+            "101",
+            "202",
+        ],
+    } as const;
+    for (const [what, [taking, from, to]] of Object.entries(takings)) {
+        const program = `const band = "day"; class Terms { get day() { return 101; } }
+            ${process("fees = 0; terms = { day: 5, night: 7 };", `ctx.state((p) => { ${taking}; p.fees += fee; }); await ctx.sleep(1e6)`)}`;
+        test(`refuse a deploy that changes ${what} in a pattern`, () =>
+            withCluster(program, (cluster) =>
+                assert.rejects(deployWhileWaiting(cluster, program.replace(from, to)), /runs other code/),
             ));
     }
 

@@ -15,7 +15,7 @@ export class Enumerations {
     readonly types: Set<TS.Type>;
     /** Those that it spells as JSON. They are among `types` only if it tells their order in another way too. */
     readonly spelled: Set<TS.Type>;
-    /** Those that come in a message or a reply, and so in their type's order. */
+    /** Those that come in a message or a reply, or are the `...rest` of one, and so in their type's order. */
     readonly received: Set<TS.Type>;
     /**
      * Those whose JSON the program compares, other than with a constant's. A message has its type's order, and so has
@@ -30,6 +30,7 @@ export class Enumerations {
         const compared: TS.Node[] = [];
         const spelled: TS.Node[] = [];
         const received: TS.Node[] = [];
+        const rests: TS.BindingElement[] = [];
         const visit = (node: TS.Node): void => {
             if (ts.isMethodDeclaration(node) && /^on[A-Z]/.test(node.name.getText()))
                 received.push(...node.parameters.slice(1));
@@ -38,6 +39,7 @@ export class Enumerations {
                 if (sides.length === 2 && !sides.some((side) => this.isConstant(side))) compared.push(...sides);
                 else if (sides.length === 2) for (const side of sides) found.push([side, true]);
             }
+            if (ts.isBindingElement(node) && node.dotDotDotToken) rests.push(node);
             if (ts.isForInStatement(node)) found.push([node.expression, false]);
             if (!ts.isCallExpression(node) || !node.arguments[0]) return;
             const [callee, { parent }] = [node.expression.getText(), node];
@@ -59,6 +61,10 @@ export class Enumerations {
         this.types = this.typesOf(found);
         this.spelled = this.typesOf(spelled.map((value) => [value, true]));
         this.received = this.typesOf(received.map((value) => [value, true]));
+        for (const { parent, name } of rests) {
+            if (this.received.has(source.checker.getTypeAtLocation(parent)))
+                this.received.add(source.checker.getTypeAtLocation(name));
+        }
         this.compared = this.typesOf(compared.map((value) => [value, true]));
     }
 

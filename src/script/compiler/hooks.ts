@@ -2,7 +2,7 @@
 import type TS from "typescript";
 import { Kind, type TypeId } from "./plan.js";
 import type { Shapes } from "./shapes.js";
-import { forEachNode, withoutWrappers } from "./source.js";
+import { forEachNode, isPlainAssignment, withoutWrappers } from "./source.js";
 import { ts } from "./tools.js";
 import { assignedBy } from "./writes.js";
 
@@ -24,7 +24,7 @@ export function fieldsRewrittenBy(
         const step = ts.isExpressionStatement(statement) ? statement.expression : statement;
         if (step.getText().replace(/\s/g, "") === `Object.assign(this,${old ?? ""})`)
             return shapes.at(earlier).parts.map(({ name }) => name);
-        if (!ts.isBinaryExpression(step) || step.operatorToken.kind !== ts.SyntaxKind.EqualsToken) return [];
+        if (!isPlainAssignment(step)) return [];
         const name = fieldOf(step.left, isThis);
         return name !== undefined && name === fieldOf(withoutWrappers(step.right), isOld) ? [name] : [];
     };

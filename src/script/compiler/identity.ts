@@ -1,7 +1,7 @@
 // Each event, and each `ctx.state`, gets new copies of the process's objects. So none is identical to a handler's object or
 // the module's, though in JavaScript it would be. `jobs.splice(jobs.indexOf(job), 1)` would then remove another job.
 import type TS from "typescript";
-import { forEachNode, isObjectType, withoutWrappers, type Source } from "./source.js";
+import { forEachNode, isPlainAssignment, isObjectType, withoutWrappers, type Source } from "./source.js";
 import { ts } from "./tools.js";
 import { assignedBy, writingMethods } from "./writes.js";
 
@@ -37,6 +37,7 @@ function isShortcut({ parent, operatorToken }: TS.BinaryExpression): boolean {
 function testBefore(node: TS.Node): [test: TS.Node, outcome: boolean] | undefined {
     const { parent } = node;
     if (ts.isReturnStatement(parent) || ts.isParenthesizedExpression(parent)) return testBefore(parent);
+    if (isPlainAssignment(parent) && ts.isExpressionStatement(parent.parent)) return testBefore(parent.parent);
     if (ts.isConditionalExpression(parent) && node !== parent.condition)
         return [parent.condition, node === parent.whenTrue];
     if (ts.isIfStatement(parent) && node !== parent.expression)
@@ -51,7 +52,8 @@ function testBefore(node: TS.Node): [test: TS.Node, outcome: boolean] | undefine
 
 /** As in `if (!a || !b) return a === b`, or `a && b ? a.id === b.id : a === b`. One side is sure to be absent. */
 function comparesAbsence(comparison: TS.BinaryExpression): boolean {
-    const [test, outcome] = testBefore(comparison) ?? [];
+    const [wrapped, outcome] = testBefore(comparison) ?? [];
+    const test = wrapped && withoutWrappers(wrapped);
     if (!test || !ts.isBinaryExpression(test) || test.operatorToken.getText() !== (outcome ? "||" : "&&")) return false;
     const tests = (part: TS.Node, side: TS.Node): boolean => {
         const plain = part

@@ -17,6 +17,10 @@ export class KeyOrders {
     private readonly written = new Map<TS.Type, string[][]>();
     /** These go by sets of keys, since one object may have several types. */
     private readonly enumerated: Set<string>;
+    /** Those that the program spells as JSON. */
+    private readonly spelled: Set<string>;
+    /** The keys of each object in a message, in their order. */
+    private readonly received: Set<string>;
     /** Those that a cast or a spread makes, in an order that the compiler does not know. */
     private readonly assembled = new Set<string>();
     /** The keys of each object that is written without a spread. */
@@ -25,11 +29,12 @@ export class KeyOrders {
     constructor(source: Source) {
         const { files, checker } = source;
         const { types, spelled, received, compared } = new Enumerations(source);
-        this.enumerated = new Set([...spelled].map((type) => asSet(keysOf(type))));
+        this.enumerated = new Set([...types].map((type) => asSet(keysOf(type))));
+        this.spelled = new Set([...spelled].map((type) => asSet(keysOf(type))));
+        this.received = new Set([...received].map((type) => keysOf(type).join()));
         // Any text may end up as a key, which a stored object must share with its echo in a message.
-        for (const type of received) if (spelled.has(type)) this.enumerated.delete(asSet(keysOf(type)));
-        for (const type of types) this.enumerated.add(asSet(keysOf(type)));
-        for (const type of compared) this.enumerated.delete(asSet(keysOf(type)));
+        for (const type of received) if (spelled.has(type)) this.spelled.delete(asSet(keysOf(type)));
+        for (const type of compared) for (const all of [this.enumerated, this.spelled]) all.delete(asSet(keysOf(type)));
         const noteMaking = (node: TS.Node): void => {
             const isLiteral = ts.isObjectLiteralExpression(node);
             const isCast = ts.isAsExpression(node) && node.type.getText() !== "const";
@@ -71,10 +76,10 @@ export class KeyOrders {
         const usual = fields
             .map((_, place) => fields[keyOrder[place] ?? place] ?? "")
             .filter((key) => !/^\d+$/.test(key));
-        return {
-            keyOrder,
-            keepsKeyOrder: usual.length > 1 && this.enumerated.has(asSet(fields)) && this.mayDiffer(struct, usual),
-        };
+        // An echo may have another type. The struct's order helps to match it only if that type has the same.
+        const mayHaveEcho = this.received.has(fields.join());
+        const isTold = this.enumerated.has(asSet(fields)) || (this.spelled.has(asSet(fields)) && !mayHaveEcho);
+        return { keyOrder, keepsKeyOrder: usual.length > 1 && isTold && this.mayDiffer(struct, usual) };
     }
 
     private mayDiffer(struct: TS.Type, usual: string[]): boolean {

@@ -132,6 +132,10 @@ export function withoutWrappers(node: TS.Node, keepsAs = false): TS.Node {
     return isWrapper || (isAs && !keepsAs) ? withoutWrappers((node as TS.AsExpression).expression, keepsAs) : node;
 }
 
+export function isPlainAssignment(node: TS.Node): node is TS.BinaryExpression {
+    return ts.isBinaryExpression(node) && node.operatorToken.kind === ts.SyntaxKind.EqualsToken;
+}
+
 export function isObjectType(type: TS.Type): boolean {
     return type.isIntersection() ? type.types.every(isObjectType) : (type.flags & ts.TypeFlags.Object) !== 0;
 }

@@ -4,7 +4,7 @@ import type { Constant } from "../runtime/host.js";
 import { propertiesChangedBy } from "./changes.js";
 import type { Constants } from "./constants.js";
 import { membersOf } from "./enums.js";
-import { forEachNode, hasMembersOf, isOfLanguage, withoutWrappers, type Source } from "./source.js";
+import { forEachNode, hasMembersOf, isPlainAssignment, isOfLanguage, withoutWrappers, type Source } from "./source.js";
 import { shortHash, ts } from "./tools.js";
 
 const overrides = new WeakMap<TS.Node, TS.Node[]>();
@@ -54,6 +54,20 @@ function isPartOfPlainLiteral(property: TS.Node): boolean {
     if (!ts.isPropertyAssignment(property) || isInFunction(property)) return false;
     const holder = ts.findAncestor(property.parent.parent, (node) => withoutWrappers(node) === node);
     return holder !== undefined && (ts.isVariableDeclaration(holder) || isPartOfPlainLiteral(holder));
+}
+
+function textOf(name: TS.Node): string {
+    return ts.isStringLiteral(name) ? name.text : name.getText();
+}
+
+/** As `{ fee }` is in `({ fee } = terms)`. */
+function isAssignedTo(node: TS.Node): boolean {
+    const { parent } = node;
+    if (ts.isPropertyAssignment(parent)) return isAssignedTo(parent.parent);
+    if (ts.isArrayLiteralExpression(parent)) return isAssignedTo(parent);
+    return isPlainAssignment(parent)
+        ? parent.left === node
+        : ts.isForOfStatement(parent) && parent.initializer === node;
 }
 
 /**
@@ -118,8 +132,11 @@ export class Use {
             this.words.push(nameOfKind(node.operator));
         if (node.kind === ts.SyntaxKind.ThisKeyword) this.noteThis(node);
         if (ts.isCallExpression(node)) this.spellMessageTypes(node);
-        if (ts.isElementAccessExpression(node))
-            this.followMembersOf(node.expression, this.keysOf(node.argumentExpression));
+        if (ts.isElementAccessExpression(node)) this.followElement(node);
+        if (ts.isObjectLiteralExpression(node) && isAssignedTo(node)) {
+            const type = this.source.checker.getTypeOfAssignmentPattern(node);
+            for (const { name } of node.properties) if (name) this.followTaken(type, name);
+        }
         if (ts.isNewExpression(node)) this.followClassesBehind(node.expression);
         this.mayEnumerate ||=
             ts.isForInStatement(node) ||
@@ -138,9 +155,10 @@ export class Use {
             return;
         }
         if (ts.isBindingElement(node) && ts.isObjectBindingPattern(node.parent)) {
-            const name = (node.propertyName ?? node.name).getText();
-            this.spellProperty(name);
-            this.followMembersOf(node.parent, [name]);
+            const name = node.propertyName ?? node.name;
+            if (ts.isComputedPropertyName(name)) this.spell(name);
+            else this.words.push(".", textOf(name));
+            this.followTaken(this.source.checker.getTypeAtLocation(node.parent), name);
         }
         const isMember = ts.isObjectLiteralElement(node) || ts.isClassElement(node);
         ts.forEachChild(node, (child) => {
@@ -208,11 +226,23 @@ export class Use {
             this.followDeclared(declaration, symbol);
     }
 
-    /** As for `it[size]`, or `const { deposit } = it`. With no keys it may be any member, but a class's method only in a call. */
-    private followMembersOf(object: TS.Node, keys?: string[]): void {
-        const type = this.source.checker.getTypeAtLocation(object);
-        const use = ts.findAncestor(object.parent.parent, (node) => withoutWrappers(node) === node);
-        const isCalled = use && ts.isCallExpression(use) && withoutWrappers(use.expression) === object.parent;
+    /** As for `it[size]`. */
+    private followElement(access: TS.ElementAccessExpression): void {
+        const type = this.source.checker.getTypeAtLocation(access.expression);
+        const use = ts.findAncestor(access.parent, (node) => withoutWrappers(node) === node);
+        const isCalled = use !== undefined && ts.isCallExpression(use) && withoutWrappers(use.expression) === access;
+        this.followMembersOf(type, this.keysOf(access.argumentExpression), isCalled);
+    }
+
+    /** The member that a pattern takes by this name, as in `const { deposit } = it`. */
+    private followTaken(type: TS.Type, name: TS.Node): void {
+        const keys = ts.isComputedPropertyName(name) ? this.keysOf(name.expression) : [textOf(name)];
+        for (const key of keys ?? []) this.properties.add(key);
+        this.followMembersOf(type, keys);
+    }
+
+    /** With no keys it may be any member, but a class's method only in a call. */
+    private followMembersOf(type: TS.Type, keys: string[] | undefined, isCalled = false): void {
         const isMethod = ({ valueDeclaration: it }: TS.Symbol): boolean =>
             it !== undefined && ts.isMethodDeclaration(it) && ts.isClassLike(it.parent);
         for (const each of type.isUnion() ? type.types : [type]) {
@@ -373,7 +403,7 @@ export class Use {
 
     private passesProcessOn(use: TS.FunctionLikeDeclaration): boolean {
         const [process] = use.parameters;
-        if (process && !ts.isIdentifier(process.name)) return process.name.getText().includes("...");
+        if (process && !ts.isIdentifier(process.name)) return /\.\.\.|]\s*:/.test(process.name.getText());
         let isPassedOn = false;
         const isProcess = (node: TS.Node): boolean =>
             ts.isIdentifier(node)

@@ -13,7 +13,6 @@ import {
     type MayBeOwn,
 } from "./copies.js";
 import { host, type Outline, type StateUse, type TakenObject } from "./host.js";
-import type { Call } from "./journal.js";
 import { MovedCopies } from "./moved.js";
 import { pack, unpack, type Packed } from "./packed.js";
 import { Store } from "./store.js";
@@ -139,8 +138,7 @@ const mostAliases = 2000;
 
 interface Watched {
     object: unknown;
-    /** These three are of the latest call that has put it there. */
-    call: Call;
+    /** These two are of the latest call that has put it there. */
     alias: Alias;
     use: StateUse;
     /** How many calls of `ctx.state` the handler had passed by then. */
@@ -194,31 +192,21 @@ export class Aliases {
         return mostAliases - this.#all.length;
     }
 
-    /**
-     * An object that is stored in one place again and again counts once. Only its latest alias then stays in the journal,
-     * which would otherwise grow by a whole list whenever that list is stored.
-     */
-    add(use: StateUse, itsFunction: object, call: Call): void {
-        const [outdated, theirCalls] = [new Set<Alias>(), new Set<Call>()];
-        for (const alias of call.aliases ?? []) {
+    /** An object that is stored in one place again and again counts once. */
+    add(use: StateUse, itsFunction: object, aliases: Alias[]): void {
+        for (const alias of aliases) {
             const object = alias.from.reduce<unknown>(partOf, itsFunction);
             let watched = this.#latest.get(object);
             if (watched && host.areAlike(watched.alias.to, alias.to)) {
                 this.#unwatchedLike(watched.alias).delete(watched);
                 delete watched.alias.behindSince;
-                if (!watched.alias.isReused) outdated.add(watched.alias);
-                theirCalls.add(watched.call);
-                Object.assign(watched, { call, alias, use, storedAt: this.#calls });
+                Object.assign(watched, { alias, use, storedAt: this.#calls });
             } else {
-                this.#all.push((watched = { object, call, alias, use, storedAt: this.#calls }));
+                this.#all.push((watched = { object, alias, use, storedAt: this.#calls }));
                 this.#latest.set(object, watched);
             }
             if (alias.isReused) this.#reused.set(object, (this.#reused.get(object) ?? new Set<StateUse>()).add(use));
             this.#unwatchedLike(alias).add(watched);
-        }
-        for (const earlier of theirCalls) {
-            earlier.aliases = earlier.aliases?.filter((alias) => !outdated.has(alias));
-            if (earlier.aliases?.length === 0) delete earlier.aliases;
         }
     }
 

@@ -82,8 +82,8 @@ const contextInState = Object.freeze({
     defer: (): never => host.fail("an async handler cannot defer. Return its reply"),
 });
 
-export const isUnseenField = (name: string, value: unknown, holder: object): boolean =>
-    isInFlow && replay.unseenFields.has(name, value, holder);
+export const isUnseenField = (name: string, value: unknown): boolean =>
+    isInFlow && replay.unseenFields.has(name, value);
 
 /** Returns the context for that handler. */
 export function enterFlow(its: Replay): object {

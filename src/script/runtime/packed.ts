@@ -84,7 +84,7 @@ export function isData(value: unknown, holders: unknown[] = []): boolean {
 export function addUndeclared(
     copy: unknown,
     original: unknown,
-    isWanted: (value: unknown, field: string, holder: object) => boolean,
+    isWanted: (value: unknown, field: string) => boolean,
 ): boolean {
     if (typeof copy !== "object" || copy === null || ArrayBuffer.isView(copy) || copy instanceof Set) return false;
     let hasAdded = false;
@@ -99,7 +99,7 @@ export function addUndeclared(
         for (const [field, value] of Object.entries(original as Record<string, unknown>)) {
             if (Object.hasOwn(copy, field)) {
                 hasAdded = addUndeclared((copy as Record<string, unknown>)[field], value, isWanted) || hasAdded;
-            } else if (value !== undefined && isWanted(value, field, original as object)) {
+            } else if (value !== undefined && isWanted(value, field)) {
                 Object.defineProperty(copy, field, { value, enumerable: true });
                 hasAdded = true;
             }

@@ -2,7 +2,7 @@
 // Each new result runs the handler again from its start. A call that the journal has is not made again, and results are
 // given in the order in which they came, so the handler arrives where it was and goes on.
 import type { Asker } from "../package/index.js";
-import { Aliases } from "./aliases.js";
+import { Aliases, type Alias } from "./aliases.js";
 import { host, type Digest, type Outline, type StateUse, type TypeMark } from "./host.js";
 import {
     addOnce,
@@ -99,9 +99,9 @@ export class Replay {
         if (form !== undefined) addOnce((this.journal.forms ??= []), form);
     }
 
-    addAliases(use: StateUse, itsFunction: object, call: Call): void {
+    addAliases(use: StateUse, itsFunction: object, aliases: Alias[]): void {
         if (this.rehearsal) return;
-        this.aliases.add(use, itsFunction, call);
+        this.aliases.add(use, itsFunction, aliases);
         this.aliases.watch(this.#given);
     }
 

@@ -126,7 +126,7 @@ export function useState(replay: Replay, use: StateUse, itsFunction: UseFunction
     if (replay.rehearsal) requireSameMeaning(replay, use, call);
     replay.later = use.later ?? replay.later;
     replay.aliases.notePassed(use);
-    if (call.aliases) replay.addAliases(use, itsFunction, call);
+    if (call.aliases) replay.addAliases(use, itsFunction, call.aliases);
     if (call.thrown) {
         const error = unpackThrown(call.thrown, (name) => replay.stray(`it has caught a ${name}, which is gone`));
         if (error instanceof Error && outcome && "error" in outcome) error.stack = (outcome.error as Error).stack;

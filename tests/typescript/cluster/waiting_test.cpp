@@ -77,19 +77,6 @@ TEST(KnownBugStoredObject, ThatHappensToEqualItsCopyLosesNoChangeInSilence) {
     EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), AnyOf(prints("tried twice"), prints("an object was changed")));
 }
 
-// Runs the body as an async handler of a process with these fields, and inspects the process.
-auto inspect_shop_after(const std::string& fields, const std::string& body) {
-    const TempFolder folder;
-    const std::string source = R"(
-        import { Store, type Float32, type Flow, type Int } from "tandem";
-        interface Buy {}
-        export class Shop {
-            static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> {)";
-    TestCluster cluster({.module = build(folder, "shop", source + body + "}\n" + fields + "}"), .boxes = 3});
-    cluster.send("shop/1", "Buy", "{}");
-    return cluster.tandem({"inspect", "shop/1"});
-}
-
 // The copy has the bytes of a successor with another id.
 TEST(KnownBugStoredObject, ThatGetsItsIdByASpreadLosesNoChangeInSilence) {
     const std::string body = R"(
@@ -149,8 +136,8 @@ TEST(KnownBugWorkLimit, AllowsOneLargeObjectToBeChangedUnderManyKeys) {
                 prints("handled 1 event"));
 }
 
-// The result has fields that its type does not declare.
-TEST(NarrowedResult, MayBeCopiedAndStored) {
+// The result has fields that its type does not declare, and their copies are not known to be stored elsewhere.
+TEST(KnownBugNarrowedResult, MayBeCopiedAndStored) {
     const std::string body = R"(
         const picked = JSON.parse(JSON.stringify(ctx.state((shop): { id: string }[] => shop.all)));
         ctx.state((shop) => { shop.picked = picked; });)";
@@ -166,6 +153,16 @@ TEST(KnownBugNarrowedResult, MayBeCopiedAndChangedAndStored) {
         ctx.state((shop) => { shop.picked = picked; });)";
     EXPECT_THAT(inspect_shop_after("all = [{ id: 'a', tags: ['new'] }]; picked: { id: string }[] = [];", body),
                 prints("handled 1 event"));
+}
+
+// A plain value has no identity, so the handler's own passes for the result's.
+TEST(KnownBugNarrowedResult, ExcusesNoEqualFieldOfTheHandlersOwn) {
+    const std::string body = R"(
+        const head = ctx.state((shop): { id: string } => shop.order);
+        const own = { id: "b", cents: 5 };
+        ctx.state((shop) => { shop.heads.push(head, own); });)";
+    EXPECT_THAT(inspect_shop_after("order = { id: 'a', cents: 5 }; heads: { id: string }[] = [];", body),
+                prints("the field cents"));
 }
 
 // The build cannot tell this from a helper that leaves an object out of a list.
@@ -233,74 +230,13 @@ TEST(KnownBugStoredObject, IsFoundByAFilterThatReturnsEarly) {
     EXPECT_THAT(inspect_shop_after("orders: { id: string }[] = []; outcome = '';", body), prints("0 others"));
 }
 
-// The process has these further members, and the expression `keys` lists the keys of its debt.
-void expect_written_order(const std::string& members, const std::string& keys) {
-    const TempFolder folder;
-    const std::string source = R"(
-        import type { Context } from "tandem";
-        interface Debt { principal: number; fees: number }
-        interface List {}
-        interface Listed { keys: string }
-        const keysOfAll = <Row extends object>(rows: Row[]) => rows.map((row) => Object.keys(row));
-        export class Loan {
-            owed: Debt[] = [{ fees: 1, principal: 2 }];
-            onList(_: Context, __: List): Listed { return { keys: )" +
-                               keys + ".join() }; }" + members + "}";
-    TestCluster cluster({.module = build(folder, "loan", source), .boxes = 3});
-    EXPECT_EQ(cluster.send("loan/1", "List", "{}").at_pointer("/reply/keys"), "fees,principal");
-}
-
-// The compiler does not see which types a type parameter stands for.
-TEST(KnownBugKeyOrder, IsKeptForAGenericFunction) {
-    expect_written_order("", "keysOfAll(this.owed)");
-}
-
-// A message has its type's order, and a stored object must equal its echo.
-TEST(KnownBugKeyOrder, IsKeptThoughItsJsonIsComparedWithAMessages) {
-    expect_written_order(
-        "onDebt(ctx: Context, debt: Debt) { if (JSON.stringify(debt) === JSON.stringify(this.owed[0])) ctx.exit(); }",
-        "Object.keys(this.owed[0]!)");
-}
-
-// The echo has its type's order, and the stored object its own.
-TEST(KnownBugKeyOrder, OfAStoredObjectIsThatOfItsEcho) {
-    const TempFolder folder;
-    const std::string source = R"(
-        import type { Context, Flow } from "tandem";
-        interface Debt { principal: number; fees: number }
-        interface Compare {} interface Compared { agrees: boolean }
-        export class Loan {
-            owed: Debt = { fees: 1, principal: 2 };
-            onDebt(_: Context, echo: Debt): Compared {
-                return { agrees: Object.values(echo).join() === Object.values(this.owed).join() };
-            }
-            static async onCompare(ctx: Flow<Loan>, _: Compare): Promise<Compared> {
-                return ctx.ask<Debt, Compared>(ctx.self(), ctx.state((loan) => loan.owed), 60_000);
-            }
-        })";
-    TestCluster cluster({.module = build(folder, "loan", source), .boxes = 3});
-    EXPECT_EQ(cluster.send("loan/1", "Compare", "{}").at_pointer("/reply/agrees"), true);
-}
-
-// Nothing is noted for an object that has its type's order.
-TEST(KnownBugKeyOrder, OutlastsADeployThatReordersTheFields) {
-    const TempFolder folder;
-    const auto build_loan = [&](const std::string& first, const std::string& second) {
-        return build(folder, first, "interface Debt { " + first + ": number; " + second + R"(: number }
-            import type { Context } from "tandem";
-            interface List {} interface Listed { keys: string }
-            export class Loan {
-                owed: Debt[] = [];
-                onList(_: Context, __: List): Listed {
-                    this.owed.push({ fees: 1, principal: 2 });
-                    return { keys: Object.keys(this.owed[0]!).join() };
-                }
-            })");
-    };
-    TestCluster cluster({.module = build_loan("fees", "principal"), .boxes = 3});
-    cluster.send("loan/1", "List", "{}");
-    ASSERT_THAT(cluster.tandem({"deploy", build_loan("principal", "fees")}), prints());
-    EXPECT_EQ(cluster.send("loan/1", "List", "{}").at_pointer("/reply/keys"), "fees,principal");
+// The build takes the first half for a short way to the second.
+TEST(KnownBugStoredObject, IsFoundByOneOfTwoConditions) {
+    const std::string body = R"(
+        const order = { isPaid: false };
+        ctx.state((shop) => { shop.orders.push(order); });
+        ctx.state((shop) => { shop.outcome = "at " + shop.orders.findIndex((it) => it.isPaid || it === order); });)";
+    EXPECT_THAT(inspect_shop_after("orders: { isPaid: boolean }[] = []; outcome = '';", body), prints("at 0"));
 }
 
 // The build does not see that the constant itself can be the parameter.
@@ -336,6 +272,32 @@ TEST(KnownBugWorkLimit, AllowsAGrowingListToBeStoredAgainAndAgain) {
     expect_enough_fuel(R"(
         const rows: { n: number }[] = [];
         while (rows.push({ n: 1 }) < 400) ctx.state((clerk) => { clerk.rows = [...rows]; });)");
+}
+
+// Each call notes every row in the journal, and each event replays all those notes.
+TEST(KnownBugWorkLimit, AllowsALargeListToBeStoredAfterEachWait) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Flow } from "tandem";
+        interface Work {}
+        export class Clerk {
+            rows: { n: number }[] = [];
+            outcome = "";
+            static async onWork(ctx: Flow<Clerk>, _: Work): Promise<void> {
+                const rows = Array.from({ length: 1000 }, (_, n) => ({ n }));
+                for (let round = 0; round < 40; round++) {
+                    ctx.state((clerk) => { clerk.rows = [...rows]; });
+                    await ctx.sleep(1);
+                }
+                ctx.state((clerk) => { clerk.outcome = "all stored"; });
+            }
+        })";
+    TestCluster cluster({.module = build(folder, "clerk", source), .boxes = 3});
+    cluster.send("clerk/1", "Work", "{}");
+    const auto inspect = [&] { return cluster.tandem({"inspect", "clerk/1"}); };
+    ASSERT_TRUE(
+        eventually([&] { return testing::Value(inspect(), AnyOf(prints("all stored"), prints("more work"))); }));
+    EXPECT_THAT(inspect(), prints("all stored"));
 }
 
 std::filesystem::path build_tariff(const TempFolder& folder, const std::string& first, const std::string& second) {
