@@ -181,6 +181,7 @@ struct ClockStep {
 // Follows each Begin in a cluster that a recovery without a majority has made. From `protocol_of_0_6_1` on.
 struct Parted {
     std::uint64_t former_origin = 0;
+    std::optional<WallTime> first_in_doubt;  // The time of the first entry that is not known to have been committed.
 };
 
 using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,

@@ -128,6 +128,54 @@ TEST_F(ConsumerStreams, AreToldHowFarTheShardHadBeenReadWhenItsClusterParted) {
     }
 }
 
+// The primary was cut off, and then logged an input and a reader's question.
+struct PartedTail : ConsumerStreams {
+    PartedTail() {
+        rig.ask(0, request::PutConsumer{{"c"}});
+        rig.run(a, {{emit, 1}});
+        numbers(1);
+        delivered = last;
+        rig.ask(0, request::FollowBacklog{{"c", "", delivered, delivered}, 1});
+        rig.pass(1s);
+        rig.run(a, {{emit, 1}});
+        cut_off = rig.now;
+        rig.pass(1s);
+        numbers(2);
+    }
+    Stamp shared_through(WallTime first_in_doubt) {
+        rig.log(0, event::Parted{7, first_in_doubt});
+        return std::get<answer::FollowedWithNotes>(rig.ask(0, request::FollowBacklog{{"c"}})).shared_past.through;
+    }
+
+    StreamPosition delivered;
+    WallTime cut_off;
+};
+
+TEST_F(PartedTail, IsNotSharedWithTheFormerCluster) {
+    EXPECT_EQ(shared_through(cut_off), last.stamp - 1);
+}
+
+TEST_F(PartedTail, BeginsAfterWhatAStreamHadDeliveredIfARestartHasForgottenTheCommits) {
+    EXPECT_EQ(shared_through(cut_off - 1h), delivered.stamp);
+}
+
+// The others never had record 2. They served on, their reader passed its stamp, and then they lost their disks.
+using KnownBugRecoveredTail = ConsumerStreams;
+
+TEST_F(KnownBugRecoveredTail, ReachesAReaderThatWentOnWithoutIt) {
+    rig.ask(0, request::PutConsumer{{"c"}});
+    rig.run(a, {{emit, 1}});
+    ASSERT_THAT(numbers(1), ElementsAre(1));
+    rig.pass(1s);
+    rig.run(a, {{emit, 1}});
+    rig.pass(1s);
+    const StreamPosition stored{static_cast<Stamp>(rig.now.time_since_epoch().count())};
+    rig.pass(1s);
+    rig.log(0, event::Forked{});
+    const answer::Any resumed = rig.ask(0, request::FollowBacklog{{"c", "", stored, {}, 0, 1'000'000}, 2});
+    EXPECT_FALSE(std::get<answer::Followed>(resumed).page.records.empty());
+}
+
 TEST(Sifting, LeavesOfManyBlocksJustTheRecordsThatNoPartHasAcknowledged) {
     Spill spill({.file = std::make_shared<HeapSpillFile>(), .page_bytes = 64});
     runtime::Consumer consumer;

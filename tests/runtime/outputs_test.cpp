@@ -1,3 +1,4 @@
+#include "protocol/plain_ids.hpp"
 #include "runtime/fixture.hpp"
 
 namespace tandem::rig {
@@ -95,6 +96,29 @@ TEST_F(Outputs, AForkIsFoundHoweverManyFailoversFollowIt) {
     rig.fail_over();
     rig.run(a, {{emit, 1}});
     EXPECT_THAT(subscribe(0).eras, SizeIs(32));
+}
+
+// Only this copy had record 2. The others gave its number to another in an era of their own, and then lost their disks.
+struct KnownBugRecoveredOutput : Outputs {
+    KnownBugRecoveredOutput() {
+        for (int record = 0; record < 2; ++record) rig.run(a, {{emit, 1}});
+        rig.pass(1s);
+        era_of_others = era_after(0, rig.now);
+        rig.pass(1s);
+        rig.fail_over();
+        rig.log(0, event::Forked{});
+        rig.run(a, {{emit, 1}});
+    }
+
+    Era era_of_others = 0;
+};
+
+TEST_F(KnownBugRecoveredOutput, ResetsAReaderThatHadAnotherRecordOfThatPlainId) {
+    EXPECT_LT(PlainIds(subscribe(0).eras).find(2, 3).number, 2);
+}
+
+TEST_F(KnownBugRecoveredOutput, ResetsAReaderWithErasToBeforeThatRecord) {
+    EXPECT_LT(find_fork(eras_in(subscribe(0).eras), 3, 3, era_of_others).value_or(3), 2);
 }
 
 TEST_F(Outputs, ABurstIsLeftForItsReadersToFetch) {

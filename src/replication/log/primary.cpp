@@ -25,6 +25,11 @@ std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer:
     return is_due ? std::optional(revive.command) : std::nullopt;
 }
 
+std::optional<WallTime> time_of_first_uncommitted(const Log& log) {
+    if (log.committed() == log.last()) return std::nullopt;
+    return wire::Reader(log.between(log.committed(), log.committed() + 1)).get<Entry>().time;
+}
+
 }  // namespace
 
 Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(replica), tick_alarm_(lane, replica) {
@@ -42,7 +47,8 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     if (const std::optional<event::ClockStep> step = take_clock_step()) log(*step);
     const Epoch forked = lane_.map->numbers_again_from(replica_.shard());
     if (protocol_ >= protocol_of_0_6 && epoch_of(replica_.log().last_position().term) < forked) log(event::Forked{});
-    if (const std::uint64_t former = lane_.map->since_10().former_origin; former != 0) log(event::Parted{former});
+    if (const std::uint64_t former = lane_.map->since_10().former_origin; former != 0)
+        log(event::Parted{former, time_of_first_uncommitted(replica_.log())});
     seal();
     ship();
 }

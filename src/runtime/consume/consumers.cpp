@@ -192,6 +192,18 @@ Consumer* find_reached(Turn& turn, Subscriber client, const auto& request) {
     return nullptr;
 }
 
+// A copy that has restarted knows of few commits. But a stream has delivered nothing before it was committed.
+Stamp surely_committed(const ShardState& shard, WallTime first_in_doubt) {
+    const Stamp doubted = static_cast<Stamp>(first_in_doubt.time_since_epoch().count()) % stamps_per_restore;
+    Stamp through = doubted == 0 ? 0 : doubted - 1;
+    if (!shard.consumers) return through;
+    for (const auto& [name, consumer] : shard.consumers->by_name) {
+        for (const ConsumerLife::Stream& stream : consumer.life.streams)
+            through = std::max(through, stream.delivered.stamp % stamps_per_restore);
+    }
+    return through;
+}
+
 }  // namespace
 
 Stamp stamp_at(const Consumer& consumer, WallTime now) {
@@ -382,10 +394,13 @@ void serve_consumer(Turn& turn, Subscriber client, const request::DeleteConsumer
     turn.answer(client, answer::Done{});
 }
 
-void note_parting(ShardState& shard, std::uint64_t former_origin) {
+void note_parting(ShardState& shard, const event::Parted& parted) {
     StateOfProtocol10& state = shard.later.since_9.since_10;
-    if (state.shared_past.former_origin == former_origin) return;
-    state.shared_past = {former_origin, state.read_through};
+    if (state.shared_past.former_origin == parted.former_origin) return;
+    state.shared_past = {parted.former_origin, state.read_through};
+    // A primary that is cut off logs questions too, behind records that the former cluster never had.
+    if (parted.first_in_doubt)
+        state.shared_past.through = std::min(state.read_through, surely_committed(shard, *parted.first_in_doubt));
     if (!shard.consumers) return;
     for (auto& [name, consumer] : shard.consumers->by_name) catch_up(consumer, WallTime(Duration(state.read_through)));
 }

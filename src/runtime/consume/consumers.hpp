@@ -2,6 +2,7 @@
 // A process that adds to a full backlog is held as if the consumer were a congested receiver (flow/pressure.hpp).
 #pragma once
 
+#include "protocol/entry.hpp"
 #include "protocol/requests.hpp"
 #include "runtime/consume/backlog.hpp"
 #include "runtime/state/process.hpp"
@@ -73,7 +74,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::DeleteConsumer
 void serve_consumer(Turn& turn, Subscriber client, const request::FollowPart& follow);
 void serve_consumer(Turn& turn, Subscriber client, const request::AcknowledgePart& of_part);
 // Only the first call for each former cluster does anything.
-void note_parting(ShardState& shard, std::uint64_t former_origin);
+void note_parting(ShardState& shard, const event::Parted& parted);
 // Made if there are none.
 AcknowledgedParts& acknowledged_parts_of(ShardState& shard, std::string_view consumer);
 

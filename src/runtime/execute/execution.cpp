@@ -95,7 +95,7 @@ public:
         doubt_positions(shard_);
     }
 
-    void operator()(const event::Parted& parted) { note_parting(shard_, parted.former_origin); }
+    void operator()(const event::Parted& parted) { note_parting(shard_, parted); }
 
     void operator()(const event::NewSplits& news) { on_split(turn_, news); }
 

@@ -51,7 +51,8 @@ void load_estate(Turn& turn, ByteView estate) {
     shard.later.since_9.states_tried_at = {};  // That was a place in the parent's log.
     shard.era = era_after(std::max(shard.era, era), shard.now);
     if (id_offset > shard.id_offset()) doubt_positions(shard);
-    if (former_origin != 0) note_parting(shard, former_origin);
+    // It cannot tell which of its parent's entries were committed before the cluster parted.
+    if (former_origin != 0) note_parting(shard, {former_origin, WallTime{}});
     shard.later.since_9.id_offset = std::max(shard.id_offset(), id_offset);
     // The parent may have set this half aside before it heard of the upgrade.
     if (auto& inherited = shard.later.since_9.since_10.call_keys.salt; !inherited) inherited = salt;
