@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/coordinator/changes.hpp"
+#include "cluster/map/map_codec.hpp"
 
 namespace tandem {
 namespace {
@@ -32,6 +33,18 @@ TEST(RecoveryChanges, NamingAMajorityMakesAClusterThatSharesNoMapWithTheFormerOn
     EXPECT_TRUE(map.is_held());
     EXPECT_EQ(apply_change(map, change::Release{1}), std::nullopt);
     EXPECT_FALSE(map.is_held());
+}
+
+// A coordinator raises such a map's protocol only after the recovery has given it a quorum.
+TEST(RecoveryChanges, NamingAMajorityPartsFromItInTheMapOfAnOldReleaseToo) {
+    for (Protocol protocol = first_rolling_protocol; protocol < protocol_of_0_6; ++protocol) {
+        Map former = map_of_serving_boxes(7);
+        former.protocol = protocol;
+        const Map map = *decode_map(encode_map(recovered_without(former, {"b3", "b4", "b5", "b6"})));
+        EXPECT_TRUE(map.is_held());
+        EXPECT_TRUE(map.is_foreign_to(3, &former));
+        EXPECT_NE(map.shards[0].forked, Epoch{});
+    }
 }
 
 TEST(RecoveryChanges, NamingAMajorityPartsFromItInAnOperatorsEtcdToo) {

@@ -109,7 +109,7 @@ Refusal make(Map& map, const Recover& recover) {
         plan.may_lose =
             !is_lost && (plan.may_lose || std::ranges::any_of(gone, [&](BoxId box) { return plan.lists(box); }));
     }
-    if (gone.empty() || map.protocol < protocol_of_0_6) return std::nullopt;
+    if (gone.empty()) return std::nullopt;
     ++map.later.since_9.recoveries;
     if (names_a_majority) part_from(map, gone);
     return std::nullopt;
