@@ -181,6 +181,44 @@ TEST_P(EitherWay, ACopyThatStallsItsTakerIsHandedOnOnlyOnce) {
     }
 }
 
+// A box whose disk is stuck saves no map, so its term never hears of the member that returns.
+void stick_primary_as_a_member_returns(int spares) {
+    Story story(with_spares(spares, with_boxes(7)));
+    Cluster& cluster = story.cluster;
+    const auto serves = [&](BoxId box) { return cluster.map().boxes[box].serves(); };
+    const BoxId primary = story.member(0);
+    const BoxId backup = story.member(1);
+    const BoxId absent = story.member(3);
+    const BoxId earlier = story.outsider();
+    story.workload.start();
+    // Takers are excused only after a box has been set aside.
+    cluster.set_disk_stuck(earlier, true);
+    ASSERT_TRUE(cluster.run_until([&] { return !serves(earlier); }));
+    cluster.set_disk_stuck(earlier, false);
+    ASSERT_TRUE(cluster.run_until([&] { return serves(earlier) && cluster.at_rest(); }));
+    cluster.power_off(absent);
+    cluster.run_for(1s);
+    ASSERT_EQ(cluster.primary_of(story.cell), primary);
+
+    cluster.set_disk_stuck(primary, true);
+    // The split gives the primary's box copies to take.
+    ASSERT_EQ(cluster.change(change::SplitShards{2 * cluster.map().shard_count()}), std::nullopt);
+    cluster.start(absent);
+    if (spares == 2) cluster.power_off(backup);
+    EXPECT_TRUE(cluster.run_until([&] { return !serves(primary); }, 3s));
+    cluster.run_for(4s);
+    cluster.end_faults();
+    EXPECT_LT(story.finish(), 5s);
+}
+
+TEST(StuckPrimary, IsNotExcusedForACopyThoughAFourthMemberReturns) {
+    stick_primary_as_a_member_returns(1);
+}
+
+TEST(StuckPrimary, IsNotExcusedForACopyThoughAMemberReturnsAsAnotherDies) {
+    stick_primary_as_a_member_returns(2);
+}
+
 std::vector<std::set<BoxId>> holders_of(const Map& map) {
     std::vector<std::set<BoxId>> holders;
     for (const ShardPlan& plan : map.shards) {

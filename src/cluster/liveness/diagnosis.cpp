@@ -34,6 +34,17 @@ bool takes_a_copy(const Map& map, BoxId box) {
     });
 }
 
+// A primary that stalls learns of no new member, so only those with whom its term began can commit without it.
+bool leads_without_a_spare(const Map& map, BoxId box) {
+    const auto stands_in = [&](Member other) { return other.box != box && map.boxes[other.box].serves(); };
+    return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
+        if (plan.primary() != box) return false;
+        const auto later = std::ranges::upper_bound(plan.line_ups, epoch_of(plan.led), {}, &LineUp::since);
+        return later != plan.line_ups.begin() &&
+               std::cmp_less(std::ranges::count_if(std::prev(later)->members, stands_in), copies_per_shard);
+    });
+}
+
 std::string evidence_of(const Trouble& trouble, const Map& map) {
     const std::string pair =
         fmt::format("{} waited on {} ", map.boxes[trouble.waiting].name, map.boxes[trouble.awaited].name);
@@ -339,7 +350,8 @@ void Diagnosis::excuse_takers(const Map& map, std::vector<Trouble>& troubles, In
         std::ranges::count_if(roster_.boxes(), [&](BoxId box) { return map.boxes[box].is_set_aside(); });
     for (const Trouble& each : troubles) {
         if (!takes_a_copy(map, each.awaited)) continue;
-        const bool is_harmless = each.is_own() && each.length >= stall_limit_ && !is_relied_on(map, each.awaited, now);
+        const bool is_harmless = each.is_own() && each.length >= stall_limit_ &&
+                                 !is_relied_on(map, each.awaited, now) && !leads_without_a_spare(map, each.awaited);
         if (is_harmless || std::cmp_greater_equal(std::min(set_aside_lately, still_out), faulty_at_once))
             witnesses_[each.awaited].excused = now;
     }
