@@ -7,5 +7,5 @@
 - **Fix.** It sweeps over all waiting records now and then, and asks between the tries of a batch. If it has had no news of a record for 9 minutes, as after a freeze, it copies one with a forgotten answer as `perhaps:`.
 - **What else was weighed.** The reason for parking does not show that a process has parked anew, since it can be the same. A bridge's token may not be allowed to inspect the process.
 - **Cost.** The sweeps repeat about 10 kB of inputs a second for each partition, or all waiting ones every 2 minutes if that is more.
-- **Still open,** by reasoning alone. The cluster also forgets a process's refusals beyond 16 MiB. If a resumed process refuses that much at once, the first are taken for erased, and only logged.
+- **Still open.** The cluster also forgets a process's [refusals beyond 16 MiB](kafka-refusals-beyond-what-is-kept.md).
 - **Test.** `KafkaRefusals.AreReportedOfAProcessThatHasParkedAgain`, `AreReportedWhileAnotherProcessHoldsUpThePartition` and `OfWaitingRecordsAreSuspectedByABridgeThatCouldNotAskInTime`.

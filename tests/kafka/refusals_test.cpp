@@ -37,6 +37,13 @@ struct KafkaRefusals : testing::Test {
     static KafkaRecord sale(const std::string& shop, int cents) {
         return {shop, fmt::format(R"({{"cents":{}}})", cents)};
     }
+    void expect_copy_of_refusal_for(const std::string& reason) {
+        kafka.write("sales", {{"sound", fmt::format(R"({{"cents":1,"complaint":"{}"}})", reason)}});
+        const auto bridge = start();
+        ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 1; }));
+        ASSERT_NE(kafka.count("bad"), 0);
+        EXPECT_EQ(kafka.read("bad").at(0).headers.at("tandem-refusal"), reason);
+    }
     std::unique_ptr<Program> start() { return start_with(cluster.cluster_file()); }
     std::unique_ptr<Program> start_with(const ClusterFile& access) {
         save_cluster_file(access, files / "cluster.json");
@@ -111,6 +118,10 @@ TEST_F(KafkaRefusals, AreNotMadeOfRecordsThatAnOperatorHasDropped) {
     run(cluster, {"kill", "shop/burnt"});
     ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 2; }));
     EXPECT_EQ(kafka.count("bad"), 0);
+}
+
+TEST_F(KafkaRefusals, AreReportedThoughTheirReasonSpeaksOfAnOperator) {
+    expect_copy_of_refusal_for("the input waited at a parked process, and an operator dropped it on the floor");
 }
 
 // The record for the parked shop keeps the position back, so the second bridge reads them all again.
@@ -301,6 +312,25 @@ TEST_F(KnownBugKafkaRefusals, AreReportedOfRecordsThatWaitedWhileTheBridgeGotAno
     run(cluster, {"resume", "shop/burnt", "--skip"});
     ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 6; }));
     EXPECT_NE(kafka.count("bad"), 0);
+}
+
+TEST_F(KnownBugKafkaRefusals, AreReportedThoughTheirReasonIsThatOfADroppedInput) {
+    expect_copy_of_refusal_for("the input waited at a parked process, and an operator dropped it");
+}
+
+// The bridge is frozen so that it cannot fetch some of the answers while the shop is still at work.
+TEST_F(KnownBugKafkaRefusals, AreReportedOfWaitingRecordsWhoseReasonsAreMoreThanTheClusterKeeps) {
+    constexpr int refused = 6000;
+    kafka.write("sales", std::vector(refused, sale("burnt", 1'000'000)));
+    kafka.write("sales", {sale("burnt", 1)});
+    const auto bridge = start();
+    ASSERT_NO_FATAL_FAILURE(wait_until_all_are_answered());
+    ::kill(bridge->pid(), SIGSTOP);
+    run(cluster, {"resume", "shop/burnt", "--skip"});
+    EXPECT_TRUE(eventually([&] { return cents_of("burnt") == 1; }));
+    ::kill(bridge->pid(), SIGCONT);
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == refused + 3; }));
+    EXPECT_GE(kafka.count("bad"), refused);
 }
 
 // A cluster can have such a record from before its upgrade.

@@ -46,9 +46,11 @@ inline Taken taken_in(std::string_view answer) {
         return answer.starts_with(R"(,"forgotten":true,"perhaps_refused":true)") ? Taken::perhaps_refused
                                                                                  : Taken::applied;
     }
-    // As by `resume --skip` or `kill`. That was the operator's choice, and makes no record bad.
-    const bool was_dropped = answer.starts_with(R"({"status":"refused","by_handler":true,)") &&
-                             answer.find("an operator dropped it") != std::string_view::npos;
+    // As by `resume --skip` or `kill`. That was the operator's choice, and makes no record bad. The whole reason must
+    // match, since a handler's can quote any text.
+    const bool was_dropped =
+        answer.starts_with(R"({"status":"refused","by_handler":true,)"
+                           R"("detail":"the input waited at a parked process, and an operator dropped it")");
     return was_dropped ? Taken::dropped : Taken::no;
 }
 
