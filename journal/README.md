@@ -663,6 +663,10 @@ An entry says so if a part of its bug is still open.
 - [`kafka in` stood for many minutes when a resumed process refused many records](bugs/kafka-many-late-refusals.md)
 - [`kafka out` wrote records twice if Kafka stalled as it started](bugs/kafka-out-repeats-after-a-stall.md)
 - [`kafka in` copied applied records of a process that was parked](bugs/kafka-applied-records-of-a-parked-process.md)
+- [After a restore into fewer shards, the repeat of an erasure left the process's replies](bugs/erased-reply-returns-in-a-merge.md)
+- [After a recovery without a majority, a reader skipped a record that only the minority had](bugs/parted-tail-is-skipped.md)
+- [A recovery without a majority made no new cluster from the folders of an old release](bugs/old-folders-do-not-part.md)
+- [A primary with a stuck disk was left in for up to 15 s](bugs/stuck-primary-excused-for-a-copy.md)
 
 ## Bugs that are open
 
@@ -689,3 +693,7 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 - [Copies differ after beginning from different snapshots of 0.4.0](bugs/copies-differ-after-snapshots-of-0-4.md)
 - [`kafka in` only logs the refusal of a record that waited while its token changed](bugs/kafka-refusal-after-a-change-of-token.md)
 - [Asks with one name timed out at a sound service](bugs/asks-with-one-name-back-off.md)
+- [After `recover`, a consumer's reader skips records that only the surviving copy had](bugs/recovered-tail-is-skipped.md)
+- [After `recover`, one plain id stands for two records](bugs/recovered-tail-keeps-its-plain-ids.md)
+- [Seven new seeds failed just before 0.6.1](bugs/failed-seeds-of-0.6.1.md)
+- [A reader with an id of the cluster's twin skips a backlog](bugs/twin-id-skips-a-backlog.md)

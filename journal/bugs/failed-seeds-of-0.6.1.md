@@ -1,6 +1,6 @@
 # Seven new seeds failed just before 0.6.1
 
-**Found by** the simulator, among about 87,000 seeds from 30000000 on. None lost data or gave a wrong answer. One was a new bug, and is fixed. The other six still fail, and nothing was changed for them.
+**Found by** the simulator, among 100,000 seeds from 30000000 on, at f243f209. None lost data or gave a wrong answer. One was a new bug, and is fixed. The other six still fail, and nothing was changed for them.
 
 | Seed | How it showed | What it is |
 |---|---|---|

@@ -67,6 +67,33 @@ TEST(ReturningReaders, WithPlainIdsAreToldOfEachRestoreOfOneBackup) {
     }
 }
 
+// The whole cluster's folder is swapped, so that no box sees its own folder move.
+TEST(KnownBugTwins, SkipNoRecordForAnIdOfTheFoldersThatTheyWereCopiedFrom) {
+    namespace fs = std::filesystem;
+    TestCluster cluster({.module = TALKERS, .boxes = 3});
+    const TempFolder aside;
+    const fs::path running = cluster.folder().path();
+    const auto swap_twins = [&] {
+        cluster.stop_all();
+        if (!fs::exists(aside / "twin")) fs::copy(running, aside / "twin", fs::copy_options::recursive);
+        fs::rename(running, aside / "other");
+        fs::rename(aside / "twin", running);
+        fs::rename(aside / "other", aside / "twin");
+        cluster.start_all();
+        cluster.wait_healthy(patience);
+    };
+    cluster.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});
+    swap_twins();
+    have_all_say(cluster, 1, {.lines = 2});
+    swap_twins();
+    have_all_say(cluster, 1, {});
+    ReturningReader historian{"/v1/consumers/all/output?"};
+    ASSERT_THAT(historian.read(cluster, 1), ElementsAre("1"));
+    swap_twins();
+    have_all_say(cluster, 1, {});
+    EXPECT_THAT(historian.read(cluster, 2), ElementsAre("reset", "1"));
+}
+
 TEST(ReturningReaders, OfTheClientAreToldOfWhatWasAcknowledgedMeanwhile) {
     TestCluster cluster({.module = TALKERS, .boxes = 3});
     cluster.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});
