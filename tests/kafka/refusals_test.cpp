@@ -45,11 +45,28 @@ struct KafkaRefusals : testing::Test {
         EXPECT_EQ(kafka.read("bad").at(0).headers.at("tandem-refusal"), reason);
     }
     std::unique_ptr<Program> start() { return start_with(cluster.cluster_file()); }
-    std::unique_ptr<Program> start_with(const ClusterFile& access) {
+    std::unique_ptr<Program> start_with(const ClusterFile& access, bool copies_refusals = true) {
         save_cluster_file(access, files / "cluster.json");
-        return std::make_unique<Program>(std::vector<std::string>{
-            tandem_program(), "--cluster", files / "cluster.json", "bridge", "kafka", "in", "--topic", "sales", "--to",
-            "shop/$key", "--message", "Sale", "--name", "tills", "--refused-to", "bad", "--brokers", kafka.brokers()});
+        std::vector<std::string> words{tandem_program(), "--cluster", files / "cluster.json", "bridge", "kafka", "in"};
+        words.insert(words.end(), {"--topic", "sales", "--to", "shop/$key", "--message", "Sale", "--name", "tills"});
+        words.insert(words.end(), {"--brokers", kafka.brokers()});
+        if (copies_refusals) words.insert(words.end(), {"--refused-to", "bad"});
+        return std::make_unique<Program>(words);
+    }
+    // Calls `then` once the records so far have their answers, and a later one holds up the partition. The proxy
+    // answers that one as a gateway does that has given up on a process with a full mail.
+    void while_held_up(bool copies_refusals, const std::function<void(Program& bridge)>& then) {
+        std::atomic<bool> is_held_up = false;
+        const HttpService proxy([&, access = cluster.cluster_file()](const ServiceRequest& request) {
+            if (request.body.find("shop/full") == std::string::npos) return pass_on(request, access);
+            is_held_up = true;
+            return no_outcome;
+        });
+        const auto bridge = start_with({.endpoints = {proxy.url()}, .token = "any"}, copies_refusals);
+        ASSERT_NO_FATAL_FAILURE(wait_until_all_are_answered());
+        kafka.write("sales", {sale("full", 1)});
+        ASSERT_TRUE(eventually([&] { return is_held_up.load(); }));
+        then(*bridge);
     }
     // As a bridge does that is killed before it stores a position or a mark. To it, any refusal may have expired.
     void feed_all(std::function<bool()> is_stopped, const std::function<void(kafka::PartitionFeeder&)>& then = {}) {
@@ -247,22 +264,34 @@ TEST_F(KafkaRefusals, AreReportedOfAProcessThatHasParkedAgain) {
     EXPECT_TRUE(is_parked("burnt"));
 }
 
-// The proxy answers the second shop's record as a gateway does that has given up on a process with a full mail.
 TEST_F(KafkaRefusals, AreReportedWhileAnotherProcessHoldsUpThePartition) {
     kafka.write("sales", {sale("burnt", 0)});
-    std::atomic<bool> is_held_up = false;
-    const HttpService proxy([&, access = cluster.cluster_file()](const ServiceRequest& request) {
-        if (request.body.find("shop/full") == std::string::npos) return pass_on(request, access);
-        is_held_up = true;
-        return no_outcome;
+    while_held_up(/*copies_refusals=*/true, [&](Program& /*bridge*/) {
+        run(cluster, {"resume", "shop/burnt", "--skip"});
+        ASSERT_TRUE(eventually([&] { return kafka.count("bad") != 0; }));
+        EXPECT_EQ(kafka.read("bad").at(0).headers.at("tandem-refusal"), "it has no worth");
     });
-    const auto bridge = start_with({.endpoints = {proxy.url()}, .token = "any"});
-    ASSERT_NO_FATAL_FAILURE(wait_until_all_are_answered());
-    kafka.write("sales", {sale("full", 1)});
-    ASSERT_TRUE(eventually([&] { return is_held_up.load(); }));
-    run(cluster, {"resume", "shop/burnt", "--skip"});
-    ASSERT_TRUE(eventually([&] { return kafka.count("bad") != 0; }));
-    EXPECT_EQ(kafka.read("bad").at(0).headers.at("tandem-refusal"), "it has no worth");
+}
+
+TEST_F(KafkaRefusals, StopABridgeWithNoTopicForThemWhileThePartitionIsHeldUp) {
+    kafka.write("sales", {sale("burnt", 0)});
+    while_held_up(/*copies_refusals=*/false, [&](Program& bridge) {
+        run(cluster, {"resume", "shop/burnt", "--skip"});
+        const Outcome outcome = bridge.finish();
+        EXPECT_EQ(outcome.status, 1) << outcome;
+        EXPECT_THAT(outcome.err, testing::HasSubstr("it has no worth"));
+    });
+}
+
+TEST_F(KafkaRefusals, AreNotSuspectedOfAProcessThatWasErasedWhileThePartitionWasHeldUp) {
+    kafka.write("sales", {sale("burnt", 1)});
+    while_held_up(/*copies_refusals=*/true, [&](Program& /*bridge*/) {
+        run(cluster, {"erase", "shop/burnt"});
+        ASSERT_TRUE(eventually([&] { return copied_mark_of("burnt") == 1; }));
+    });
+    const auto bridge = start();
+    ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == 4; }));
+    for (const KafkaRecord& record : kafka.read("bad")) EXPECT_EQ(record.key, "full");
 }
 
 TEST_F(KafkaRefusals, OfWaitingRecordsAreSuspectedByABridgeThatCouldNotAskInTime) {
@@ -331,6 +360,16 @@ TEST_F(KnownBugKafkaRefusals, AreReportedOfWaitingRecordsWhoseReasonsAreMoreThan
     ::kill(bridge->pid(), SIGCONT);
     ASSERT_TRUE(eventually([&] { return position_of(cluster, "tills:0") == refused + 3; }));
     EXPECT_GE(kafka.count("bad"), refused);
+}
+
+TEST(KnownBugKafkaRecordFinder, FetchesRecordsTogetherThatWereWrittenApart) {
+    constexpr int records = 30;
+    const MockKafka kafka({{"sales", 1}}, 1);
+    kafka.write("sales", std::vector(records, KafkaRecord{"a", "{}"}), {{"batch.num.messages", "1"}});
+    const kafka::PatientClient client({.endpoints = {"http://127.0.0.1:1"}, .token = "unused"}, 0,
+                                      [] { return false; });
+    const kafka::RecordFinder finder({{"bootstrap.servers", kafka.brokers()}}, "sales");
+    EXPECT_EQ(finder.find_from(0, 0, records - 1, client).size(), records);
 }
 
 // A cluster can have such a record from before its upgrade.

@@ -112,12 +112,15 @@ void PartitionFeeder::feed(const std::vector<Record>& records) {
         std::erase_if(open_, [](const Input& input) { return input.record == nullptr; });
         if (!options_.refused_to.empty()) {
             refused_.take(std::exchange(refusals_, {}), client_);
-            // One process can hold up the partition until the cluster has forgotten what another has refused.
-            if (!open_.empty() && steady_now() - asked_after_parked_at_ >= parked_check_interval) ask_after_parked();
         } else if (!refusals_.empty()) {  // All before the first bad record are applied, and then the bridge stops.
             const auto offset_of = [](const RefusedTopic::Refusal& refusal) { return refusal.record->offset; };
             const std::int64_t bad = offset_of(std::ranges::min(refusals_, {}, offset_of));
             std::erase_if(open_, [&](const Input& input) { return input.record->offset > bad; });
+        }
+        // One process can hold up the partition until the cluster has forgotten what another has refused.
+        if (!open_.empty() && !parked_.empty() && steady_now() - asked_after_parked_at_ >= parked_check_interval) {
+            ask_after_parked();
+            store_marks(position_);
         }
         client_.pause(has_progress ? 0ms : 50ms);
     }
@@ -338,16 +341,22 @@ void PartitionFeeder::ask_after_parked() {
     std::erase_if(parked_, [](const auto& named) { return named.second.empty(); });
 }
 
+void PartitionFeeder::store_marks(std::uint64_t position) {
+    const auto is_open = [&](const std::string& process, std::uint64_t number) {
+        const auto waiting = parked_.find(process);
+        if (waiting != parked_.end() && std::cmp_less(waiting->second.front().offset, number)) return true;
+        return std::ranges::any_of(open_,
+                                   [&](const Input& one) { return one.number() <= number && one.to == process; });
+    };
+    copied_.store(position, is_open, std::bind_front(&PartitionFeeder::post, this));
+}
+
 void PartitionFeeder::store_position() {
     ask_after_parked();
     std::uint64_t settled = fed_through_;
     for (const auto& [process, inputs] : parked_)
         settled = std::min(settled, static_cast<std::uint64_t>(inputs.front().offset));
-    const auto is_open = [&](const std::string& process, std::uint64_t number) {
-        const auto waiting = parked_.find(process);
-        return waiting != parked_.end() && std::cmp_less(waiting->second.front().offset, number);
-    };
-    copied_.store(settled, is_open, std::bind_front(&PartitionFeeder::post, this));
+    store_marks(settled);
     if (settled == position_) return check_while_idle();
     raise_position(client_, producer_, position_, settled, timeline_);
     position_ = settled;

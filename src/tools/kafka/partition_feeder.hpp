@@ -66,6 +66,7 @@ private:
     bool settle_parked(ParkedInput& input, std::string_view answer);
     void ask_after_parked();
     void copy_late_refusals();
+    void store_marks(std::uint64_t position);
 
     const InOptions& options_;
     std::int32_t partition_;
