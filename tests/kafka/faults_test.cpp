@@ -28,10 +28,14 @@ void answer_once(const MockKafka& kafka, std::int16_t request, int code) {
 }
 
 // For a mock of one broker.
-bool has_used_its_answers(const MockKafka& kafka, std::int16_t request) {
+std::size_t answers_left(const MockKafka& kafka, std::int16_t request) {
     std::size_t left = 0;
     rd_kafka_mock_broker_error_stack_cnt(kafka.mock(), 1, request, &left);
-    return left == 0;
+    return left;
+}
+
+bool has_used_its_answers(const MockKafka& kafka, std::int16_t request) {
+    return answers_left(kafka, request) == 0;
 }
 
 void delay_next_fetch(const MockKafka& kafka, int milliseconds) {
@@ -285,6 +289,25 @@ TEST_F(KafkaWrites, AreNotRepeatedThoughKafkaStallsWhileTheNextBridgeLooksForThe
     kafka.write("orders", {{"home/a", "{}", {{"tandem-id", first_id()}, {"tandem-source", "orders"}}}});
     delay_next_fetch(kafka, 6000);  // Longer than one reading may take.
     const auto next = start();
+    EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
+    EXPECT_EQ(kafka.count("orders"), 1);
+}
+
+TEST_F(KafkaWrites, AreNotRepeatedThoughFetchesFailWhileTheNextBridgeLooksForThemAndIsFrozen) {
+    order();
+    kafka.write("orders", {{"home/a", "{}", {{"tandem-id", first_id()}, {"tandem-source", "orders"}}}});
+    const auto fail_next_fetch = [&](rd_kafka_resp_err_t error) {
+        rd_kafka_mock_broker_push_request_error_rtts(kafka.mock(), 1, fetch_request, 1, error, 0);
+    };
+    // At a reading a second, they outlast the time that a frozen bridge gives its successor.
+    constexpr std::size_t failures = 10;
+    fail_next_fetch(RD_KAFKA_RESP_ERR_NETWORK_EXCEPTION);
+    for (std::size_t more = 1; more < failures; ++more) fail_next_fetch(RD_KAFKA_RESP_ERR_REQUEST_TIMED_OUT);
+    const auto next = start();
+    ASSERT_TRUE(eventually([&] { return answers_left(kafka, fetch_request) < failures; }));
+    next->signal(SIGSTOP);
+    std::this_thread::sleep_for(1s);
+    next->signal(SIGCONT);
     EXPECT_TRUE(eventually([&] { return is_acknowledged(); }));
     EXPECT_EQ(kafka.count("orders"), 1);
 }

@@ -85,7 +85,7 @@ void OtherWriters::read_topic(const std::string& whole_id) {
             log("Another bridge is writing these records, so this one stands by.");
     } else if (doubt_ == Doubt::stands_by && !written_.are_all_read) {
         waits_until_.reset();  // In an outage of Kafka's, the other bridge waits too.
-    } else if (doubt_ == Doubt::may_follow_another && written_.has_stalled && began - *stalled_since_ < longest_stall) {
+    } else if (written_.has_stalled && began - *stalled_since_ < longest_stall) {
         next_reading_ = began + tail_reading_interval;
     } else if (doubt_ == Doubt::may_follow_another || began >= waits_until_.value_or(Instant::max())) {
         if (std::exchange(doubt_, Doubt::none) == Doubt::stands_by) log("The other bridge has stopped writing.");

@@ -58,7 +58,9 @@ private:
     };
 
     void require(rd_kafka_resp_err_t error) {
-        const bool is_late = error == RD_KAFKA_RESP_ERR__TIMED_OUT || error == RD_KAFKA_RESP_ERR__TRANSPORT;
+        const bool is_late = error == RD_KAFKA_RESP_ERR__TIMED_OUT || error == RD_KAFKA_RESP_ERR__TRANSPORT ||
+                             error == RD_KAFKA_RESP_ERR_REQUEST_TIMED_OUT ||
+                             error == RD_KAFKA_RESP_ERR_NETWORK_EXCEPTION;
         ids_.has_stalled = is_late && bytes_read_ < bytes_of_a_long_reading;
         if (error != RD_KAFKA_RESP_ERR_NO_ERROR) throw KafkaError(error, rd_kafka_err2str(error));
     }
