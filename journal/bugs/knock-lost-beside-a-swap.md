@@ -1,9 +1,10 @@
-# `recover` missed a living majority if the map had only just changed
+# `recover` missed a living majority after a change of the map, or beside a slow etcd
 
-- **Found by** `OperatorsEtcd.ShowsARecoveryThatTheMajorityLives`, which failed once on a crowded machine.
+- **Found by** a test that failed once on a crowded machine, and then by a model testing the first fix.
 - **How it showed.** Two boxes that were cut off from the others, but not from the operator's etcd, accepted a recovery that named the three as gone. Both halves then ran.
-- **Cause.** The coordinator took a new revision for [a knock](recovery-beside-a-living-majority.md) only if the version was as in its last reading. A swap and then a knock within that half second looked like the swap alone, and there was only one knock.
-- **Fix.** The box knocks again before each look for an answer, for a second and a half.
+- **First cause.** The coordinator took a new revision for [a knock](recovery-beside-a-living-majority.md) only if the version was as in its last reading. A swap and then a knock within that half second looked like the swap alone, and there was only one knock.
+- **Second cause.** The recovery went ahead after two seconds by the clock, even if no knock had been written. A pause of 1.8 s in etcd was enough, and so was half a second for each request.
+- **Fix.** The box knocks again before each look for an answer. The recovery waits for two seconds of silence, in which a knock counts only if etcd answered it, and for at most 0.4 s.
 - **Not chosen.** Answering every new revision would have etcd keep each map twice.
-- **Cost.** At most fifteen small writes for each recovery that names a majority.
-- **Test.** `Knocks.AreAnsweredThoughTheMapHasOnlyJustChanged`. It failed three runs of three without the fix, and passed 30 of 30 with it.
+- **Cost.** About twenty small writes for each recovery that names a majority. With a slow etcd such a recovery waits for ten requests.
+- **Tests.** `Knocks.AreAnsweredThoughTheMapHasOnlyJustChanged` and `PartedBoxes.TakeNoPauseOfThatEtcd...`. Without its fix the first failed three runs of three, and the second five of five.

@@ -6,4 +6,4 @@
 - **Fix.** The recovering box knocks: it writes the version's key and keeps its value. The coordinator of a majority reads that key twice a second, and answers by doing the same to the map's key. Any write to that key during the search refuses the recovery.
 - **Rejected.** A later map in etcd proves only that the majority once lived, and would refuse a needed recovery for good. A steady heartbeat would fill an etcd that is never compacted. A third key might lack rights.
 - **Still so.** A majority that is paused, is cut off from that etcd too, or has a coordinator of 0.6.0 does not answer.
-- **Test.** `OperatorsEtcd.ShowsARecoveryThatTheMajorityLives`.
+- **Test.** `PartedBoxes.AreShownByAnOperatorsEtcdThatTheMajorityLives`.

@@ -66,9 +66,9 @@ void ChangeDesk::begin_recovery(const change::Recover& recover, Done done, Insta
     search_.begin(gone);
     recovery_ = {.change = recover, .gone = std::move(gone), .done = std::move(done), .terms = terms, .began = now};
     if (!is_a_majority(known, recovery_->gone)) return;
-    store_.seek_majority([this, now] {
-        // Later on, the write may be this recovery's own.
-        if (recovery_ && recovery_->began == now && !recovery_->founding) recovery_->majority_lives = true;
+    recovery_->majority_lives.reset();
+    store_.seek_majority(now + recovery_limit, [this, now](bool lives) {
+        if (recovery_ && recovery_->began == now) recovery_->majority_lives = lives;
     });
 }
 
@@ -85,7 +85,7 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
     } else if (const auto sign = sign_of_life(recovery.gone, now)) {
         if (recovery.founding) seats_.name_gone({}, now);
         recovery.done(recovery.founding ? unknown(*sign) : refused(*sign + ". Reconnect it to the others, or stop it"));
-    } else if (recovery.majority_lives) {
+    } else if (recovery.majority_lives == true) {
         recovery.done(
             refused("a majority of the boxes has just written to the etcd under [etcd], so they are not all gone. "
                     "Reconnect them to the others, or stop them"));
@@ -107,7 +107,7 @@ bool ChangeDesk::advance(Recovery& recovery, Instant now) {
         requested_[agent_.request(recovery.change, now, recovery.terms)] = std::move(recovery.done);
     } else {
         // A box with no map cannot tell whether the first token has been revoked.
-        recovery.founding = map && now >= recovery.began + search_time;
+        recovery.founding = map && now >= recovery.began + search_time && recovery.majority_lives == false;
         if (now >= next_reminder_) remind(recovery, now);
         return false;
     }

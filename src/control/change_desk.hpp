@@ -30,9 +30,9 @@ private:
         Done done;
         ChangeTerms terms;
         Instant began;
-        bool founding = false;                 // The search is over, and the founder has the names.
-        bool majority_lives = false;           // It has answered through an operator's etcd.
-        std::optional<std::uint64_t> made_in;  // The first version that was seen to be without those boxes.
+        bool founding = false;                       // The search is over, and the founder has the names.
+        std::optional<bool> majority_lives = false;  // Empty while it is sought through an operator's etcd.
+        std::optional<std::uint64_t> made_in;        // The first version that was seen to be without those boxes.
     };
 
     void begin_recovery(const change::Recover& recover, Done done, Instant now, const ChangeTerms& terms);

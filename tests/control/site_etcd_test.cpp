@@ -1,5 +1,6 @@
 // A cluster that keeps its map in an etcd which the test runs, as an operator would.
 #include <atomic>
+#include <csignal>
 #include <mutex>
 #include <thread>
 
@@ -158,26 +159,48 @@ TEST_F(OperatorsEtcd, ServesForARecoveryWithoutAMajority) {
     EXPECT_TRUE(eventually([&] { return status().at("boxes").at(0).at("state") == "removed"; }));
 }
 
-TEST_F(OperatorsEtcd, ShowsARecoveryThatTheMajorityLives) {
-    for (const BoxId box : {3, 4}) {
-        cluster->kill(box);
-        expect_service();
+class PartedBoxes : public OperatorsEtcd {
+protected:
+    void SetUp() override {
+        OperatorsEtcd::SetUp();
+        for (const BoxId box : {3, 4}) {
+            cluster->kill(box);
+            expect_service();
+        }
+        // Keys of another authority cut these two off from the others, but not from etcd.
+        const Authority other = make_authority();
+        for (const BoxId box : {3, 4}) {
+            BoxConfig config = cluster->config(box);
+            config.keys = issue_keys(other, config.boxes[box], box);
+            cluster->folder().save_config(config);
+            cluster->start(box);
+        }
+        of_the_rest.emplace(ClusterFile{.endpoints = {cluster->endpoint(3)}, .token = cluster->cluster_file().token},
+                            patience);
+        ASSERT_TRUE(eventually_answered([&] { return of_the_rest->get("/v1/status").at("map_version") != 0; }));
     }
-    // Keys of another authority cut these two off from the others, but not from etcd.
-    const Authority other = make_authority();
-    for (const BoxId box : {3, 4}) {
-        BoxConfig config = cluster->config(box);
-        config.keys = issue_keys(other, config.boxes[box], box);
-        cluster->folder().save_config(config);
-        cluster->start(box);
+    rest::Response name_the_majority_as_gone() {
+        return of_the_rest->call({"POST", "/v1/recover", R"({"gone":["b0","b1","b2"]})"}, patience);
     }
-    rest::Client of_the_rest({.endpoints = {cluster->endpoint(3)}, .token = cluster->cluster_file().token}, patience);
-    ASSERT_TRUE(eventually_answered([&] { return of_the_rest.get("/v1/status").at("map_version") != 0; }));
-    const rest::Request recovery{"POST", "/v1/recover", R"({"gone":["b0","b1","b2"]})"};
-    EXPECT_THAT(of_the_rest.call(recovery, patience).body, HasSubstr("has just written to the etcd"));
+
+    std::optional<rest::Client> of_the_rest;
+};
+
+TEST_F(PartedBoxes, AreShownByAnOperatorsEtcdThatTheMajorityLives) {
+    EXPECT_THAT(name_the_majority_as_gone().body, HasSubstr("has just written to the etcd"));
     add_one();
     for (const BoxId box : {0, 1, 2}) cluster->kill(box);
-    EXPECT_TRUE(eventually([&] { return of_the_rest.call(recovery, patience).ok(); }));
+    EXPECT_TRUE(eventually([&] { return name_the_majority_as_gone().ok(); }));
+}
+
+TEST_F(PartedBoxes, TakeNoPauseOfThatEtcdForTheMajoritysSilence) {
+    etcd->signal(SIGSTOP);
+    const std::jthread pause([&] {
+        std::this_thread::sleep_for(std::chrono::milliseconds(1900));
+        etcd->signal(SIGCONT);
+    });
+    const rest::Response answer = name_the_majority_as_gone();
+    EXPECT_FALSE(answer.ok()) << answer.body;
 }
 
 TEST_F(OperatorsEtcd, HoldsBothMapsWhenAMajorityIsNamedAsGoneAndRunsOn) {
@@ -331,7 +354,7 @@ TEST_F(Knocks, AreAnsweredThoughTheMapHasOnlyJustChanged) {
     ASSERT_TRUE(eventually([&] { return stored == 1; }) && comes_to_read());
     asker.try_swap(1, 2, map_with(2));
     ASSERT_TRUE(eventually([&] { return stored == 2; }));
-    asker.knock([&] { is_answered = true; });
+    asker.knock(steady_now() + patience, [&](bool lives) { is_answered = lives; });
     EXPECT_TRUE(eventually([&] { return is_answered.load(); }));
 }
 

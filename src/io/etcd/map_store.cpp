@@ -34,8 +34,9 @@ void MapStore::try_swap(std::uint64_t expected, std::uint64_t version, Blob map)
     swapper_.try_swap(expected, version, std::move(map));
 }
 
-void MapStore::seek_majority(std::function<void()> on_found) {
-    if (site_etcd_) site_etcd_->knock([this, on_found = std::move(on_found)] { wiring_.post(on_found); });
+void MapStore::seek_majority(Instant until, std::function<void(bool)> done) {
+    if (!site_etcd_) return done(false);
+    site_etcd_->knock(until, [this, done = std::move(done)](bool lives) { wiring_.post([=] { done(lives); }); });
 }
 
 Instant MapStore::tick(Instant now) {

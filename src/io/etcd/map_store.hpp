@@ -27,8 +27,9 @@ public:
     void stop();
 
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
-    // An operator's etcd may reach boxes that this one cannot. `on_found` is called if a majority answers there.
-    void seek_majority(std::function<void()> on_found);
+    // An operator's etcd may reach boxes that this one cannot. `done` is told whether a majority answers there,
+    // unless that etcd cannot tell by `until`.
+    void seek_majority(Instant until, std::function<void(bool)> done);
     Instant tick(Instant now);
     Seats& seats() { return seats_; }
     // Why this box cannot run its seat, or use the operator's etcd. Empty if it can.

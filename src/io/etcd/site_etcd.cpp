@@ -19,9 +19,10 @@ constexpr Duration trial_gap_for_each_box = 800ms;
 constexpr Duration gap_after_failure = 50ms;
 constexpr Duration longest_gap_after_refusals = 2s;
 constexpr Duration login_limit = 5s;  // etcd hashes the password slowly, on purpose.
-constexpr Duration knock_patience = 3s;
-constexpr Duration knocks_repeated_for = 3 * reading_gap;
-constexpr Duration gap_awaiting_answer = 100ms;
+constexpr Duration gap_between_knocks = 100ms;
+constexpr Duration silence_of_no_majority = 2s;
+// A slow etcd delays the coordinator too, which needs several requests to answer.
+constexpr Duration most_silence_of_a_knock = 400ms;
 constexpr Duration refused_map_is_wanted_for = 15s;
 
 asio::ssl::context tls_for(const SiteEtcdConfig& etcd) try {
@@ -94,24 +95,30 @@ void SiteEtcd::found(Blob map) {
     });
 }
 
-void SiteEtcd::knock(std::function<void()> on_answer) {
-    loop_.post([this, on_answer = std::move(on_answer)] { keep_knocking(0, steady_now(), on_answer); });
-}
-
-// One knock is not enough: the coordinator cannot tell it from a swap that it reads at the same time.
-// `first` is the first knock's revision, or zero while none has been written.
-void SiteEtcd::keep_knocking(std::uint64_t first, Instant began, const std::function<void()>& on_answer) {
-    if (first != 0 && steady_now() >= began + knocks_repeated_for) return look_for_answer(first, began, on_answer);
-    call(knock_request(key_prefix_of(own_)), [=, this](const Client::Outcome& outcome) {
-        look_for_answer(outcome.reply && first == 0 ? read_swap(*outcome.reply).revision : first, began, on_answer);
+void SiteEtcd::knock(Instant until, std::function<void(bool)> done) {
+    loop_.post([this, knocking = std::make_shared<Knocking>(Knocking{until, std::move(done)})] {
+        knock_again(knocking_ = knocking);
     });
 }
 
-void SiteEtcd::look_for_answer(std::uint64_t first, Instant began, const std::function<void()>& on_answer) {
+// One knock is not enough: the coordinator cannot tell it from a swap that it reads at the same time.
+void SiteEtcd::knock_again(const std::shared_ptr<Knocking>& knocking) {
+    call(knock_request(key_prefix_of(own_)), [=, this, began = steady_now()](const Client::Outcome& outcome) {
+        if (outcome.reply && knocking->first == 0) knocking->first = read_swap(*outcome.reply).revision;
+        look_for_answer(knocking, outcome.status != 0 ? std::optional(began) : std::nullopt);
+    });
+}
+
+void SiteEtcd::look_for_answer(const std::shared_ptr<Knocking>& knocking, std::optional<Instant> knocked_at) {
     call(last_answer_request(key_prefix_of(own_)), [=, this](const Client::Outcome& outcome) {
-        if (outcome.reply && first != 0 && read_revision(*outcome.reply) > first) return on_answer();
-        if (steady_now() < began + knock_patience)
-            run_after(answer_timer_, gap_awaiting_answer, [=, this] { keep_knocking(first, began, on_answer); });
+        if (knocking != knocking_) return;
+        if (outcome.reply && knocking->first != 0 && read_revision(*outcome.reply) > knocking->first)
+            return knocking->done(true);
+        if (knocked_at && outcome.status != 0)
+            knocking->silence += std::min(steady_now() - *knocked_at + gap_between_knocks, most_silence_of_a_knock);
+        if (knocking->silence >= silence_of_no_majority) return knocking->done(false);
+        if (steady_now() < knocking->until)
+            run_after(answer_timer_, gap_between_knocks, [=, this] { knock_again(knocking); });
     });
 }
 

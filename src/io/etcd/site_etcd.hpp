@@ -41,8 +41,9 @@ public:
     void try_swap(std::uint64_t expected, std::uint64_t version, Blob map);
     // Stores the map in place of whatever was last read from its keys.
     void found(Blob map);
-    // Asks through etcd whether a majority keeps this map. `on_answer` is called on this thread, and only if one does.
-    void knock(std::function<void()> on_answer);
+    // Asks through etcd whether a majority keeps this map, and tells `done` on this thread. That is never called if
+    // etcd has been too silent to tell by `until`, or if this is called again first.
+    void knock(Instant until, std::function<void(bool)> done);
     // True while this box is the coordinator of a majority.
     void answer_knocks(bool answers) { answers_knocks_ = answers; }
 
@@ -59,6 +60,13 @@ private:
         Instant until_;
     };
 
+    struct Knocking {
+        Instant until;
+        std::function<void(bool)> done;
+        std::uint64_t first = 0;  // The first knock's revision, once one has been written.
+        Duration silence{};       // For so long etcd has answered, and no majority has.
+    };
+
     [[nodiscard]] std::string key_prefix_of(const MapPtr& map) const;
     Client::Dialled dial(BoxId endpoint);
     void call(Request request, std::function<void(const Client::Outcome&)> done);
@@ -68,8 +76,9 @@ private:
     void note_success();
     void try_writing();
     void take_reading();
-    void keep_knocking(std::uint64_t first, Instant began, const std::function<void()>& on_answer);
-    void look_for_answer(std::uint64_t first, Instant began, const std::function<void()>& on_answer);
+    void knock_again(const std::shared_ptr<Knocking>& knocking);
+    // `knocked_at` is empty if etcd did not answer that knock.
+    void look_for_answer(const std::shared_ptr<Knocking>& knocking, std::optional<Instant> knocked_at);
     void check_origin(const std::string& prefix, std::uint64_t stored);
 
     Loop loop_{"etcd-site", Loop::Priority::urgent};
@@ -99,7 +108,8 @@ private:
     std::uint64_t checked_version_ = 0;  // The latest whose map was fetched, to see whose it is.
     bool is_foreign_ = false;
     std::atomic<bool> answers_knocks_ = false;
-    std::uint64_t revision_read_ = 0;  // Of the version's key.
+    std::uint64_t revision_read_ = 0;     // Of the version's key.
+    std::shared_ptr<Knocking> knocking_;  // The latest.
 };
 
 }  // namespace tandem::etcd
