@@ -50,7 +50,7 @@ A note does not say whether the later call replaced the earlier copy, moved it o
 
 ## What stays
 
-- A list of 1,000 rows that is stored after each wait parks in its 18th round, and 0.6.0 ran 80. A list that grows by one row parks before its 450th.
+- A list of 1,000 rows that is stored after each wait parks in its 18th round, and 0.6.0 ran 80. A list that grows by one row parked at its 188th, after 23 s, where 0.6.0 did 300 in 1.6 s.
 - With no wait between its rounds, the growing list parks after about 160, and 0.6.0 ran 990. Each call works out the way to every row, which burns about 2,000 units for each, where loading and saving the row burns 60.
   Skipping the rows that are already watched is not safe: the watch goes by when each was last stored, and would excuse more lost changes.
 - The search for a stored object's copy burns fuel. An object of 200 rows that is changed and stored again can have about 700 keys, where 0.6.0 allowed 2,000.

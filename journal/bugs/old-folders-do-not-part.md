@@ -5,5 +5,6 @@
   The folders of 0.5.0 and 0.5.1 showed it too. For 0.4.0 it came with [another fix](folders-of-0-4-taken-for-copies.md).
 - **Cause.** `Recover` parted from the majority only in a map of protocol 9 or later. A coordinator raises an older map, but only after the recovery has given it a quorum.
 - **Fix.** `Recover` parts in a map of any protocol. The condition was for boxes of 0.5.1, and those cannot link with this version.
+- **What that broke.** The command had the same condition, so it did not speak of the new cluster or keep the former one's files. A model testing the fix found that. The condition is gone there too.
 - **Cost.** None.
 - **Test.** `RecoveryChanges.NamingAMajorityPartsFromItInTheMapOfAnOldReleaseToo`.

@@ -460,5 +460,16 @@ TEST_F(ErasureBesideAStaleKey, LeavesNoReplyOnceThatIsMergedWithAnotherNeighbour
     expect_repeat_to_leave_no_reply_in(shard);
 }
 
+// To the neighbour, a later life's key looks like one that it has yet to erase.
+TEST_F(ErasureBesideAStaleKey, ThatOnlyANeighbourCarriesOutSparesTheOwnShardsReply) {
+    const std::string reply(std::get<answer::Saved>(old.ask(input)).reply);
+    const std::string own = nameless_keys(old, owner);
+    Rig neighbour;
+    restore_into(neighbour, shard, own);
+    ASSERT_TRUE(is<answer::Erased>(neighbour.ask(shard, erase)));
+    restore_into(fresh, owner, own + nameless_keys(neighbour, shard));
+    EXPECT_EQ(std::get<answer::Duplicate>(fresh.ask(input)).reply, reply);
+}
+
 }  // namespace
 }  // namespace tandem::rig

@@ -44,7 +44,7 @@ bool erase_record(Turn& turn, std::string_view name) {
 }
 
 // The hashes of the names are in order. Returns whether any of them was running.
-bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes) {
+bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes, bool tells_repeats) {
     ShardState& shard = turn.shard;
     const auto is_erased = [&](std::uint64_t hash) { return std::ranges::binary_search(hashes, hash); };
     if (shard.cuts) shard.cuts->end_all();
@@ -55,7 +55,7 @@ bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes) {
     forget_tallied_refusals(shard);
     bool was_running = false;
     for (const std::uint64_t hash : hashes) {
-        shard.keys.drop_replies(wire::Fixed64{hash}, /*tells_repeats=*/shard.protocol >= protocol_of_0_6);
+        shard.keys.drop_replies(wire::Fixed64{hash}, tells_repeats && shard.protocol >= protocol_of_0_6);
         const std::string name(shard.processes.name_with_hash(hash));
         was_running |= !name.empty() && erase_record(turn, name);
     }
@@ -108,8 +108,8 @@ std::optional<ErasureMark> find_mark(const ShardState& shard, const request::Era
     return kept->restores == restores_behind(shard.era) ? kept->mark : ErasureMark{};
 }
 
-// A restore can merge a shard that took the erasure with one that missed it. In any but the process's own, no later
-// life has to be spared, so the erasure is carried out once more.
+// A restore can merge a shard that took the erasure with one that missed it. Any but the process's own has only
+// copies of its keys, so there the erasure is carried out once more.
 bool has_carried_out(const Turn& turn, const request::Erase& erase, KeyId once) {
     const ShardState& shard = turn.shard;
     if (shard.keys.find(erase.name, once) == nullptr) return false;
@@ -181,7 +181,7 @@ bool repeat_lost_erasures(Turn& turn, const std::vector<ErasedProcess>& processe
             names.push_back(std::move(name));
     }
     std::ranges::sort(hashes);
-    const bool was_running = erase_traces(turn, hashes);
+    const bool was_running = erase_traces(turn, hashes, /*tells_repeats=*/true);
     for (const std::string& name : names) note_erasure_time(shard, name);
     return was_running;
 }
@@ -232,7 +232,9 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
     const ErasureMark here{shard.id, shard.position};
     const bool is_repeat = has_carried_out(turn, erase, once);
     if (!is_repeat) {
-        const bool was_running = erase_traces(turn, {hash64(erase.name)});
+        // Another shard's copies may be of a later life, so a restore must not take them for the erased ones.
+        const bool tells_repeats = shard.protocol < protocol_of_0_6_1 || turn.shard_of(erase.name) == shard.id;
+        const bool was_running = erase_traces(turn, {hash64(erase.name)}, tells_repeats);
         keep_answer(shard, erase.name, once, was_running);
         if (shard.protocol >= protocol_of_0_6_1) {
             note_erasure_time(shard, erase.name);

@@ -45,16 +45,13 @@ bool warn_if_majority(const json::value& status, const std::vector<std::string>&
         named += std::ranges::count(gone, text_at(box, "name")) > 0 ? 1 : 0;
     }
     if (2 * named <= members) return false;
-    const bool makes_new_cluster = count_at(status, "protocol") >= protocol_of_0_6;
     fmt::print(
         stderr,
         "These are {} of the {} boxes: a majority. If they are only cut off, they are serving now, and will go on.\n"
-        "Nothing here can see or stop that. {}\n"
+        "Nothing here can see or stop that. So the rest become a new cluster, without what those acknowledge.\n"
         "Switch them off first.\n\n",
-        named, members,
-        makes_new_cluster ? "So the rest become a new cluster, without what those acknowledge."
-                          : "All that they acknowledge will be lost.");
-    return makes_new_cluster;
+        named, members);
+    return true;
 }
 
 // The majority may live on, so the files that reach it and add to it are kept. Returns what the operator is to do next.
