@@ -657,7 +657,6 @@ An entry says so if a part of its bug is still open.
 - [A reader with another consumer's id skipped a restored backlog](bugs/foreign-id-skips-a-restored-backlog.md)
 - [After a restore, a group's long job held up every deadline](bugs/restored-letters-counted-twice.md)
 - [A recovery repeated an erasure, but forgot its key](bugs/recovery-forgets-an-erasures-key.md)
-- [`recover` missed a living majority if the map had only just changed](bugs/knock-lost-beside-a-swap.md)
 - [A service's late answer was lost if its shard was out of reach for ten seconds](bugs/late-answer-lost-in-a-short-cut.md)
 - [`kafka in` asked after a waiting record too late, and lost its refusal](bugs/kafka-refusal-asked-after-too-late.md)
 - [`kafka in` stood for many minutes when a resumed process refused many records](bugs/kafka-many-late-refusals.md)
@@ -667,6 +666,8 @@ An entry says so if a part of its bug is still open.
 - [After a recovery without a majority, a reader skipped a record that only the minority had](bugs/parted-tail-is-skipped.md)
 - [A recovery without a majority made no new cluster from the folders of an old release](bugs/old-folders-do-not-part.md)
 - [A primary with a stuck disk was left in for up to 15 s](bugs/stuck-primary-excused-for-a-copy.md)
+- [`recover` missed a living majority after a change of the map, or beside a slow etcd](bugs/knock-lost-beside-a-swap.md)
+- [`kafka in` stored no marks, and did not stop, while its partition was held up](bugs/kafka-marks-while-held-up.md)
 
 ## Bugs that are open
 
@@ -697,3 +698,6 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 - [After `recover`, one plain id stands for two records](bugs/recovered-tail-keeps-its-plain-ids.md)
 - [Seven new seeds failed just before 0.6.1](bugs/failed-seeds-of-0.6.1.md)
 - [A reader with an id of the cluster's twin skips a backlog](bugs/twin-id-skips-a-backlog.md)
+- [`kafka in` only logs waiting records whose refusals pass 16 MiB](bugs/kafka-refusals-beyond-what-is-kept.md)
+- [`kafka in` took a handler's refusal for an operator's drop](bugs/kafka-refusal-taken-for-a-drop.md)
+- [`kafka in` copies late refusals one by one if their records were written apart](bugs/kafka-scattered-late-refusals.md)

@@ -9,4 +9,5 @@
 - **Cost.** The memory of the waiting calls. A failed attempt still counts against all that waited with it, and they come back in helpings: in the simulator, 336 of 600 had their replies after 15 s, where 21 had before.
 - **Still open: many different requests with one name, at a slow service.** A gateway starts an attempt only within a second of taking the call, so that a box which is cut off calls nobody. Those whose turn comes later are dropped, and counted as failed.
   Of 40 at a service that takes a second, 25 had their replies after a minute. The shard would have to hold a call back while its key is under way. That changes a replay, and was not tried.
+  A model testing the fix found two more cases of that cause. An ask behind one that always fails is never attempted. Of 3,207 equal asks that came 10 ms apart at a service that took 4 s, 740 timed out.
 - **Tests.** `CallsWithOneName.*`. `KnownBugCallsWithOneName.*` shows what is open.
