@@ -100,3 +100,10 @@ A sixth read the changes from there to `1e0c30e`, and found three that are less 
 | `HeldRepeat` | It waits 60 s for the purge, where the expected failure gave up after 6 | Still so |
 | `KafkaRefusals.ThatWereCopiedAndThenForgotten...` | It no longer stops the bridge between a copy and its mark | `AreMarkedByABridgeThatIsStoppedBetweenTheCopyAndItsMark` does |
 | A sound program in TypeScript that begins with `if (a === b) return []` | It had to build, and is now refused | It is the expected failure `KnownBugIdentity`, and has a row in the README |
+
+Two more read the changes from there to `111b3fd`. A line of `Bookmarks.AreGoodOnlyInTheirOwnLineOfHistory` had [pinned a loss](bugs/foreign-id-skips-a-restored-backlog.md), and `LostErasure` now asserts more.
+
+| Test | What was lost | Now |
+|---|---|---|
+| TypeScript: "a stored object keeps its JSON, though a message's type has the same fields" | The message now declares its fields in the other order | The old case is an expected failure. It is the price of [matching an echo](bugs/record-order.md) |
+| TypeScript: a result that is copied as JSON, and a journal that grows no faster than its list | They went with two rules that [lost data in silence](bugs/narrowed-result.md) | Both are expected failures again |

@@ -50,7 +50,7 @@ With the fixes to parkings, timers and reads, which add a hash to each event:
 | Longest wait in the death, ms | 182, 128, 128 | 131, 145, 165 |
 | Peak memory, GiB | 20.7, 20.3, 20.3 | 20.2, 20.3, 20.4 |
 
-With all the release's fixes:
+With most of the release's fixes:
 
 | | 0.6.0 (ba46442) | 1e0c30e9 |
 |---|---|---|
@@ -61,6 +61,20 @@ With all the release's fixes:
 | Steady p99, ms | 184, 92, 213 | 197, 238, 125 |
 | Longest wait in the death, ms | 267, 192, 153 | 138, 139, 145 |
 | Peak memory, GiB | 20.1, 20.4, 20.4 | 20.4, 20.6, 20.3 |
+
+With all of them:
+
+| | 0.6.0 (ba46442) | 0039240d |
+|---|---|---|
+| Cores that other tenants took | 0.04, 0.17, 2.42 | 0.12, 0.28, 1.32 |
+| Slowest sync, ms | 29, 23, 14 | 59, 19, 29 |
+| Cores | 12.7, 13.4, 13.8 | 13.7, 13.5, 13.3 |
+| Steady p50, ms | 72, 43, 62 | 41, 42, 72 |
+| Steady p99, ms | 121, 164, 119 | 352, 139, 229 |
+| Longest wait in the death, ms | 227, 124, 140 | 129, 142, 210 |
+| Peak memory, GiB | 20.0, 20.5, 20.4 | 20.6, 20.4, 20.4 |
+
+The p99 was worse in two pairs of three. Its highest came with the slowest sync, and three runs cannot tell that from a cost of the fixes.
 
 One fix is far dearer: `kafka in` needs [8.9 s for 1,000 invalid records](bugs/kafka-record-refused-and-applied.md) of one process, where it needed 0.12.
 
