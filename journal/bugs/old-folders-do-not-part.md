@@ -7,4 +7,4 @@
 - **Fix.** `Recover` parts in a map of any protocol. The condition was for boxes of 0.5.1, and those cannot link with this version.
 - **What that broke.** The command had the same condition, so it did not speak of the new cluster or keep the former one's files. A model testing the fix found that. The condition is gone there too.
 - **Cost.** None.
-- **Test.** `RecoveryChanges.NamingAMajorityPartsFromItInTheMapOfAnOldReleaseToo`.
+- **Tests.** `RecoveryChanges.NamingAMajorityPartsFromItInTheMapOfAnOldReleaseToo` and `SavedFolders.MakeANewClusterWhenMostOfThemAreNamedAsGone`.

@@ -10,6 +10,7 @@
 #include "io/storage/folder.hpp"
 #include "io/storage/offline.hpp"
 #include "support/eventually.hpp"
+#include "support/eventually_answered.hpp"
 #include "support/outcomes.hpp"
 #include "support/repeated_input.hpp"
 #include "support/test_cluster.hpp"
@@ -172,6 +173,15 @@ TEST_P(SavedFolders, OpenWhole) {
         EXPECT_THAT(log, Not(HasSubstr("damaged")));
         EXPECT_THAT(log, Not(HasSubstr("a copy of its data folder")));  // These releases left no stamp.
     }
+}
+
+TEST_P(SavedFolders, MakeANewClusterWhenMostOfThemAreNamedAsGone) {
+    cluster().start(0);
+    ASSERT_TRUE(eventually_answered(
+        [&] { return client().get("/v1/status").at("shards").at("waiting_for").as_array().size() == 2; }));
+    const std::string file = cluster().folder().cluster_file();
+    EXPECT_THAT(run_tandem({"recover", "b1", "b2", "--yes", "--cluster", file}), prints("This is now a new cluster"));
+    EXPECT_TRUE(std::filesystem::exists(file + ClusterFolder::former_ending));
 }
 
 using SavedBackups = SavedData;
