@@ -1,4 +1,4 @@
-tandem_test(control tandem_client tandem_control tandem_gateway tandem_test_cluster
+tandem_test(control tandem_client tandem_control tandem_gateway tandem_http_service tandem_test_cluster
             UNITS BoxSearchTest.*:DepartureTest.*:ExpulsionTest.*:LedgerFile.*:MapJournalTest.*:StatusTest.*:StatusRoundsTest.*:LoadMeterTest.*)
 tandem_shim(silent_names)
 add_dependencies(control_test tally tally_doubling silent_names)

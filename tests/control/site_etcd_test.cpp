@@ -9,6 +9,7 @@
 #include "cluster/map/map_codec.hpp"
 #include "cluster/tuning.hpp"
 #include "io/etcd/site_etcd.hpp"
+#include "services/http_service.hpp"
 #include "support/eventually_answered.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
@@ -356,6 +357,20 @@ TEST_F(Knocks, AreAnsweredThoughTheMapHasOnlyJustChanged) {
     ASSERT_TRUE(eventually([&] { return stored == 2; }));
     asker.knock(steady_now() + patience, [&](bool lives) { is_answered = lives; });
     EXPECT_TRUE(eventually([&] { return is_answered.load(); }));
+}
+
+// One that has been emptied refuses a knock with 400, which does show that no majority keeps a map there.
+TEST_F(Knocks, ThatEtcdFailsToServeShowNoSilence) {
+    std::atomic<int> status = 503;
+    std::atomic<bool> has_ended = false;
+    const HttpService front([&](const ServiceRequest& /*request*/) { return ServiceResponse{status, "{}"}; });
+    etcd::SiteEtcd asker(BoxConfig{.etcd = {.urls = {front.url()}}}, {.on_reading = [](etcd::StoreReading /*it*/) {}});
+    asker.start();
+    asker.knock(steady_now() + patience, [&](bool /*lives*/) { has_ended = true; });
+    std::this_thread::sleep_for(std::chrono::seconds(3));
+    EXPECT_FALSE(has_ended);
+    status = 400;
+    EXPECT_TRUE(eventually([&] { return has_ended.load(); }));
 }
 
 TEST_F(UnhelpfulEtcd, OneThatIsFullIsNotFlooded) {

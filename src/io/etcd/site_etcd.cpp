@@ -38,6 +38,12 @@ asio::ssl::context tls_for(const SiteEtcdConfig& etcd) try {
     throw std::runtime_error(fmt::format("the keys under [etcd] cannot be used: {}", error.what()));
 }
 
+// A refusal counts, but not the error of an etcd with no leader, or of a proxy.
+bool was_served(const Client::Outcome& outcome) {
+    constexpr unsigned first_server_error = 500;
+    return outcome.status != 0 && outcome.status < first_server_error;
+}
+
 }  // namespace
 
 SiteEtcd::SiteEtcd(const BoxConfig& config, Callbacks callbacks)
@@ -105,7 +111,7 @@ void SiteEtcd::knock(Instant until, std::function<void(bool)> done) {
 void SiteEtcd::knock_again(const std::shared_ptr<Knocking>& knocking) {
     call(knock_request(key_prefix_of(own_)), [=, this, began = steady_now()](const Client::Outcome& outcome) {
         if (outcome.reply && knocking->first == 0) knocking->first = read_swap(*outcome.reply).revision;
-        look_for_answer(knocking, outcome.status != 0 ? std::optional(began) : std::nullopt);
+        look_for_answer(knocking, was_served(outcome) ? std::optional(began) : std::nullopt);
     });
 }
 
@@ -114,7 +120,7 @@ void SiteEtcd::look_for_answer(const std::shared_ptr<Knocking>& knocking, std::o
         if (knocking != knocking_) return;
         if (outcome.reply && knocking->first != 0 && read_revision(*outcome.reply) > knocking->first)
             return knocking->done(true);
-        if (knocked_at && outcome.status != 0)
+        if (knocked_at && was_served(outcome))
             knocking->silence += std::min(steady_now() - *knocked_at + gap_between_knocks, most_silence_of_a_knock);
         if (knocking->silence >= silence_of_no_majority) return knocking->done(false);
         if (steady_now() < knocking->until)

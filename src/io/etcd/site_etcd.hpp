@@ -77,7 +77,7 @@ private:
     void try_writing();
     void take_reading();
     void knock_again(const std::shared_ptr<Knocking>& knocking);
-    // `knocked_at` is empty if etcd did not answer that knock.
+    // `knocked_at` is empty if etcd did not serve that knock.
     void look_for_answer(const std::shared_ptr<Knocking>& knocking, std::optional<Instant> knocked_at);
     void check_origin(const std::string& prefix, std::uint64_t stored);
 
