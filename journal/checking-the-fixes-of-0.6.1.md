@@ -57,7 +57,7 @@ Tracing single seeds paid better than running more. Waits that had passed for ov
 | About 71c569f4, with uneven handler times on every seed | 47,419 | 24. Nineteen waited 5 to 8 s, and those that were looked at had tight windows. One sound box was replaced. In 14039873 a record bore the time of a box whose clock had stepped back at the founding. Those two were not traced |
 | d274ed32 | 37,602 | 1, which is fixed |
 
-## The last six
+## Six before the release
 
 | Part | Commit | Finds | What held |
 |---|---|---|---|
@@ -68,6 +68,26 @@ Tracing single seeds paid better than running more. Waits that had passed for ov
 | The fixes to TypeScript, `kafka out` and the vanguard | 5d531413 | 8, of which 6 were caused by TypeScript's. Four of those are mended | 21,626 inputs amid 133 failing handlers, and 4,900 records of two clusters |
 
 The first three stopped after 30 to 58 minutes. Of 33,299 new seeds from 16,000,000 at 5d531413, none failed.
+
+## The last eight
+
+Three tested f243f209 for about an hour, and five what followed for half an hour. Storms of ordinary faults still lost nothing, and all the losses needed a restore, a recovery, a parked process, a cut-off caller or TypeScript.
+
+| Part | Commit | Finds | What held |
+|---|---|---|---|
+| Clients' records against the promises | f243f209 | 5, three of them losses of a consumer's records | 30 storms with 414 faults and 59 restores. The storm that had hung after a restore did not in 45 more restores, so that was never traced |
+| Clients, connectors and TypeScript | f243f209 | 8 | 374,127 Kafka records amid parking, and 364,508 inputs through the client libraries |
+| The operator's tools | f243f209 | 3 | 15 rolls from 0.6.0, and 31 runs on the folders and backups of every earlier release |
+| The fixes to erasure, ids and TypeScript | e89b5196 | 3, of which TypeScript's had caused 2. Those two rules were undone | 372 repeats of erasures through recoveries |
+| The fixes to services and Kafka | eb2e8c65 | 8, none caused by them | 7,127 late answers through cuts, some in a roll |
+| The fixes to recoveries | cd0dbc95 | 5, of which they had caused 4. Two are mended, and one touched no release | 432 resumptions after recoveries without a majority |
+| The mends of those, and more of Kafka's | 0039240d | 3, of which they had caused 2. Both are delays, and stay | Recoveries beside an etcd that took 0.96 s for each request |
+| Clients' records against the promises | 0039240d | None | Nine storms with 77,992 inputs and three rolls. The longest wait was 4.1 s. It left out `recover`, scale, the bridges, the client libraries and security |
+
+One fix came after those, and was checked only with its test and its finder's script: that [a 503 of etcd's is no silence](bugs/knock-lost-beside-a-swap.md).
+The last check also saw a zone's two boxes stay out for 9 and 17 s after several failures, with the reason that their zone was cut off, which it was not. That was not traced.
+
+Of 100,000 new seeds at f243f209, [seven failed](bugs/failed-seeds-of-0.6.1.md), none with a loss or a wrong answer. Of 64,807 from 31,000,000 with the fix for one of those, none failed.
 
 ## The finders' scripts
 
@@ -80,6 +100,8 @@ With the code of 91dc76a9, all 120 held in one run, and again with `--control`, 
 
 At 5d531413, 119 of the 120 held with and without `--control`, again with 0.6.0 as the previous release. The other often timed out while it opened 200 connections on a crowded machine, as it did with the build before, and held on quiet cores.
 Of the older 201, 199 held. One shows what a restore cannot know. `saved_behind_mail` gave up in two of three runs on a busy machine, since a resumed process still answered 429 while it worked off 15,000 inputs.
+
+At cd0dbc95, 112 of the 120 held on a crowded machine, without `--control`. Four lacked their S3 server, two had 0.5.1 as the previous release, and two timed out while they opened a hundred connections or more. All eight held with the last code, on quiet cores and with 0.6.0.
 
 ## What went wrong
 
