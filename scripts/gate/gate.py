@@ -34,7 +34,7 @@ COMPLAINT_LENGTH = 900
 GIB = 1 << 30
 # A box takes no extra copies with under 16 GiB free, and keeps a shorter past with under a twentieth of its disk.
 ROOM_OF_A_BOX = 16 * GIB
-DATA_OF_THE_TESTS = 12 * GIB
+DATA_OF_THE_TESTS = 18 * GIB  # At their peak.
 
 
 @dataclass
