@@ -15,7 +15,8 @@ constexpr Protocol protocol_of_new_splits = 7;    // A shard logs only the split
 constexpr Protocol protocol_of_true_answers = 8;  // The cures of 0.5.1 that change a replay, a frame or a format.
 constexpr Protocol protocol_of_0_6 = 9;           // All that 0.6.0 changes in a replay, a frame or a format.
 constexpr Protocol protocol_of_0_6_1 = 10;        // The cures of 0.6.1 that change a replay, a frame or a format.
-constexpr Protocol newest_protocol = 10;
+constexpr Protocol protocol_of_0_7 = 11;          // protocol_11.hpp names each difference.
+constexpr Protocol newest_protocol = protocol_of_0_7;
 
 // A program runs its newest protocol and the one before.
 constexpr bool can_run(Protocol newest_of_program, Protocol of_cluster) {
