@@ -9,3 +9,9 @@ add_executable(runtime_benchmark benchmark.cpp grid_benchmark.cpp pauses_benchma
 target_link_libraries(runtime_benchmark PRIVATE runtime_rig tandem_pipe benchmark::benchmark_main)
 target_compile_definitions(runtime_benchmark PRIVATE GRID_MODULE="$<TARGET_FILE:grid>")
 add_dependencies(runtime_benchmark grid)
+
+# It has a real node's allocator.
+add_executable(national_benchmark national_benchmark.cpp)
+target_link_libraries(national_benchmark PRIVATE tandem_node)
+target_compile_definitions(national_benchmark PRIVATE NATIONAL_MODULE="$<TARGET_FILE:national>")
+add_dependencies(national_benchmark national)
