@@ -23,7 +23,7 @@ To keep a cluster running, and give it a reading:
 endef
 export NEXT_STEPS
 
-.PHONY: all engine s3-server typescript demo simulate check test test-release test-sanitize soak lint install package clean
+.PHONY: all engine librdkafka servers typescript demo simulate check test test-release test-sanitize soak lint install package clean
 .NOTPARALLEL:
 
 all:
@@ -35,10 +35,16 @@ all:
 # What the engine of processes in TypeScript is built from. `all` builds it whenever it finds these.
 engine:
 	scripts/install-packages typescript
-	scripts/fetch-quickjs
+	scripts/fetch-source quickjs
 
-s3-server:
+# `all` fetches this too, but goes on without the bridges to Kafka if it cannot.
+librdkafka:
+	scripts/fetch-source librdkafka
+
+servers:
 	scripts/fetch-s3-server
+	scripts/install-packages java
+	scripts/fetch-kafka-broker
 
 typescript: engine all
 
@@ -52,19 +58,19 @@ simulate:
 	cmake --build $(RELEASE) --parallel $(JOBS) --target tandem-simulate
 	$(RELEASE)/bin/tandem-simulate --from 0 --seeds $(SEEDS) --seconds 3600
 
-check: engine
+check: engine librdkafka
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) plain --no-clusters
 
-test: engine s3-server
+test: engine librdkafka servers
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) plain sanitized
 
-test-release: engine s3-server
+test-release: engine librdkafka servers
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) plain
 
-test-sanitize: s3-server
+test-sanitize: librdkafka servers
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) sanitized
 
@@ -87,7 +93,7 @@ install:
 	$(MAKE) all
 	cmake --install $(RELEASE) --prefix $(abspath $(PREFIX))
 
-package: typescript
+package: engine librdkafka all
 	scripts/install-packages package
 	cpack --config $(RELEASE)/CPackConfig.cmake -B dist
 

@@ -1,3 +1,7 @@
+if(NOT TARGET tandem_kafka)
+    return()
+endif()
+
 add_library(tandem_mock_kafka STATIC mock_kafka.cpp)
 target_include_directories(tandem_mock_kafka PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(tandem_mock_kafka PUBLIC tandem_kafka)

@@ -1,8 +1,8 @@
 // librdkafka's mock cluster, on loopback and in this program. It keeps about 5 MB of each partition.
 #pragma once
 
-#include <librdkafka/rdkafka.h>
-#include <librdkafka/rdkafka_mock.h>
+#include <rdkafka.h>
+#include <rdkafka_mock.h>
 
 #include <vector>
 

@@ -11,7 +11,7 @@ target_include_directories(tandem_cli SYSTEM PRIVATE ${CURL_INCLUDE_DIRS})
 
 add_executable(tandem main.cpp)
 target_link_libraries(tandem PRIVATE tandem_cli tandem_node)
-add_dependencies(tandem tandem-bench tandem-bridge)
+add_dependencies(tandem tandem-bench)
 if(TANDEM_TUNED_PROGRAM)
     install(PROGRAMS ${TANDEM_TUNED_PROGRAM} TYPE BIN)
 else()

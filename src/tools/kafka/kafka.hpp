@@ -1,7 +1,7 @@
 // librdkafka's objects with owners, its settings, and a writer that says how far Kafka has its records.
 #pragma once
 
-#include <librdkafka/rdkafka.h>
+#include <rdkafka.h>
 
 #include <deque>
 #include <filesystem>
