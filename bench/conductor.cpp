@@ -44,6 +44,8 @@ public:
         results_.journals_trimmed = are_journals_trimmed();
         results_.from = stage_.start_measuring();
         results_.to = Timeline(results_.from).align(results_.from + options_.length);
+        std::optional<WorkWatch> work;
+        if (reaches_every_box()) work.emplace(http_.cluster(), stage_.signals().stop);
         std::optional<OperatorProbe> probe;
         if (options_.has_operator) probe.emplace(options_, stage_.access());
         std::optional<SyncProbe> disk;
@@ -58,6 +60,7 @@ public:
         }
         for (std::uint32_t turn = 0; turn < drills_.count(); ++turn) run_drill(turn);
         stage_.finish(results_);
+        if (work) results_.work = work->finish();
         if (probe) results_.operator_waits = probe->finish();
         if (disk) results_.slowest_sync = disk->slowest();
         drills_.audit();
@@ -66,6 +69,12 @@ public:
     }
 
 private:
+    [[nodiscard]] bool reaches_every_box() const {
+        const auto is_kept = [](const json::value& box) { return box.at("state") != "removed"; };
+        return std::cmp_equal(std::ranges::count_if(first_status_.at("boxes").as_array(), is_kept),
+                              http_.cluster().endpoints.size());
+    }
+
     void note_zones() {
         std::set<std::string> zones;
         for (const json::value& box : first_status_.at("boxes").as_array()) {

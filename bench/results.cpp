@@ -208,6 +208,7 @@ json::object figures_of(const Options& options, const Results& results) {
     add_faults(results, episodes, figures);
     figures["client_moves"] = results.measured.client_moves;
     figures["console_moves"] = results.measured.console_moves;
+    add_work(results.work, options.parts > 1 ? std::nullopt : std::optional(all.inputs + all.messages), figures);
     add_usage(options, results, rate, figures);
     if (options.load == Load::national) {
         const double inputs_per_message =

@@ -7,6 +7,7 @@
 #include "bench/drills.hpp"
 #include "bench/driver.hpp"
 #include "bench/episode.hpp"
+#include "bench/work_watch.hpp"
 
 namespace tandem::bench {
 
@@ -27,6 +28,7 @@ struct Results {
     bool journals_trimmed = false;
     std::optional<Histogram> operator_waits;
     std::optional<Duration> slowest_sync;
+    std::optional<WorkDone> work;
 };
 
 boost::json::object figures_of(const Options& options, const Results& results);

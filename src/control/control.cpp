@@ -77,6 +77,10 @@ StoredModulePtr Control::module(const std::string& name) const {
     return plane_->modules().find(name);
 }
 
+WorkBook& Control::work() const {
+    return plane_->errands().work();
+}
+
 void Control::raise_alert(std::string text) {
     plane_->errands().raise_alert(std::move(text));
 }

@@ -25,6 +25,8 @@ namespace net {
 class Listener;
 }
 
+class WorkBook;
+
 struct StoredModule {
     std::string name;  // The hash of its file, in 16 hex digits.
     std::filesystem::path file;
@@ -78,6 +80,7 @@ public:
     void note_shards_time(WallTime time);
     // From that lane's gateway.
     void report(LaneId lane, const ClientWaits& waits);
+    [[nodiscard]] WorkBook& work() const;
     // The status shows it, once, until this host restarts.
     void raise_alert(std::string text);
 

@@ -26,6 +26,11 @@ struct Load {
     std::uint64_t round = 0;
     LoadFigures load;
 };
+// Likewise, from `since::counted_work` on. It is JSON, so that a box can count more with no new frame.
+struct Work {
+    std::uint64_t round = 0;
+    std::string json;
+};
 
 // Answered by HaveModule, or by WantModule and later HaveModule.
 struct OfferModule {
@@ -47,7 +52,7 @@ struct CannotKeepModule {
 };
 
 using Any = std::variant<AskFigures, Figures, OfferModule, WantModule, ModuleFile, HaveModule, TellHistory, HistoryNews,
-                         CannotKeepModule, Load, TellSymptoms, SymptomsKept, AskLedger, LedgerPage>;
+                         CannotKeepModule, Load, TellSymptoms, SymptomsKept, AskLedger, LedgerPage, Work>;
 
 }  // namespace errand
 

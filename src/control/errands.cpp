@@ -1,6 +1,9 @@
 #include "control/errands.hpp"
 
+#include <boost/json/serialize.hpp>
+
 #include "base/box_ids.hpp"
+#include "base/protocol_11.hpp"
 #include "control/history/incidents.hpp"
 
 namespace tandem {
@@ -15,6 +18,7 @@ Errands::Errands(const BoxConfig& config, const std::filesystem::path& data, std
       history_(config.self, data, links_, disk_),
       ledger_({config.self, incarnation}, data, links_, disk_),
       machine_(data),
+      work_(config.self, config.lanes, started_),
       own_{.incarnation = incarnation, .lanes = std::vector<LaneFigures>(config.lanes)},
       waits_(config.lanes),
       loads_(config.lanes),
@@ -39,6 +43,8 @@ void Errands::stop() {
 void Errands::on_newest_map(MapPtr map, WallTime now) {
     loop_.post([this, map = std::move(map), now] {
         history_.historian().on_milestones(timeline_.on_map(map, now), {steady_now(), now});
+        protocol_ = map->protocol;
+        work_.on_map(map);
         history_.set_map(map);
         ledger_.set_map(map);
         exchange_.set_map(map);
@@ -147,6 +153,7 @@ void Errands::read_gauges() {
         for (const LaneLoad& lane : loads_) std::ranges::copy(lane.threads, std::back_inserter(threads));
     }
     const std::uint32_t busiest = thread_gauge_.read_busiest_percent(threads, steady_now());
+    work_.read_threads(threads);
     const MachineFigures machine = machine_.read();
     const std::lock_guard lock(own_mutex_);
     own_.machine = machine;
@@ -167,7 +174,8 @@ void Errands::on_packet(Endpoint from, ByteView packet) {
         packet, wire::Overloaded{
                     [&](const errand::AskFigures& ask) { answer_figures(from.box, ask.round); },
                     [&](const errand::Figures& told) { rounds_.on_figures(from.box, told.round, told.figures); },
-                    [&](const errand::Load& told) { rounds_.on_load(from.box, told.round, told.load); }, on_other});
+                    [&](const errand::Load& told) { rounds_.on_load(from.box, told.round, told.load); },
+                    [&](const errand::Work& told) { rounds_.on_work(from.box, told.round, told.json); }, on_other});
 }
 
 void Errands::on_link_fault(Endpoint peer, net::LinkFault fault) {
@@ -215,6 +223,8 @@ BoxUsage Errands::usage() {
 
 void Errands::answer_figures(BoxId asker, std::uint64_t round) {
     watched_until_ = steady_now() + watched_after_a_status;
+    if (protocol_ >= since::counted_work)
+        links_.send(asker, errand::Work{round, boost::json::serialize(work_.json(steady_now()))});
     links_.send(asker, errand::Load{round, own_load()});
     links_.send(asker, errand::Figures{round, own_figures()});
 }
@@ -231,6 +241,7 @@ void Errands::answer_status(StatusRounds::Round round) {
     watched_until_ = steady_now() + watched_after_a_status;
     round.figures[round.view.self] = own_figures();
     round.view.loads[round.view.self] = own_load();
+    round.view.work[round.view.self] = boost::json::serialize(work_.json(steady_now()));
     for (const auto& [box, figures] : round.figures) {
         for (const LaneFigures& lane : figures.lanes) {
             for (const from_node::Census& census : lane.censuses) census_.add(census);

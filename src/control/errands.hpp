@@ -12,6 +12,7 @@
 #include "control/module_exchange.hpp"
 #include "control/status_rounds.hpp"
 #include "control/timeline.hpp"
+#include "control/work_book.hpp"
 
 namespace tandem {
 
@@ -45,6 +46,7 @@ public:
     void alert_until_founded(std::string text);
     [[nodiscard]] bool is_watched() const { return steady_now() < watched_until_.load(); }
     [[nodiscard]] BoxUsage usage();
+    WorkBook& work() { return work_; }
     void upload_module(std::string bytes, ModuleOrigin origin, std::function<void(UploadResult)> done);
     void status(ClusterView view, std::function<void(std::string)> done);
     void record(OperatorAction action, std::function<void()> done);
@@ -83,7 +85,10 @@ private:
     Timeline timeline_;
     CensusBook census_;
 
+    Protocol protocol_ = 0;  // The newest map's.
+
     Instant started_ = steady_now();
+    WorkBook work_;
     std::mutex own_mutex_;
     BoxFigures own_;
     std::set<std::string> alerts_;

@@ -413,6 +413,11 @@ private:
                 item["state_memory_bytes"] = load->second.state.memory_bytes;
                 item["state_cold_bytes"] = load->second.state.cold_bytes;
             }
+            if (const auto work = view_.work.find(id); work != view_.work.end()) {
+                json::error_code malformed;
+                if (json::value told = json::parse(work->second, malformed); told.is_object())
+                    item["work"] = std::move(told);
+            }
             if (const auto answer = figures_.find(id); answer != figures_.end()) {
                 item["figures"] = figures_json(answer->second);
                 item["nodes"] = nodes_json(answer->second);

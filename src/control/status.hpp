@@ -55,9 +55,10 @@ struct ClusterView {
     bool quorum = false;
     std::map<BoxId, WallTime> ran_apart;  // As in Expulsions.
     bool site_etcd_is_away = false;
-    // These two are added as the boxes answer.
+    // These three are added as the boxes answer.
     std::set<BoxId> answered_only_ping;
     std::map<BoxId, LoadFigures> loads;
+    std::map<BoxId, std::string> work;  // JSON.
     std::optional<LastBackup> last_backup;
 };
 

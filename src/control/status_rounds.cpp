@@ -35,6 +35,12 @@ void StatusRounds::on_load(BoxId from, std::uint64_t round, const LoadFigures& l
     }
 }
 
+void StatusRounds::on_work(BoxId from, std::uint64_t round, const std::string& json) {
+    for (OpenRound& open : rounds_) {
+        if (open.number == round && open.awaited.contains(from)) open.view.work[from] = json;
+    }
+}
+
 void StatusRounds::on_refused(BoxId box) {
     for (OpenRound& open : rounds_) open.awaited.erase(box);
 }

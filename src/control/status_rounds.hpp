@@ -32,6 +32,7 @@ public:
     void add(ClusterView view, std::function<void(std::string)> asker, Instant now);
     void on_figures(BoxId from, std::uint64_t round, const BoxFigures& figures);
     void on_load(BoxId from, std::uint64_t round, const LoadFigures& load);
+    void on_work(BoxId from, std::uint64_t round, const std::string& json);
     // Nothing listens at its port.
     void on_refused(BoxId box);
     // Call it after any of the above, and at the time that it returns.

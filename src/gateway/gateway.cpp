@@ -11,6 +11,7 @@
 #include <random>
 #include <thread>
 
+#include "control/work_book.hpp"
 #include "gateway/client_port.hpp"
 #include "gateway/http/metrics.hpp"
 #include "gateway/outside/http_outside.hpp"
@@ -36,6 +37,7 @@ class Gateway::Thread {
 public:
     Thread(const BoxConfig& config, LaneId lane, Control& control, std::function<void()> wake_lane)
         : wake_lane_(std::move(wake_lane)),
+          lane_(lane),
           tends_deploys_(lane == 0),
           services_{config,
                     control,
@@ -211,6 +213,7 @@ private:
         next_tick_.reset();
         services_.dispatcher.set_time(steady_now());
         services_.dispatcher.tick();
+        report_queues();
         if (!services_.is_serving()) {
             port_.on_cluster_change();
             services_.calls().give_up_inputs();
@@ -232,6 +235,7 @@ private:
             if (services_.access.take_revocations() || services_.access.take_expiries()) port_.on_cluster_change();
             notice_cut();
             publish_waits();
+            report_queues();
             watch_waits();
         });
     }
@@ -240,6 +244,14 @@ private:
     void notice_cut() {
         looks_out_of_touch_ = services_.is_serving() ? 0 : looks_out_of_touch_ + 1;
         if (looks_out_of_touch_ == 3) port_.on_cut_off();
+    }
+
+    void report_queues() {
+        if (services_.now() < queues_reported_at_ + work::Waits::interval) return;
+        work::Waits waits{queues_reported_at_ = services_.now()};
+        services_.calls().add_to(waits);
+        services_.feeds().add_to(waits);
+        services_.control.work().report_gateway(lane_, waits);
     }
 
     void publish_waits() {
@@ -269,6 +281,7 @@ private:
 
     // The rest belongs to the gateway's thread.
     std::function<void()> wake_lane_;
+    LaneId lane_;
     bool tends_deploys_;
     asio::io_context io_{1};
     gateway::Services services_;
@@ -277,6 +290,7 @@ private:
     std::shared_ptr<gateway::WaitWatch> wait_watch_;
     asio::steady_timer wait_timer_{io_};
     std::uint64_t looks_out_of_touch_ = 0;
+    Instant queues_reported_at_;
     Inbox taken_;
     asio::steady_timer ticker_{io_};
     std::optional<Instant> next_tick_;

@@ -8,6 +8,7 @@
 #include "base/os/profile.hpp"
 #include "base/os/spill_file.hpp"
 #include "base/os/thread_times.hpp"
+#include "control/work_book.hpp"
 #include "host/memory_budget.hpp"
 #include "io/pipe/shelf_memory.hpp"
 #include "protocol/gateway_frames.hpp"
@@ -306,7 +307,7 @@ void LaneThread::adopt_maps() {
     std::vector<MapPtr> maps;
     maps_.take(maps);
     if (maps.empty()) return;
-    const MapPtr& map = maps.back();
+    const MapPtr& map = map_ = maps.back();
     if (!nodes_.started()) {
         nodes_.start(
             {"/proc/self/exe",
@@ -338,6 +339,20 @@ void LaneThread::tend_memory() {
     heap_reserve_.top_up();
 }
 
+void LaneThread::report_work() {
+    work::OfLane seen = lane_.look_at_work();
+    seen.packets = log_links_.counters().packets_sent + bulk_links_.counters().packets_sent;
+    seen.packet_bytes = log_links_.counters().bytes_sent + bulk_links_.counters().bytes_sent;
+    seen.node_us = nodes_.read_task_us();
+    seen.waits.note(work::Queue::disk, now_ - store_.unsynced_age(now_));
+    // What waits for a box that is down holds nobody up.
+    for (const auto& [peer, since] : log_links_.undelivered_since()) {
+        if (map_ && peer.box < map_->boxes.size() && map_->boxes[peer.box].serves())
+            seen.waits.note(work::Queue::link, since, std::nullopt, peer.box);
+    }
+    control_.work().report(id_, seen);
+}
+
 void LaneThread::report() {
     if (auto report = lane_.take_report()) {
         report->disk_stall = store_.unsynced_age(now_);
@@ -348,6 +363,7 @@ void LaneThread::report() {
         nodes_.kill_stuck(lane_);
         nodes_.share_out_memory();
         load_meter_.look(lane_.look_at_led_shards(), store_.unsynced_age(now_), now_);
+        report_work();
     }
     // `tandem erase` must not go by figures that call an erasure finished when it no longer is.
     if (now_ < figures_at_ && store_.purged() >= purged_in_figures_) return;

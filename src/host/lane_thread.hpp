@@ -65,6 +65,7 @@ private:
     void flush_nodes();
     void tend_memory();
     void report();
+    void report_work();
     [[nodiscard]] std::uint64_t wakeups() const { return node_wakeups_ + log_links_.counters().packets_sent; }
 
     Buffer& peer_outbox(Endpoint peer, Traffic traffic) override {
@@ -100,6 +101,7 @@ private:
     Nodes nodes_;
     Lane lane_;
     os::Mailbox<MapPtr> maps_;
+    MapPtr map_;
     os::Doorbell doorbell_;
     Gateway gateway_;
     Buffer to_gateway_;

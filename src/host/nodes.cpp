@@ -88,6 +88,11 @@ void Nodes::share_out_memory() {
         (*node++)->pipe().allow_bytes(share);
 }
 
+const work::By<work::Task>& Nodes::read_task_us() {
+    for (NodeId node = 0; node < launched_; ++node) nodes_[node]->pipe().move_time_to(task_us_);
+    return task_us_;
+}
+
 StateFigures Nodes::state_figures() const {
     StateFigures figures{memory_bytes_};
     for (NodeId node = 0; node < launched_; ++node) {

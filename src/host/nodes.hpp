@@ -39,6 +39,8 @@ public:
     void kill_stuck(const Lane& lane);
     // Several times a second.
     void share_out_memory();
+    // The processor time of all, and of those that they have replaced.
+    const work::By<work::Task>& read_task_us();
     [[nodiscard]] StateFigures state_figures() const;
     [[nodiscard]] std::vector<pid_t> pids() const;
 
@@ -50,6 +52,7 @@ private:
     std::vector<std::unique_ptr<NodeProcess>> nodes_;
     std::vector<KillHistory> kills_;
     std::uint64_t memory_bytes_;
+    work::By<work::Task> task_us_;
     NodeId launched_ = 0;
 };
 

@@ -79,6 +79,7 @@ struct Load {
 struct Execute {
     ByteView entry;                      // An encoded Entry: the next one of its shard.
     std::optional<ByteView> transcript;  // The lines to follow, if the log has them.
+    bool is_replay = false;              // As in work::Task.
 };
 
 // From here on, report outputs. Answered by Leading, and then by Wake.

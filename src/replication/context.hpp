@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/fifo.hpp"
+#include "base/work.hpp"
 #include "cluster/lane_report.hpp"
 #include "cluster/map/map.hpp"
 #include "cluster/tuning.hpp"
@@ -65,7 +66,15 @@ struct LaneContext {
         if constexpr (peer::may_be_relayed<Frame>) {
             if (relays.are_in_use() && to.box != self.box) return relays.send(to, frame);
         }
-        wire::put_frame<peer::Any>(to == self ? to_self : outbox(to, traffic), frame);
+        to == self ? wire::put_frame<peer::Any>(to_self, frame) : put_counted(outbox(to, traffic), frame);
+    }
+    template <class Frame>
+    void put_counted(Buffer& outbox, const Frame& frame) {
+        const std::size_t before = outbox.size();
+        wire::put_frame<peer::Any>(outbox, frame);
+        work::Counts::Sent& sent = std::get<wire::tag_of<peer::Any, Frame>>(counts.sent);
+        ++sent.frames;
+        sent.bytes += outbox.size() - before;
     }
     // To the lane on `box` that has the same shards as this one.
     template <class Frame>
@@ -90,11 +99,11 @@ struct LaneContext {
         auto heartbeat = peers.on_sending(to, now);
         if (!heartbeat) return;
         if (peers.is_partner(to)) heartbeat->disk = own_disk.age_to_tell(to.box);
-        wire::put_frame<peer::Any>(outbox, *heartbeat);
-        if (own_links.are_mostly_bad()) wire::put_frame<peer::Any>(outbox, peer::BadLinks{});
-        if (tells_of_full_disk && peers.is_partner(to)) wire::put_frame<peer::Any>(outbox, peer::DiskIsFull{});
+        put_counted(outbox, *heartbeat);
+        if (own_links.are_mostly_bad()) put_counted(outbox, peer::BadLinks{});
+        if (tells_of_full_disk && peers.is_partner(to)) put_counted(outbox, peer::DiskIsFull{});
         if (peers.is_partner(to) && own_links.take_turn_to_pad(to.box))
-            wire::put_frame<peer::Any>(outbox, peer::Padding{std::string(ethernet_bytes, ' ')});
+            put_counted(outbox, peer::Padding{std::string(ethernet_bytes, ' ')});
     }
     // A subscription can name a box that this map has yet to hear of.
     void answer(const output::Answer& answer) {
@@ -179,6 +188,7 @@ struct LaneContext {
     Instant wake_for_snapshot_at;                    // Likewise no spare begins to execute for want of a checkpoint.
     std::map<ShardId, Instant> awaited_checkpoints;  // When each was asked for.
     LaneFigures figures;
+    work::Counts counts;
 };
 
 }  // namespace tandem

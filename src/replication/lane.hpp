@@ -68,6 +68,8 @@ public:
     // After a turn: a report for the control plane, if one is due. The caller fills in disk_stall.
     std::optional<LaneReport> take_report();
     LaneFigures take_figures();
+    // About every work::Waits::interval.
+    work::OfLane look_at_work();
     [[nodiscard]] std::uint64_t letters_taken() const { return lane_.figures.messages_taken; }
     std::vector<LedShard> look_at_led_shards();
     // Of any copy here. It is after the cluster's time if that has gone back.
@@ -139,6 +141,7 @@ private:
     Instant hurry_until_;
     bool was_unsettled_ = false;
     Instant report_at_;
+    std::map<ShardId, Instant> loading_since_;  // As of the last look.
 };
 
 }  // namespace tandem

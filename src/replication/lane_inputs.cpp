@@ -142,7 +142,7 @@ void Lane::on_node_restarted(NodeId node) {
         // A faulted copy would only crash the node again. It is loaded once the verdict is committed.
         Replica& replica = membership->replica;
         if (replica.node() != node || replica.state() != Replica::State::live) continue;
-        replica.reload();
+        replica.reload(work::LoadCause::node_restarted);
         if (membership->primary) touch(replica.shard());
     }
     lane_.has_election = true;

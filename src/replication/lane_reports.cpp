@@ -7,6 +7,14 @@ namespace {
 
 constexpr Duration report_interval{50'000};
 
+work::Role role_of(const Membership& membership) {
+    const Replica& replica = membership.replica;
+    if (replica.state() == Replica::State::empty) return work::Role::empty;
+    if (replica.state() == Replica::State::logging) return work::Role::spare;
+    if (replica.readiness() < peer::Readiness::behind) return work::Role::loading;
+    return membership.primary ? work::Role::primary : work::Role::backup;
+}
+
 }  // namespace
 
 std::optional<LaneReport> Lane::take_report() {
@@ -38,6 +46,23 @@ LaneFigures Lane::take_figures() {
         if (membership->primary && membership->census) figures.censuses.push_back(*membership->census);
     }
     return figures;
+}
+
+work::OfLane Lane::look_at_work() {
+    work::OfLane seen{.counts = lane_.counts, .letters = letters_taken(), .waits = {lane_.now}};
+    auto were_loading = std::exchange(loading_since_, {});
+    for (const Membership* membership : memberships_) {
+        const ShardId shard = membership->replica.shard();
+        const work::Role role = role_of(*membership);
+        ++seen.copies[role];
+        if (membership->primary) membership->primary->add_to(seen.waits);
+        if (const Duration lag = membership->replica.lag(); role == work::Role::backup && lag != Duration{})
+            seen.waits.note(work::Queue::backup, lane_.now - lag, shard);
+        if (role != work::Role::loading) continue;
+        loading_since_[shard] = were_loading.try_emplace(shard, lane_.now).first->second;
+        seen.waits.note(work::Queue::load, loading_since_[shard], shard);
+    }
+    return seen;
 }
 
 std::vector<LedShard> Lane::look_at_led_shards() {

@@ -15,6 +15,11 @@ constexpr unsigned most_claim_doublings = 9;
 constexpr Duration longest_claim_wait = 240ms;
 constexpr Duration hand_home_gap = 20ms;
 
+work::Succession succession_in(const Log& log, bool takes_over) {
+    if (log.last() == LogIndex{}) return work::Succession::first;
+    return takes_over ? work::Succession::take_over : work::Succession::hand_over;
+}
+
 }  // namespace
 
 Membership::Membership(LaneContext& lane, ShardId shard, NodeId node, Epoch first_epoch, bool may_have_files)
@@ -286,6 +291,7 @@ void Membership::advance_claim() {
     backup_.reset();
     const bool is_new = !primary;
     replica.wake();
+    if (is_new) ++lane_.counts.successions[succession_in(replica.log(), takes_over_)];
     if (is_new) primary = std::make_unique<Primary>(lane_, replica);
     primary->begin_term(term, claim_->votes());
     duties_.emplace(lane_, replica, primary->replicator());

@@ -30,6 +30,11 @@ ShardId shard_in(const auto& order) {
     return order.shard;
 }
 
+work::Task task_of(const to_node::Execute& execute, const runtime::Copy& copy) {
+    if (copy.is_leading()) return work::Task::leading;
+    return execute.is_replay ? work::Task::replaying : work::Task::following;
+}
+
 }  // namespace
 
 class NodeCore::Shards {
@@ -37,6 +42,7 @@ public:
     explicit Shards(const NodeOptions& options)
         : workspace_(options),
           shelf_(options.shelf),
+          on_task_(options.on_task),
           snapshot_options_(options.snapshots),
           split_options_(options.splits) {
         split_options_.first_shard_count = options.shard_count;
@@ -197,6 +203,7 @@ private:
     }
     void obey(Slot& slot, const to_node::Execute& execute, Buffer& out) {
         if (!slot.copy) return;
+        on_task_(task_of(execute, *slot.copy));
         slot.copy->prefetch_head();
         const Instant began = now();
         // A malformed entry decodes as index zero, which the copy reports as out of order.
@@ -262,6 +269,7 @@ private:
     }
 
     bool load_piece(Slot& slot, Buffer& out) {
+        on_task_(work::Task::loading);
         Loading& loading = *slot.loading;
         if (!loading.copy->load_piece(loading.loader, snapshot_options_.piece_bytes, out)) return false;
         slot.copy = std::move(loading.copy);
@@ -306,6 +314,7 @@ private:
     }
 
     void write_piece(Slot& slot, Buffer& out) {
+        on_task_(work::Task::saving);
         if (!slot.copy->state().residency.purge_piece(snapshot_options_.piece_bytes)) return;
         std::optional<from_node::Snapshot> taken = slot.snapshotter->write_piece(*shelf_);
         if (slot.snapshotter->is_waiting()) report_waiting(slot, out);
@@ -353,6 +362,7 @@ private:
 
     runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.
     NodeShelf* shelf_;
+    std::function<void(work::Task)> on_task_;
     SnapshotOptions snapshot_options_;
     SplitOptions split_options_;
     runtime::Reports reports_;

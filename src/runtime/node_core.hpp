@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/spill.hpp"
+#include "base/work.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
 #include "runtime/execute/activity.hpp"
@@ -52,6 +53,7 @@ struct NodeOptions {
     ColdOptions cold;
     // The processor time that handlers have used, which may rise in coarse steps. Without it none ever overruns.
     const std::atomic<Duration>* handler_time = nullptr;
+    std::function<void(work::Task)> on_task = [](work::Task /*untimed*/) {};  // Before each piece of work.
 };
 
 class NodeCore {

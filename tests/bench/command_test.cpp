@@ -24,6 +24,8 @@ TEST(Bench, GridIsRightThroughASilentKill) {
     EXPECT_GT(figures.at("repair_ms").to_number<double>(), 0);
     EXPECT_GT(figures.at("timers_fired").to_number<int>(), 30);
     EXPECT_GT(figures.at("console_moves").to_number<int>(), 0);
+    for (const char* const name : {"sent_bytes_per_event", "packets_per_second", "loads", "primaries_replaced"})
+        EXPECT_GT(figures.at(name).to_number<double>(), 0) << name;
 }
 
 TEST(Bench, AnOperatorsWaitsAreGivenApart) {

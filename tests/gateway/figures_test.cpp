@@ -64,6 +64,33 @@ TEST_F(Figures, ShowAStopAndAClimbingWaitWithThreeOfFiveBoxesFrozenAndNoCounterF
     }));
 }
 
+TEST_F(Figures, CountEachBoxsWorkAndItsTakeDown) {
+    std::string batch;
+    for (int key = 0; key < 100; ++key) batch += line(std::to_string(key), 1) + "\n";
+    ASSERT_TRUE(call("POST", "/v1/inputs", batch).ok());
+    const auto total = [&](std::string_view pointer) {
+        std::uint64_t sum = 0;
+        const boost::json::value seen = status();
+        for (const boost::json::value& box : seen.at("boxes").as_array()) {
+            boost::json::error_code missing;
+            if (const auto* count = box.find_pointer(pointer, missing)) sum += count->to_number<std::uint64_t>();
+        }
+        return sum;
+    };
+    EXPECT_TRUE(eventually([&] { return total("/work/inputs") >= 100; }));
+    EXPECT_TRUE(eventually([&] { return total("/work/copies/primary") == status().at("shards").at("total"); }));
+    EXPECT_TRUE(eventually([&] { return total("/work/node_ms/leading") > 0 && total("/work/thread_ms/lanes") > 0; }));
+    EXPECT_GT(metric(R"(work_frame_bytes_total{box="b0",frame="append"})"), 0);
+    EXPECT_THAT(samples(R"(work_oldest_wait_seconds{box="b0",queue="commit"})"), testing::SizeIs(1));
+
+    cluster.freeze(4);
+    ASSERT_TRUE(eventually([&] { return status().at("boxes").at(4).at("state") == "down"; }));
+    EXPECT_TRUE(eventually([&] { return total("/work/successions/take_over") > 0; }));
+    cluster.thaw(4);
+    gateway = 4;
+    EXPECT_TRUE(eventually([&] { return !get("/v1/work").json().at("take_downs").as_object().empty(); }));
+}
+
 TEST_F(Figures, ShowAShardThatAnswersNothingThoughEveryBoxIsHeard) {
     // A host replaces a node that is stopped, so each new one is stopped too.
     std::jthread stopper([&](const std::stop_token& stop) {

@@ -65,6 +65,7 @@ const std::vector<Row> rows{
     {"GET /v1/status", readers},
     {"GET /v1/history", readers},
     {"GET /metrics", readers},
+    {"GET /v1/work", readers},
     {"GET /v1/ping", everybody},
     {"GET /v1/ready", everybody},
     {"GET /v1/map", readers},

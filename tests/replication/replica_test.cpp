@@ -77,7 +77,7 @@ TEST_P(NewPrimary, OfAChildSavesAgainIfItsOnlySnapshotHasGone) {
     replica.commit_through(replica.log().last());
     replica.save_agreed({replica.log().last_position(), box.shelf().shelve("state")});
     replica.on_snapshot_saved(replica.log().last_position());
-    replica.reload();
+    replica.reload(work::LoadCause::node_restarted);
     replica.on_read(lane.last_ticket, {});
     EXPECT_TRUE(replica.saved().wanted());
 }

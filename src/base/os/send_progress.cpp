@@ -6,13 +6,17 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+
 namespace tandem::os {
 
 SendProgress send_progress(int socket) {
     tcp_info info{};
     socklen_t size = sizeof info;
     ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+    const std::uint64_t written = info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes;
     return {.acknowledged = info.tcpi_bytes_acked,
+            .unacknowledged = written - std::min<std::uint64_t>(written, info.tcpi_bytes_acked),
             .outstanding = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
             .timed_out = info.tcpi_retransmits > 0};
 }

@@ -6,8 +6,9 @@
 namespace tandem::os {
 
 struct SendProgress {
-    std::uint64_t acknowledged = 0;  // Bytes, since the connection opened.
-    bool outstanding = false;        // Some are not acknowledged yet.
+    std::uint64_t acknowledged = 0;    // Bytes, since the connection opened.
+    std::uint64_t unacknowledged = 0;  // Bytes, sent or not. Those that were sent twice do not count twice.
+    bool outstanding = false;          // Some are not acknowledged yet.
     bool timed_out =
         false;  // The oldest of those had to be sent again. A peer that is only slow to read never causes this.
 };

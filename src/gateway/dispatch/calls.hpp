@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "base/work.hpp"
 #include "cluster/map/map.hpp"
 #include "gateway/dispatch/call.hpp"
 #include "gateway/dispatch/wait_histogram.hpp"
@@ -67,6 +68,8 @@ public:
         if (slot != no_slot && slots_[slot].caller.get() == prober_) slot = slots_[slot].in_shard.later;
         return slot == no_slot ? std::nullopt : std::optional(slots_[slot].made);
     }
+
+    void add_to(work::Waits& waits);
 
     // False, with nothing sent, if the limits are reached. Once an input has been answered Reused, so is every later
     // one of that caller from that producer to that process, perhaps before this returns. Outside a batch, that ends

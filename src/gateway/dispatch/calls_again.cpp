@@ -105,6 +105,19 @@ void Calls::tick() {
     });
 }
 
+// Only each shard's oldest call is looked at.
+void Calls::add_to(work::Waits& waits) {
+    for (const ShardId shard : waiting_shards_) {
+        const Queue& queue = shards_[shard];
+        if (queue.oldest == no_slot) continue;
+        const Call& call = slots_[queue.oldest];
+        const work::Queue place = call.stage == Stage::in_line    ? work::Queue::credit
+                                  : call.stage == Stage::deferred ? work::Queue::retry
+                                                                  : work::Queue::answer;
+        waits.note(place, call.made, shard, queue.primary);
+    }
+}
+
 void Calls::expire(ShardId shard) {
     std::vector<Slot> expired;
     for (Slot slot = shards_[shard].oldest; slot != no_slot && now_ - slots_[slot].made >= limits_.busy_patience;

@@ -91,6 +91,7 @@ void Feeds::resume(FeedReader& reader) {
 void Feeds::remove(FeedReader& reader) {
     reader.started_ = false;
     reader.is_paused_ = false;
+    paused_since_.erase(&reader);
     if (!reader.feed_) return;
     Feed& feed = feeds_.at(*reader.feed_);
     reader.feed_.reset();
@@ -121,6 +122,8 @@ void Feeds::open(FeedReader& reader) {
     feed.readers.push_back(&reader);
     reader.feed_ = key;
     reader.is_paused_ = false;
+    paused_since_.erase(&reader);
+    behind_since_[key] = calls_.now();
     list_under_shard(feed);
     feed.position ? join_line(feed, std::exchange(reader.ticket_, std::nullopt)) : subscribe(feed);
 }
@@ -172,6 +175,7 @@ void Feeds::close(Feed& feed) {
     if (feed.live || feed.subscription != 0) unsubscribe(feed);
     unlist(feed);
     awaiting_modules_.erase(feed.key);
+    behind_since_.erase(feed.key);
     feeds_.erase(FeedKey{feed.key});
 }
 
@@ -194,6 +198,7 @@ void Feeds::unsubscribe(Feed& feed) {
     calls_.tell(feed.shard, request::Unsubscribe{feed.subscription});
     live_.erase(feed.subscription);
     feed.live = false;
+    behind_since_.try_emplace(feed.key, calls_.now());
 }
 
 std::uint64_t Feeds::as_told(const Feed& feed, const FeedReader& reader, RecordNumber number) {
@@ -249,6 +254,7 @@ void Feeds::on_subscribed(Feed& feed, const answer::Subscribed& subscribed) {
     if (!pause_full_readers(feed)) return;
     if (subscribed.more && !awaiting_modules_.contains(feed.key)) return join_line(feed);
     feed.live = true;
+    behind_since_.erase(feed.key);
     live_.emplace(feed.subscription, &feed);
     merge_if_level(feed);
 }
@@ -313,6 +319,7 @@ bool Feeds::pause_full_readers(Feed& feed) {
         reader->position_ = feed.position;
         reader->feed_.reset();
         reader->is_paused_ = true;
+        paused_since_[reader] = calls_.now();
         return true;
     });
     if (!feed.readers.empty()) return true;
@@ -340,6 +347,16 @@ std::vector<Feeds::FeedKey> Feeds::live_feeds(ShardId shard) const {
         }
     }
     return keys;
+}
+
+// So many can be behind at once that only the oldest is looked up.
+void Feeds::add_to(work::Waits& waits) const {
+    const auto since = [](const auto& each) { return each.second; };
+    if (const auto oldest = std::ranges::min_element(behind_since_, {}, since); oldest != behind_since_.end()) {
+        const ShardId shard = feeds_.at(oldest->first).shard;
+        waits.note(work::Queue::stream, oldest->second, shard, calls_.primary(shard));
+    }
+    for (const auto& [reader, paused_at] : paused_since_) waits.note(work::Queue::reader, paused_at);
 }
 
 void Feeds::resubscribe_all(ShardId shard) {

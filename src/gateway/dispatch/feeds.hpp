@@ -69,6 +69,7 @@ public:
     // As far as this gateway can tell, a record emitted now would reach the reader.
     [[nodiscard]] bool in_touch(const FeedReader& reader) const;
     [[nodiscard]] std::size_t subscriptions() const { return feeds_.size(); }
+    void add_to(work::Waits& waits) const;
 
     // Takes an answer that no pending call has claimed.
     void on_answer(RequestId id, const answer::Any& answer);
@@ -147,6 +148,8 @@ private:
     std::set<ShardId> changed_lines_;
     std::uint64_t next_ticket_ = 0;
     std::set<FeedKey> awaiting_modules_;
+    std::map<FeedKey, Instant> behind_since_;  // The feeds that are not live.
+    std::map<const FeedReader*, Instant> paused_since_;
     std::map<BoxId, Instant> box_answered_;  // For any shard that has feeds. As of the last check.
     Instant next_renewal_check_;
     std::shared_ptr<Caller> subscribe_caller_;

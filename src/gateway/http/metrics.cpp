@@ -4,8 +4,10 @@
 
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 #include <mutex>
 
+#include "control/work_book.hpp"
 #include "gateway/http/routes.hpp"
 
 namespace tandem::gateway {
@@ -244,7 +246,53 @@ void add_gateway_figures(Exposition& out, std::string_view box) {
                       waits, label("box", box));
 }
 
+// One whose values are the members of an object in the box's work. Their names are the values of that label.
+struct Family {
+    std::string_view member;
+    std::string_view label;
+    Metric metric;
+};
+
+constexpr auto work_families = std::to_array<Family>({
+    {"thread_ms", "threads", {"work_thread_seconds_total", "", "Processor time of the host's threads and its nodes."}},
+    {"core_wait_ms", "threads", {"work_core_wait_seconds_total", "", "Time for which those waited for a core."}},
+    {"node_ms", "task", {"work_node_seconds_total", "", "Processor time of the box's nodes, by what they did."}},
+    {"frames", "frame", {"work_frames_total", "", "Frames that the box's lanes sent to other lanes."}},
+    {"frame_bytes", "frame", {"work_frame_bytes_total", "", "Their size."}},
+    {"copies", "role", {"work_copies", "", "The box's copies of shards."}},
+    {"loads", "cause", {"work_loads_total", "", "Times that a copy's state was loaded into a node."}},
+    {"successions", "how", {"work_successions_total", "", "Times that the box became a shard's primary."}},
+    {"take_downs", "fault", {"work_take_downs_total", "", "Times that the box was taken down while it ran."}},
+    {"waits", "queue", {"work_oldest_wait_seconds", "/oldest_ms", "The age of the oldest item in such a queue."}},
+});
+
+constexpr auto work_metrics = std::to_array<Metric>({
+    {"work_inputs_total", "/inputs", "Inputs that the box's primaries have logged."},
+    {"work_sent_packets_total", "/sent_packets", "Packets that the box's lanes sent to other lanes."},
+    {"work_sent_bytes_total", "/sent_bytes", "Their size."},
+});
+
+// Only the scraped box's own, or the series would grow with the square of the cluster's size.
+void add_work(Exposition& out, const json::value& work, std::string_view box) {
+    for (const Metric& metric : work_metrics) {
+        out.begin(metric.name, metric.help);
+        add_if_present(out, metric, work, label("box", box));
+    }
+    for (const auto& [member, label_name, metric] : work_families) {
+        out.begin(metric.name, metric.help);
+        const double unit = metric.name.find("_seconds") == std::string_view::npos ? 1 : 1000;
+        for (const auto& each : work.at(member).as_object()) {
+            out.add(each.value().at_pointer(metric.pointer).to_number<double>() / unit,
+                    label("box", box) + "," + label(label_name, each.key()));
+        }
+    }
+}
+
 }  // namespace
+
+void get_work(Exchange& exchange) {
+    exchange.reply.json(json::serialize(exchange.services.control.work().json(steady_now())));
+}
 
 std::shared_ptr<Figures> register_figures() {
     return registry().add();
@@ -252,12 +300,14 @@ std::shared_ptr<Figures> register_figures() {
 
 void get_metrics(Exchange& exchange) {
     Services& services = exchange.services;
-    const auto on_status = [&config = services.config, reply = exchange.reply](const std::string& text) {
+    const auto on_status = [&config = services.config, &work = services.control.work(),
+                            reply = exchange.reply](const std::string& text) {
         const json::value status = json::parse(text, {}, {.allow_invalid_utf8 = true});
         Exposition out;
         add_cluster_figures(out, status);
         add_box_figures(out, newest_of_each_name(status.at("boxes").as_array()));
         add_gateway_figures(out, config.boxes.at(config.self).name);
+        add_work(out, work.json(steady_now()), config.boxes.at(config.self).name);
         reply.send({.body = out.text(), .content_type = "text/plain; version=0.0.4; charset=utf-8"});
     };
     services.control.status(services.back_here<std::string>(on_status));

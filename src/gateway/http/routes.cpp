@@ -62,6 +62,7 @@ constexpr auto routes = std::to_array<Route>({
 
     even_in_an_outage({verb::get, "/v1/status", get_status, read, cluster}),
     even_in_an_outage({verb::get, "/v1/history", get_history, read, cluster, "since_ms"}),
+    even_in_an_outage({verb::get, "/v1/work", get_work, read, cluster}),
     even_in_an_outage({verb::get, "/metrics", get_metrics, read, cluster}),
     {verb::get, "/v1/ping", get_ping, anyone, nothing},
     {verb::get, "/v1/ready", get_ready, anyone, nothing},

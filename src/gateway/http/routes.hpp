@@ -73,6 +73,7 @@ void get_map(Exchange& exchange);
 void get_shards(Exchange& exchange);
 void get_schema(Exchange& exchange);
 void get_metrics(Exchange& exchange);
+void get_work(Exchange& exchange);
 void get_dashboard_file(Exchange& exchange);
 void post_session(Exchange& exchange);
 void end_session(Exchange& exchange);

@@ -15,6 +15,7 @@
 #include "host/node/guard.hpp"
 #include "host/node/module_heap.hpp"
 #include "host/node/seal.hpp"
+#include "host/node/task_clock.hpp"
 #include "io/pipe/node_pipe.hpp"
 #include "io/pipe/shelf_memory.hpp"
 #include "runtime/deploy/module_folder.hpp"
@@ -80,8 +81,10 @@ int run_node(int argc, char** argv) {
     ::prctl(PR_SET_NAME, "tandem-node");
     // When memory runs out, a node must go before its host, which holds the log and can start another.
     std::ofstream("/proc/self/oom_score_adj") << 1000;
-    NodeCore core(options);
     NodePipe pipe;
+    TaskClock clock(pipe);
+    options.on_task = [&clock](work::Task task) { clock.turn_to(task); };
+    NodeCore core(options);
     guard_user_code(core.activity(), pipe, guarding);
     zero_allocations_of(core.activity());
     serve_host(core, pipe);

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/ages.hpp"
 #include "base/multiples.hpp"
 #include "base/os/send_progress.hpp"
 #include "base/wire.hpp"
@@ -34,6 +35,8 @@ struct Peer {
     std::size_t waiting_bytes = 0;
     bool sending = false;  // It is among those whose delivery is checked.
     Delivery delivery;
+    Ages ages;  // Of the connection's bytes, as the checks have seen them.
+    std::optional<Instant> undelivered_since;
 };
 
 std::size_t backlog_of(const Peer& peer) {
@@ -62,6 +65,14 @@ public:
     [[nodiscard]] const Peer* find(Endpoint endpoint) const {
         const std::size_t place = place_of(endpoint);
         return place < peers_.size() ? peers_[place].get() : nullptr;
+    }
+
+    [[nodiscard]] std::vector<std::pair<Endpoint, Instant>> undelivered_since() const {
+        std::vector<std::pair<Endpoint, Instant>> late;
+        for (const Peer* peer : sending_) {
+            if (peer->undelivered_since) late.emplace_back(peer->endpoint, *peer->undelivered_since);
+        }
+        return late;
     }
 
     Buffer& open_outbox(Endpoint to, std::vector<Buffer*>& open_outboxes) {
@@ -169,6 +180,10 @@ private:
     // False once all is delivered.
     bool check_delivery(Peer& peer) {
         const os::SendProgress progress = os::send_progress(peer.connection->fd());
+        const std::uint64_t undelivered = progress.outstanding ? progress.unacknowledged + backlog_of(peer) : 0;
+        peer.ages.forget_through(progress.acknowledged);
+        peer.undelivered_since = peer.ages.arrival_after(progress.acknowledged);
+        if (undelivered != 0) peer.ages.reach(progress.acknowledged + undelivered, steady_now());
         Delivery& delivery = peer.delivery;
         if (progress.acknowledged != delivery.acknowledged || !progress.outstanding) {
             if (delivery.redialling) switchboard_.hang_up(line_, peer.endpoint);
@@ -219,6 +234,8 @@ private:
         peer.connection.reset();
         peer.awaiting_room = false;
         peer.delivery = {};
+        peer.ages = {};
+        peer.undelivered_since.reset();
     }
 
     void take_notices(LinkHandler& handler) {
@@ -311,6 +328,10 @@ std::size_t Links::undelivered_bytes(Endpoint to) const {
 bool Links::is_losing_packets(Endpoint to) const {
     const Peer* peer = peers_->find(to);
     return peer != nullptr && peer->connection && os::send_progress(peer->connection->fd()).timed_out;
+}
+
+std::vector<std::pair<Endpoint, Instant>> Links::undelivered_since() const {
+    return peers_->undelivered_since();
 }
 
 int Links::fd() const {

@@ -73,6 +73,8 @@ public:
     [[nodiscard]] std::size_t undelivered_bytes(Endpoint to) const;
     // The kernel has timed out on what it last sent to that peer.
     [[nodiscard]] bool is_losing_packets(Endpoint to) const;
+    // When the oldest bytes were flushed that each peer's kernel lacked at the last check, to a tenth of a second.
+    [[nodiscard]] std::vector<std::pair<Endpoint, Instant>> undelivered_since() const;
 
     // Readable (level-triggered) whenever `poll` has work.
     [[nodiscard]] int fd() const;

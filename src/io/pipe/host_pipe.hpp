@@ -39,6 +39,10 @@ public:
     [[nodiscard]] std::uint64_t running() const { return memory_->running; }
     [[nodiscard]] std::uint64_t resident_bytes() const { return memory_->resident_bytes; }
     [[nodiscard]] std::uint64_t cold_bytes() const { return memory_->cold_bytes; }
+    void move_time_to(work::By<work::Task>& us) {
+        for (std::size_t task = 0; task < us.values.size(); ++task)
+            us.values.at(task) += memory_->task_us.values.at(task).exchange(0);
+    }
     void allow_bytes(std::uint64_t bytes) { memory_->allowed_bytes.store(bytes, std::memory_order_relaxed); }
 
 private:

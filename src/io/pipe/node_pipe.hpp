@@ -26,6 +26,9 @@ public:
         reason.copy(words.reason.data(), words.reason.size() - 1);
     }
     void note_running(std::uint64_t id) { memory_->running.store(id, std::memory_order_relaxed); }
+    void add_time(work::Task task, Duration time) {
+        memory_->task_us[task] += static_cast<std::uint64_t>(time.count());
+    }
     // Returns how much may be resident, or zero for any amount.
     std::uint64_t exchange_memory_figures(std::uint64_t resident, std::uint64_t cold) {
         memory_->resident_bytes.store(resident, std::memory_order_relaxed);

@@ -10,6 +10,7 @@
 #include <array>
 
 #include "base/os/shared_mapping.hpp"
+#include "base/work.hpp"
 #include "io/pipe/shared_queue.hpp"
 
 namespace tandem {
@@ -37,6 +38,7 @@ struct PipeMemory {
     std::atomic<std::uint64_t> resident_bytes;
     std::atomic<std::uint64_t> cold_bytes;
     std::atomic<std::uint64_t> allowed_bytes;
+    work::By<work::Task, std::atomic<std::uint64_t>> task_us;  // Processor time that the host has yet to take.
 
     // std::atomic's own wait and notify do not reach across processes.
     void sleep_node(Sleep reason) { ::syscall(SYS_futex, &node, FUTEX_WAIT, reason, nullptr); }

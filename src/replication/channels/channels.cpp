@@ -166,6 +166,12 @@ SendNumber Channels::confirmed_through() const {
     return through;
 }
 
+std::optional<ShardId> Channels::slowest_receiver() const {
+    const auto first_send = [](const auto& each) { return wire::Reader(each.second.unconfirmed.view()).varint(); };
+    const auto slowest = std::ranges::min_element(channels_, {}, first_send);
+    return slowest == channels_.end() ? std::nullopt : std::optional(slowest->first);
+}
+
 std::optional<event::Confirmed> Channels::take_confirmed() {
     // The runtime keeps books on each send that is called lagging, which is slow. So sends that are merely in flight,
     // or wait out a failover, hold `through` back instead.

@@ -33,6 +33,8 @@ public:
     [[nodiscard]] SendNumber last_number() const { return last_number_; }
     // No send up to this number is unconfirmed.
     [[nodiscard]] SendNumber confirmed_through() const;
+    // Of those that have a channel, the one with the oldest send.
+    [[nodiscard]] std::optional<ShardId> slowest_receiver() const;
     // What the copies may trim since the last call, if that is news.
     std::optional<event::Confirmed> take_confirmed();
 

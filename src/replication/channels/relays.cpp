@@ -67,7 +67,7 @@ bool Relays::take(const peer::Relayed& relayed) {
 void Relays::pass_on(const peer::Relayed& relayed) {
     Buffer& outbox = outbox_towards(relayed);
     const std::size_t start = outbox.size();
-    wire::put_frame<peer::Any>(outbox, relayed);
+    lane_.put_counted(outbox, relayed);
     if (are_in_use()) sent_.back().frames.append(outbox.view().substr(start));
 }
 

@@ -34,6 +34,7 @@ bool Admission::hold(Endpoint from, const peer::Request& input) {
     held_bytes_ -= held.size();
     wire::put(held, input);
     ++account.held_count;
+    account.ages.add(1, lane_.now);
     held_bytes_ += held.size();
     return true;
 }
@@ -68,6 +69,7 @@ void Admission::on_logged(Endpoint from, const peer::Request& input, LogIndex en
     ++unrun_.back().inputs[place];
     Line& line = lines_[place];
     ++line.unrun;
+    ++lane_.counts.inputs;
     light_since_sweep_ += input.kind == RequestKind::light_input ? 1 : 0;
     // Otherwise its answer gives the credit back soon enough.
     if (!holds_acknowledgements && !line.accounts.contains(from)) return;
@@ -148,6 +150,17 @@ void Admission::grant(RequestKind kind, bool holds_acknowledgements, bool ends_p
         const bool is_settled = ends_period && !is_waiting && account.credit == full_credit && !holds_acknowledgements;
         each = is_settled ? accounts.erase(each) : std::next(each);
     }
+}
+
+std::optional<Instant> Admission::oldest_held() {
+    std::optional<Instant> oldest;
+    for (Line& line : lines_) {
+        for (auto& [gateway, account] : line.accounts) {
+            if (const auto since = account.ages.oldest_of(account.held_count))
+                oldest = std::min(*since, oldest.value_or(*since));
+        }
+    }
+    return oldest;
 }
 
 Duration Admission::starved_for() const {

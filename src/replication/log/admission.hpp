@@ -9,6 +9,7 @@
 #include <functional>
 #include <map>
 
+#include "base/ages.hpp"
 #include "replication/context.hpp"
 
 namespace tandem {
@@ -35,6 +36,8 @@ public:
     // False if it must be refused instead.
     [[nodiscard]] bool hold(Endpoint from, const peer::Request& input);
     [[nodiscard]] bool is_holding() const { return held_bytes_ != 0; }
+    // When the input came that it has held for longest.
+    std::optional<Instant> oldest_held();
     // Passes on held inputs for as long as there is room.
     void admit(const std::function<Door()>& door, const Take& take);
 
@@ -49,6 +52,7 @@ private:
     // A gateway has one only while its inputs wait or their acknowledgements do, and until it has full credit again.
     struct Account {
         Buffer held;  // Requests.
+        Ages ages;
         std::uint32_t held_count = 0;
         std::uint32_t credit = full_credit;
         std::uint32_t taken_in_period = 0;

@@ -57,6 +57,8 @@ public:
     // The primary stops taking inputs when this is large, which is what bounds the gate.
     [[nodiscard]] std::size_t bytes() const { return uncommitted_.bytes() + amid_cut_.bytes() + unsaved_.bytes(); }
     [[nodiscard]] bool holds_outputs_after(LogIndex index) const { return uncommitted_.latest_cause() > index; }
+    // The first entry whose outputs wait for its commit or its transcript's.
+    [[nodiscard]] std::optional<LogIndex> oldest_unreleased() const { return uncommitted_.oldest_cause(); }
 
 private:
     // Outputs that wait for one of the limits.
@@ -87,6 +89,9 @@ private:
 
         [[nodiscard]] std::size_t bytes() const { return frames_.size(); }
         [[nodiscard]] LogIndex latest_cause() const { return runs_.empty() ? LogIndex{} : runs_.back().cause; }
+        [[nodiscard]] std::optional<LogIndex> oldest_cause() const {
+            return runs_.empty() ? std::nullopt : std::optional(runs_.front().cause);
+        }
 
     private:
         struct Run {

@@ -404,6 +404,7 @@ void Primary::log_outages() {
 
 void Primary::sweep() {
     replicator_->sweep();
+    mark_ages();
     lacks_disk_room_ = lane_.lacks_disk_room_for(replica_.shard());
     // Keeps an idle shard's clock and alarm from going back with the cluster's time.
     replica_.advance_clock_to(lane_.wall);

@@ -80,7 +80,8 @@ public:
     [[nodiscard]] bool has_released(ShardId child) const;
     // For the map: what is committed of this shard's birth, and its wish to split.
     void add_to(Petition& petition) const;
-    // These two are for the status. The first counts since it was last called.
+    // These three are for the status. The second counts since it was last called.
+    void add_to(work::Waits& waits);
     std::uint64_t take_event_count() { return std::exchange(event_count_, 0); }
     [[nodiscard]] bool pushes_back() const {
         return service_ && (overloaded(*service_) || service_->admission.is_holding());
@@ -117,6 +118,7 @@ private:
         bool is_birth_logged = false;
         std::optional<SendNumber> child_awaits;  // It sends nothing until the log has that these are confirmed.
         Fifo<std::pair<LogIndex, std::string>> held_notes;  // Each waits for the transcripts through that entry.
+        Ages send_ages;
     };
 
     // The figures count it as so many events.
@@ -144,6 +146,7 @@ private:
     [[nodiscard]] LogIndex open_index() const { return replica_.log().last() + (draft_.empty() ? 1 : 2); }
     void follow_protocol();
     void log_outages();
+    void mark_ages();
     void log_held_notes(Service& service);
     void log_cut_step(CutId cut, CutStep step);
     // False unless the request is one of a cut's two steps that no node sees.
@@ -189,6 +192,8 @@ private:
     // Messages and requests that came before the service began, and messages and probes that wait for room. Each
     // is behind its sender.
     Buffer deferred_;
+    Ages deferred_ages_;  // Of its bytes.
+    Ages entry_ages_;
     Fifo<std::pair<LogIndex, WallTime>> uncommitted_requests_;  // The entries that have any.
     TickAlarm tick_alarm_;
     Instant trim_at_;
@@ -223,8 +228,10 @@ void Primary::defer(Endpoint from, const Frame& frame) {
         ++lane_.figures.frames_dropped;
         return;
     }
+    const std::size_t before = deferred_.size();
     wire::put(deferred_, from);
     wire::put_frame<Deferred>(deferred_, frame);
+    deferred_ages_.add(deferred_.size() - before, lane_.now);
 }
 
 }  // namespace tandem

@@ -42,6 +42,7 @@ peer::Readiness Replica::readiness() const {
 void Replica::wake() {
     if (std::exchange(executes_, true) || state_ != State::logging) return;
     TANDEM_RARE("a spare wakes");
+    ++lane_.counts.loads[work::LoadCause::woken];
     // Not past an entry that is held back: only a backup that has caught up is let run one on which its primary failed.
     woken_at_ = std::min(log_.committed(), replayable_);
     // Many wake at once, so each waits for its turn to read.
@@ -124,7 +125,7 @@ void Replica::cut_after(LogIndex index) {
     lineage_.cut_after(index);
     if (fed_ > index || (state_ == State::live && transcripts_.has_followed_one_that_was_cut())) {
         TANDEM_RARE("former primary discards its state");
-        reload();
+        reload(work::LoadCause::log_cut);
     }
 }
 
@@ -134,7 +135,7 @@ void Replica::commit_through(LogIndex index) {
     settle_transcripts();
     bool must_reload = false;
     parks_.commit_through(index, [&](Parks::Pending& pending) { must_reload |= !give_to_node(pending); });
-    if (must_reload) reload();
+    if (must_reload) reload(work::LoadCause::handler_failed);
     catch_up();
 }
 
@@ -142,7 +143,7 @@ void Replica::settle_transcripts() {
     if (state_ != State::live && state_ != State::faulted) return;
     if (transcripts_.settle()) return save_committed_increment();
     TANDEM_RARE("a copy has made other records than the log has");
-    reload();
+    reload(work::LoadCause::transcript);
 }
 
 LogIndex Replica::settled_through() const {
@@ -201,7 +202,7 @@ void Replica::trim(LogIndex unwanted_through) {
 
 void Replica::execute_ahead(bool ahead) {
     ahead_ = ahead;
-    if (ahead && awaits_turn_to_read()) reload();
+    if (ahead && awaits_turn_to_read()) begin_reading();
     // A new primary is about to commit these. If they are cut after all, so is what it ran, and it is loaded again.
     if (ahead) std::ranges::for_each(parks_.uncommitted(), [&](Parks::Pending& pending) { give_to_node(pending); });
     feed();
@@ -223,7 +224,7 @@ void Replica::feed() {
     const bool is_stopped = !ahead_ && lag() > lane_.tuning.lag_that_stops;
     if (supplied() < log_.base().index && !(is_stopped && is_node_busy())) {
         TANDEM_RARE("a late node is loaded again");
-        return reload();
+        return reload(work::LoadCause::late_node);
     }
     if (is_stopped) return;
     due_ = std::max(due_, ahead_ ? log_.last() : std::min(log_.committed(), replayable_));
@@ -247,7 +248,7 @@ void Replica::give_due(std::size_t most_bytes) {
     Buffer scratch;
     for (std::size_t bytes = 0; fed_ < due_ && bytes < most_bytes; fed_ = fed_ + 1) {
         const ByteView entry = stored_ ? stored_->chain.entries[stored_->next++] : log_.between(fed_, fed_ + 1);
-        to_node::Execute execute{entry};
+        to_node::Execute execute{.entry = entry, .is_replay = is_replaying_};
         if (fed_ < transcribed) {
             execute.transcript = transcripts_.logged(fed_ + 1, scratch);
             transcripts_.on_fed_with_transcript(fed_ + 1);
@@ -286,7 +287,7 @@ bool Replica::retry_what_ran_before() {
     if (!fault_ || fault_->step.index > std::max(ran_before_, transcripts_.logged_through())) return false;
     if (!parks_.take_retry(fault_->step, lane_.now)) return false;
     lane_.alert(fmt::format("shard {} tries again an event that had run without fault: {}", shard_, fault_->reason));
-    reload();
+    reload(work::LoadCause::handler_failed);
     return true;
 }
 
@@ -294,7 +295,7 @@ void Replica::on_fault_not_shared(Step step) {
     if (retried_with_transcript_ != step && transcripts_.may_have_run_unguided(step.index)) {
         if (transcripts_.committed_through() < step.index) return;
         retried_with_transcript_ = step;
-        return reload();
+        return reload(work::LoadCause::handler_failed);
     }
     TANDEM_RARE("fault not reproduced");
     mark_damaged("a handler failed here, and not on the primary");
@@ -339,7 +340,7 @@ void Replica::on(const from_node::Faulted& faulted) {
 
 void Replica::on(const from_node::Differs& differs) {
     // It may only have run ahead of the transcripts. A real difference shows again once it has followed them.
-    if (differs.difference && ahead_ && transcripts_.is_in_doubt()) return reload();
+    if (differs.difference && ahead_ && transcripts_.is_in_doubt()) return reload(work::LoadCause::transcript);
     difference_ = differs.difference;
     saved_.set_trusted(!difference_);
     if (!difference_) agreed_at_ = differs.index;
@@ -357,10 +358,11 @@ void Replica::install(const ShardSnapshot& snapshot) {
     if (TANDEM_PLANTED("snapshot-clears-the-log")) log_.start_after(snapshot.position);
     saved_.install(snapshot);
     if (!executes_) return only_log();
+    ++lane_.counts.loads[work::LoadCause::fetched];
     if (snapshot.position.index < log_.base().index || !snapshot.is_whole()) {
         TANDEM_RARE("joiner catches up from its journal");
         state_ = State::reading;
-        return reload();
+        return begin_reading();
     }
     load(snapshot.position, snapshot.state);
     feed();

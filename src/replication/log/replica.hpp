@@ -115,7 +115,9 @@ public:
     // Gives the node the entry that is to be appended next, which may gain a preface meanwhile. False if the node is
     // behind, and so would not answer soon.
     bool run_draft(const Entry& entry);
-    void reload();
+    void reload(work::LoadCause cause);
+    // The same for a load that has been counted, and has waited for its turn.
+    void begin_reading();
     void move_to(NodeId node);
     // These give up the state, and go on logging.
     void give_up_state();
@@ -136,8 +138,7 @@ public:
     // Loading goes in pieces, which `pace_loading` shares out. This copies one from the disk's entries into the log,
     // and is false if there is none to copy.
     bool open_piece();
-    // After a restart or on waking, a copy may have to wait before it reads its entries for the node. `reload` ends
-    // that.
+    // After a restart or on waking, a copy may have to wait before it reads its entries for the node.
     [[nodiscard]] bool awaits_turn_to_read() const { return state_ == State::reading && read_ticket_ == 0; }
     [[nodiscard]] std::size_t unreplayed_bytes() const;
     // Whether the node has run what it was given of a replay, and more is due.

@@ -60,6 +60,7 @@ void Replica::finish_opening() {
     lane_.has_election = true;
     bytes_to_read_ = stored->holdings.entries.size();
     if (!executes_) return only_log();
+    ++lane_.counts.loads[work::LoadCause::started];
     stored->chain.entries.resize(log_.base().index - stored->chain.start.index);
     stored->chain.end = log_.base();
     stored->next = 0;
@@ -80,8 +81,13 @@ std::size_t Replica::unreplayed_bytes() const {
     return stored_ && state_ != State::opening ? stored_->holdings.entries.size() : 0;
 }
 
-void Replica::reload() {
+void Replica::reload(work::LoadCause cause) {
     if (!has_state()) return;
+    ++lane_.counts.loads[cause];
+    begin_reading();
+}
+
+void Replica::begin_reading() {
     state_ = State::reading;
     forget_node();
     read_ticket_ = ++lane_.last_ticket;

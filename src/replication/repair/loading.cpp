@@ -23,7 +23,7 @@ void pace_reading(LaneContext& lane, std::span<Membership* const> memberships) {
         if (!each->replica.awaits_turn_to_read()) continue;
         if (lane.unreplayed_bytes >= lane.tuning.unreplayed_bytes)
             return TANDEM_RARE("a restarted copy waits to read its log");
-        each->replica.reload();
+        each->replica.begin_reading();
         lane.unreplayed_bytes += each->replica.unreplayed_bytes();
     }
 }

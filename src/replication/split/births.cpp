@@ -119,7 +119,7 @@ void Births::find_half(Membership& child) {
     if (has_waited(shard, wait_for_replay) && !child.primary) return fetch_instead(replica);
     if (parent->replica.has_spent_half_of(shard)) {
         TANDEM_RARE("a parent is replayed, since its child needs the half again");
-        parent->replica.reload();
+        parent->replica.reload(work::LoadCause::split);
         lane_.has_election = true;
     } else if (child.primary) {
         parent->replica.catch_up_at_once();

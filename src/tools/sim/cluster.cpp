@@ -215,6 +215,24 @@ std::uint64_t Cluster::total(std::uint64_t LaneFigures::*counter) const {
     return count;
 }
 
+std::uint64_t Cluster::loads(std::optional<work::LoadCause> cause) const {
+    return total_work([&](const work::Counts& counts) { return cause ? counts.loads[*cause] : counts.loads.sum(); });
+}
+
+std::uint64_t Cluster::primaries_replaced() const {
+    return total_work([](const work::Counts& counts) {
+        return counts.successions.sum() - counts.successions[work::Succession::first];
+    });
+}
+
+std::uint64_t Cluster::total_work(const std::function<std::uint64_t(const work::Counts&)>& count_in) const {
+    std::uint64_t count = 0;
+    for (const auto& host : every_host_) {
+        for (LaneId lane = 0; lane < options_.lanes; ++lane) count += count_in(host->lane(lane).look_at_work().counts);
+    }
+    return count;
+}
+
 std::vector<std::string> Cluster::alerts() const {
     std::vector<std::string> alerts;
     for (const auto& host : every_host_) {

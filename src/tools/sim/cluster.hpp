@@ -74,6 +74,10 @@ public:
     [[nodiscard]] std::uint64_t divergences() const;
     // Of snapshots and journals that boxes have fetched from each other.
     [[nodiscard]] std::uint64_t bytes_copied() const;
+    // How often any copy has been loaded, for that cause or for any.
+    [[nodiscard]] std::uint64_t loads(std::optional<work::LoadCause> cause = std::nullopt) const;
+    // By a take-over or a hand-over.
+    [[nodiscard]] std::uint64_t primaries_replaced() const;
     // What the lanes have had to tell an operator, such as that a copy was damaged.
     [[nodiscard]] std::vector<std::string> alerts() const;
 
@@ -83,6 +87,7 @@ private:
     [[nodiscard]] bool is_running(BoxId box) const override { return hosts_[box] != nullptr; }
     void reset_links(BoxId box);
     [[nodiscard]] std::uint64_t total(std::uint64_t LaneFigures::*counter) const;
+    [[nodiscard]] std::uint64_t total_work(const std::function<std::uint64_t(const work::Counts&)>& count_in) const;
 
     Options options_;
     World world_;

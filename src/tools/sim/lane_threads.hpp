@@ -116,6 +116,7 @@ public:
     [[nodiscard]] std::optional<Term> term_led(ShardId shard) const { return lane_.term_led(shard); }
     std::vector<LedShard> look_at_led_shards() { return lane_.look_at_led_shards(); }
     LaneFigures figures() { return lane_.take_figures(); }
+    work::OfLane look_at_work() { return lane_.look_at_work(); }
 
 private:
     void begin_turn() override;
