@@ -8,6 +8,7 @@
 #pragma once
 
 #include <chrono>
+#include <concepts>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -26,7 +27,7 @@ public:
         refused,      // The request is invalid, and was not applied.
         denied,       // The token is unknown, or does not allow this. Nothing was applied.
         unavailable,  // No box served the call in time. It applied nothing.
-        unknown,      // An input may have been applied, or may yet be. Sending it again may apply it twice.
+        unknown,      // An input may have been applied, or may yet be. Send it again only if it has a key.
         mismatch,     // The cluster's answer does not fit the C++ type. If it is a reply, its input was applied.
     };
 
@@ -89,6 +90,12 @@ struct ClientOptions {
     // A call that waits throws ClientError when nothing has been answered for this long. No input is given up.
     std::chrono::milliseconds patience{30'000};
     std::optional<std::size_t> first_endpoint;  // By default a random one.
+};
+
+struct SendOptions {
+    // Names the input at its process. For 24 hours, an input with that key is applied once, even if the program
+    // restarts and sends it again. The repeat gets the first outcome, and a different message under the key is refused.
+    std::optional<std::string> key;
 };
 
 // A reply or record from the cluster. Valid only during the callback that receives it.
@@ -200,10 +207,19 @@ public:
     // throw ClientError.
     template <class Message>
     void send(std::string_view process, const Message& message, OnOutcome done = {}) {
+        send(process, message, SendOptions{}, std::move(done));
+    }
+
+    // The same, as in `send(process, message, {.key = "order-17"})`. An input with a key leaves once the earlier ones
+    // to its process have their outcomes, and later ones wait for its own. `Options` is a parameter only so that a bare
+    // `{}` in its place still means "no callback".
+    template <class Message, std::same_as<SendOptions> Options = SendOptions>
+    void send(std::string_view process, const Message& message, const Options& options, OnOutcome done = {}) {
         detail::Scratch encoded;
         detail::put_message(encoded, message);
         const client::LocalType& type = client::local_type<Message>;
-        submit(process, type, encoded.view(), std::move(done));
+        const SendOptions& given = options;
+        submit(process, type, encoded.view(), given, std::move(done));
     }
 
     // Whether `send` would return at once.
@@ -212,16 +228,16 @@ public:
 
     // Sends an input and waits until it is saved. Throws ClientError if it is not.
     template <class Message>
-    void call(std::string_view process, const Message& message) {
-        exchange(process, client::local_type<Message>, encode_message(message));
+    void call(std::string_view process, const Message& message, const SendOptions& options = {}) {
+        exchange(process, client::local_type<Message>, encode_message(message), options);
     }
 
     // The same, and returns the handler's reply. Throws ClientError if that is not a Reply. Its kind is `unknown` if
     // the process is parked, or the reply is still deferred or no longer kept.
     template <class Reply, class Message>
-    Reply ask(std::string_view process, const Message& message) {
+    Reply ask(std::string_view process, const Message& message, const SendOptions& options = {}) {
         const std::string reply =
-            exchange(process, client::local_type<Message>, encode_message(message), /*wants_reply=*/true);
+            exchange(process, client::local_type<Message>, encode_message(message), options, /*wants_reply=*/true);
         if (auto value = received(reply).as<Reply>()) return std::move(*value);
         throw ClientError(
             std::string(process) + " saved the input but did not reply with a " + std::string(name_of<Reply>),
@@ -276,9 +292,10 @@ public:
     [[nodiscard]] const std::string& producer() const;
 
 private:
-    void submit(std::string_view process, const client::LocalType& type, std::string_view message, OnOutcome done);
+    void submit(std::string_view process, const client::LocalType& type, std::string_view message,
+                const SendOptions& options, OnOutcome done);
     std::string exchange(std::string_view process, const client::LocalType& type, std::string_view message,
-                         bool wants_reply = false);
+                         const SendOptions& options, bool wants_reply = false);
     std::optional<std::string> fetch_state(std::string_view process, const client::LocalType& type);
     std::uint64_t scan_as(std::string_view prefix, const client::LocalType& type, const client::OnScanned& on_state,
                           const OnMail& on_mail);

@@ -31,13 +31,15 @@ client::Session& Client::session() const {
     return *session_;
 }
 
-void Client::submit(std::string_view process, const client::LocalType& type, std::string_view message, OnOutcome done) {
-    session().submit(process, type, message, std::move(done));
+void Client::submit(std::string_view process, const client::LocalType& type, std::string_view message,
+                    const SendOptions& options, OnOutcome done) {
+    if (options.key && options.key->empty()) throw ClientError("a key must not be empty");
+    session().submit(process, type, message, options.key ? ByteView(*options.key) : ByteView(), std::move(done));
 }
 
 // The result is shared with the callback, which lives on if the wait throws.
 std::string Client::exchange(std::string_view process, const client::LocalType& type, std::string_view message,
-                             bool wants_reply) {
+                             const SendOptions& options, bool wants_reply) {
     struct Result {
         std::optional<Outcome::Status> status;
         std::string reply;
@@ -47,7 +49,7 @@ std::string Client::exchange(std::string_view process, const client::LocalType& 
     };
     session().throw_earlier_failure();
     const auto result = std::make_shared<Result>();
-    submit(process, type, message, [result](const Outcome& outcome) {
+    submit(process, type, message, options, [result](const Outcome& outcome) {
         *result = {outcome.status, std::string(outcome.reply.message_), std::string(outcome.detail), outcome.kind,
                    outcome.parked};
     });

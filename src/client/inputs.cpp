@@ -52,17 +52,19 @@ Inputs::Process& Inputs::process_named(std::string_view name) {
     return process;
 }
 
-void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome done) {
+void Inputs::add(std::string_view process, ByteView message, Client::OnOutcome done, ByteView key) {
     if (free_.empty()) free_.push_back(&calls_.emplace_back(Call{.id = static_cast<std::uint32_t>(calls_.size())}));
     Call& call = *free_.back();
     free_.pop_back();
     Process& to = process_named(process);
     if (to.first == nullptr && to.producer != &latest_producer()) change_producer(to);
     call.to = &to;
-    call.seq = ++to.numbered;
+    call.key = key.empty() ? nullptr : std::make_unique<std::string>(key);
+    call.seq = call.key ? 0 : ++to.numbered;
+    call.order = ++added_;
     call.next = nullptr;
     call.status.reset();
-    call.is_uncompared = call.was_overtaken = false;
+    call.is_uncompared = call.was_overtaken = call.is_adrift = false;
     call.refusal.reset();
     call.first_sent = {};
     call.bytes = message;
@@ -92,19 +94,28 @@ void Inputs::on(const to_client::Credit& frame) {
 void Inputs::transmit(Process& process, std::size_t most) {
     if (outbox_ == nullptr || process.abandoned || process.has_expired) return;
     auto* const limit = credits_.limit_on(process.name);
-    for (; process.unsent != nullptr && most > 0; process.unsent = process.unsent->next, --most) {
+    for (; can_send_next(process) && most > 0; process.unsent = process.unsent->next, --most) {
         Call& call = *process.unsent;
         if (call.status) continue;
         if (limit != nullptr && !limit->spend()) {
             if (process.turns == 0) await_credit(process);
             return;
         }
-        name_producer_of(process);
-        outbox_->put(from_client::Input{call.id, process.name, call.seq, call.refusal ? ByteView{} : call.bytes});
+        if (call.key) {
+            outbox_->put(from_client::KeyedInput{call.id, process.name, *call.key, call.bytes});
+        } else {
+            name_producer_of(process);
+            outbox_->put(from_client::Input{call.id, process.name, call.seq, call.refusal ? ByteView{} : call.bytes});
+        }
         call.sent_first = &call == process.first;
         if (call.first_sent == WallTime{}) call.first_sent = rough_wall_time();
         ++call.copies;
     }
+}
+
+bool Inputs::can_send_next(const Process& process) {
+    const Call* const next = process.unsent;
+    return next != nullptr && (next == process.first || (!next->key && !process.first->key));
 }
 
 void Inputs::name_producer_of(const Process& process) {
@@ -125,7 +136,7 @@ void Inputs::detach() {
     credits_.clear([](Process* process) { process->turns = 0; });
     for (Call& call : calls_) {
         if (call.to == nullptr) continue;
-        call.copies = 0;
+        call.is_adrift |= std::exchange(call.copies, 0) != 0;
         Process& process = *call.to;
         if (process.first != &call) continue;
         process.unsent = &call;
@@ -196,13 +207,14 @@ void Inputs::change_producer(Process& process) {
     process.unsent = process.first;
     for (Call* call = process.first; call != nullptr; call = call->next) {
         // One that has its outcome is not sent again, so it must leave no gap.
+        if (call->key) continue;
         call->seq = call->status ? process.numbered + 1 : ++process.numbered;
         call->first_sent = {};
     }
 }
 
 bool Inputs::will_be_sent(const Call& call) {
-    return call.to->unsent != nullptr && call.to->unsent->seq <= call.seq;
+    return call.to->unsent != nullptr && call.to->unsent->order <= call.order;
 }
 
 // Only the answer to a call's last copy decides what to do next: the earlier ones have been acted on already.
@@ -222,12 +234,15 @@ void Inputs::on_gap(CallId id, std::uint64_t expected) {
 void Inputs::on_failed(CallId id, to_client::Fault fault, ByteView detail) {
     Call* const call = take_answered(id);
     if (call == nullptr) return;
+    call->is_adrift |= fault == to_client::Fault::unknown;
     if (fault == to_client::Fault::declined && !call->status) {
         call->kind = ClientError::Kind::refused;
         conclude(*call, Status::refused, detail);
     } else if (call->copies == 0 && !call->status) {
         if (fault == to_client::Fault::busy || fault == to_client::Fault::unknown) {
             go_back(*call);
+        } else if (call->key) {
+            on_key_refused(*call, fault, detail);
         } else if (fault == to_client::Fault::reused) {
             on_reused(*call, detail);
         } else {
@@ -235,6 +250,13 @@ void Inputs::on_failed(CallId id, to_client::Fault fault, ByteView detail) {
         }
     }
     settle(*call->to);
+}
+
+// No blank can take a key's place, so a copy that went unanswered may have been valid, or may be when it arrives.
+void Inputs::on_key_refused(Call& call, to_client::Fault fault, ByteView detail) {
+    call.kind = kind_of(fault);
+    if (!call.is_adrift || fault == to_client::Fault::reused) return conclude(call, Status::refused, detail);
+    conclude(call, Status::abandoned, fmt::format("an earlier copy may be applied, but this one was not: {}", detail));
 }
 
 void Inputs::on_reused(Call& call, ByteView detail) {
@@ -282,7 +304,7 @@ void Inputs::retry() {
         if (process.has_expired) change_producer(process);
         transmit(process, process.burst);
         retrying_.pop_front();
-        process.burst = process.unsent == nullptr ? 0 : std::min(2 * process.burst, largest_burst);
+        process.burst = can_send_next(process) ? std::min(2 * process.burst, largest_burst) : 0;
         if (process.burst != 0) retrying_.push_back(&process);
     }
 }
@@ -297,9 +319,12 @@ void Inputs::settle(Process& process) {
     while (process.first != nullptr && process.first->copies == 0) {
         Call& call = *process.first;
         if (!call.status && process.abandoned) conclude(call, Status::abandoned, numbers_lost);
-        if (!call.status) return;
+        if (!call.status) break;
         failures_.keep_any_from([&] { report_first(process); });
     }
+    // An input with a key may have been in the way, or may have its turn now.
+    if (process.unsent != nullptr && process.unsent == process.first && process.burst == 0 && process.turns == 0)
+        transmit(process, everything);
 }
 
 // The call is freed first, because the callback may send another input, or throw.
@@ -317,7 +342,7 @@ void Inputs::report_first(Process& process) {
     free_.push_back(&call);
 
     const bool saved = status == Status::saved;
-    if (saved && reported_.size() >= smallest_released_reply && outbox_ != nullptr) {
+    if (saved && !call.key && reported_.size() >= smallest_released_reply && outbox_ != nullptr) {
         name_producer_of(process);
         outbox_->put(from_client::Received{process.name, call.seq});
     }

@@ -4,6 +4,8 @@
 // that turned up later would be applied a second time. Yet a refused input uses up no number, and those behind it need
 // that. So a blank input takes its place. Inputs are renumbered only under a new producer, once the shard has said that
 // the old one has expired and can apply nothing more.
+//
+// An input with a key takes no number, so nothing in the cluster keeps it in order. It travels alone for its process.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -30,7 +32,8 @@ public:
     // Whether an input that has no outcome yet may have reached a box.
     [[nodiscard]] bool has_sent_any() const;
 
-    void add(std::string_view process, ByteView message, Client::OnOutcome done);
+    // With an empty key, the input gets a number.
+    void add(std::string_view process, ByteView message, Client::OnOutcome done, ByteView key = {});
 
     // Sends everything that has no outcome to a new gateway.
     void attach(Outbox& outbox);
@@ -57,15 +60,18 @@ private:
         std::uint32_t id = 0;
         std::uint32_t copies = 0;  // Sent to this gateway and not yet answered.
         std::uint64_t seq = 0;
-        Process* to = nullptr;  // Null while the call is free.
+        std::uint64_t order = 0;  // Rises from call to call.
+        Process* to = nullptr;    // Null while the call is free.
         Call* next = nullptr;
         std::optional<Outcome::Status> status;
         bool is_uncompared = false;            // The shard could not tell which input had used its number.
         bool was_overtaken = false;            // A stray copy of it came before its blank.
         bool sent_first = false;               // All before it were saved when its latest copy was sent.
+        bool is_adrift = false;                // A copy went unanswered.
         ClientError::Kind kind{};              // Of a refusal.
         std::string bytes;                     // The message; once it has a status, the reply or the detail.
         std::unique_ptr<std::string> refusal;  // While this is set, a blank is sent in its place.
+        std::unique_ptr<std::string> key;      // Null if it has a number.
         WallTime first_sent;                   // To any gateway. Zero until then.
         Client::OnOutcome done;
     };
@@ -89,6 +95,8 @@ private:
     void await_credit(Process& process);
     void name_producer_of(const Process& process);
     [[nodiscard]] static bool will_be_sent(const Call& call);
+    [[nodiscard]] static bool can_send_next(const Process& process);
+    void on_key_refused(Call& call, to_client::Fault fault, ByteView detail);
     void on_reused(Call& call, ByteView detail);
     void on_refused(Call& call, to_client::Fault fault, ByteView detail);
     void change_producer(Process& process);
@@ -110,6 +118,7 @@ private:
     std::deque<Process*> retrying_;
     Credits<Process*> credits_;
     std::size_t bytes_ = 0;
+    std::uint64_t added_ = 0;
     std::string reported_;
 };
 

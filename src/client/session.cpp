@@ -44,16 +44,16 @@ bool Session::has_room() const {
     return inputs_.size() == 0 || (inputs_.size() < options_.window && inputs_.bytes() < options_.window_bytes);
 }
 
-void Session::submit(std::string_view process, const LocalType& type, ByteView message, Client::OnOutcome done) {
-    if (process.size() + message.size() > largest_input) {
-        throw ClientError(fmt::format("an input of {} bytes is too large to send", process.size() + message.size()));
-    }
+void Session::submit(std::string_view process, const LocalType& type, ByteView message, ByteView key,
+                     Client::OnOutcome done) {
+    if (const std::size_t bytes = process.size() + message.size() + key.size(); bytes > largest_input)
+        throw ClientError(fmt::format("an input of {} bytes is too large to send", bytes));
     if (!has_room() && !in_turn_) {
         throw_earlier_failure();
         wait_until([this] { return has_room(); }, Kind::unavailable);
     }
     catalogue_.use(type, boxes_.current() == nullptr ? nullptr : &boxes_.current()->outbox());
-    inputs_.add(process, message, std::move(done));
+    inputs_.add(process, message, std::move(done), key);
 }
 
 void Session::require_no_callback() const {

@@ -12,7 +12,8 @@ class Session {
 public:
     Session(const Access& access, const ClientOptions& options);
 
-    void submit(std::string_view process, const LocalType& type, ByteView message, Client::OnOutcome done);
+    void submit(std::string_view process, const LocalType& type, ByteView message, ByteView key,
+                Client::OnOutcome done);
     [[nodiscard]] bool has_room() const;
     // Both throw ClientError if the token is turned down, and leave every other failure in `failures`.
     void poll(Duration wait);

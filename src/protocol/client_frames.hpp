@@ -160,8 +160,17 @@ struct Producer {
     ByteView name;
 };
 
+// An input under an idempotency key, which is the same as that key over HTTP. Answered once: by Saved or Failed. It is
+// in no order with other inputs, so a client sends it only while it has no other open for that process.
+struct KeyedInput {
+    CallId id = 0;
+    ByteView to;
+    ByteView key;
+    ByteView message;
+};
+
 using Any = std::variant<Hello, Describe, Input, Subscribe, Unsubscribe, Read, Received, Ping, History, SubscribeInEra,
-                         PutConsumer, Consume, Acknowledge, Producer>;
+                         PutConsumer, Consume, Acknowledge, Producer, KeyedInput>;
 
 }  // namespace from_client
 

@@ -34,6 +34,15 @@ TANDEM_FIELDS(Ledger, total)
 
 }  // namespace older
 
+namespace rebuilt {
+
+struct Reading {
+    std::int64_t watt_hours = 0;
+};
+TANDEM_FIELDS(Reading, watt_hours)
+
+}  // namespace rebuilt
+
 namespace misspelt {
 
 struct Reading {
@@ -83,6 +92,31 @@ int in_child(const std::function<void()>& work) {
     int status = 0;
     ::waitpid(child, &status, 0);
     return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+}
+
+TEST(Client, AppliesAKeyOnceThoughItsProgramRestartsOrIsBuiltAnew) {
+    const TestCluster cluster({.module = GRID_MODULE, .boxes = 3});
+    for (int run = 0; run < 2; ++run) {
+        Client client(access_to(cluster));
+        for (int row = 0; row < 50; ++row)
+            client.send("meter/1", older::Reading{.watt_hours = 5}, {.key = "row " + std::to_string(row)});
+        client.send("meter/1", older::Reading{.watt_hours = 1000}, {});
+        client.flush();
+    }
+    Client client(access_to(cluster));
+    client.call("meter/1", rebuilt::Reading{.watt_hours = 5}, {.key = "row 0"});
+    const auto kind_under = [&](const char* key) {
+        try {
+            client.call("meter/1", older::Reading{.watt_hours = 6}, {.key = key});
+        } catch (const ClientError& error) {
+            return std::optional(error.kind());
+        }
+        return std::optional<Kind>();
+    };
+    EXPECT_EQ(kind_under("row 1"), Kind::refused);
+    EXPECT_EQ(kind_under(""), Kind::refused);
+    EXPECT_EQ(cluster.tandem({"send", "meter/1", "Reading", R"({"watt_hours":5})", "--key", "row 2"}).status, 0);
+    EXPECT_EQ(client.read<Total>("meter/1").value().total, 2250);
 }
 
 TEST(Client, SendsAsksAndReads) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <set>
 
 #include "base/layout.hpp"
 #include "protocol/expiring_producer.hpp"
@@ -27,9 +28,11 @@ struct Copy {
 struct Story {
     Story() { inputs.attach(outbox); }
 
-    void send(const std::string& to, const std::string& message) {
-        inputs.add(to, message,
-                   [this, to, message](const Outcome& outcome) { outcomes[to].emplace_back(message, outcome.status); });
+    void send(const std::string& to, const std::string& message, const std::string& key = {}) {
+        const auto note = [this, to, message](const Outcome& outcome) {
+            outcomes[to].emplace_back(message, outcome.status);
+        };
+        inputs.add(to, message, note, key);
     }
 
     std::deque<Copy> take_sent() {
@@ -41,10 +44,13 @@ struct Story {
             const auto keep = [&](const from_client::Input& input) {
                 copies.push_back({input.id, std::string(input.to), input.seq, std::string(input.message)});
             };
+            const auto keep_keyed = [&](const from_client::KeyedInput& input) {
+                copies.push_back({input.id, std::string(input.to), 0, std::string(input.message)});
+            };
             const auto release = [&](const from_client::Received& received) { released.push_back(received.seq); };
             const auto name = [&](const from_client::Producer& producer) { named.emplace_back(producer.name); };
-            wire::for_each_frame<from_client::Any>(batch.frames,
-                                                   wire::Overloaded{keep, release, name, [](const auto&) {}});
+            wire::for_each_frame<from_client::Any>(
+                batch.frames, wire::Overloaded{keep, keep_keyed, release, name, [](const auto&) {}});
             batches.consume(batch.bytes_taken());
         }
         return copies;
@@ -53,6 +59,8 @@ struct Story {
     static bool is_bad(const Copy& copy) { return copy.message.starts_with("bad") || copy.to.starts_with("bad"); }
 
     void arrive_unanswered(const Copy& copy) {
+        if (!is_bad(copy) && copy.seq == 0 && used_keys.insert(copy.message).second)
+            applied[copy.to].push_back(copy.message);
         if (is_bad(copy) || copy.seq != used[copy.to] + 1) return;
         ++used[copy.to];
         if (!copy.message.empty()) applied[copy.to].push_back(copy.message);
@@ -86,6 +94,7 @@ struct Story {
     std::vector<std::uint64_t> released;
     std::vector<std::string> named;  // The producers that came after the Hello's.
     std::map<std::string, std::uint64_t> used;
+    std::set<std::string> used_keys;  // Each key goes with one message, which stands for it here.
     std::map<std::string, std::vector<std::string>> applied;
     std::map<std::string, std::vector<std::pair<std::string, Status>>> outcomes;
 };
@@ -311,6 +320,38 @@ TEST(Inputs, ExactlyThoseReportedSavedAreAppliedWhateverGoesWrong) {
             ASSERT_EQ(story.applied[process], saved);
         }
     }
+}
+
+TEST(Inputs, WithAndWithoutKeysAreAppliedOnceAndInOrderWhateverIsLostOrLate) {
+    for (unsigned seed = 0; seed < 200; ++seed) {
+        std::mt19937 random(seed);
+        Story story;
+        std::vector<std::string> sent;
+        std::deque<Copy> strays;
+        while (sent.size() < 40 || story.inputs.size() != 0) {
+            for (unsigned more = random() % 4; more > 0 && sent.size() < 40; --more) {
+                const std::string& message = sent.emplace_back(std::to_string(sent.size()));
+                story.send("a/1", message, random() % 2 == 0 ? message : "");
+            }
+            if (random() % 4 == 0) std::ranges::move(story.change_gateway(), std::back_inserter(strays));
+            if (!strays.empty()) story.arrive_unanswered(strays[random() % strays.size()]);
+            for (const Copy& copy : story.take_sent())
+                random() % 8 == 0 ? story.inputs.on_failed(copy.id, Fault::busy, {}) : story.arrive(copy);
+        }
+        ASSERT_EQ(story.applied["a/1"], sent) << seed;
+        ASSERT_THAT(story.outcomes["a/1"], testing::Each(Pair(testing::_, Status::saved))) << seed;
+    }
+}
+
+TEST(Inputs, OneWithAKeyIsRefusedOnlyIfNoCopyWentUnanswered) {
+    Story story;
+    story.send("a/1", "bad and adrift", "first");
+    story.send("a/1", "bad", "second");
+    story.send("a/1", "good");
+    story.change_gateway();
+    story.run_until_quiet();
+    EXPECT_THAT(story.outcomes["a/1"], ElementsAre(Pair("bad and adrift", Status::abandoned),
+                                                   Pair("bad", Status::refused), Pair("good", Status::saved)));
 }
 
 }  // namespace

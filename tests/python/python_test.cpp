@@ -42,6 +42,10 @@ TEST(Python, KeepsItsPromisesThroughFaults) {
     run_python("test_client.Faults", TALLY);
 }
 
+TEST(Python, AppliesAKeyOnceAcrossRestarts) {
+    run_python("test_client.Keys", TALLY);
+}
+
 TEST(Python, WorksOverHttps) {
     run_python("test_client.Https", TALLY);
 }

@@ -278,3 +278,35 @@ class Manual(ClusterTest):
         printed = subprocess.check_output([sys.executable, "-c", program, self.cluster.file], text=True,
                                           timeout=PATIENCE)
         self.assertRegex(printed, r"^30000 Wh\n\d+ kW\nmeter/17 30000\n$")
+
+
+class Keys(ClusterTest):
+    def test_a_program_that_restarts_is_exact_and_gets_its_first_outcomes(self) -> None:
+        for _run in range(2):
+            with self.connect() as client:
+                client.send("tally/a", "Add", {"amount": 5}, key="one")
+                self.assertEqual(client.ask("tally/a", "Add", {"amount": 2}, key='"two" é\n'), {"total": 7})
+                self.assertEqual(client.send_many(("tally/b", "Add", ONE, f"row {row}") for row in range(5000)), 5000)
+        self.assertEqual([self.state(name)["total"] for name in ("tally/a", "tally/b")], [7, 5000])
+
+    def test_a_refusal_leaves_the_key_free_and_a_used_key_takes_no_other_input(self) -> None:
+        self.assert_fails("refused", "amount", lambda: self.client.send("tally/a", "Add", {"amount": "x"}, key="k"))
+        self.assert_fails("refused", "key", lambda: self.client.send("tally/a", "Add", ONE, key=""))
+        self.client.send("tally/a", "Add", ONE, key="k")
+        self.assert_fails("refused", "already used", lambda: self.client.send("tally/a", "Add", Add(2), key="k"))
+        self.cluster.command("send", "tally/a", "Add", '{"amount":1}', "--key", "k")
+        self.assertEqual(self.client.ask("tally/a", "Add", ONE), {"total": 2})
+
+    def test_inputs_with_and_without_keys_keep_their_order_while_the_box_dies(self) -> None:
+        records = self.connect().follow("tally/a", 0)
+
+        def notes() -> Iterator[tuple[str, str, Any, str | None]]:
+            for number in range(900):
+                if number == 600:
+                    self.cluster.kill(self.own_box())
+                yield "tally/a", "Note", {"text": str(number)}, str(number) if number % 30 < 20 else None
+
+        self.assertEqual(self.connect(window=100).send_many(itertools.islice(notes(), 1)), 1)
+        self.client = self.connect(window=100)
+        self.assertEqual(self.client.send_many(notes()), 900)
+        self.assertEqual([int(record.body["text"]) for record in take(records, 900)], list(range(900)))

@@ -22,6 +22,41 @@ test("64-bit integers keep every digit in an input, a reply, the state and a rec
     }
 });
 
+test("a program that restarts and sends its keys again is exact, and gets the first outcomes", async () => {
+    for (let run = 0; run < 2; ++run) {
+        const client = connect();
+        assert.deepEqual(await client.ask("tally/keyed", "Add", { amount: 5 }, { key: "first" }), { total: 5 });
+        const rows = Array.from({ length: 5000 }, (_, row) => `row ${row}`);
+        await Promise.all(rows.map((key) => client.send("tally/keyed", "Add", { amount: 1 }, { key })));
+        assert.equal((await client.inspect("tally/keyed"))?.state.total, 5005);
+        const other = client.send("tally/keyed", "Add", { amount: 6 }, { key: "first" });
+        await assert.rejects(other, { kind: "refused", message: /already used/ });
+        for (const options of [{ key: "" }, { key: undefined }, { key: 7 }, { id: "a" }, "a"]) {
+            assert.equal(
+                await outcomeOf(client.send("tally/keyed", "Add", { amount: 1 }, options as object)),
+                "refused",
+            );
+        }
+        client.close();
+    }
+});
+
+test("inputs with and without keys keep their order", async () => {
+    const client = connect();
+    const texts = Array.from({ length: 200 }, (_, number) => String(number));
+    await Promise.all(
+        texts.map((text, at) => client.send("tally/mixed", "Note", { text }, at % 9 < 5 ? { key: text } : {})),
+    );
+    const seen: unknown[] = [];
+    for await (const record of await client.follow("tally/mixed", { after: 0 })) {
+        if (seen.push(record.body) === texts.length) break;
+    }
+    assert.deepEqual(
+        seen,
+        texts.map((text) => ({ text })),
+    );
+});
+
 test("an integer field refuses a number that may have been rounded", async () => {
     const client = connect();
     for (const amount of [1799395870123 * 1e6, 2 ** 60, -(2 ** 53)]) {

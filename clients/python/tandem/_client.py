@@ -57,17 +57,22 @@ class Client:
         """That of the box in use."""
         return self._boxes.current.url
 
-    def send(self, process: str, message: str, body: Any = None) -> None:
-        """Returns once the input is on three disks. `body` is a dict or a dataclass."""
-        self._exchange(process, message, body, wants_reply=False)
+    def send(self, process: str, message: str, body: Any = None, *, key: str | None = None) -> None:
+        """Returns once the input is on three disks. `body` is a dict or a dataclass.
 
-    def ask(self, process: str, message: str, body: Any = None) -> Any:
+        `key` names the input at its process. For 24 hours, an input with that key is applied once, even if the program
+        restarts and sends it again. The repeat gets the first outcome, and a different message under it is refused.
+        """
+        self._exchange(process, message, body, key, wants_reply=False)
+
+    def ask(self, process: str, message: str, body: Any = None, *, key: str | None = None) -> Any:
         """Like `send`, and returns the handler's reply, or None."""
-        return self._exchange(process, message, body, wants_reply=True)
+        return self._exchange(process, message, body, key, wants_reply=True)
 
-    def send_many(self, inputs: Iterable[tuple[str, str, Any]],
+    def send_many(self, inputs: Iterable[tuple[str, str, Any] | tuple[str, str, Any, str | None]],
                   on_refused: Callable[[int, TandemError], object] | None = None) -> int:
         """Sends each (process, message, body) without waiting for the one before. Returns how many were saved.
+        A fourth item is the input's key, as for `send`.
 
         After a failure it takes no more, waits for those under way, and raises SendManyError. With `on_refused`, an
         invalid input is no failure: that function gets its place, from 0, and its error.
@@ -93,10 +98,11 @@ class Client:
                 raise SendManyError(taken, failures)
 
         try:
-            for process, message, body in inputs:
+            for given in inputs:
+                process, message, body, key = (*given, None) if len(given) == 3 else given
                 taken += 1
                 try:
-                    sender.add(call, taken - 1, process, message, body)
+                    sender.add(call, taken - 1, process, message, body, key)
                 except TandemError as error:
                     boxes.check_process()
                     note({taken - 1: error})
@@ -196,10 +202,10 @@ class Client:
     def _sender(self) -> Sender:
         return self._own_parts()[1]
 
-    def _exchange(self, process: str, message: str, body: Any, wants_reply: bool) -> Any:
+    def _exchange(self, process: str, message: str, body: Any, key: str | None, wants_reply: bool) -> Any:
         sender = self._sender
         call = sender.begin(wants_reply)
-        sender.add(call, 0, process, message, body)
+        sender.add(call, 0, process, message, body, key)
         sender.wait(call)
         if call.failures:
             error = call.failures[0]  # Other threads may have been given the same object.

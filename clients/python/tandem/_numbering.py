@@ -5,7 +5,7 @@ copy of it may be valid when it arrives, as after a deploy. Even a proxy can mak
 input's place, and only when that has used up the number is the input reported as refused.
 """
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 from ._errors import TandemError
@@ -30,15 +30,17 @@ class Caller(Protocol):
 
 
 class Input:
-    __slots__ = ("members", "caller", "place", "seq", "first_sent", "refusal")
+    __slots__ = ("members", "caller", "place", "seq", "first_sent", "refusal", "key", "is_adrift")
 
-    def __init__(self, members: bytes, caller: Caller, place: int) -> None:
+    def __init__(self, members: bytes, caller: Caller, place: int, key: bytes = b"") -> None:
         self.members = members  # The JSON of `type` and `body`, and the line's closing brace.
         self.caller = caller
         self.place = place
         self.seq = 0
         self.first_sent = 0.0  # By the wall clock, which goes on while the machine sleeps.
         self.refusal: TandemError | None = None  # While this is set, a blank is sent in the input's place.
+        self.key = key  # As JSON. If it has one, it takes no number.
+        self.is_adrift = False  # It has a key, and a copy of it went unanswered.
 
 
 class _Nobody:
@@ -64,7 +66,7 @@ def is_sound(answer: Answer) -> bool:
     return status in ("saved", "duplicate", "unknown") or (status == "refused" and "detail" in answer)
 
 
-def _error_of_refusal(answer: Answer) -> TandemError:
+def error_of_refusal(answer: Answer) -> TandemError:
     if "denied" in answer:
         return TandemError("denied", answer["detail"], 403)
     return TandemError("refused", explain_refusal(answer["detail"]))
@@ -76,6 +78,40 @@ def _why_no_reply(answer: Answer) -> str | None:
     if "deferred" in answer:
         return "has not yet replied"
     return "no longer has its reply" if "forgotten" in answer else None
+
+
+def doubt(process: str, why: str) -> TandemError:
+    return TandemError("unknown", f"an input to {process} may or may not be applied: {why}")
+
+
+def report_applied(process: str, item: Input, answer: Answer) -> None:
+    """Gives an input that has reached its process its outcome."""
+    if "by_handler" in answer:
+        item.caller.failed(item, TandemError("refused", answer["detail"]))
+    elif "perhaps_refused" in answer:
+        item.caller.failed(item, doubt(process, _OUTCOME_LOST))
+    elif item.caller.wants_reply and (why := _why_no_reply(answer)):
+        item.caller.failed(item, TandemError("unknown", f"the input is saved, but {process} {why}"))
+    else:
+        item.caller.saved(item, answer.get("reply"))
+
+
+def take_lines(queue: Sequence[Input], most_lines: int, most_bytes: int,
+               line_of: Callable[[Input], bytes]) -> tuple[list[bytes], int]:
+    """The lines of the first inputs, at least one, and their size."""
+    lines: list[bytes] = []
+    size = 0
+    now = time.time()
+    for item in queue:
+        line = line_of(item)
+        if lines and size + len(line) > most_bytes:
+            break
+        size += len(line)
+        lines.append(line)
+        item.first_sent = item.first_sent or now
+        if item.caller.wants_reply or len(lines) == most_lines:
+            break
+    return lines, size
 
 
 class Numbering:
@@ -92,11 +128,15 @@ class Numbering:
         self._use(producer)
 
     def add(self, item: Input) -> None:
-        while self._numbered < self._sent:  # A stray copy of an input that was given up must not follow this one.
+        self.shut_out_strays()
+        self._number(item)
+
+    def shut_out_strays(self) -> None:
+        """A stray copy of an input that was given up must not follow a later input."""
+        while self._numbered < self._sent:
             blank = Input(b"", _Nobody(), 0)
             blank.refusal = TandemError("refused", "")
             self._number(blank)
-        self._number(item)
 
     def _number(self, item: Input) -> None:
         item.seq = self._numbered = self._numbered + 1
@@ -104,20 +144,12 @@ class Numbering:
 
     def take(self, most_lines: int, most_bytes: int) -> tuple[list[bytes], int]:
         """The next lines of a batch, at least one, and their size. Until they are settled, the same are taken again."""
-        lines: list[bytes] = []
-        size = 0
-        now = time.time()
-        for item in self.queue:
-            line = b"%b%d,%b\n" % (self._start, item.seq, item.members if item.refusal is None else b'"blank":true}')
-            if lines and size + len(line) > most_bytes:
-                break
-            size += len(line)
-            lines.append(line)
-            item.first_sent = item.first_sent or now
-            if item.caller.wants_reply or len(lines) == most_lines:
-                break
+        lines, size = take_lines(self.queue, most_lines, most_bytes, self._line_of)
         self._in_flight = len(lines)
         return lines, size
+
+    def _line_of(self, item: Input) -> bytes:
+        return b"%b%d,%b\n" % (self._start, item.seq, item.members if item.refusal is None else b'"blank":true}')
 
     def settle(self, answers: Sequence[Answer]) -> bool:
         """Takes an answer for each line in flight. Returns whether there was progress."""
@@ -158,7 +190,7 @@ class Numbering:
             elif item.seq <= self._used:
                 item.caller.failed(item, self._doubt(answer["detail"]))
             else:
-                item.refusal = _error_of_refusal(answer)
+                item.refusal = error_of_refusal(answer)
                 still_open.append(item)
             has_progress = True
         self.queue[:self._in_flight] = still_open
@@ -180,16 +212,10 @@ class Numbering:
     def _conclude(self, item: Input, answer: Answer) -> None:
         """For a line that has used up its number."""
         self._used = max(self._used, item.seq)
-        if "by_handler" in answer:
-            item.caller.failed(item, TandemError("refused", answer["detail"]))
-        elif ("perhaps_refused" if item.refusal is None else "compared") in answer:
-            item.caller.failed(item, self._doubt(_OUTCOME_LOST))
-        elif item.refusal is not None:
-            item.caller.failed(item, item.refusal)
-        elif item.caller.wants_reply and (why := _why_no_reply(answer)):
-            item.caller.failed(item, TandemError("unknown", f"the input is saved, but {self._process} {why}"))
+        if item.refusal is None or "by_handler" in answer:
+            report_applied(self._process, item, answer)
         else:
-            item.caller.saved(item, answer.get("reply"))
+            item.caller.failed(item, self._doubt(_OUTCOME_LOST) if "compared" in answer else item.refusal)
 
     def _renew(self, expired: Answer) -> None:
         """The first input met an expired producer, so no copy of any will be applied from now on."""
@@ -203,7 +229,7 @@ class Numbering:
         self._use(self._producer.renewed(expired["now"]))
 
     def _doubt(self, why: str) -> TandemError:
-        return TandemError("unknown", f"an input to {self._process} may or may not be applied: {why}")
+        return doubt(self._process, why)
 
     def _refuse_unless_adrift(self, item: Input, refusal: TandemError) -> None:
         may_be_applied = item.seq <= max(self._adrift, self._used)

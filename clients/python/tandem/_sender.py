@@ -13,9 +13,10 @@ from typing import Any
 
 from ._boxes import Boxes, Exchange, Request, pause_after
 from ._errors import TandemError
-from ._numbering import Answer, Input, Numbering, is_sound
+from ._numbering import Answer, Input, is_sound
+from ._order import Order
 from ._producer import Producer
-from ._text import input_to_json, split_name
+from ._text import input_to_json, key_to_json, split_name
 
 _MOST_WORKERS = 3  # And one for each `ask`.
 _LONGEST_REPLY = 25.0  # A box waits 20 s for a reply that the handler has deferred.
@@ -49,7 +50,7 @@ class Call:
         self.saved(item, None)
 
 
-class _Destination(Numbering):
+class _Destination(Order):
     __slots__ = ("failures", "progress_at")
     failures: int
     progress_at: float
@@ -87,9 +88,10 @@ class Sender:
     def begin(self, wants_reply: bool = False) -> Call:
         return Call(self._lock, wants_reply)
 
-    def add(self, call: Call, place: int, process: str, message: str, body: Any) -> None:
+    def add(self, call: Call, place: int, process: str, message: str, body: Any, key: str | None) -> None:
         self._boxes.check_process()
-        item = Input(input_to_json({"type": message, "body": {} if body is None else body})[1:], call, place)
+        members = input_to_json({"type": message, "body": {} if body is None else body})[1:]
+        item = Input(members, call, place, b"" if key is None else key_to_json(key))
         with self._lock:
             to = self._destinations.get(process) if isinstance(process, str) else None
             if to is None:

@@ -42,6 +42,12 @@ def input_to_json(value: Any) -> bytes:
     return _STRING_OR_LARGE_FLOAT.sub(_spell_out, text) if b"e+1" in text else text
 
 
+def key_to_json(key: str) -> bytes:
+    if not isinstance(key, str) or not key:
+        raise TandemError("refused", f"key: expected text that is not empty, got {key!r}")
+    return to_json(key)
+
+
 def explain_refusal(detail: str) -> str:
     """Puts a box's refusal of such a float in the sender's terms."""
     return re.sub(r"(\d{17,})\.5 is not a whole number", r"\1 is beyond 2^53 and may be rounded: send an int", detail)

@@ -30,6 +30,25 @@ export interface ClientOptions extends Partial<Timing> {
     window?: number;
 }
 
+export interface SendOptions {
+    /**
+     * Names the input at its process. For 24 hours, an input with that key is applied once, even if the program restarts
+     * and sends it again. The repeat gets the first outcome, and a different message under the key is refused.
+     */
+    key?: string;
+}
+
+/** A key that is lost on its way here, as `undefined` from a misspelt member, would cost exactness without a sign. */
+function keyIn(options: SendOptions): string | undefined {
+    const given: unknown = options;
+    if (typeof given !== "object" || given === null || Object.keys(given).some((name) => name !== "key")) {
+        throw new TandemError("refused", "options: expected an object with only the member key");
+    }
+    if (!("key" in given)) return undefined;
+    if (typeof given.key === "string" && /^\P{Cs}+$/u.test(given.key)) return given.key;
+    throw new TandemError("refused", "key: expected text that is not empty");
+}
+
 /** Returns its type and key. Half a surrogate pair is no character, and has no UTF-8. */
 function checkName(process: string): [string, string] {
     const [, type, key] = /^([^/\p{Cs}]+)\/(\P{Cs}+)$/u.exec(process) ?? [];
@@ -77,8 +96,9 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
         process: `${Type}/${string}`,
         message: Message,
         body: Types[Type]["inputs"][Message],
+        options: SendOptions = {},
     ): Promise<void> {
-        await this.submit(process, message, body, false);
+        await this.submit(process, message, body, options, false);
     }
 
     /** Like `send`, and resolves with the handler's reply, if any. Later inputs to the process wait for it. */
@@ -86,8 +106,9 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
         process: `${Type}/${string}`,
         message: Message,
         body: Types[Type]["inputs"][Message],
+        options: SendOptions = {},
     ): Promise<unknown> {
-        return this.submit(process, message, body, true);
+        return this.submit(process, message, body, options, true);
     }
 
     /** The process with its state, or undefined if it is not running. */
@@ -167,15 +188,22 @@ export class Client<Types extends Record<keyof Types, ProcessType> = AnyTypes> {
         return this.boxes.persist(async (attempt) => parseJson(await attempt.text(path)));
     }
 
-    private async submit(process: string, type: string, body: unknown, wantsReply: boolean): Promise<unknown> {
+    private async submit(
+        process: string,
+        type: string,
+        body: unknown,
+        options: SendOptions,
+        wantsReply: boolean,
+    ): Promise<unknown> {
         if (this.pending >= this.window) {
             throw new TandemError("unavailable", `${this.window} inputs await their outcome: await some first`);
         }
         const json = `"type":${JSON.stringify(type)},"body":${stringifyInput(body)}`;
+        const key = keyIn(options);
         ++this.pending;
         try {
             return await new Promise((resolve, reject) => {
-                this.sender.add(process, { json, wantsReply, resolve, reject });
+                this.sender.add(process, { json, key, wantsReply, resolve, reject });
             });
         } finally {
             --this.pending;

@@ -1,4 +1,4 @@
-export { Client, type Access, type ClientOptions } from "./client.js";
+export { Client, type Access, type ClientOptions, type SendOptions } from "./client.js";
 export type { ConsumeOptions, Consumer } from "./consumer.js";
 export { TandemError, type ErrorKind } from "./error.js";
 export { parseJson, stringifyJson } from "./json.js";

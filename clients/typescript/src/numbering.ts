@@ -24,7 +24,7 @@ function whyNoReply({ parked, deferred, forgotten }: Applied): string | undefine
     return forgotten ? "no longer has its reply" : undefined;
 }
 
-function errorOfRefusal({ detail, denied }: { detail: string; denied?: boolean }): TandemError {
+export function errorOfRefusal({ detail, denied }: { detail: string; denied?: boolean }): TandemError {
     return denied ? new TandemError("denied", detail, 403) : new TandemError("refused", explainRefusal(detail));
 }
 
@@ -48,15 +48,60 @@ export interface Input {
     json: string;
     /** Only the latest input's reply is kept for a retry, so nothing may be sent past this one. */
     wantsReply: boolean;
+    /** If it has one, it takes no number. */
+    key?: string | undefined;
+    /** When its reply was first found to be deferred. */
+    deferredAt?: number;
     resolve(reply: unknown): void;
     reject(error: TandemError): void;
+}
+
+export interface Lines {
+    lines: string[];
+    bytes: number;
+}
+
+/** The lines of the first inputs, at least one. */
+export function takeLines<Queued extends Input>(
+    queue: readonly Queued[],
+    mostLines: number,
+    mostBytes: number,
+    lineOf: (input: Queued) => string,
+): Lines {
+    const lines: string[] = [];
+    let bytes = 0;
+    for (const input of queue) {
+        const line = lineOf(input);
+        const withLine = bytes + utf8Bytes(line) + "\n".length;
+        if (lines.length > 0 && withLine > mostBytes) break;
+        bytes = withLine;
+        lines.push(line);
+        if (input.wantsReply || lines.length === mostLines) break;
+    }
+    return { lines, bytes };
+}
+
+export function doubt(process: string, why: string): TandemError {
+    return new TandemError("unknown", `an input to ${process} may or may not be applied: ${why}`);
+}
+
+/** Whether to repeat an input that has been applied, in order to ask for its deferred reply. */
+export function awaitsReply(input: Input, { deferred }: Applied, nowMs: number): boolean {
+    return input.wantsReply && deferred === true && nowMs - (input.deferredAt ??= nowMs) < longestReplyMs;
+}
+
+/** Gives an input that has been applied its outcome. */
+export function reportApplied(process: string, input: Input, answer: Applied): void {
+    const why = input.wantsReply ? whyNoReply(answer) : undefined;
+    if (answer.perhaps_refused) input.reject(doubt(process, outcomeLost));
+    else if (why === undefined) input.resolve(answer.reply);
+    else input.reject(new TandemError("unknown", `the input is saved, but ${process} ${why}`));
 }
 
 interface Numbered extends Input {
     seq: number;
     /** While this is set, a blank is sent in the input's place. */
     refusal?: TandemError | undefined;
-    deferredAt?: number;
     /** By the wall clock, which goes on while the machine sleeps. */
     firstSentMs?: number | undefined;
 }
@@ -95,28 +140,25 @@ export class Numbering {
     }
 
     add(input: Input): void {
-        // A stray copy of an input that was given up must not follow this one.
-        while (this.numbered < this.sent) this.queue.push({ ...blank, seq: ++this.numbered });
+        this.shutOutStrays();
         this.queue.push({ ...input, seq: ++this.numbered });
     }
 
+    /** A stray copy of an input that was given up must not follow a later input. */
+    shutOutStrays(): void {
+        while (this.numbered < this.sent) this.queue.push({ ...blank, seq: ++this.numbered });
+    }
+
     /** The next lines of a batch, at least one. Until they are settled, the same ones are taken again. */
-    take(mostLines: number, mostBytes: number): { lines: string[]; bytes: number } {
-        const lines: string[] = [];
+    take(mostLines: number, mostBytes: number): Lines {
         const start = `{"to":${JSON.stringify(this.process)},"producer":"${this.producer.name}"`;
+        const taken = takeLines(this.queue, mostLines, mostBytes, ({ seq, refusal, json }) => {
+            return `${start},"seq":${seq},${refusal === undefined ? json : '"blank":true'}}`;
+        });
+        this.inFlight = taken.lines.length;
         const nowMs = Date.now();
-        let bytes = 0;
-        for (const input of this.queue) {
-            const line = `${start},"seq":${input.seq},${input.refusal === undefined ? input.json : '"blank":true'}}`;
-            const withLine = bytes + utf8Bytes(line) + "\n".length;
-            if (lines.length > 0 && withLine > mostBytes) break;
-            bytes = withLine;
-            lines.push(line);
-            input.firstSentMs ??= nowMs;
-            if (input.wantsReply || lines.length === mostLines) break;
-        }
-        this.inFlight = lines.length;
-        return { lines, bytes };
+        for (const input of this.queue.slice(0, this.inFlight)) input.firstSentMs ??= nowMs;
+        return taken;
     }
 
     /** When the first input was found to have a deferred reply, if that is awaited. A repeat asks for the reply. */
@@ -145,8 +187,7 @@ export class Numbering {
                 deadEnd = numberTaken; // As when this machine was put back to a snapshot.
                 input.reject(this.doubt(deadEnd));
             } else if (answer.status === "saved" || answer.status === "duplicate") {
-                const isAwaited = input.wantsReply && answer.deferred;
-                if (isAwaited && nowMs - (input.deferredAt ??= nowMs) < longestReplyMs) {
+                if (awaitsReply(input, answer, nowMs)) {
                     this.used = Math.max(this.used, input.seq);
                     open.push(input);
                 } else {
@@ -196,20 +237,12 @@ export class Numbering {
     /** For a line that has used up its number. */
     private conclude(input: Numbered, answer: Applied): void {
         this.used = Math.max(this.used, input.seq);
-        const why = whyNoReply(answer);
-        if (input.refusal === undefined ? answer.perhaps_refused : answer.compared === false) {
-            input.reject(this.doubt(outcomeLost));
-        } else if (input.refusal !== undefined) {
-            input.reject(input.refusal);
-        } else if (input.wantsReply && why !== undefined) {
-            input.reject(new TandemError("unknown", `the input is saved, but ${this.process} ${why}`));
-        } else {
-            input.resolve(answer.reply);
-        }
+        if (input.refusal === undefined) reportApplied(this.process, input, answer);
+        else input.reject(answer.compared === false ? this.doubt(outcomeLost) : input.refusal);
     }
 
     private doubt(why: string): TandemError {
-        return new TandemError("unknown", `an input to ${this.process} may or may not be applied: ${why}`);
+        return doubt(this.process, why);
     }
 
     private refuseUnlessAdrift(input: Numbered, refusal: TandemError): void {

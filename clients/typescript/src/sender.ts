@@ -3,7 +3,8 @@
 import { backOff, type Boxes } from "./boxes.js";
 import { TandemError } from "./error.js";
 import { parseJson } from "./json.js";
-import { type Answer, type Input, Numbering } from "./numbering.js";
+import type { Answer, Input } from "./numbering.js";
+import { Order } from "./order.js";
 import { Producer } from "./producer.js";
 
 // A browser opens six connections to a box, and readers need two.
@@ -17,7 +18,7 @@ const noWaiting = "application/x-ndjson;replies=immediate";
 const longestReplyPauseMs = 500;
 
 interface Destination {
-    numbering: Numbering;
+    inputs: Order;
     /** Whether it is ready, in a batch or backing off. */
     active: boolean;
     failures: number;
@@ -30,7 +31,7 @@ interface Batch {
     bytes: number;
 }
 
-function pause({ failures, numbering: { deferredAt } }: Destination): Promise<void> {
+function pause({ failures, inputs: { deferredAt } }: Destination): Promise<void> {
     if (failures > 0 || deferredAt === undefined) return backOff(failures);
     const pauseMs = Math.min((performance.now() - deferredAt) / 4, longestReplyPauseMs);
     return new Promise((resolve) => setTimeout(resolve, pauseMs));
@@ -51,10 +52,10 @@ export class Sender {
     add(process: string, input: Input): void {
         let to = this.destinations.get(process);
         if (!to) {
-            to = { numbering: new Numbering(process, this.producer.latest), active: false, failures: 0, progressAt: 0 };
+            to = { inputs: new Order(process, this.producer.latest), active: false, failures: 0, progressAt: 0 };
             this.destinations.set(process, to);
         }
-        to.numbering.add(input);
+        to.inputs.add(input);
         if (to.active) return;
         Object.assign(to, { active: true, failures: 0, progressAt: performance.now() });
         this.makeReady(to);
@@ -87,7 +88,7 @@ export class Sender {
             retrying ??= to.failures > 0;
             if (retrying !== to.failures > 0) continue;
             const room = this.mostBytes - batch.bytes;
-            const { lines, bytes } = to.numbering.take(this.mostLines - batch.lines.length, room);
+            const { lines, bytes } = to.inputs.take(this.mostLines - batch.lines.length, room);
             // A huge input goes alone, so that no other is refused with it.
             if (bytes > room && batch.parts.length > 0) break;
             this.ready.delete(to);
@@ -109,14 +110,14 @@ export class Sender {
         let first = 0;
         for (const { to, lines: count } of parts) {
             const progressed =
-                answers !== undefined && to.numbering.settle(answers.slice(first, first + count), performance.now());
+                answers !== undefined && to.inputs.settle(answers.slice(first, first + count), performance.now());
             first += count;
             if (progressed) Object.assign(to, { failures: 0, progressAt: performance.now() });
             else ++to.failures;
             const hopeless =
                 !answers || this.boxes.closed || performance.now() - to.progressAt > this.boxes.timing.patienceMs;
-            if (hopeless) to.numbering.giveUp(trouble);
-            to.active = to.numbering.size > 0;
+            if (hopeless) to.inputs.giveUp(trouble);
+            to.active = !to.inputs.isEmpty;
             if (to.active)
                 void pause(to).then(() => {
                     this.makeReady(to);

@@ -9,9 +9,11 @@
 #include "gateway/dispatch/state_reader.hpp"
 #include "gateway/dispatch/weak_caller.hpp"
 #include "gateway/history_check.hpp"
+#include "gateway/http/identity.hpp"
 #include "gateway/http/text.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/refusal.hpp"
+#include "module/schema/json.hpp"
 #include "protocol/client_frames.hpp"
 #include "protocol/expiring_producer.hpp"
 #include "protocol/notice.hpp"
@@ -279,24 +281,49 @@ private:
         services_.calls().expect_input(input.to);
         if (!producer_) throw Refusal("an input needs a producer, and Hello named none");
         if (input.seq == 0) throw Refusal("a producer numbers its inputs from 1");
+        take_input(input, {});
+    }
+
+    void on_frame(const from_client::KeyedInput& input) {
+        if (input.key.empty() || input.message.empty()) throw Refusal("a key and its message must not be empty");
+        take_input({input.id, input.to, 0, input.message}, input.key);
+    }
+
+    void take_input(const from_client::Input& input, ByteView key) {
         try {
-            pass_on(input, message_to_log(input), {});
+            pass_on(input, key, message_to_log(input), {});
         } catch (const OutdatedInput& refusal) {
-            pass_on(input, {}, {.outdated = refusal.what()});
+            pass_on(input, key, {}, {.outdated = refusal.what()});
         } catch (const UnfitInput& refusal) {
-            pass_on(input, {}, {.outdated = refusal.what()});
+            pass_on(input, key, {}, {.outdated = refusal.what()});
         }
     }
 
-    void pass_on(const from_client::Input& input, ByteView message, InputNotes notes) {
+    // By its value, as over HTTP, since the repeat may come from another build of the program, or another program.
+    [[nodiscard]] InputDigest digest_under_key(ByteView message) const {
+        const Schema* schema = schemas_.clients_schema_of(message);
+        if (schema == nullptr) schema = services_.catalog.schema_of(message);
+        const auto* const type = schema == nullptr ? nullptr : schema->find_message(schema::fingerprint_in(message));
+        Buffer json;
+        if (type == nullptr || value_to_json(*schema, type->type, message.substr(sizeof type->fingerprint), json))
+            return digest_from(hash64(message, hash64(holder_of(*token_))));
+        return digests_of_json(type->name, json.view(), holder_of(*token_)).by_value;
+    }
+
+    void pass_on(const from_client::Input& input, ByteView key, ByteView message, InputNotes notes) {
         if (token_->limits.is_narrow() && !message.empty()) require_message(*token_, name_of(message));
         services_.note_sender(*token_, notes);
         const bool is_converted = message.data() != input.message.data();
         if (is_converted) notes.digest = digest_from(hash64(input.message));
         if (const Catalog& catalog = services_.catalog; !input.message.empty())
             is_converted ? catalog.note_modules(notes) : catalog.note_modules_for_unconverted(notes);
-        if (input.seq == 1 || producer_expiry_ != WallTime::max()) notes.producer = producer_name_;
-        const request::Input request{input.to, *producer_, input.seq, message};
+        request::Input request{input.to, producer_.value_or(ProducerId{}), input.seq, message};
+        if (!key.empty()) {
+            name_by_key(key, request, notes);
+            notes.digest = digest_under_key(input.message);
+        } else if (input.seq == 1 || producer_expiry_ != WallTime::max()) {
+            notes.producer = producer_name_;
+        }
         if (!services_.calls().send_input(request, shared_from_this(), input.id, notes)) {
             on_failure(input.id, Failure::busy);
         }

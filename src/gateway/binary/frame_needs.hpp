@@ -9,6 +9,9 @@ namespace tandem::gateway {
 inline Need need_of(const from_client::Input& input) {
     return {TokenRole::send, Object::producers, input.to};
 }
+inline Need need_of(const from_client::KeyedInput& input) {
+    return {TokenRole::send, Object::producers, input.to};
+}
 inline Need need_of(const from_client::Received& received) {
     return {TokenRole::send, Object::producers, received.to};
 }

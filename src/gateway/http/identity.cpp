@@ -111,4 +111,16 @@ KeyId key_id(std::string_view key) {
     return {wire::Fixed64{hash.low64}, wire::Fixed64{hash.high64}};
 }
 
+void name_by_key(std::string_view key, request::Input& input, InputNotes& notes) {
+    if (key.empty()) throw Refusal("key: must not be empty");
+    notes.key = key_id(key);
+    input.producer = notes.key.low;
+    input.seq = 0;
+}
+
+// Not its secret, which a restored cluster does not share, so that a key outlives a token that is made anew.
+std::string holder_of(const Grant& token) {
+    return wire::encode(token.name) + wire::encode(token.role) + token.prefix;
+}
+
 }  // namespace tandem::gateway

@@ -1,9 +1,11 @@
-// What tells one HTTP request's input from another's. Shards store these hashes, so they can never change.
+// What tells one client's input from another's. Shards store these hashes, so they can never change.
 #pragma once
 
 #include <string_view>
 
+#include "gateway/access.hpp"
 #include "protocol/input_notes.hpp"
+#include "protocol/requests.hpp"
 
 namespace tandem::gateway {
 
@@ -19,5 +21,11 @@ JsonDigests digests_of_json(std::string_view message_name, std::string_view json
 // is empty.
 std::string unquoted_key(std::string_view header);
 KeyId key_id(std::string_view key);
+// For a key that is not in a header, and so is never quoted.
+void name_by_key(std::string_view key, request::Input& input, InputNotes& notes);
+
+// The `sender` in the digest of an input with a key. A key is anybody's to guess, so only the token that used it may
+// repeat it and get the reply.
+std::string holder_of(const Grant& token);
 
 }  // namespace tandem::gateway

@@ -14,11 +14,6 @@
 namespace tandem::gateway {
 namespace {
 
-// Not its secret, which a restored cluster does not share, so that a key outlives a token that is made anew.
-std::string holder_of(const Token& token) {
-    return wire::encode(token.name) + wire::encode(token.role) + token.prefix;
-}
-
 // An input on its way to a shard. Its views last until the catalog's next conversion.
 struct JsonInput {
     request::Input input;
@@ -53,7 +48,6 @@ struct JsonInput {
             throw Refusal("after and position must be below the input's own number");
     }
 
-    // A key is anybody's to guess, so only the token that used it may repeat it and get the reply.
     void set_message(Services& services, const Grant& token, std::string_view name, std::string_view json) {
         require_message(token, name);
         Catalog& catalog = services.catalog;
@@ -96,7 +90,11 @@ void identify(const Exchange& exchange, JsonInput& into) {
     }
 }
 
-// These two give members of an answer, each with a comma before it.
+// These three give members of an answer, each with a comma before it.
+std::string reused_members(const answer::Reused& reused) {
+    return reused.next == 0 ? "" : fmt::format(R"(,"next":{})", reused.next);
+}
+
 std::string uncompared_members(std::uint64_t next) {
     return fmt::format(R"(,"compared":false,"next":{})", next);
 }
@@ -153,8 +151,7 @@ void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any
         return reply.problem(status_of(*refused), refused->detail);
     }
     if (const auto* reused = std::get_if<answer::Reused>(&answer)) {
-        const std::string next = reused->next == 0 ? "" : fmt::format(R"(,"next":{})", reused->next);
-        return reply.problem(Status::unprocessable_entity, explain(*reused), next);
+        return reply.problem(Status::unprocessable_entity, explain(*reused), reused_members(*reused));
     }
     if (const auto* expired = std::get_if<answer::Expired>(&answer)) {
         return reply.problem(Status::gone, "the producer has expired: number from 1 under a new name",
@@ -215,8 +212,8 @@ public:
         if (std::holds_alternative<answer::NotFound>(answer)) return refuse(line, cannot_start);
         if (const auto* full = std::get_if<answer::Full>(&answer)) return refuse(line, full->detail);
         if (const auto* reused = std::get_if<answer::Reused>(&answer)) {
-            return answer_with(line, fmt::format(R"({{"status":"refused","reused":true,"next":{},"detail":{}}})",
-                                                 reused->next, json_string(explain(*reused))));
+            return answer_with(line, fmt::format(R"({{"status":"refused","reused":true{},"detail":{}}})",
+                                                 reused_members(*reused), json_string(explain(*reused))));
         }
         is_held_ |= std::holds_alternative<answer::Held>(answer);
         const auto* gap = std::get_if<answer::Gap>(&answer);
@@ -304,6 +301,7 @@ struct BatchLine {
     std::string to;
     std::string type;
     std::string producer;
+    std::string key;
 
     // The input's views last until the next line is read.
     void read(std::string_view text, const Grant& token, Services& services, JsonInput& into) {
@@ -313,14 +311,17 @@ struct BatchLine {
         RawJson acknowledged;
         RawJson after;
         std::uint64_t position = 0;
-        std::uint64_t seq = 0;
+        std::optional<std::uint64_t> seq;
         bool is_blank = false;
         type.clear();
+        producer.clear();
+        key.clear();
         read_json_fields(text, {{"to", &to},
                                 {"type", &type, false},
                                 {"body", &body, false},
-                                {"producer", &producer},
-                                {"seq", &seq},
+                                {"producer", &producer, false},
+                                {"seq", &seq, false},
+                                {"key", &key, false, /*may_be_empty=*/false},
                                 {"acknowledged", &acknowledged, false},
                                 {"after", &after, false},
                                 {"position", &position, false},
@@ -329,7 +330,14 @@ struct BatchLine {
         if (is_blank && !(type.empty() && body.text.empty())) throw Refusal("a blank has no type and no body");
         require_reach(token, to);
         into.input.process = to;
-        into.set_number(producer, "producer", seq, "seq");
+        if (key.empty()) {
+            if (!seq) throw Refusal("seq: missing. Give a producer and a seq, or a key");
+            into.set_number(producer, "producer", *seq, "seq");
+        } else if (producer.empty() && !seq && acknowledged.text.empty() && after.text.empty() && !is_blank) {
+            name_by_key(key, into.input, into.notes);
+        } else {
+            throw Refusal("a line with a key has no producer, no numbers and no blank");
+        }
         if (!acknowledged.text.empty()) into.set_acknowledged(acknowledged.text, "acknowledged");
         if (!after.text.empty()) into.set_skips(token, after.text, position);
         if (after.text.empty() && position != 0) throw Refusal("position goes with after");

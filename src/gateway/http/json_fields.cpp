@@ -35,6 +35,10 @@ void read_field(JsonReader& reader, std::string_view name, std::uint64_t& into) 
     into = parse_count(fraction.find_first_not_of('0') == std::string_view::npos ? whole : written, name);
 }
 
+void read_field(JsonReader& reader, std::string_view name, std::optional<std::uint64_t>& into) {
+    read_field(reader, name, into.emplace());
+}
+
 void read_field(JsonReader& reader, std::string_view name, bool& into) {
     expect(reader, JsonKind::boolean, name);
     into = reader.boolean();

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -17,7 +18,9 @@ struct RawJson {
 
 struct JsonField {
     std::string_view name;
-    std::variant<std::string*, std::uint64_t*, bool*, std::vector<std::string>*, RawJson*> into;
+    std::variant<std::string*, std::uint64_t*, std::optional<std::uint64_t>*, bool*, std::vector<std::string>*,
+                 RawJson*>
+        into;
     bool required = true;
     bool may_be_empty = true;  // If it is text or a list.
 };
