@@ -22,6 +22,14 @@ TEST(Arguments, AKeyOrProducerThatWouldNotIdentifyTheInputIsAMistake) {
     }
 }
 
+TEST(Arguments, AStarNamesNoSingleProcessAndStandsOnlyAtTheEnd) {
+    for (const char* command : {"inspect", "logs", "kill", "erase", "replay"})
+        EXPECT_THAT(run_tandem({command, "meter/*"}), fails_with("takes one process")) << command;
+    EXPECT_THAT(run_tandem({"send", "meter/*", "Reading"}), fails_with("takes one process"));
+    for (const char* command : {"ps", "top", "export", "inspect"})
+        EXPECT_THAT(run_tandem({command, "*/17"}), fails_with("only at the end")) << command;
+}
+
 TEST(Arguments, AnAddressIsNotTakenForALocalPath) {
     const std::vector<std::vector<std::string>> commands{{"backup", "--to"},
                                                          {"restore", "--from"},

@@ -148,5 +148,17 @@ TEST_F(Commands, ATokenAllowsWhatItWasMadeForUntilRevoked) {
     EXPECT_THAT(add("tally/a1", 1, {"--token", secret}), fails_with("token"));
 }
 
+TEST_F(Commands, TakeAStarForAllNamesThatStartSo) {
+    for (const char* name : {"tally/a", R"(tally/\*)"}) ASSERT_THAT(add(name, 1), prints("saved"));
+    for (const char* command : {"ps", "export"}) {
+        EXPECT_THAT(cluster.tandem({command, "tally/*"}), AllOf(prints("tally/a"), prints("tally/*")));
+        EXPECT_THAT(cluster.tandem({command, R"(tally/\**)"}), AllOf(Not(prints("tally/a")), prints("tally/*")));
+    }
+    const Outcome made = cluster.tandem({"token", "create", "all", "--role", "send", "--prefix", "tally/*"});
+    EXPECT_THAT(add("tally/a", 1, {"--token", made.out.substr(0, made.out.find('\n'))}), prints("saved"));
+    EXPECT_THAT(cluster.tandem({"resume", "tally/*"}), fails_with("takes one process"));
+    EXPECT_THAT(cluster.tandem({"kill", R"(tally/\*)"}), prints("Killed tally/*"));
+}
+
 }  // namespace
 }  // namespace tandem::support

@@ -7,6 +7,7 @@
 
 #include "base/os/file.hpp"
 #include "io/config/keys.hpp"
+#include "tools/cli/name_pattern.hpp"
 #include "tools/cli/terminal.hpp"
 
 namespace tandem::cli {
@@ -89,7 +90,8 @@ void list_tokens(Session& session) {
     Table table;
     table.add({"NAME", "ROLE", "PROCESSES", "LIMITS"});
     for (const json::value& token : list_at(answer, "tokens")) {
-        table.add({text_at(token, "name"), text_at(token, "role"), text_at(token, "prefix") + "*", limits_text(token)});
+        table.add({text_at(token, "name"), text_at(token, "role"), escape_stars(text_at(token, "prefix")) + "*",
+                   limits_text(token)});
     }
     table.print();
 }

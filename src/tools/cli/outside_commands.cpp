@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "io/config/text_file.hpp"
+#include "tools/cli/name_pattern.hpp"
 #include "tools/cli/terminal.hpp"
 #include "tools/launch/installation.hpp"
 
@@ -95,7 +96,7 @@ void list_consumers(Session& session) {
     Table table;
     table.add({"NAME", "PROCESSES", "TYPES", "RECORDS", "BYTES", "OLDEST", "QUOTA"});
     for (const boost::json::value& consumer : list_at(answer, "consumers")) {
-        table.add({text_at(consumer, "name"), text_at(consumer, "prefix") + "*", joined_types(consumer),
+        table.add({text_at(consumer, "name"), escape_stars(text_at(consumer, "prefix")) + "*", joined_types(consumer),
                    grouped(count_at(consumer, "records")), grouped(count_at(consumer, "bytes")),
                    grouped(count_at(consumer, "age_ms") / 1000) + " s",
                    fmt::format("{}%", count_at(consumer, "quota_percent"))});

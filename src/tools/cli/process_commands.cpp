@@ -9,6 +9,7 @@
 
 #include "client/rest/output_reader.hpp"
 #include "io/config/keys.hpp"
+#include "tools/cli/name_pattern.hpp"
 #include "tools/cli/terminal.hpp"
 
 namespace tandem::cli {
@@ -64,11 +65,10 @@ void print_with_process(const rest::Event& event, bool as_json) {
 }
 
 // Nothing is kept for this reader, so it starts now, and misses what is emitted while it changes boxes.
-void tail_prefix(Session& session, const TailOptions& options) {
+void tail_prefix(Session& session, const std::string& prefix, const TailOptions& options) {
     if (options.after || options.last.value_or(0) != 0 || !options.follow) {
         throw std::runtime_error("--after, --last and --no-follow are for one process: a prefix is read from now on");
     }
-    const std::string prefix = options.process.substr(0, options.process.size() - 1);
     session.client().call({.target = "/v1/ping"});  // Fails fast if no box runs.
     rest::OutputReader reader(session.client().cluster(), {"/v1/outputs?prefix=" + rest::percent_encode(prefix) + "&"});
     std::uint64_t openings = 1;
@@ -90,7 +90,7 @@ void print_parking(const std::string& process, const json::value& parked) {
         count_of(count_at(parked, "waiting"), "event", "events"));
     std::istringstream reason(text_at(parked, "reason"));
     for (std::string line; std::getline(reason, line);) say("  {}", line);
-    say("`tandem resume {}` runs that event again, after a deploy perhaps; --skip drops it.", process);
+    say("`tandem resume {}` runs that event again, after a deploy perhaps; --skip drops it.", escape_stars(process));
 }
 
 rest::Request resumption(std::string target, FailedEvent failed) {
@@ -142,12 +142,13 @@ void send(Session& session, const SendOptions& options) {
 }
 
 void tail(Session& session, const TailOptions& options) {
-    if (options.process.ends_with('*')) return tail_prefix(session, options);
-    require_type_of(session, options.process);
-    const std::uint64_t latest = latest_record(session, options.process);
+    const auto [process, is_prefix] = read_name_pattern(options.process);
+    if (is_prefix) return tail_prefix(session, process, options);
+    require_type_of(session, process);
+    const std::uint64_t latest = latest_record(session, process);
     const std::uint64_t after =
         options.after.value_or(latest - std::min(latest, options.last.value_or(TailOptions::usual_last)));
-    rest::OutputReader reader(session.client().cluster(), options.process, after);
+    rest::OutputReader reader(session.client().cluster(), process, after);
     bool warned = false;
     for (std::uint64_t shown = 0; shown != options.count && (options.follow || reader.position() < latest);) {
         if (const auto event = reader.next(3s)) {

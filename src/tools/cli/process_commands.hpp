@@ -24,7 +24,7 @@ void send(Session& session, const SendOptions& options);
 struct TailOptions {
     static constexpr std::uint64_t usual_last = 10;
 
-    std::string process;  // Or a prefix and then a star.
+    std::string process;  // As it was given: see name_pattern.hpp.
     std::optional<std::uint64_t> last;
     std::optional<std::uint64_t> after;
     std::optional<std::uint64_t> count;

@@ -103,7 +103,7 @@ void add_token_commands(CommandLine& line, AdminArguments& given) {
         .add_option("--role", given.token.role,
                     "Each includes those before it. By default read, or send with --messages or --consumer")
         ->check(CLI::IsMember({"read", "send", "admin"}));
-    create.add_option("--prefix", given.token.prefix, "Only processes whose names start so");
+    as_prefix(create.add_option("--prefix", given.token.prefix, "Only processes whose names start so"));
     in_seconds(create.add_option("--expires", given.token.expires_in_seconds,
                                  "How long it lasts, such as 90d, 12h, 30m or 45s"));
     create.add_option("--messages", given.token.messages, "It may send only these")

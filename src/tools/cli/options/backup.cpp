@@ -58,7 +58,7 @@ void add_backup_commands(CommandLine& line) {
     CLI::App& states =
         line.remote(line.root(), "export", "Print the states of many processes, all from one consistent cut",
                     [&](Session& session) { export_states(session, given.exported); });
-    states.add_option("PREFIX,--prefix", given.exported.prefix, "Only names that start so, such as meter/");
+    as_prefix(states.add_option("PREFIX,--prefix", given.exported.prefix, "Only names that start so, such as meter/"));
     states.add_option("--fields", given.exported.fields, "Only these fields of each state")
         ->type_name("NAME,...")
         ->allow_extra_args(false)

@@ -2,6 +2,7 @@
 
 #include "base/os/local_path.hpp"
 #include "base/version.hpp"
+#include "tools/cli/name_pattern.hpp"
 #include "tools/cli/run_command_line.hpp"
 #include "tools/cli/terminal.hpp"
 
@@ -32,7 +33,27 @@ void refuse_addresses_as_paths(CLI::App& command) {
     for (CLI::App* const part : command.get_subcommands({})) refuse_addresses_as_paths(*part);
 }
 
+CLI::Option* read_by(CLI::Option* option, std::string (*read)(std::string_view)) {
+    const auto rewrite = [read](std::string& given) -> std::string {
+        try {
+            given = read(given);
+            return {};
+        } catch (const std::invalid_argument& mistake) {
+            return mistake.what();
+        }
+    };
+    return option->transform(CLI::Validator(rewrite, ""));
+}
+
 }  // namespace
+
+CLI::Option* as_prefix(CLI::Option* option) {
+    return read_by(option, read_prefix);
+}
+
+CLI::Option* as_process_name(CLI::Option* option) {
+    return read_by(option, read_process_name);
+}
 
 std::string check_fits_header(const std::string& name) {
     const bool has_control = std::ranges::any_of(name, [](unsigned char letter) { return std::iscntrl(letter) != 0; });

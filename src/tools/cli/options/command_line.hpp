@@ -16,6 +16,9 @@ inline constexpr double most_seconds = 1e6;
 std::string check_fits_header(const std::string& name);
 // Has the option take a length of time, such as 90d or 45s.
 CLI::Option* in_seconds(CLI::Option* option);
+// These have the option take a prefix, or one process's name, with a star as name_pattern.hpp has it.
+CLI::Option* as_prefix(CLI::Option* option);
+CLI::Option* as_process_name(CLI::Option* option);
 void add_process_name(CLI::App& command, std::string& name);
 
 class CommandLine {

@@ -38,8 +38,8 @@ void add_consumer_commands(CommandLine& line, OutsideArguments& given) {
     CLI::App& set = line.remote(consumer, "set", "Make a consumer, or change its quota",
                                 [&](Session& session) { set_consumer(session, given.consumer); });
     set.add_option("NAME", given.consumer.name, "The consumer's name")->required();
-    CLI::Option* const prefix =
-        set.add_option("--prefix", given.consumer.prefix, "Keep the records of processes whose names start so");
+    CLI::Option* const prefix = as_prefix(
+        set.add_option("--prefix", given.consumer.prefix, "Keep the records of processes whose names start so"));
     set.add_option("--types", given.consumer.types, "Only these records")
         ->type_name("NAME,...")
         ->allow_extra_args(false)

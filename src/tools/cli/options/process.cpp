@@ -1,4 +1,5 @@
 // The options of the commands that work with a process.
+#include "tools/cli/name_pattern.hpp"
 #include "tools/cli/options/command_line.hpp"
 #include "tools/cli/process_commands.hpp"
 
@@ -17,7 +18,7 @@ struct ProcessArguments {
 }  // namespace
 
 void add_process_name(CLI::App& command, std::string& name) {
-    command.add_option("NAME", name, "The process, such as meter/17")->required();
+    as_process_name(command.add_option("NAME", name, "The process, such as meter/17"))->required();
 }
 
 void add_process_commands(CommandLine& line) {
@@ -66,8 +67,8 @@ void add_process_commands(CommandLine& line) {
         given.name);
     CLI::App& resume = line.remote(line.root(), "resume", "Let a parked process go on", [&](Session& session) {
         if (!given.all && given.name.empty()) throw std::runtime_error("name a process, or give --all");
-        given.all ? resume_all(session, given.name, given.failed_event)
-                  : cli::resume(session, given.name, given.failed_event);
+        given.all ? resume_all(session, read_prefix(given.name), given.failed_event)
+                  : cli::resume(session, read_process_name(given.name), given.failed_event);
     });
     resume.add_option("NAME", given.name, "The process, such as meter/17. With --all, the start of their names");
     resume.add_flag("--all", given.all, "Every parked process");

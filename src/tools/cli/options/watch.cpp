@@ -28,7 +28,7 @@ void add_watch_commands(CommandLine& line) {
 
     CLI::App& ps =
         line.remote(line.root(), "ps", "List processes", [&](Session& session) { cli::ps(session, given.ps); });
-    ps.add_option("PREFIX,--prefix", given.ps.prefix, "Only names that start so, such as meter/");
+    as_prefix(ps.add_option("PREFIX,--prefix", given.ps.prefix, "Only names that start so, such as meter/"));
     ps.add_flag("--parked", given.ps.parked, "Only those whose handler failed");
     const CLI::IsMember orders({"name", "busy", "events", "cpu", "memory", "mail"});
     ps.add_option("--sort", given.ps.sort, "The order")->check(orders)->capture_default_str();
@@ -37,7 +37,7 @@ void add_watch_commands(CommandLine& line) {
 
     CLI::App& top = line.remote(line.root(), "top", "Show the busiest boxes and processes, live",
                                 [&](Session& session) { cli::top(session, given.top); });
-    top.add_option("PREFIX,--prefix", given.top.prefix, "Only names that start so");
+    as_prefix(top.add_option("PREFIX,--prefix", given.top.prefix, "Only names that start so"));
     top.add_option("--sort", given.top.sort, "The order of the processes")->check(orders)->capture_default_str();
     top.add_flag("--shards", given.top.shards, "The busiest shards, in place of the processes");
     top.add_option("--limit", given.top.limit, "How many of each")
