@@ -272,6 +272,26 @@ TEST(Services, TellTheAskerOfEachAnswerThatIsNoReply) {
     EXPECT_EQ(outcome_of("a b?c#/%é"), "9");
 }
 
+TEST(Services, AreUnderstoodWhateverTheFieldsHoldThatTheReplyLacks) {
+    const std::vector<std::string> others{R"("note":"\ud83d")",
+                                          R"("\udc00":{"\ud83d":["\"}\\",1]})",
+                                          "\"name\":\"d\xE9j\xE0\"",
+                                          "\"lines\":\"a\nb\"",
+                                          R"("rate":NaN,"rate":-Infinity)",
+                                          "\"deep\":" + std::string(5000, '[') + std::string(5000, ']')};
+    const HttpService service([&](const ServiceRequest& request) {
+        return ServiceResponse{200,
+                               fmt::format(R"({{{},"cents":9}})", others.at(std::stoul(request.target.substr(1))))};
+    });
+    TestCluster cluster({.module = PAYERS, .boxes = 3});
+    set_market(cluster, service.url());
+    for (std::size_t answer = 0; answer < others.size(); ++answer) {
+        const std::string name = fmt::format("payer/{}", answer);
+        cluster.send(name, "Pay", fmt::format(R"({{"to":"market/{}"}})", answer));
+        EXPECT_TRUE(eventually([&] { return cluster.state(name).at("cents") == 9; })) << cluster.state(name);
+    }
+}
+
 TEST(Services, GetTheirSecretsOnlyOverACheckedConnectionAndNobodyElseSeesThem) {
     const Authority authority = make_authority();
     std::atomic<int> calls = 0;

@@ -7,7 +7,6 @@
 
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
-#include <boost/json/parse.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <csignal>
 #include <deque>
@@ -18,6 +17,7 @@
 #include "base/os/priority.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/outside/curl_library.hpp"
+#include "module/schema/json_reader.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -64,17 +64,26 @@ std::size_t take_header(char* bytes, std::size_t /*one*/, std::size_t count, voi
     return count;
 }
 
-boost::json::error_code json_error_in(const std::string& body) {
-    boost::json::error_code error;
-    std::ignore = boost::json::parse(body, error, {}, {.max_depth = 256});
-    return error;
+// By its brackets and quotes alone, since the fields that the reply lacks may hold anything.
+bool is_whole_object(std::string_view body) try {
+    schema::JsonReader reader(body);
+    if (reader.peek() != schema::JsonKind::object) return false;
+    reader.pass_over();
+    return reader.at_end();
+} catch (const schema::JsonError&) {
+    return false;
+}
+
+bool is_unfinished_object(std::string_view body) {
+    const std::size_t first = body.find_first_not_of(" \n\r\t\xEF\xBB\xBF");
+    return first == std::string_view::npos || (body[first] == '{' && !is_whole_object(body));
 }
 
 bool may_be_cut_short(const Transfer& transfer, long status) {
     const std::string& body = transfer.result.text;
     if (transfer.head.frames_body || status / 100 != 2 || status == 204 || status == 205) return false;
     if (body.empty()) return transfer.head.announces_json;
-    return json_error_in(body) == boost::json::error::incomplete;
+    return is_unfinished_object(body);
 }
 
 // A node that the host starts must not inherit it.
@@ -248,7 +257,7 @@ private:
         if (!transfer.head.is_whole || status < 200) return "the answer ended within its headers";
         // The last answer may have been damaged, and this one sound.
         if (const auto doubt = doubts_.find(key); doubt != doubts_.end() && doubt->second.is_undecodable &&
-                                                  json_error_in(transfer.result.text) &&
+                                                  !is_whole_object(transfer.result.text) &&
                                                   !std::exchange(doubt->second.was_decoded_again, true)) {
             doubt->second.is_undecodable = false;
             return "the answer is not JSON as it comes";

@@ -206,8 +206,7 @@ private:
         Spans spans(type.parts.size());
         std::size_t in_order = 0;  // How many fields came in the struct's own order, from its first.
         std::size_t seen = 0;
-        json_.object([&](std::string_view key) {
-            if (skips_unknown_fields_ && find_field(type, key) == nullptr) return static_cast<void>(json_.skip());
+        const auto read_field = [&](std::string_view key) {
             const std::size_t place = place_of(type, key, seen);
             path_.enter(type.parts[place].name);
             if (spans[place].size != 0) throw BadValue("the field is given twice");
@@ -216,7 +215,9 @@ private:
             spans[place].size = out_.size() - spans[place].start;
             path_.leave();
             if (place == seen++ && place == in_order) ++in_order;
-        });
+        };
+        const auto is_field = [&](std::string_view key) { return find_field(type, key) != nullptr; };
+        skips_unknown_fields_ ? json_.wanted_members(is_field, read_field) : json_.object(read_field);
         if (type.parts.empty()) write_raw(out_, false);
         if (in_order < type.parts.size()) arrange(type, spans, start);
     }

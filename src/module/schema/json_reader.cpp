@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 
@@ -101,6 +102,47 @@ std::string_view JsonReader::skip() {
     if (kind == JsonKind::boolean) boolean();
     if (kind == JsonKind::null) null();
     return text_.substr(start, at_ - start);
+}
+
+void JsonReader::pass_over() {
+    std::size_t depth = 0;
+    do {
+        const char first = next();
+        const bool ends_value = first == ']' || first == '}' || first == ',' || first == ':';
+        if (at_ == text_.size() || (depth == 0 && ends_value)) expected("a value");
+        if (first == '"') {
+            pass_over_string();
+        } else if (first == '[' || first == '{' || ends_value) {
+            ++at_;
+            if (first == '[' || first == '{') ++depth;
+            if (first == ']' || first == '}') --depth;
+        } else {
+            at_ = std::min(text_.find_first_of("\"[]{},: \n\r\t", at_), text_.size());
+        }
+    } while (depth != 0);
+}
+
+void JsonReader::pass_over_string() {
+    for (++at_; at_ < text_.size(); ++at_) {
+        if (take('"')) return;
+        take('\\');
+    }
+    at_ = text_.size();
+    expected("a closing quote");
+}
+
+std::optional<std::string_view> JsonReader::key_if_text() {
+    if (next() != '"') return key();
+    const std::size_t start = at_;
+    try {
+        return key();
+    } catch (const JsonError&) {
+        at_ = start;
+    }
+    pass_over_string();
+    next();
+    if (!take(':')) expected("':'");
+    return std::nullopt;
 }
 
 bool JsonReader::open(char opening, char closing) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -36,6 +37,9 @@ public:
     std::string_view number();  // As it was written.
     std::string_view string();  // Unescaped, valid UTF-8. Valid until the next string or key is read.
     std::string_view skip();    // The text of the next value, which is checked.
+    // For a value that nobody will look at. It finds only where that ends, and so takes any depth, any bytes in a
+    // string, and any word, such as NaN.
+    void pass_over();
 
     // Calls `read_item()`, which must read one value, for each item.
     template <class ReadItem>
@@ -55,10 +59,22 @@ public:
         } while (more('}'));
     }
 
+    // As `object`, for members with a key that `is_wanted`. It passes over the others, whatever their keys hold.
+    template <class IsWanted, class ReadValue>
+    void wanted_members(IsWanted&& is_wanted, ReadValue&& read_value) {
+        if (!open('{', '}')) return;
+        do {
+            const std::optional<std::string_view> name = key_if_text();
+            name&& is_wanted(*name) ? read_value(*name) : pass_over();
+        } while (more('}'));
+    }
+
 private:
     bool open(char opening, char closing);
     bool more(char closing);
     std::string_view key();
+    std::optional<std::string_view> key_if_text();
+    void pass_over_string();
     char next();
     bool take(char wanted);
     void word(std::string_view wanted);
