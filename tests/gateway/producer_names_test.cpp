@@ -21,5 +21,14 @@ TEST_F(ProducerNames, OneThatLooksLikeAHashIsFoundAndForgotten) {
     ASSERT_TRUE(eventually_has("GET", path + "?process=tally/a", R"("next":1)"));
 }
 
+TEST_F(ProducerNames, OneWhoseNumbersDoNotBeginAtOneIsListedByName) {
+    const std::string lines = R"({"to":"tally/a","type":"Add","body":{},"producer":"offsets","seq":70,"after":0}
+                                 {"to":"tally/b","blank":true,"producer":"marks","seq":9,"after":0})";
+    ASSERT_TRUE(support::eventually(
+        [&] { return call("POST", "/v1/inputs", lines).body.find("unknown") == std::string::npos; }));
+    EXPECT_THAT(call("GET", "/v1/producers").body,
+                testing::AllOf(testing::HasSubstr(R"("name":"offsets")"), testing::HasSubstr(R"("name":"marks")")));
+}
+
 }  // namespace
 }  // namespace tandem

@@ -41,11 +41,13 @@ struct JsonInput {
         notes.acknowledged = through;
     }
 
-    void set_skips(const Token& token, std::string_view after, std::uint64_t position) {
+    void set_skips(const Token& token, std::string_view producer, std::string_view after, std::uint64_t position) {
         if (notes.acknowledged) throw Refusal("give either after or acknowledged, not both");
         notes.skips = {parse_count(after, "after"), position, reach_of(token)};
         if (std::max(notes.skips->after, position) >= input.seq)
             throw Refusal("after and position must be below the input's own number");
+        // Otherwise the shard has its name from an earlier input, or from its position.
+        if (notes.skips->after == 0 && position == 0) notes.producer = producer;
     }
 
     void set_message(Services& services, const Grant& token, std::string_view name, std::string_view json) {
@@ -339,7 +341,7 @@ struct BatchLine {
             throw Refusal("a line with a key has no producer, no numbers and no blank");
         }
         if (!acknowledged.text.empty()) into.set_acknowledged(acknowledged.text, "acknowledged");
-        if (!after.text.empty()) into.set_skips(token, after.text, position);
+        if (!after.text.empty()) into.set_skips(token, producer, after.text, position);
         if (after.text.empty() && position != 0) throw Refusal("position goes with after");
         checked_type_of(to);
         services.note_sender(token, into.notes);
