@@ -16,6 +16,7 @@ constexpr Protocol protocol_of_true_answers = 8;  // The cures of 0.5.1 that cha
 constexpr Protocol protocol_of_0_6 = 9;           // All that 0.6.0 changes in a replay, a frame or a format.
 constexpr Protocol protocol_of_0_6_1 = 10;        // The cures of 0.6.1 that change a replay, a frame or a format.
 constexpr Protocol protocol_of_0_7 = 11;          // protocol_11.hpp names each difference.
+constexpr Protocol oldest_protocol = 10;          // That of 0.6.1. This program has no rule of an earlier one.
 constexpr Protocol newest_protocol = protocol_of_0_7;
 
 // A program runs its newest protocol and the one before.

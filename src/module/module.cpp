@@ -100,18 +100,16 @@ schema::Problem Module::load_earlier_state(const schema::Process& process, void*
                                            const schema::Process& saved_as, ByteView state,
                                            const schema::Conversion& rules) const {
     const bool is_directed = rehearsing_ != nullptr && rules.director != nullptr && rules.vets;
-    if (const auto hook = schema::find_upgrade_hook(from, saved_as.state, schema_, process, rules.edition)) {
+    if (const auto hook = schema::find_upgrade_hook(from, saved_as.state, schema_, process)) {
         if (!is_directed) return run_load(code(process).upgrades[*hook], object, state);
         return run_upgrade([&](abi::Output* error) {
             return rehearsing_->upgrade(object, *hook, to_abi(state), rules.director, error);
         });
     }
-    if (auto problem = schema::check_rollback(from, saved_as, schema_, process, rules.drops, rules.edition))
-        return problem;
-    const bool is_current = rules.edition == schema::Edition::current;
+    if (auto problem = schema::check_rollback(from, saved_as, schema_, process, rules.drops)) return problem;
     Buffer converted;
     // Converting takes many times as long as loading, and the shard's other processes wait meanwhile.
-    if (!is_current || !schema::identical(from, saved_as.state, schema_, process.state, rules.edition)) {
+    if (!schema::identical(from, saved_as.state, schema_, process.state)) {
         if (auto problem = schema::transcode(from, saved_as.state, state, schema_, process.state, converted, rules))
             return problem;
         state = converted.view();
@@ -122,7 +120,7 @@ schema::Problem Module::load_earlier_state(const schema::Process& process, void*
             return rehearsing_->vet(object, to_abi(state), rules.director, error);
         });
     }
-    return is_current ? check_loaded(code(process), object, process.state, state, rules) : std::nullopt;
+    return check_loaded(code(process), object, process.state, state, rules);
 }
 
 schema::Problem Module::check_loaded(const abi::ProcessType& code, const void* object, schema::TypeId type,

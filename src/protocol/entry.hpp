@@ -52,13 +52,8 @@ struct Begin {
     wire::Fixed64 seed{};
 };
 
-// What 0.4.0 logged. The entries from here to the next Begin run by that version's rules.
-struct BeginFormat2 {
-    wire::Fixed64 seed{};
-    bool after_loss = false;  // Send numbers jump to the entry's term, shifted left by 40.
-};
-
-// Holds a tag that no released version logs.
+// Holds a tag that no log of the present protocols has.
+template <int Tag>
 struct Unused {};
 
 // A Parcel from another shard. The host has already dropped repeats and closed gaps.
@@ -79,8 +74,6 @@ struct Request {
 struct Tick {
     ByteView agenda;  // From the latest from_node::Wake. Only the runtime looks into it.
 };
-
-struct TickFormat2 {};
 
 // Lets every copy trim its outbox. Sends up to `through` are confirmed, except those to a lagging shard from its
 // `first_unconfirmed` on. Logged about ten times a second while anything is unconfirmed.
@@ -135,12 +128,6 @@ struct Outage {
     bool lasts = false;
 };
 
-// An operator has accepted a loss in this shard's latest child before that was whole. From `protocol_of_true_answers`
-// on.
-struct Reseed {
-    ShardId child = 0;
-};
-
 // Follows the first Begin after a recovery, or a start from copies, that may have lost a part of this shard's log. From
 // `protocol_of_0_6` on.
 struct Forked {};
@@ -184,8 +171,8 @@ struct Parted {
     std::optional<WallTime> first_in_doubt;  // The time of the first entry that is not known to have been committed.
 };
 
-using Any = std::variant<Unused, Message, Request, TickFormat2, Confirmed, Park, Note, BeginFormat2, Begin, Tick,
-                         Divergence, Split, UseProtocol, NewSplits, Outage, Reseed, Forked, SplitInPlace, Inherit,
+using Any = std::variant<Unused<0>, Message, Request, Unused<3>, Confirmed, Park, Note, Unused<7>, Begin, Tick,
+                         Divergence, Split, UseProtocol, NewSplits, Outage, Unused<15>, Forked, SplitInPlace, Inherit,
                          Release, OfferSalt, FullDisks, ClockStep, Parted>;
 
 }  // namespace event

@@ -20,9 +20,9 @@ struct LogPause {
 
 // Keeps the latest of those that are long enough for every box to have restarted. From `protocol_of_0_6_1` on it also
 // `keeps_longest` of the earlier ones: putting disks back takes far longer than a take-over.
-inline void note_pause(std::vector<LogPause>& pauses, LogPause pause, bool keeps_longest) {
+inline void note_pause(std::vector<LogPause>& pauses, LogPause pause) {
     constexpr std::ptrdiff_t latest_kept = 32;
-    const std::ptrdiff_t longest_kept = keeps_longest ? 96 : 0;
+    constexpr std::ptrdiff_t longest_kept = 96;
     if (pause.length() < std::chrono::milliseconds(250)) return;
     if (std::ssize(pauses) >= latest_kept + longest_kept)
         pauses.erase(

@@ -114,11 +114,8 @@ struct RunAgain {
     ProducerId once{};
 };
 
-// What format 2 logged in place of Check and Prepare.
-struct PrepareFormat2 {
-    ModuleHash module{};
-    std::uint64_t version = 0;
-};
+// Holds the tag of a request that no gateway sends any more.
+struct Unused {};
 
 // A deploy's first step, for every shard: can the module take over all that the shard holds? From protocol 9 on,
 // a shard that says yes keeps it so for a while (runtime/deploy/coming.hpp).
@@ -239,9 +236,9 @@ struct TryLoading {
     LogIndex since{};  // It does nothing if the states have been tried after this entry.
 };
 
-using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, PrepareFormat2,
-                         Switch, WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare,
-                         OpenCut, AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
+using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Unused, Switch,
+                         WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
+                         AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
                          DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
                          NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures,
                          ListPauses, Guarded, RunAgain, DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall,

@@ -9,7 +9,6 @@
 #include "runtime/serve/census.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/half.hpp"
-#include "runtime/split/seeds_of_0_5.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -130,7 +129,6 @@ void Copy::lead(Generation generation, Buffer& out) {
     if (stopped_) return;
     leading_ = true;
     Buffer outputs;
-    append_seed(state_, outputs);
     state_.outbox.append_unconfirmed(outputs);
     state_.subscriptions.append_reminders(outputs);
     unsealed_cuts_ = Cuts::unsealed(state_);

@@ -78,20 +78,16 @@ TEST(RecoveryChanges, ErasuresAreRememberedWhileABoxIsAwayUpToALimit) {
     EXPECT_EQ(map.later.since_9.erased.size(), 256);
 }
 
-TEST(Upgrades, GiveAClusterWithOneSpareASecondOnlyOnce) {
-    const auto spares_after = [](Protocol from, std::uint8_t spares, bool has_one_backup = false) {
+TEST(Upgrades, LeaveTheNumberOfSparesAlone) {
+    const auto spares_after = [](Protocol from, std::uint8_t spares) {
         Map map = map_of_serving_boxes(5);
         map.protocol = from;
         map.spares = spares;
-        map.later.since_9.has_one_backup = has_one_backup;
         for (Box& box : map.boxes) box.equipment.protocol = newest_protocol;
         EXPECT_EQ(apply_change(map, change::Upgrade{}), std::nullopt);
         return map.spares;
     };
-    EXPECT_EQ(spares_after(protocol_of_0_6, 1), 2);
-    EXPECT_EQ(spares_after(protocol_of_0_6, 0), 0);
-    EXPECT_EQ(spares_after(protocol_of_0_6, 1, /*has_one_backup=*/true), 1);
-    EXPECT_EQ(spares_after(protocol_of_0_6_1, 1), 1);
+    EXPECT_EQ(spares_after(oldest_protocol, 1), 1);
 }
 
 TEST(Upgrades, EndNoSessionForABoxThatWasRemovedEarlier) {

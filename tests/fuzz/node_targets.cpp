@@ -91,7 +91,7 @@ std::shared_ptr<const Module> echo_module(ModuleHash /*any*/) {
 
 // The input is requests, as a gateway passes them on.
 bool requests(ByteView input) {
-    std::string events = frames_of<event::Any>(event::Begin{});
+    std::string events = frames_of<event::Any>(event::Begin{}, event::UseProtocol{oldest_protocol});
     wire::Reader reader(input);
     for (std::uint64_t id = 1; !reader.done(); ++id) {
         events += frames_of<event::Any>(event::Request{{}, id, reader.get<ByteView>()}, event::Tick{});
@@ -167,7 +167,7 @@ Seeds event_seeds() {
         runtime::letter::Message{to, from, message}, runtime::letter::Watch{to, from, 1},
         runtime::letter::Pressure{to, from, {1}}, runtime::letter::Exited{to, from, 1});
     const event::Message arrival{1, 16, parcel};
-    const std::string begin = wire::encode(frames_of<event::Any>(event::Begin{}, arrival));
+    const std::string begin = wire::encode(begin_upgraded() + frames_of<event::Any>(arrival));
     const std::string rest = wire::encode(frames_of<event::Any>(event::Tick{}, event::Confirmed{16, {{1, 16}}})) +
                              wire::encode(frames_of<event::Any>(event::Divergence{to, "why"}, arrival));
     Buffer scratch;
@@ -179,15 +179,12 @@ Seeds event_seeds() {
                        Table{{}, {}, all, 1, "t", 1, message}, TableSwitch{{}, {}, all, 1});
     return {begin + wire::encode(frames_of<event::Any>(event::Message{2, 16, for_all})) + rest,
             begin + wire::encode(pack_events(many, scratch)) + rest,
-            begin + wire::encode(frames_of<event::Any>(event::Split{{{0, 1000}}})) + rest,
-            wire::encode(frames_of<event::Any>(event::BeginFormat2{}, arrival, event::TickFormat2{})) + begin};
+            begin + wire::encode(frames_of<event::Any>(event::Split{{{0, 1000}}})) + rest};
 }
 
 Seeds new_event_seeds() {
     const std::string begin = wire::encode(begin_upgraded());
     Seeds seeds = event_seeds();
-    seeds.resize(2);  // The others have what the newest protocol no longer logs.
-    for (std::string& seed : seeds) seed.insert(0, begin);
     const auto alone = [](const auto& event) { return wire::encode(frames_of<event::Any>(event)); };
     seeds.push_back(seeds[0] + alone(event::SplitInPlace{rig::shard_count, 0, {{0, 1000}}}) + alone(event::Release{}));
     seeds.push_back(seeds[1] + alone(event::Outage{true}) + begin + alone(event::Forked{}) +
@@ -214,45 +211,7 @@ bool split_half(ByteView input) {
     });
 }
 
-// The input is as for `snapshot`, and reaches a new shard from its parent.
-bool split_seed(ByteView input) {
-    constexpr ShardId child = rig::shard_count;
-    const std::string seed = sealed_layers(input);
-    const std::string parcel = frames_of<runtime::letter::Any>(
-        runtime::letter::Seed{.checksum = wire::Fixed64{hash64(seed)}, .total = seed.size(), .bytes = seed});
-    const std::string orders = order_to_execute(1, frames_of<event::Any>(event::Begin{}), child) +
-                               order_to_execute(2, frames_of<event::Any>(event::Message{0, 1, parcel}), child);
-    return copies_agree(orders, rig::test_module, child, ColdOptions{});
-}
-
-Seeds split_seeds() {
-    rig::Rig rig;
-    fill(rig);
-    HeapShelf shelf;
-    const BinPtr parent = shelf.shelve(rig.snapshot_of(0, true));
-    NodeCore node({rig::shard_count, rig::first_version, rig::test_module, nullptr, &shelf});
-    Buffer reports;
-    node.receive(frames_of<to_node::Any>(to_node::Load{.snapshot = parent->contents()}, to_node::Lead{}) +
-                     order_to_execute(1, frames_of<event::Any>(event::Split{{{0, 1}}})),
-                 reports);
-    Seeds seeds;
-    const auto ignore = [](const auto& /*other*/) {};
-    const auto on_seed = [&](const runtime::letter::Seed& seed) {
-        seeds.emplace_back(seed.bytes.substr(0, seed.total - 2 * sizeof(wire::Fixed64)));
-    };
-    const auto on_send = [&](const output::Send& send) {
-        wire::for_each_frame<runtime::letter::Any>(send.payload, wire::Overloaded{on_seed, ignore});
-    };
-    const auto on_executed = [&](const from_node::Executed& executed) {
-        wire::for_each_frame<output::Any>(executed.outputs, wire::Overloaded{on_send, ignore});
-    };
-    wire::for_each_frame<from_node::Any>(reports.view(), wire::Overloaded{on_executed, ignore});
-    TANDEM_CHECK(!seeds.empty());
-    return seeds;
-}
-
 // The input is a shard's part of a backup. Whatever is restored can be saved, and that loads again.
-template <bool IsUpgraded>
 bool backup_items(ByteView input) {
     bool is_whole = true;
     ByteView stream = input;
@@ -260,7 +219,7 @@ bool backup_items(ByteView input) {
         const auto item = decode_item(next);
         is_whole = is_whole && item && is_restored_on(*item, Layout().range_of(0));
     }
-    std::string logged = IsUpgraded ? begin_upgraded() : frames_of<event::Any>(event::Begin{});
+    std::string logged = begin_upgraded();
     const auto add = [&](const auto& request) {
         logged += frames_of<event::Any>(event::Request{{}, logged.size(), frames_of<request::Any>(request)});
     };
@@ -291,12 +250,10 @@ std::vector<Target> node_targets() {
     return {{"snapshot", snapshot, snapshot_seeds},
             {"requests", requests, request_seeds},
             {"events", events, event_seeds},
-            {"split_seed", split_seed, split_seeds},
-            {"backup_items", backup_items<false>, backup_seeds},
             {"new_requests", new_requests, request_seeds},
             {"new_events", events, new_event_seeds},
             {"split_half", split_half, snapshot_seeds},
-            {"new_backup_items", backup_items<true>, backup_seeds}};
+            {"backup_items", backup_items, backup_seeds}};
 }
 
 }  // namespace tandem::fuzz

@@ -41,7 +41,7 @@ TEST(FuzzedBackup, WithRecordsOfNumberZeroLeavesAStateThatLoads) {
     put_item(items, item::Consumer{{"c", "w/"}});
     put_item(items, item::Backlog{"c", records.view()});
     const std::vector<Target> targets = node_targets();
-    EXPECT_TRUE(std::ranges::find(targets, "new_backup_items", &Target::name)->run(items.view()));
+    EXPECT_TRUE(std::ranges::find(targets, "backup_items", &Target::name)->run(items.view()));
 }
 
 }  // namespace

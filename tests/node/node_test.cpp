@@ -11,6 +11,7 @@
 #include "module/module_file.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
+#include "runtime/first_entry.hpp"
 #include "support/eventually.hpp"
 #include "support/temp_folder.hpp"
 #include "wrecker.hpp"
@@ -46,7 +47,7 @@ public:
     }
     void log(const auto& event) {
         index_ = index_ + 1;
-        Buffer events;
+        Buffer events = rig::opening_of(index_);
         wire::put_frame<event::Any>(events, event);
         order(to_node::Execute{wire::encode(Entry{0, {Term{1}, index_}, {}, now_, events.view()})});
     }
@@ -120,7 +121,7 @@ std::string reason_for(Way way) {
     RealNode first;
     feed(first);
     const event::Park park = first.await_fault();
-    EXPECT_EQ(park.step, (Step{LogIndex{2}, 0}));
+    EXPECT_EQ(park.step.index, LogIndex{2});
     EXPECT_THAT(park.reason, StartsWith("wrecker/1 on Wreck: "));
 
     RealNode second({park});
@@ -175,11 +176,19 @@ TEST(Node, ReportsABadAccessWithItsStack) {
 // After a first failure the shard saves each state before such an event.
 class CautiousNode : public testing::Test {
 protected:
-    CautiousNode() {
+    CautiousNode() { fail_once(node); }
+
+    static void fail_once(RealNode& node) {
         node.input("wrecker/1", Way::none);
         node.input("wrecker/1", Way::throws);
     }
-    RealNode node{{event::Park{{LogIndex{2}, 0}, "the first failure"}}};
+    static event::Park first_failure() {
+        RealNode first;
+        fail_once(first);
+        return first.await_fault();
+    }
+
+    RealNode node{{first_failure()}};
 };
 
 TEST_F(CautiousNode, OutlivesAStrayIndex) {
@@ -215,7 +224,6 @@ void serve_a_neighbour_of_six_endless_loops() {
     std::chrono::nanoseconds taken{};
     std::vector<event::Park> parks;
     const auto feed = [&](RealNode& node) {
-        node.log(event::UseProtocol{newest_protocol});
         for (std::size_t looper = 0; looper < 6; ++looper) {
             node.input("wrecker/" + std::to_string(looper), Way::loops);
             if (looper < parks.size()) node.end_respite_after(parks[looper]);

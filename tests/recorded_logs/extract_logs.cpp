@@ -24,9 +24,15 @@ class Epilogue {
 public:
     Epilogue(Transcriber& shard, std::string& log) : shard_(shard), log_(log), story_(log) {}
 
-    void play(ShardId latest_child) {
+    void play() {
         add(event::Divergence{"player/21", "as recorded"});
-        add(event::Reseed{latest_child});
+        add(event::FullDisks{true});
+        repeat_requests();
+        add(event::Tick{shard_.agenda()}, 1s);
+        add(event::FullDisks{false});
+        add(event::ClockStep{1h}, 1h);
+        add(event::Forked{});
+        add(event::Parted{7, shard_.last().time});
         // Each wait outlasts something that is kept for repeats.
         for (const Duration wait : std::vector<Duration>{0s, 1min, 15min, 25h}) {
             const WallTime until = shard_.last().time + wait;
@@ -86,7 +92,7 @@ void extract(const std::filesystem::path& data, const std::filesystem::path& clu
         if (log.empty()) throw std::runtime_error("the journal no longer has the start of a log");
         Transcriber transcriber(cluster, shard, log);
         const auto logged = static_cast<std::uint64_t>(transcriber.last().position.index);
-        Epilogue(transcriber, log).play(map->layout().edition_of(shard));
+        Epilogue(transcriber, log).play();
         os::replace_file(cluster / fmt::format("{}.log", shard), log);
         os::replace_file(cluster / fmt::format("{}.transcript", shard), transcriber.transcript());
         fmt::print("shard {}: {} entries, and {} lines with the epilogue\n", shard, logged,

@@ -137,6 +137,7 @@ def wager(cluster: Cluster) -> None:
 
 def send_by_position(cluster: Cluster, first: int) -> None:
     """As the bridge from Kafka does, with a gap, a repeat and a refusal."""
+    cluster.call("GET", "producers/topic/position")  # After a restore, it cannot be raised until it has been read.
     for seq, after, kind in [(3, 0, "Echo"), (9, 7, "Echo"), (5, 3, "Echo"), (3, 0, "Echo"), (8, 5, "Nonsense")]:
         cluster.call("POST", "inputs", {"to": "player/9", "type": kind, "body": {}, "producer": "topic",
                                         "seq": first + seq, "after": after and first + after, "position": first})

@@ -33,20 +33,12 @@ void expect_same_replay(std::string_view name, ShardId shards) {
     }
 }
 
-TEST(RecordedLogs, AClusterOf051ReplaysAsItDid) {
-    expect_same_replay("0.5.1/first", 4);
+TEST(RecordedLogs, AClusterOf061ReplaysAsItDid) {
+    expect_same_replay("0.6.1/first", 4);
 }
 
-TEST(RecordedLogs, ARestoredClusterOf051ReplaysAsItDid) {
-    expect_same_replay("0.5.1/restored", 3);
-}
-
-TEST(RecordedLogs, AClusterOf060ReplaysAsItDid) {
-    expect_same_replay("0.6.0/first", 4);
-}
-
-TEST(RecordedLogs, ARestoredClusterOf060ReplaysAsItDid) {
-    expect_same_replay("0.6.0/restored", 3);
+TEST(RecordedLogs, ARestoredClusterOf061ReplaysAsItDid) {
+    expect_same_replay("0.6.1/restored", 3);
 }
 
 }  // namespace

@@ -110,7 +110,7 @@ TEST_F(Replay, AFailureThatThePrimaryUndidOnTheSpotIsSkippedToo) {
 }
 
 TEST_F(Replay, ACrashThatThePrimaryUndidIsUndoneAgainWhereNoTranscriptTellsOfIt) {
-    Rig old(first_version, false, protocol_of_true_answers);
+    Rig old(first_version, oldest_protocol);
     old.run(beside_a, {{fail}});
     old.log(0, old.shards[0].parks.at(0));
     whim() = -1;

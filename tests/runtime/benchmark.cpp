@@ -12,6 +12,7 @@
 #include "io/pipe/host_shelf.hpp"
 #include "io/pipe/shelf_memory.hpp"
 #include "module/module.hpp"
+#include "runtime/first_entry.hpp"
 #include "runtime/node_core.hpp"
 #include "runtime/state/letters.hpp"
 
@@ -210,7 +211,9 @@ private:
         Shard& shard = shards_[id];
         shard.index = shard.index + 1;
         const WallTime time(1600us * shard.messages);
-        order(to_node::Execute{wire::encode(Entry{id, {Term{1}, shard.index}, Term{1}, time, events_.view()})});
+        Buffer events = rig::opening_of(shard.index);
+        events.append(events_.view());
+        order(to_node::Execute{wire::encode(Entry{id, {Term{1}, shard.index}, Term{1}, time, events.view()})});
         events_.clear();
     }
 

@@ -91,7 +91,7 @@ protected:
     template <class Request>
     void begin_with(Protocol protocol = newest_protocol) {
         std::destroy_at(&rig);
-        std::construct_at(&rig, version<&paying_by<Request>>(), false, protocol);
+        std::construct_at(&rig, version<&paying_by<Request>>(), protocol);
         take_calls(origin);
     }
 
@@ -153,7 +153,7 @@ protected:
 
 // The code of 0.6.0 gave these. Never change one.
 TEST_F(CallKeys, AreThoseThatTheFirstReleaseWithServicesGave) {
-    for (const Protocol protocol : {protocol_of_0_6, newest_protocol}) {
+    for (const Protocol protocol : {oldest_protocol, newest_protocol}) {
         EXPECT_EQ(first_key_of(by_text::Payment{"A7"}, protocol), "74ca7bf8758dcc682a346796f174dde3");
         EXPECT_EQ(first_key_of(by_optional::Payment{"A7"}, protocol), "715c9fa1abb07fdfc0feeabed578d571");
         EXPECT_EQ(first_key_of(by_unsigned::Payment{7}, protocol), "a655166c3ab0578e0127338066e0d7db");
@@ -166,11 +166,10 @@ TEST_F(CallKeys, AreThoseThatTheFirstReleaseWithServicesGave) {
         EXPECT_EQ(first_key_of(by_text::Payment{}, protocol), "54230d73b007e45bbb7321786617401e");
         EXPECT_EQ(key_of(by_text::Payment{}), "4748b8d685929030873bf24b07a161f8");
     }
-    EXPECT_EQ(first_key_of(by_optional::Payment{""}, protocol_of_0_6), "d1f88a7157987d377d38545900b41ca6");
 }
 
 TEST_F(CallKeys, AnOptionalThatHoldsABlankIsNoNameAndShiftsNoOtherKey) {
-    const std::string unnamed = first_key_of(by_optional::Payment{}, protocol_of_0_6);
+    const std::string unnamed = first_key_of(by_optional::Payment{}, oldest_protocol);
     const std::string blank = first_key_of(by_optional::Payment{""}, newest_protocol);
     EXPECT_NE(key_of(by_optional::Payment{""}), blank);
     EXPECT_EQ(key_of(by_optional::Payment{}), unnamed);
@@ -229,18 +228,6 @@ TEST_F(CallKeys, ANameThatOnlyTheNewTypeHoldsHasAKeyOfItsOwnAndKeepsIt) {
     EXPECT_NE(key_of(by_floating::Payment{1.5}), one);
 }
 
-TEST_F(CallKeys, TheTypeThatANameHadAtTheUpgradeCounts) {
-    first_key_of(by_text::Payment{"A7"}, protocol_of_0_6);
-    const std::string latest = key_of(by_optional::Payment{"A7"});
-    const std::string backup = back_up();
-    rig.log(home, event::UseProtocol{newest_protocol});
-    EXPECT_EQ(key_of(by_optional::Payment{"A7"}), latest);
-    EXPECT_EQ(key_of(by_text::Payment{"A7"}), latest);
-
-    restore(backup, {version<&paying_by<by_text::Payment>>(), version<&paying_by<by_optional::Payment>>()});
-    EXPECT_EQ(key_of(by_optional::Payment{"A7"}), latest);
-}
-
 TEST_F(CallKeys, ABackupKeepsTheEarlierTypesOfNames) {
     const std::string key = first_key_of(by_text::Payment{"A7"}, newest_protocol);
     key_of(by_optional::Payment{"other"});
@@ -249,7 +236,7 @@ TEST_F(CallKeys, ABackupKeepsTheEarlierTypesOfNames) {
 }
 
 TEST_F(CallKeys, ABackupFromBeforeTheServiceHasItsSaltAndSoHasACallBeforeAnyGatewayAsks) {
-    const std::string key = first_key_of(by_text::Payment{}, protocol_of_0_6);
+    const std::string key = first_key_of(by_text::Payment{}, oldest_protocol);
     std::destroy_at(&rig);
     std::construct_at(&rig);
     rig.log(home, event::OfferSalt{origin});

@@ -253,7 +253,7 @@ TEST_F(ColdShard, IsCheckedForADeployWithoutMuchOfItBeingReadInOneEntry) {
     pass(3s, 1s);
     const auto requests_until_it_passes = [&](const auto& check) {
         int requests = 1;
-        for (request(check, requests); !cold.parent.later.since_9.surveys.empty();) request(check, ++requests);
+        for (request(check, requests); !cold.parent.surveys.empty();) request(check, ++requests);
         return requests;
     };
     const request::Check binding{second_version};

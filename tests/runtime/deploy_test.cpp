@@ -137,15 +137,6 @@ TEST_F(Deploy, AFieldThatGainsDataAfterTheChecksLeaseIsKept) {
     EXPECT_EQ(rig.state<v2::Account>(here).tips, 103);
 }
 
-TEST_F(Deploy, ALogOfFormat2StillDropsWhatItDropped) {
-    deploy(second_version);
-    rig.input(here, v2::Pay{3, 1});
-    ASSERT_TRUE(is<answer::Modules>(rig.ask(0, request::PrepareFormat2{first_version, ++version})));
-    restart_from_snapshots();
-    switch_shard(0, first_version);
-    EXPECT_EQ(rig.state<v1::Account>(here).cents, 2);
-}
-
 TEST_F(Deploy, AStaleDeployCannotUndoALaterOne) {
     deploy(second_version);
     deploy(first_version);

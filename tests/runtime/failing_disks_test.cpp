@@ -22,8 +22,8 @@ protected:
     FailingDisk() {
         order(to_node::Load{});
         order(to_node::Lead{});
-        log(event::Begin{});
         log(event::UseProtocol{newest_protocol});
+        log(event::Begin{});
     }
 
     void order(const auto& frame) {

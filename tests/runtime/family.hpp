@@ -39,13 +39,6 @@ struct Family {
         workspace.bequeathed[child_id] = std::move(parent.splitting->half);
         log(child, event::Inherit{parent.position});
     }
-    // As before protocol 9.
-    void split_by_seed() {
-        runtime::for_each_send(log(parent, event::NewSplits{0, halving()}), [&](const output::Send& send) {
-            if (send.to == child_id && send.number <= runtime::last_seed_number)
-                log(child, event::Message{0, send.number, send.payload});
-        });
-    }
 
     WallTime now;
     runtime::Workspace workspace;

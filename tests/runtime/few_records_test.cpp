@@ -77,16 +77,5 @@ TEST_F(FewRecords, ReplaceTheUsualThousandOnlyOnRequest) {
     EXPECT_THAT(rig.records(p), SizeIs(2));
 }
 
-TEST_F(FewRecords, AreAThousandUntilTheUpgrade) {
-    Rig old(version<keeps<2>>(), false, protocol_of_true_answers);
-    old.input(p, Chirp{100});
-    old.serve(6min);
-    old.input(p, Chirp{100});
-    EXPECT_THAT(old.records(p), SizeIs(200));
-    old.log(0, event::UseProtocol{protocol_of_0_6});
-    old.serve(6min);
-    EXPECT_THAT(old.records(p), SizeIs(2));
-}
-
 }  // namespace
 }  // namespace tandem::rig

@@ -73,6 +73,7 @@ public:
         for (ShardId id = 0; id < shard_count; ++id) {
             Shard& shard = shards_.emplace_back();
             for (int copy = 0; copy < 4; ++copy) shard.copies.emplace_back(id);
+            add(id, event::UseProtocol{newest_protocol});
             shard.copies.front().order(to_node::Lead{.shard = id});
         }
         for (std::uint32_t meter = 0; meter < meters; ++meter) {

@@ -1,6 +1,7 @@
 #include "runtime/family.hpp"
 #include "runtime/fixture.hpp"
 #include "runtime/serve/census.hpp"
+#include "runtime/split/estate.hpp"
 
 namespace tandem::rig {
 namespace {
@@ -62,16 +63,26 @@ protected:
     }
 };
 
-TEST_F(Halves, HoldWhatTheSeedsOfEarlierVersionsDid) {
-    const auto in_place = family();
-    const auto by_seed = family();
-    in_place->divide();
-    in_place->inherit();
-    by_seed->split_by_seed();
-    ASSERT_GT(in_place->child.processes.size(), count / 4);
-    ASSERT_GT(in_place->parent.processes.size(), count / 4);
-    EXPECT_EQ(contents_of(in_place->parent), contents_of(by_seed->parent));
-    EXPECT_EQ(contents_of(in_place->child), contents_of(by_seed->child));
+TEST_F(Halves, HoldWhatTheirParentDidLessTheOthersProcesses) {
+    const auto both = family();
+    both->divide();
+    both->inherit();
+    for (ShardState* const half : {&both->parent, &both->child}) {
+        ASSERT_GT(half->processes.size(), count / 4);
+        // The slow way: a whole copy forgets what it does not own.
+        const auto whole = family();
+        ShardState& copy = whole->parent;
+        runtime::Turn turn{copy, whole->workspace};
+        copy.id = half->id;
+        copy.splitting = std::make_unique<runtime::Splitting>(runtime::Splitting{half->splitting->layout});
+        runtime::shed(turn);
+        if (half == &both->child) {
+            for (std::size_t place = copy.processes.size(); place-- > 0;) runtime::cancel_debts(turn, place);
+            for (runtime::Tally& tally : copy.tallies) tally = {tally.type, tally.processes};
+            copy.taken = half->taken;
+        }
+        EXPECT_EQ(contents_of(*half), contents_of(copy));
+    }
 }
 
 TEST_F(Halves, AreTheSameWhenTheirProcessesAreOnDisk) {

@@ -97,27 +97,5 @@ TEST_F(LateRepeats, AnErasureIsRememberedForAsLongAsItsKeys) {
     }
 }
 
-using KnownBugLateRepeats = LateRepeats;
-
-TEST_F(KnownBugLateRepeats, OfAnErasureFromBeforeTheUpgradeNeedAPurge) {
-    Rig old(first_version, false, protocol_of_0_6);
-    const std::string message = encode_message(Script{{{add, 1}}});
-    const request::Input numbered{a, producer_id("p"), 1, message};
-    old.ask(numbered);
-    old.ask(0, request::Erase{a, old.fresh_key()});
-    old.log(0, event::UseProtocol{protocol_of_0_6_1});
-    ASSERT_TRUE(is<answer::Duplicate>(old.ask(numbered)));
-    EXPECT_EQ(wire::Reader(old.heard.back().payload).varint(), (wire::tag_of<answer::Any, answer::NeedsPurge>));
-}
-
-TEST_F(KnownBugLateRepeats, AKeyIsAppliedOnceHoweverLateItsRepeatIs) {
-    const std::string message = encode_message(Script{{{add, 1}}});
-    const request::Input keyed{a, rig.fresh_key(), 0, message};
-    rig.ask(keyed);
-    rig.serve(26h);
-    rig.ask(keyed);
-    EXPECT_EQ(rig.state(a).total, 1);
-}
-
 }  // namespace
 }  // namespace tandem::rig

@@ -84,15 +84,6 @@ TEST_F(Lives, ABroadcastThatWasPutOffStillComesBeforeALaterInput) {
     EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{job})));
 }
 
-TEST_F(Lives, BeforeTheUpgradeThatExitOvertakesItAndItStartsNothing) {
-    Rig old(first_version, false, protocol_of_0_6);
-    begin_trial_by_broadcast(old);
-    old.run(job, {{exit}});
-    old.work_off();
-    EXPECT_TRUE(is<answer::NotFound>(old.ask(request::Read{job})));
-    EXPECT_THAT(old.records(job), IsEmpty());
-}
-
 TEST_F(Lives, AnExitedThatBeginsATrialDoesNotReachTheNextLife) {
     rig.run(a, {{watch, 0, b}});
     rig.run(c, {{send_each, runtime::limits::surge_events - 1, a}});

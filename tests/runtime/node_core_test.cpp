@@ -1,9 +1,17 @@
 #include <random>
 
+#include "runtime/execute/turn.hpp"
+#include "runtime/first_entry.hpp"
 #include "runtime/fixture.hpp"
 
 namespace tandem::rig {
 namespace {
+
+Step first_step_of(std::uint64_t index, const runtime::StepSubject& subject) {
+    runtime::Workspace workspace(NodeOptions{.shard_count = shard_count});
+    runtime::ShardState shard{.position = {Term{1}, LogIndex{index}}};
+    return runtime::Turn{shard, workspace}.next_step(subject);
+}
 
 // A node that is handed frames directly.
 class Node : public testing::Test {
@@ -18,7 +26,7 @@ protected:
     }
 
     void queue_entry(ShardId shard, std::uint64_t index, const auto& event) {
-        Buffer events;
+        Buffer events = opening_of(LogIndex{index});
         wire::put_frame<event::Any>(events, event);
         queue(to_node::Execute{wire::encode(Entry{shard, {Term{1}, LogIndex{index}}, {}, {}, events.view()})});
     }
@@ -104,7 +112,7 @@ TEST_F(Node, ALargeLoadDoesNotHoldUpAnotherShard) {
     constexpr std::uint64_t processes = 20'000;
     queue(to_node::Load{.shard = 0});
     queue(to_node::Load{.shard = 1});
-    Buffer events;
+    Buffer events = opening_of(LogIndex{1});
     for (std::uint64_t key = 0, nth = 0; nth < processes; ++key) {
         const std::string name = "w/" + std::to_string(key);  // `name_on` would search from the start each time.
         if (first_shard_of(name, shard_count) != 0) continue;
@@ -139,7 +147,7 @@ TEST_F(Node, ALongEntryOnALargeShardRunsEveryEvent) {
     queue(to_node::Load{});
     queue(to_node::Lead{});
     for (std::uint64_t index = 1; index <= 2; ++index) {
-        Buffer events;
+        Buffer events = opening_of(LogIndex{index});
         for (std::uint64_t nth = 0; nth < processes; ++nth) {
             Buffer request;
             wire::put_frame<request::Any>(
@@ -171,11 +179,13 @@ TEST_F(Node, AFaultWithholdsItsEntrysOutputsAndStopsTheShard) {
     EXPECT_EQ(reports<from_node::Executed>().back().index, LogIndex{1});
     const auto faulted = reports<from_node::Faulted>().at(0);
     EXPECT_EQ(faulted.generation, 7);
-    EXPECT_EQ(faulted.step, (Step{LogIndex{2}, 0}));
+    const std::string message = encode_message(Script{{{fail}}});
+    const runtime::Event failing{runtime::Cause::input, {}, message, {}, 2};
+    EXPECT_EQ(faulted.step, first_step_of(2, runtime::subject_of({.name = name_on(0)}, failing)));
 }
 
 TEST_F(Node, AProcessWhoseConstructorFailedParksWithoutAState) {
-    queue(to_node::Load{.parks = {{{LogIndex{1}, 0}, "its constructor crashed"}}});
+    queue(to_node::Load{.parks = {{first_step_of(1, {name_on(0)}), "its constructor crashed"}}});
     queue(to_node::Lead{});
     queue_input(0, 1, {});
     flush();

@@ -16,7 +16,7 @@ void define_doorman(Types& types) {
 
 // The gateways of 0.5.1 logged the same bytes whichever token had sent an input.
 TEST(KnownBugOldMail, HasItsCaller) {
-    Rig rig(add_test_module(&module_entry<&define_doorman>), false, protocol_of_true_answers);
+    Rig rig(add_test_module(&module_entry<&define_doorman>), oldest_protocol);
     const std::string name = name_on(0, 0, "doorman");
     rig.input(name, Report{});
     rig.log(0, event::Divergence{name, "it parks"});

@@ -1,5 +1,5 @@
 // The longest that one entry takes a node while its shard is deployed to, backed up or scanned, in processor time:
-// build/bin/runtime_benchmark --benchmark_filter=longest_entry. Protocol 8 deploys as 0.5.1 did, in two whole walks.
+// build/bin/runtime_benchmark --benchmark_filter=longest_entry.
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
 
@@ -25,7 +25,7 @@ public:
         std::uint32_t entries = 0;
     };
 
-    BusyShard(std::uint32_t meters, std::uint32_t samples, Protocol protocol, const ColdOptions& cold)
+    BusyShard(std::uint32_t meters, std::uint32_t samples, const ColdOptions& cold)
         : core_({.shard_count = 1,
                  .first_module = ModuleHash{1},
                  .modules = [](ModuleHash) { return Module::load(GRID_MODULE); },
@@ -38,7 +38,7 @@ public:
         popularity_ = {weights.begin(), weights.end()};
         wire::put_frame<to_node::Any>(orders_, to_node::Load{});
         wire::put_frame<to_node::Any>(orders_, to_node::Lead{});
-        wire::put_frame<event::Any>(events_, event::UseProtocol{protocol});
+        wire::put_frame<event::Any>(events_, event::UseProtocol{newest_protocol});
         for (std::uint32_t meter = 0; meter < meters; ++meter) {
             add_input(meter, grid::Backfill{samples});
             if (meter % 1024 == 0) run_entry();
@@ -122,13 +122,11 @@ void read_whole_cut(BusyShard& shard, CutId cut, const CutContents& contents, st
     shard.ask(request::AdvanceCut{cut, CutStep::drop});
 }
 
-// The arguments are the meters, the samples of four bytes in each, the protocol, and the MB of memory for states.
+// The arguments are the meters, the samples of four bytes in each, and the MB of memory for states.
 void longest_entry(benchmark::State& state) {
-    const auto protocol = static_cast<Protocol>(state.range(2));
     const ColdOptions cold{os::spill_file_in(std::filesystem::temp_directory_path()),
-                           static_cast<std::uint64_t>(state.range(3)) * 1'000'000};
-    BusyShard shard(static_cast<std::uint32_t>(state.range(0)), static_cast<std::uint32_t>(state.range(1)), protocol,
-                    cold);
+                           static_cast<std::uint64_t>(state.range(2)) * 1'000'000};
+    BusyShard shard(static_cast<std::uint32_t>(state.range(0)), static_cast<std::uint32_t>(state.range(1)), cold);
     const auto measure = [&](const std::string& name, const auto& work) {
         shard.take_figures();
         work();
@@ -144,7 +142,7 @@ void longest_entry(benchmark::State& state) {
             read_whole_cut(shard, CutId{2}, {CutContents::Kind::states, "", {"total"}}, 512U << 10U);
         });
         measure("check", [&] {
-            if (protocol >= protocol_of_0_6) shard.ask(request::DryCheck{check});
+            shard.ask(request::DryCheck{check});
             shard.ask(check);
         });
         shard.ask(request::Prepare{check.module, 1});
@@ -152,9 +150,9 @@ void longest_entry(benchmark::State& state) {
     }
 }
 BENCHMARK(longest_entry)
-    ->ArgsProduct({{400'000}, {32}, {protocol_of_true_answers, protocol_of_0_6}, {10'000}})
-    ->ArgsProduct({{4'000, 40'000}, {4096}, {protocol_of_true_answers, protocol_of_0_6}, {10'000}})
-    ->Args({17'000, 512, protocol_of_0_6, 4})
+    ->ArgsProduct({{400'000}, {32}, {10'000}})
+    ->ArgsProduct({{4'000, 40'000}, {4096}, {10'000}})
+    ->Args({17'000, 512, 4})
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 

@@ -14,7 +14,7 @@ TEST(Positions, ARestoreKeepsTheLowestOfTheShardsThatItJoinsAndNoneIsLowest) {
     constexpr ProducerId only_first{2};
     constexpr ProducerId only_last{3};
     ShardState shard;
-    shard.protocol = protocol_of_0_6;
+    shard.protocol = newest_protocol;
     restore_positions(shard, {{{everywhere, 0, 50}, {only_first, 0, 9}}});
     restore_positions(shard, {{{everywhere, 0, 40}}});
     restore_positions(shard, {{{everywhere, 0, 60}, {only_last, 0, 9}}});

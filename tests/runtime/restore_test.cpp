@@ -357,7 +357,7 @@ void restore_into(Rig& rig, ShardId id, ByteView items) {
 
 // A restored neighbour takes part in an erasure, as one that a split has left does.
 void restore_empty_neighbour(Rig& rig) {
-    Rig empty(first_version, false, protocol_of_0_6);
+    Rig empty;
     take_cut(empty);
     restore_cut(empty, rig);
     release(rig);
@@ -370,8 +370,6 @@ struct MergedErasure : testing::Test {
     const request::Erase erase{name, producer_id("erasure")};
     Rig old;
     Rig fresh;
-
-    explicit MergedErasure(Protocol of_old = newest_protocol) : old(first_version, false, of_old) {}
 
     void SetUp() override {
         restore_empty_neighbour(old);
@@ -403,16 +401,6 @@ TEST_F(MergedErasure, ThatTheOwnerTookTooSparesALaterLife) {
     merge();
     EXPECT_TRUE(std::get<answer::ErasedEarlier>(fresh.ask(owner, erase)).erased.was_running);
     EXPECT_EQ(fresh.state(name).total, 2);
-}
-
-struct KnownBugMergedErasure : MergedErasure {
-    KnownBugMergedErasure() : MergedErasure(protocol_of_0_6) {}
-};
-
-TEST_F(KnownBugMergedErasure, ThatBrokeOffBeforeTheUpgradeIsCarriedOutByItsRepeat) {
-    merge();
-    fresh.ask(owner, erase);
-    EXPECT_FALSE(is<answer::State>(fresh.ask(request::Read{name})));
 }
 
 // A split has left a neighbour a copy of a process's key with its reply, and that neighbour missed the erasure.

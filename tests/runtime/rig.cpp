@@ -108,7 +108,7 @@ std::string loaded_and_saved(ShardId shard, ByteView snapshot) {
     return std::string(saved->view());
 }
 
-Rig::Rig(ModuleHash first_module, bool in_format_2, Protocol protocol) : protocol_(protocol) {
+Rig::Rig(ModuleHash first_module, Protocol protocol) : protocol_(protocol) {
     NodeOptions options{shard_count, first_module, test_module, handler_clock, &shelf_};
     options.handler_time = &handler_time();
     primary_ = std::make_unique<NodeCore>(options);
@@ -118,11 +118,7 @@ Rig::Rig(ModuleHash first_module, bool in_format_2, Protocol protocol) : protoco
     backup_ = std::make_unique<NodeCore>(options);
     for (ShardId shard = 0; shard < shard_count; ++shard) {
         replay(shard);
-        if (in_format_2) {
-            log(shard, event::BeginFormat2{});
-        } else {
-            begin_epoch(shard);
-        }
+        begin_epoch(shard);
     }
 }
 

@@ -44,8 +44,7 @@ public:
         std::size_t sends_when_leading = 0;
     };
 
-    explicit Rig(ModuleHash first_module = first_version, bool in_format_2 = false,
-                 Protocol protocol = newest_protocol);
+    explicit Rig(ModuleHash first_module = first_version, Protocol protocol = newest_protocol);
 
     // Logs the request and whatever follows from it at once. Returns its first answer, which lasts as long as the rig.
     template <class Request>

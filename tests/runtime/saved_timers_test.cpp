@@ -29,7 +29,7 @@ TEST(SavedTimers, InAHalfArePutOffOnceByAStepOfTheClocksBeforeOrAfterTheSplit) {
         for (ShardState* const shard : {&family.parent, &family.child}) family.log(*shard, event::ClockStep{1h});
         if (is_before) family.divide();
         family.inherit();
-        EXPECT_EQ(family.child.clock_stepped() / 1s, 3600) << is_before;
+        EXPECT_EQ(family.child.clock_stepped / 1s, 3600) << is_before;
     }
 }
 

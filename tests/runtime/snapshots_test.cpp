@@ -1,6 +1,7 @@
 // Snapshots in pieces and increments, on a node that is handed its orders directly.
 #include <random>
 
+#include "runtime/first_entry.hpp"
 #include "runtime/fixture.hpp"
 #include "runtime/state/letters.hpp"
 
@@ -43,8 +44,9 @@ protected:
     }
 
     void log(const auto& event) {
+        now += 10ms;  // A surge of events would have to wait for Ticks.
         position.index = position.index + 1;
-        Buffer events;
+        Buffer events = opening_of(position.index);
         wire::put_frame<event::Any>(events, event);
         order(to_node::Execute{wire::encode(Entry{0, position, position.term, now, events.view()})});
     }

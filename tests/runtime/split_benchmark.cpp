@@ -34,13 +34,13 @@ void fill(Family& family, Filling filling, std::int64_t count) {
     }
 }
 
-void split(benchmark::State& state, Filling filling, bool is_in_place) {
+void split(benchmark::State& state, Filling filling) {
     for ([[maybe_unused]] const auto round : state) {
         const auto family = std::make_unique<Family>("", Position{}, WallTime(std::chrono::hours(500'000)));
         fill(*family, filling, state.range(0));
         const Instant began = steady_now();
-        is_in_place ? family->divide() : family->split_by_seed();
-        if (is_in_place) family->inherit();
+        family->divide();
+        family->inherit();
         state.SetIterationTime(std::chrono::duration<double>(steady_now() - began).count());
     }
 }
@@ -50,14 +50,11 @@ const bool is_registered = [] {
                                                {"timers", timers, 400'000},
                                                {"keys", keys, 1'000'000},
                                                {"backlog", backlog, 250'000}}) {
-        for (const bool is_in_place : {true, false}) {
-            const std::string title = fmt::format("split/{}/{}", name, is_in_place ? "in_place" : "by_seed");
-            benchmark::RegisterBenchmark(title.c_str(), split, filling, is_in_place)
-                ->Arg(count)
-                ->Iterations(1)
-                ->UseManualTime()
-                ->Unit(benchmark::kMillisecond);
-        }
+        benchmark::RegisterBenchmark(fmt::format("split/{}", name).c_str(), split, filling)
+            ->Arg(count)
+            ->Iterations(1)
+            ->UseManualTime()
+            ->Unit(benchmark::kMillisecond);
     }
     return true;
 }();

@@ -26,7 +26,7 @@ TANDEM_FIELDS(Desk, replies, timeouts)
 
 class UndecodableReply : public testing::TestWithParam<Protocol> {
 protected:
-    Rig rig{version<plain<Desk, Begin, Query, AddEven, Purpose>>(), false, GetParam()};
+    Rig rig{version<plain<Desk, Begin, Query, AddEven, Purpose>>(), GetParam()};
     const std::string asker = name_on(0, 0, "p");
 };
 
@@ -40,8 +40,7 @@ TEST_P(UndecodableReply, LeavesItsAskOpen) {
     EXPECT_THAT(rig.divergences, IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(BeforeAndAfterAnUpgrade, UndecodableReply,
-                         testing::Values(protocol_of_0_6, protocol_of_0_6_1));
+INSTANTIATE_TEST_SUITE_P(BeforeAndAfterAnUpgrade, UndecodableReply, testing::Values(oldest_protocol, newest_protocol));
 
 }  // namespace
 }  // namespace tandem::rig::undecodable

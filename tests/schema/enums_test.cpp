@@ -77,7 +77,6 @@ TEST(Enums, AnOperatorForEveryEnumDoesNotTurnAPlainOneIntoFlags) {
     EXPECT_EQ(renumber(modes, shifted, 3), 4);
     EXPECT_EQ(renumber(shifted, modes, 3), 2);
     EXPECT_EQ(renumber(shifted, modes, 0), std::nullopt);
-    EXPECT_EQ(renumber(modes, shifted, 3, Edition::of_0_5_0), 3);
 
     const Enum rights = with_or({{"none", 0}, {"read", 1}, {"write", 2}, {"all", 3}});
     EXPECT_EQ(renumber(rights, with_or({{"none", 0}, {"read", 1}, {"write", 2}, {"run", 4}, {"all", 7}}), 3), 3);

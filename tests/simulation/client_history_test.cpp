@@ -103,7 +103,7 @@ TEST(ClientsAsWitnesses, AreJudgedByTheLatestPausesAndTheLongest) {
     std::vector<LogPause> kept = all;
     for (int count = 1; count < 500; ++count) {
         all.push_back({WallTime(count * 1h), WallTime(count * 1h + (500 - count) * 1s)});
-        note_pause(kept, all.back(), /*keeps_longest=*/true);
+        note_pause(kept, all.back());
     }
     ASSERT_EQ(kept.size(), 128);
     EXPECT_EQ(kept.front(), longest);

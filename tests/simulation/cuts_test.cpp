@@ -67,8 +67,8 @@ TEST(LateCut, OfAShardWhoseNodeLagsHoldsUpNoOther) {
 }
 
 TEST(LateCut, OfAShardWhoseNodeLagsHoldsUpNoOtherBeforeTheUpgrade) {
-    for (const Protocol of_programs : {protocol_of_0_6, protocol_of_0_6_1})
-        expect_no_wait_beside_a_lagging_node(protocol_of_0_6, of_programs);
+    for (const Protocol of_programs : {oldest_protocol, newest_protocol})
+        expect_no_wait_beside_a_lagging_node(oldest_protocol, of_programs);
 }
 
 TEST_P(Cuts, UnderAnyFaultsOneAddsUpOrIsReportedLost) {

@@ -8,14 +8,11 @@ namespace {
 
 class ErasuresAndRecoveries : public testing::Test {
 protected:
-    explicit ErasuresAndRecoveries(Protocol protocol = newest_protocol) : story(one_shard(protocol)) {
-        story.expect_loss();
-    }
+    ErasuresAndRecoveries() : story(one_shard()) { story.expect_loss(); }
 
-    static Options one_shard(Protocol protocol) {
+    static Options one_shard() {
         Options options = with_boxes(9);
         options.shards = 1;
-        options.protocol = protocol;
         return options;
     }
 
@@ -162,21 +159,6 @@ TEST_F(RepeatedErasure, KeepsItsMarkInEitherHalfOfASplit) {
     ASSERT_NE(cluster.shard_of(name_of_customer(0)), cluster.shard_of(name_of_customer(3)));
     for (std::size_t customer = 0; customer < customers; ++customer) erase(customer);
     for (std::size_t place = 0; place < customers; ++place) EXPECT_EQ(listed(customers + place), listed(place));
-}
-
-struct KnownBugRepeatedErasure : ErasuresAndRecoveries {
-    KnownBugRepeatedErasure() : ErasuresAndRecoveries(protocol_of_0_6) {}
-};
-
-TEST_F(KnownBugRepeatedErasure, FromBeforeTheUpgradeSparesALaterLifeAtARecovery) {
-    erase(0);
-    ASSERT_EQ(cluster.change(change::Upgrade{}), std::nullopt);
-    ASSERT_EQ(cluster.change(change::SetSpares{cluster.options().spares}), std::nullopt);  // The upgrade adds one.
-    start(0, secret_of(1));
-    const BoxId away = switch_a_member_off();
-    erase(0);
-    recover_from(away);
-    EXPECT_TRUE(holds(cluster.machine(away).disk, secret_of(1)));
 }
 
 struct RepeatOfErasedInput : ErasuresAndRecoveries {

@@ -1,5 +1,6 @@
 // An operator who accepts the loss of some disks loses no more than those held, and every shard serves again.
 #include "cluster/health.hpp"
+#include "cluster/map/map_codec.hpp"
 #include "gateway/dispatch/deployer.hpp"
 #include "protocol/plain_ids.hpp"
 #include "simulation/bank_cluster.hpp"
@@ -31,15 +32,11 @@ constexpr ModuleHash third_idler{0x33};
 constexpr ModuleHash tableless_idler{0x44};
 
 struct Disaster {
-    explicit Disaster(BoxId boxes, std::uint32_t shards = 1, Protocol protocol = newest_protocol)
-        : story(shaped(boxes, shards, protocol)) {
-        story.expect_loss();
-    }
+    explicit Disaster(BoxId boxes, std::uint32_t shards = 1) : story(shaped(boxes, shards)) { story.expect_loss(); }
 
-    static Options shaped(BoxId boxes, std::uint32_t shards, Protocol protocol) {
+    static Options shaped(BoxId boxes, std::uint32_t shards) {
         Options options = with_boxes(boxes);
         options.shards = shards;
-        options.protocol = protocol;
         options.module = Module::linked(&module_entry<&define_idler>);
         for (const ModuleHash later : {second_idler, third_idler}) options.modules_to_deploy[later] = options.module;
         options.modules_to_deploy[tableless_idler] = Module::linked(&module_entry<&define_tableless_idler>);
@@ -302,12 +299,24 @@ void define_start_counter(Types& types) {
     types.process<StartCounter, Start>("cell");
 }
 
-void expect_no_parking_past_a_dropped_field(Protocol protocol) {
-    Disaster disaster(5, 1, protocol);
+// As the map is if the deploy ended before the cluster ran 0.6.1.
+void forget_past_drops(Cluster& cluster) {
+    Map map = cluster.map();
+    map.since_10().past_drops.clear();
+    const BoxId leader = cluster.map_store().leader().value();
+    const std::uint64_t version = map.version++;
+    cluster.map_store().try_swap(leader, *cluster.host(leader), version,
+                                 std::make_shared<std::string>(encode_map(map)));
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.map().since_10().past_drops.empty(); }));
+}
+
+void expect_no_parking_past_a_dropped_field(bool is_remembered) {
+    Disaster disaster(5);
     disaster.deploy(disaster.cluster.add_module(Module::linked(&module_entry<&define_start_counter>)), 1);
     ASSERT_TRUE(disaster.starts("cell/a"));
     const std::vector<Disk> earlier = disaster.copy_disks();
     disaster.deploy(second_idler, 1, {"StartCounter.starts"});
+    if (!is_remembered) forget_past_drops(disaster.cluster);
     disaster.lose(0, earlier);
     disaster.recover();
     disaster.client.call(0, request::Read{"cell/a"}, [](const answer::Any& answer) {
@@ -317,11 +326,11 @@ void expect_no_parking_past_a_dropped_field(Protocol protocol) {
 }
 
 TEST(Recovering, AShardThatIsSetBackPastADroppedFieldParksNothing) {
-    expect_no_parking_past_a_dropped_field(newest_protocol);
+    expect_no_parking_past_a_dropped_field(/*is_remembered=*/true);
 }
 
 TEST(KnownBugEarlierDrops, ParkNothingInAShardThatIsSetBackPastThem) {
-    expect_no_parking_past_a_dropped_field(protocol_of_0_6);
+    expect_no_parking_past_a_dropped_field(/*is_remembered=*/false);
 }
 
 TEST(Recovering, AShardThatIsSetBackIntoADeployWhichWasTurnedBackNeitherRunsNorAwaitsIt) {
@@ -442,9 +451,8 @@ TEST(Recovering, AChildServesWheneverInItsSplitItIsDestroyed) {
     }
 }
 
-// Protocol 9 takes the child's birth for a split, so there the child sends itself a seed.
 TEST(Recovering, AChildThatStartsEmptyDeliversItsOwnMessagesAndCanBeCut) {
-    for (const Protocol protocol : {protocol_of_0_6, newest_protocol}) {
+    for (const Protocol protocol : {oldest_protocol, newest_protocol}) {
         Options options = bank_options(5, 1, 1);
         options.protocol = protocol;
         Bank bank(options);

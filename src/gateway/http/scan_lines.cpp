@@ -36,8 +36,8 @@ bool convert_scanned_state(const schema::Schema& from, const schema::Process& ty
                            const schema::Schema& to, const std::vector<std::string>& wanted, Buffer& out) {
     if (&from == &to) return !keep_fields(to, type.state, state, wanted, out);
     const schema::Process* const later = to.find_process(type.name);
-    if (later == nullptr || find_upgrade_hook(from, type.state, to, *later, schema::Edition::current) ||
-        check_rollback(from, type, to, *later, {}, schema::Edition::current))
+    if (later == nullptr || find_upgrade_hook(from, type.state, to, *later) ||
+        check_rollback(from, type, to, *later, {}))
         return false;
     const schema::Type& earlier = from.type(type.state);
     std::vector<std::string> unwanted;
@@ -55,8 +55,7 @@ bool convert_scanned_mail(const schema::Schema& from, const item::Mail& mail, co
         return true;
     }
     const schema::Process* const receiver = to.find_process(mail.to.substr(0, mail.to.find('/')));
-    return receiver != nullptr &&
-           !find_message_hook(from, *from.find_message(fingerprint), to, *receiver, schema::Edition::current) &&
+    return receiver != nullptr && !find_message_hook(from, *from.find_message(fingerprint), to, *receiver) &&
            !transcode_message(from, mail.message, to, *receiver, out, {.removed = lossless});
 }
 

@@ -104,7 +104,7 @@ std::vector<const Service*> forerunners_of(const Service& later, const Schema& f
     for (const Service& each : from.services()) {
         const std::optional<TypeId> its = type_of_call_name(from, each.request);
         if (each.name != later.name || !type || !its) continue;
-        if (identical(from, *its, to, *type, Edition::current)) return {&each};
+        if (identical(from, *its, to, *type)) return {&each};
         all.push_back(&each);
     }
     return all;
@@ -115,7 +115,7 @@ const Service* request_with_retyped_name(const Schema& from, const Schema& to) {
         const std::optional<TypeId> is = type_of_call_name(to, later.request);
         for (const Service* const earlier : forerunners_of(later, from, to)) {
             const std::optional<TypeId> was = type_of_call_name(from, earlier->request);
-            if (was && is && !identical(from, *was, to, *is, Edition::current)) return &later;
+            if (was && is && !identical(from, *was, to, *is)) return &later;
         }
     }
     return nullptr;

@@ -30,8 +30,7 @@ bool may_hide_number_choices(const Schema& schema) {
 // Each pair of types is visited once, since a type may hold itself.
 class Comparison {
 public:
-    Comparison(const Schema& from, const Schema& to, Edition edition, Drops drops = {})
-        : from_(from), to_(to), edition_(edition), drops_(drops) {}
+    Comparison(const Schema& from, const Schema& to, Drops drops = {}) : from_(from), to_(to), drops_(drops) {}
 
     bool knows_enums_by_name = false;
 
@@ -66,7 +65,7 @@ private:
     };
 
     [[nodiscard]] Problem retyping(TypeId from_id, TypeId to_id) const {
-        if (edition_ == Edition::of_0_5_0 || !is_number(to_.type(to_id))) return std::nullopt;
+        if (!is_number(to_.type(to_id))) return std::nullopt;
         return explain_retyping(from_, from_id, to_, to_id);
     }
 
@@ -167,7 +166,7 @@ private:
         }
         if (!have_other_enumerators(from, to)) return;
         for (const auto& [name, number] : from->enumerators) {
-            const auto later = renumber(*from, *to, static_cast<std::uint64_t>(number), edition_);
+            const auto later = renumber(*from, *to, static_cast<std::uint64_t>(number));
             if (!later) {
                 note(Effect::loss, place, fmt::format("can no longer be {}", name));
             } else if (const auto now = static_cast<std::int64_t>(*later); now != number) {
@@ -178,7 +177,6 @@ private:
 
     const Schema& from_;
     const Schema& to_;
-    Edition edition_;
     Drops drops_;
     std::set<std::pair<TypeId, TypeId>> visited_;
     std::vector<Difference> found_;
@@ -204,7 +202,7 @@ std::optional<TypeId> successor_of_root(const Schema& from, TypeId root, const S
 const Enum* successor_of_enum(const Schema& from, TypeId root, TypeId id, const Schema& to) {
     std::set<const Enum*> in_its_places;
     if (const std::optional<TypeId> later_root = successor_of_root(from, root, to)) {
-        Comparison comparison(from, to, Edition::current);
+        Comparison comparison(from, to);
         comparison.differences(root, *later_root);
         for (const auto& [earlier, later] : comparison.integers) {
             if (earlier == id) in_its_places.insert(to.enum_of(later));
@@ -215,24 +213,23 @@ const Enum* successor_of_enum(const Schema& from, TypeId root, TypeId id, const 
     return namesake == to.enums().end() ? nullptr : &*namesake;
 }
 
-bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Edition edition) {
-    return Comparison(from, to, edition).identical(from_id, to_id);
+bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id) {
+    return Comparison(from, to).identical(from_id, to_id);
 }
 
 bool differ_in_enumerators_only(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id) {
-    Comparison comparison(from, to, Edition::current);
+    Comparison comparison(from, to);
     comparison.knows_enums_by_name = true;
-    return comparison.identical(from_id, to_id) && !identical(from, from_id, to, to_id, Edition::current);
+    return comparison.identical(from_id, to_id) && !identical(from, from_id, to, to_id);
 }
 
-std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops,
-                                    Edition edition) {
-    return Comparison(from, to, edition, drops).differences(from_id, to_id);
+std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops) {
+    return Comparison(from, to, drops).differences(from_id, to_id);
 }
 
 std::vector<Difference> unwritten_differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id,
                                               Drops drops) {
-    Comparison comparison(from, to, Edition::current, drops);
+    Comparison comparison(from, to, drops);
     comparison.differences(from_id, to_id);
     return std::move(comparison.unwritten);
 }

@@ -11,7 +11,7 @@ namespace tandem::schema {
 inline constexpr std::string_view tells_number_choices_remark = "tells number choices";
 
 // The same fields, units and enumerators, in the same order. Structs may have other names.
-bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Edition edition);
+bool identical(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id);
 // Whether they differ only in the enumerators of enums that have kept their names.
 bool differ_in_enumerators_only(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id);
 
@@ -32,8 +32,7 @@ struct Difference {
 };
 
 // What matching by name meets on the way from one type to the other. It passes over the fields in `drops`.
-std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops,
-                                    Edition edition);
+std::vector<Difference> differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id, Drops drops);
 // What that leaves out, since replays depend on it: values that the types allow without naming them. These are an
 // enum's other numbers, defaults, and a string's choices. `field` is empty if dropping the field would not help.
 std::vector<Difference> unwritten_differences(const Schema& from, TypeId from_id, const Schema& to, TypeId to_id,

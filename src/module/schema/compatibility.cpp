@@ -44,10 +44,10 @@ void find_hooks_missed_by_enums(const Schema& running, const Process& earlier, c
 }
 
 void check_state(const Schema& running, const Process& earlier, const Schema& next, const Process& process, Drops drops,
-                 Edition edition, Lines& lines) {
-    if (find_upgrade_hook(running, earlier.state, next, process, edition)) return;
-    Lines obstacles = unreadable_among(differences(running, earlier.state, next, process.state, drops, edition));
-    if (edition == Edition::current) find_hooks_missed_by_enums(running, earlier, next, process, obstacles);
+                 Lines& lines) {
+    if (find_upgrade_hook(running, earlier.state, next, process)) return;
+    Lines obstacles = unreadable_among(differences(running, earlier.state, next, process.state, drops));
+    find_hooks_missed_by_enums(running, earlier, next, process, obstacles);
     find_missed_hooks(running.type(earlier.state), next, process, drops, obstacles);
     if (obstacles.empty()) return;
     lines.push_back(
@@ -57,16 +57,15 @@ void check_state(const Schema& running, const Process& earlier, const Schema& ne
 }
 
 // Such a message would be taken as it is, and never converted.
-void check_fingerprints(const Schema& running, const Schema& next, Edition edition, Lines& lines) {
+void check_fingerprints(const Schema& running, const Schema& next, Lines& lines) {
     for (const Message& earlier : running.messages()) {
         const Message* later = next.find_message(earlier.fingerprint);
-        if (later == nullptr ||
-            (later->name == earlier.name && identical(running, earlier.type, next, later->type, edition))) {
+        if (later == nullptr || (later->name == earlier.name && identical(running, earlier.type, next, later->type))) {
             continue;
         }
         // A fingerprint covers neither a time's clock nor an enum whose enumerators were not found.
-        const Lines retyped = unreadable_among(differences(running, earlier.type, next, later->type, {}, edition));
-        if (edition == Edition::current && later->name == earlier.name && !retyped.empty()) {
+        const Lines retyped = unreadable_among(differences(running, earlier.type, next, later->type, {}));
+        if (later->name == earlier.name && !retyped.empty()) {
             lines.push_back(fmt::format("{}, and an old {} could not be told from a new one. Rename that field",
                                         retyped.front(), earlier.name));
             continue;
@@ -90,10 +89,10 @@ void list_differences(const std::vector<Difference>& found, Lines& lines) {
 void list_message_changes(const Schema& running, const Process& earlier, const Schema& next, const Process& process,
                           Lines& lines) {
     for (const Message& sent : earlier.accepts) {
-        if (find_message_hook(running, sent, next, process, Edition::current)) {
+        if (find_message_hook(running, sent, next, process)) {
             add_once(lines, fmt::format("{} goes through its upgrade hook", sent.name));
         } else if (const Message* later = find_accepted(process, sent.name)) {
-            list_differences(differences(running, sent.type, next, later->type, {}, Edition::current), lines);
+            list_differences(differences(running, sent.type, next, later->type, {}), lines);
         } else {
             lines.push_back(fmt::format("\"{}\" no longer accepts {}", process.name, sent.name));
         }
@@ -106,32 +105,32 @@ void list_message_changes(const Schema& running, const Process& earlier, const S
 
 }  // namespace
 
-std::optional<std::size_t> find_upgrade_hook(const Schema& from, TypeId state, const Schema& to, const Process& process,
-                                             Edition edition) {
+std::optional<std::size_t> find_upgrade_hook(const Schema& from, TypeId state, const Schema& to,
+                                             const Process& process) {
     for (std::size_t place = 0; place < process.upgrades_from.size(); ++place) {
-        if (identical(from, state, to, process.upgrades_from[place], edition)) return place;
+        if (identical(from, state, to, process.upgrades_from[place])) return place;
     }
     return std::nullopt;
 }
 
 std::optional<std::size_t> find_message_hook(const Schema& from, const Message& sent, const Schema& to,
-                                             const Process& receiver, Edition edition) {
+                                             const Process& receiver) {
     if (find_accepted(receiver, sent.fingerprint) != nullptr) return std::nullopt;
     for (std::size_t place = 0; place < to.message_hooks().size(); ++place) {
         const auto& [earlier, later] = to.message_hooks()[place];
         // A hook that only renames a message is not for those that have the new name already.
-        const bool is_named = sent.name == later.name ? !identical(to, earlier, to, later.type, edition)
-                                                      : sent.name == to.type(earlier).name;
+        const bool is_named =
+            sent.name == later.name ? !identical(to, earlier, to, later.type) : sent.name == to.type(earlier).name;
         const bool is_accepted = find_accepted(receiver, later.fingerprint) != nullptr;
-        if (is_named && is_accepted && identical(from, sent.type, to, earlier, edition)) return place;
+        if (is_named && is_accepted && identical(from, sent.type, to, earlier)) return place;
     }
     return std::nullopt;
 }
 
 Problem check_rollback(const Schema& running, const Process& earlier, const Schema& next, const Process& process,
-                       Drops drops, Edition edition) {
-    if (find_upgrade_hook(running, earlier.state, next, process, edition)) return std::nullopt;
-    if (!find_upgrade_hook(next, process.state, running, earlier, edition)) return std::nullopt;
+                       Drops drops) {
+    if (find_upgrade_hook(running, earlier.state, next, process)) return std::nullopt;
+    if (!find_upgrade_hook(next, process.state, running, earlier)) return std::nullopt;
     const Type& state = next.type(process.state);
     for (const auto& field : state.parts) {
         if (find_field(running.type(earlier.state), field.name) != nullptr) continue;
@@ -146,37 +145,35 @@ Problem check_rollback(const Schema& running, const Process& earlier, const Sche
         const auto is_named = [&](const auto& field) { return is_dropped(drops, type, field.name); };
         return is_dropped(drops, type.name) || std::ranges::any_of(type.parts, is_named);
     };
-    if (edition == Edition::of_0_5_0 || names_a_loss_in(state) || names_a_loss_in(running.type(earlier.state)))
-        return std::nullopt;
+    if (names_a_loss_in(state) || names_a_loss_in(running.type(earlier.state))) return std::nullopt;
     return fmt::format(
         "the running version's upgrade hook may have changed what the fields of {0} mean. "
         "Give this module a hook for the way back, or keep their values as they are with --drop {0}",
         state.name);
 }
 
-Problem check_upgrade(const Schema& running, const Schema& next, Drops drops, Edition edition) {
+Problem check_upgrade(const Schema& running, const Schema& next, Drops drops) {
     Lines lines;
     for_each_shared_type(running, next, [&](const Process& earlier, const Process& process) {
-        check_state(running, earlier, next, process, drops, edition, lines);
+        check_state(running, earlier, next, process, drops, lines);
         const auto check_message = [&](const Message& sent, const Message* later) {
             if (later == nullptr) return;
-            const Lines obstacles =
-                unreadable_among(differences(running, sent.type, next, later->type, drops, edition));
+            const Lines obstacles = unreadable_among(differences(running, sent.type, next, later->type, drops));
             if (obstacles.empty()) return;
             lines.push_back(
                 fmt::format("\"{}\" cannot read messages that are on their way: {}. Give {} an "
                             "upgrade_from<>() hook",
                             process.name, fmt::join(obstacles, "; "), sent.name));
         };
-        for_each_unhooked_message(running, earlier, next, process, drops, edition, check_message);
+        for_each_unhooked_message(running, earlier, next, process, drops, check_message);
     });
-    check_fingerprints(running, next, edition, lines);
-    const Problem moved = edition == Edition::current ? check_numbered_members(running, next, drops) : std::nullopt;
+    check_fingerprints(running, next, lines);
+    const Problem moved = check_numbered_members(running, next, drops);
     if (moved) lines.push_back(*moved);
     return problem_of(lines);
 }
 
-Problem check_sendable_messages(const Schema& running, const Schema& next, Drops drops, Edition edition) {
+Problem check_sendable_messages(const Schema& running, const Schema& next, Drops drops) {
     Lines lines;
     const auto refuse = [&](std::string_view cause, const Message& sent, std::string_view drop) {
         add_once(lines, fmt::format("{}, and the running module may still send {} or set it as a timer. Carry it over "
@@ -189,19 +186,18 @@ Problem check_sendable_messages(const Schema& running, const Schema& next, Drops
             if (later == nullptr) {
                 return refuse(fmt::format("\"{}\" no longer accepts {}", process.name, sent.name), sent, sent.name);
             }
-            if (edition == Edition::current && has_plain_handler(running, earlier, sent) &&
-                next.is_only_for_asks(process, *later)) {
+            if (has_plain_handler(running, earlier, sent) && next.is_only_for_asks(process, *later)) {
                 add_once(lines,
                          fmt::format("\"{0}\" now takes {1} only as part of an ask, and the running module may still "
                                      "send it or set it as a timer. Keep its plain handler, or allow the loss "
                                      "with --drop {1}",
                                      process.name, sent.name));
             }
-            for (const Difference& difference : differences(running, sent.type, next, later->type, drops, edition)) {
+            for (const Difference& difference : differences(running, sent.type, next, later->type, drops)) {
                 if (difference.effect == Effect::loss) refuse(difference.text, sent, difference.field);
             }
         };
-        for_each_unhooked_message(running, earlier, next, process, drops, edition, check_message);
+        for_each_unhooked_message(running, earlier, next, process, drops, check_message);
     });
     return problem_of(lines);
 }
@@ -217,10 +213,10 @@ std::vector<std::string> list_changes(const Schema& running, const Schema& next)
     list_types_only_in(next, running, "added");
     list_types_only_in(running, next, "removed");
     for_each_shared_type(running, next, [&](const Process& earlier, const Process& process) {
-        if (find_upgrade_hook(running, earlier.state, next, process, Edition::current)) {
+        if (find_upgrade_hook(running, earlier.state, next, process)) {
             lines.push_back(fmt::format("the state of \"{}\" goes through its upgrade hook", process.name));
         } else {
-            list_differences(differences(running, earlier.state, next, process.state, {}, Edition::current), lines);
+            list_differences(differences(running, earlier.state, next, process.state, {}), lines);
         }
         if (process.keep_output_seconds < earlier.keep_output_seconds ||
             next.kept_records(process) < running.kept_records(earlier)) {

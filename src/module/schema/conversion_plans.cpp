@@ -64,8 +64,7 @@ ConversionPlan::Way ConversionPlans::pair_fields(ConversionPlan& plan) {
             ++in_order;
     }
     // Of two problems one pass may find another first, which a replay must not.
-    if (rules_.edition == Edition::current && in_order == from.parts.size())
-        return ConversionPlan::Way::fields_in_order;
+    if (in_order == from.parts.size()) return ConversionPlan::Way::fields_in_order;
     for (const auto& field : from.parts) {
         const bool may_go =
             rules_.removed == Conversion::Removed::dropped || is_dropped(rules_.drops, from, field.name);

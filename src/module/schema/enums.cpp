@@ -98,14 +98,13 @@ const Enumerator* find_number(const Enum& named, std::uint64_t bits) {
     return found == named.enumerators.end() ? nullptr : &*found;
 }
 
-std::optional<std::uint64_t> renumber(const Enum& from, const Enum& to, std::uint64_t bits, Edition edition) {
+std::optional<std::uint64_t> renumber(const Enum& from, const Enum& to, std::uint64_t bits) {
     const Enumerator* const earlier = find_number(from, bits);
     if (earlier != nullptr && !(is_flags(from) && is_flags(to))) return find_name(to, earlier->name);
-    if (earlier != nullptr && edition == Edition::current) return renumber_named_flags(from, to, *earlier);
+    if (earlier != nullptr) return renumber_named_flags(from, to, *earlier);
     if (is_flags(from) || is_flags(to)) return renumber_flags(from, to, bits);
     // It may be a union of flags all the same, and must then not keep its number while they move.
-    if (edition == Edition::current && is_made_of_named_bits(from, bits) && renumber_flags(from, to, bits) != bits)
-        return std::nullopt;
+    if (is_made_of_named_bits(from, bits) && renumber_flags(from, to, bits) != bits) return std::nullopt;
     return find_number(to, bits) == nullptr ? std::optional(bits) : std::nullopt;
 }
 

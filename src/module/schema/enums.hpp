@@ -12,8 +12,7 @@ inline bool have_other_enumerators(const Enum* from, const Enum* to) {
 }
 
 // The number that means in `to` what `bits` means in `from`, if there is one. Flags are carried over one by one.
-std::optional<std::uint64_t> renumber(const Enum& from, const Enum& to, std::uint64_t bits,
-                                      Edition edition = Edition::current);
+std::optional<std::uint64_t> renumber(const Enum& from, const Enum& to, std::uint64_t bits);
 
 // Null if the number has no name.
 const description::Enumerator* find_number(const Enum& named, std::uint64_t bits);

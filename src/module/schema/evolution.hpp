@@ -23,13 +23,11 @@ inline bool is_dropped(Drops drops, std::string_view name) {
 // Whether `next` can read the state, and every message of the same name, of each process type that it shares with
 // `running`. The problem lists everything that stands in the way, and what to do about it. A type that `next` drops,
 // and whether a removed field holds data, are left to the runtime, which has the processes.
-[[nodiscard]] Problem check_upgrade(const Schema& running, const Schema& next, Drops drops = {},
-                                    Edition edition = Edition::current);
+[[nodiscard]] Problem check_upgrade(const Schema& running, const Schema& next, Drops drops = {});
 
 // Whether `next` loses nothing of any message that `running` could send. Handlers go on sending during a deploy, so
 // it is not enough that the messages which wait when it begins can be converted.
-[[nodiscard]] Problem check_sendable_messages(const Schema& running, const Schema& next, Drops drops,
-                                              Edition edition = Edition::current);
+[[nodiscard]] Problem check_sendable_messages(const Schema& running, const Schema& next, Drops drops);
 
 // A sentence for each difference that matters to what is stored.
 std::vector<std::string> list_changes(const Schema& running, const Schema& next);
@@ -38,14 +36,14 @@ std::vector<std::string> list_changes(const Schema& running, const Schema& next)
 // converted. Matched by name, a replaced field would look newly added, and one that kept its name would keep its new
 // meaning. This is apart from check_upgrade because it matters only for states that the hook has in fact converted.
 [[nodiscard]] Problem check_rollback(const Schema& running, const Process& earlier, const Schema& next,
-                                     const Process& process, Drops drops, Edition edition);
+                                     const Process& process, Drops drops);
 
 // The place in `process.upgrades_from` of the hook for this earlier state, if there is one.
-std::optional<std::size_t> find_upgrade_hook(const Schema& from, TypeId state, const Schema& to, const Process& process,
-                                             Edition edition);
+std::optional<std::size_t> find_upgrade_hook(const Schema& from, TypeId state, const Schema& to,
+                                             const Process& process);
 // The place in `to.message_hooks()` of the hook that turns `sent` into a message for `receiver`, if there is one.
 std::optional<std::size_t> find_message_hook(const Schema& from, const Message& sent, const Schema& to,
-                                             const Process& receiver, Edition edition);
+                                             const Process& receiver);
 
 struct Conversion {
     enum class Removed : std::uint8_t { dropped, refused_unless_default, refused };
@@ -57,7 +55,6 @@ struct Conversion {
     bool refuses_retyping = false;       // So is an integer for an enum, or another clock. A client may use either.
     Origin origin = Origin::module;
     std::size_t most_bytes = SIZE_MAX;
-    Edition edition = Edition::current;
     bool vets = false;                  // It is a problem if a SavedAs changes a value in loading it.
     bool narrows = false;               // A value that fits may leave an optional, and go into a smaller integer.
     abi::Director* director = nullptr;  // Only for a state that is vetted slowly.

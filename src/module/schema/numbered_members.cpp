@@ -144,11 +144,11 @@ Problem check_numbered_members(const Schema& running, const Schema& next, Drops 
     for (const Process& earlier : running.processes()) {
         const Process* const later = next.find_process(earlier.name);
         if (later == nullptr) continue;
-        const auto hook = find_upgrade_hook(running, earlier.state, next, *later, Edition::current);
+        const auto hook = find_upgrade_hook(running, earlier.state, next, *later);
         check.compare(earlier.state, hook ? later->upgrades_from[*hook] : later->state);
         for (const Message& sent : earlier.accepts) {
             const Message* const accepted = find_accepted(*later, sent.name);
-            if (const auto its_hook = find_message_hook(running, sent, next, *later, Edition::current)) {
+            if (const auto its_hook = find_message_hook(running, sent, next, *later)) {
                 check.compare(sent.type, next.message_hooks()[*its_hook].earlier);
             } else if (accepted != nullptr) {
                 check.compare(sent.type, accepted->type);

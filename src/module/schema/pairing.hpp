@@ -27,9 +27,9 @@ void for_each_shared_type(const Schema& running, const Schema& next, const auto&
 
 // Calls `visit(sent, later)` for each message that goes to `receiver` by its name, with no hook. `later` may be null.
 void for_each_unhooked_message(const Schema& running, const Process& earlier, const Schema& next,
-                               const Process& receiver, Drops drops, Edition edition, const auto& visit) {
+                               const Process& receiver, Drops drops, const auto& visit) {
     for (const Message& sent : earlier.accepts) {
-        if (is_dropped(drops, sent.name) || find_message_hook(running, sent, next, receiver, edition)) continue;
+        if (is_dropped(drops, sent.name) || find_message_hook(running, sent, next, receiver)) continue;
         visit(sent, find_accepted(receiver, sent.name));
     }
 }

@@ -8,8 +8,6 @@
 namespace tandem::schema {
 namespace {
 
-constexpr auto edition = Edition::current;
-
 // A hook that the running module has too has had its turn. TypeScript describes each hook in two forms, of one name.
 bool is_new_hook(const DeployPlan& plan, const Process& earlier, const Process& process, TypeId hook) {
     return std::ranges::none_of(process.upgrades_from, [&](TypeId form) {
@@ -22,7 +20,7 @@ bool is_new_hook(const DeployPlan& plan, const Process& earlier, const Process& 
 }
 
 void find_idle_state_hooks(const DeployPlan& plan, const Process& earlier, const Process& process, Lines& lines) {
-    if (find_upgrade_hook(plan.running, earlier.state, plan.next, process, edition)) return;
+    if (find_upgrade_hook(plan.running, earlier.state, plan.next, process)) return;
     for (const TypeId hook : process.upgrades_from) {
         const std::string& name = plan.next.type(hook).name;
         if (is_dropped(plan.drops, name) || !is_new_hook(plan, earlier, process, hook)) continue;
@@ -43,8 +41,7 @@ bool is_new_hook(const DeployPlan& plan, const MessageHook& hook) {
 bool has_message_for_hook(const Schema& from, const Schema& next, std::size_t hook) {
     bool has_one = false;
     for_each_shared_type(from, next, [&](const Process& earlier, const Process& process) {
-        for (const Message& sent : earlier.accepts)
-            has_one |= find_message_hook(from, sent, next, process, edition) == hook;
+        for (const Message& sent : earlier.accepts) has_one |= find_message_hook(from, sent, next, process) == hook;
     });
     return has_one;
 }
@@ -62,7 +59,7 @@ void find_idle_message_hooks(const DeployPlan& plan, Lines& lines) {
             std::ranges::none_of(plan.running.processes(), accepts_either) ||
             has_message_for_hook(plan.running, plan.next, place) || std::ranges::any_of(plan.ran, is_for))
             continue;
-        const bool is_alike = identical(plan.next, hook.earlier, plan.next, hook.later.type, edition);
+        const bool is_alike = identical(plan.next, hook.earlier, plan.next, hook.later.type);
         lines.push_back(fmt::format(
             "the hook from {0} to {1} would not run, because {2}, or pass the hook by with --drop {0}", name,
             hook.later.name,
@@ -73,7 +70,7 @@ void find_idle_message_hooks(const DeployPlan& plan, Lines& lines) {
 
 void check_unwritten_state(const DeployPlan& plan, const Process& earlier, const Process& process, Lines& lines) {
     if (plan.shards_try_enums || plan.next.may_fail_to_load(process) ||
-        find_upgrade_hook(plan.running, earlier.state, plan.next, process, edition))
+        find_upgrade_hook(plan.running, earlier.state, plan.next, process))
         return;
     for (const Difference& one :
          unwritten_differences(plan.running, earlier.state, plan.next, process.state, plan.drops)) {
@@ -94,7 +91,7 @@ void check_unwritten_messages(const DeployPlan& plan, const Process& earlier, co
                                         one.text, sent.name, one.field.empty() ? sent.name : one.field));
         }
     };
-    for_each_unhooked_message(plan.running, earlier, plan.next, process, plan.drops, edition, check);
+    for_each_unhooked_message(plan.running, earlier, plan.next, process, plan.drops, check);
 }
 
 // A process that has switched may ask one that has not, and so get a reply that only clients have had so far.
@@ -104,10 +101,9 @@ void check_early_replies(const DeployPlan& plan, const Process& process, Lines& 
         const Message* const later = find_accepted(process, sent.name);
         if (later == nullptr || !plan.running.may_send(sent) || is_dropped(plan.drops, sent.name) ||
             (earlier != nullptr && find_accepted(*earlier, sent.name) != nullptr) ||
-            find_message_hook(plan.running, sent, plan.next, process, edition))
+            find_message_hook(plan.running, sent, plan.next, process))
             continue;
-        std::vector<Difference> found =
-            differences(plan.running, sent.type, plan.next, later->type, plan.drops, edition);
+        std::vector<Difference> found = differences(plan.running, sent.type, plan.next, later->type, plan.drops);
         std::ranges::copy(unwritten_differences(plan.running, sent.type, plan.next, later->type, plan.drops),
                           std::back_inserter(found));
         for (const Difference& one : found) {

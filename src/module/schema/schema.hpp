@@ -31,9 +31,6 @@ using Problem = std::optional<std::string>;
 // A client's value may nest less deeply than a module's own, and may hold no number that its enum lacks.
 enum class Origin : bool { module, client };
 
-// The rules by which values cross a deploy. Those of 0.5.0 misread some, and are kept because its logs replay by them.
-enum class Edition : bool { of_0_5_0, current };
-
 inline constexpr std::size_t max_input_depth = 64;
 inline constexpr std::size_t fingerprint_size = 4;
 

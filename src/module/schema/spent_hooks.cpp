@@ -58,7 +58,7 @@ bool is_shared_struct(const HookTypes& hook, TypeId id) {
 bool is_same_hook(const HookTypes& running, const HookTypes& next) {
     const Schema& from = running.schema;
     const Schema& to = next.schema;
-    if (identical(from, running.takes, to, next.takes, Edition::current)) return true;
+    if (identical(from, running.takes, to, next.takes)) return true;
     const auto has_changed_with_the_module = [&](TypeId was, TypeId now) {
         if (to.enum_of(now) != nullptr) return is_used_outside_hooks(from, was) && is_used_outside_hooks(to, now);
         return is_shared_struct(running, was) && is_shared_struct(next, now) &&

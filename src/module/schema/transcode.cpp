@@ -77,7 +77,7 @@ private:
     }
 
     [[nodiscard]] std::uint64_t renumbered(const Enum& from, const Enum& to, std::uint64_t bits) const {
-        if (const auto number = renumber(from, to, bits, rules_.edition)) return *number;
+        if (const auto number = renumber(from, to, bits)) return *number;
         throw BadValue(fmt::format("it holds {}, but {} has only: {}", spell_enumerator(from, bits), to.name,
                                    names_in(to.enumerators)));
     }

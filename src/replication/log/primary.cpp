@@ -421,7 +421,6 @@ void Primary::sweep() {
     trim_at_ = lane_.now + lane_.tuning.confirmed_interval;
     const bool is_quiet = std::exchange(last_at_trim_, replica_.log().last()) == replica_.log().last();
     if (is_quiet && replica_.transcripts().has_unlogged()) log_transcripts();
-    reseed_child();
     Service* serving = service();
     if (serving == nullptr) return;
     log_outages();

@@ -153,7 +153,6 @@ private:
     bool places_cut(Endpoint from, const peer::Request& request);
     void answer_placings();
     void drop_overdue_cuts(Service& service);
-    void reseed_child();
     void follow_splits();
     template <class Event>
     void log_alone(const Event& event);
@@ -205,7 +204,6 @@ private:
     Protocol protocol_ = first_rolling_protocol;  // The log has at least that.
     std::optional<SplitWish> wish_;
     std::vector<BoxId> self_contained_;  // The members that have said so in this term.
-    std::pair<ShardId, Epoch> reseeded_{};
     std::optional<Step> park_logged_;
     LogIndex divergence_logged_at_{};
     Fifo<Placing> placings_;

@@ -4,15 +4,6 @@
 #include "replication/log/primary.hpp"
 
 namespace tandem {
-namespace {
-
-// Before protocol 10 an orphan sends itself a seed, which it then ignores. Until that is taken, the shard's channel to
-// itself is blocked and its split does not end. Nothing else that a child sends itself lacks an edition.
-bool is_own_seed(const peer::Message& message, const Parcel& parcel, const Ownership& ownership) {
-    return message.from == message.to && ownership.edition == message.to && message.to != 0 && parcel.edition == 0;
-}
-
-}  // namespace
 
 void Primary::on(Endpoint from, const peer::Message& message) {
     Service* serving = service();
@@ -48,7 +39,7 @@ void Primary::take(Service& service, const peer::Message& message) {
     const ShardId shard = replica_.shard();
     const bool is_untimely = (lane_.map->stands_still(shard) && !service.ownership.is_unborn) ||
                              (parcel.edition != service.ownership.edition && !TANDEM_PLANTED("any-edition-is-taken"));
-    if (gap || (is_untimely && !is_own_seed(message, parcel, service.ownership))) {
+    if (gap || is_untimely) {
         TANDEM_RARE("message left with its sender");
         ++lane_.figures.frames_dropped;
         return;

@@ -122,21 +122,6 @@ bool Primary::has_saved_everywhere() const {
            });
 }
 
-// Only for a split from before protocol 9. The child may have lost parts of its seed that it had confirmed. Beginning
-// the service anew sends all of it again.
-void Primary::reseed_child() {
-    const Service* serving = service();
-    if (serving == nullptr) return;
-    const ShardId child = serving->ownership.edition;
-    if (child <= replica_.shard() || child >= lane_.map->shard_count() || lane_.map->is_born_in_place(child)) return;
-    const ShardPlan& plan = lane_.plan_of(child);
-    if (plan.birth != Birth::awaited || plan.forked == Epoch{}) return;
-    if (const std::pair loss(child, plan.forked); std::exchange(reseeded_, loss) == loss) return;
-    lead_generation_ = 0;
-    log_alone(event::Reseed{child});
-    ship();
-}
-
 void Primary::add_to(Petition& petition) const {
     petition.is_whole = service_ && service_->ownership.is_whole() &&
                         service_->inherited_by <= replica_.log().committed() &&

@@ -1,6 +1,6 @@
 // An input overtakes a busy process's mail, and so does a late timer, but neither may overtake a broadcast. So the
 // broadcasts first move to the front, each behind the earlier mail of its own sender. Whatever has to wait is
-// remembered, so that its repeat does not wait for later broadcasts too. From protocol 10 on.
+// remembered, so that its repeat does not wait for later broadcasts too.
 #pragma once
 
 #include "runtime/execute/turn.hpp"
@@ -8,9 +8,8 @@
 namespace tandem::runtime {
 
 // A parked process keeps its inputs behind the broadcasts.
-[[nodiscard]] inline bool has_broadcast_to_handle(const ShardState& shard, const Process& process) {
-    return process.ties && process.ties->broadcasts_in_mail != 0 && !process.ties->parked &&
-           shard.protocol >= protocol_of_0_6_1;
+[[nodiscard]] inline bool has_broadcast_to_handle(const Process& process) {
+    return process.ties && process.ties->broadcasts_in_mail != 0 && !process.ties->parked;
 }
 
 [[nodiscard]] inline wire::Fixed64 waiter_id_of(const request::Input& input) {
@@ -25,9 +24,8 @@ void add_waiter(ShardState& shard, Process& process, wire::Fixed64 id);
 // For its earliest timer, which is late. It begins the wait if need be.
 bool must_timer_wait(Turn& turn, Process& process);
 
-[[nodiscard]] inline bool must_input_wait(const ShardState& shard, const Process& process,
-                                          const request::Input& input) {
-    if (!has_broadcast_to_handle(shard, process)) return false;
+[[nodiscard]] inline bool must_input_wait(const Process& process, const request::Input& input) {
+    if (!has_broadcast_to_handle(process)) return false;
     const Waiter* const waiter = find_waiter(process, waiter_id_of(input));
     return waiter == nullptr || waiter->broadcasts_ahead != 0;
 }

@@ -61,10 +61,6 @@ void hand_to(Turn& turn, Pending& broadcast, std::size_t place) {
     if (broadcast.receivers.note_delivery(place)) run_for(turn, broadcast, broadcast.receivers.name_at(place));
 }
 
-bool keeps_order_of_arrival(const ShardState& shard) {
-    return shard.protocol >= protocol_of_0_6_1;
-}
-
 void hand_as_mail(Turn& turn, Pending& broadcast, std::size_t place) {
     if (!broadcast.receivers.note_delivery(place)) return;
     const std::string_view name = broadcast.receivers.name_at(place);
@@ -73,24 +69,23 @@ void hand_as_mail(Turn& turn, Pending& broadcast, std::size_t place) {
     run_for(turn, broadcast, name);
 }
 
-// Gives the process the broadcasts before `later`, or all of them, that must come before a letter from that sender.
-void catch_up(Turn& turn, ByteView from, ByteView to, const Pending* later, decltype(hand_to)& hand = hand_to) {
+// Gives the process the broadcasts before `later`, or all of them.
+void catch_up(Turn& turn, ByteView to, const Pending* later, decltype(hand_to)& hand = hand_to) {
     for (Pending& broadcast : turn.shard.broadcasts->pending) {
         if (&broadcast == later) return;
-        if (!to.starts_with(broadcast.prefix) || !(keeps_order_of_arrival(turn.shard) || broadcast.from == from))
-            continue;
+        if (!to.starts_with(broadcast.prefix)) continue;
         if (const auto place = broadcast.receivers.find(to, broadcast.passed)) hand(turn, broadcast, *place);
     }
 }
 
 // It counts by the names alone, since who has had a broadcast depends on handlers (execute/run.hpp).
 void catch_up_within_allowance(Turn& turn, ByteView process, std::uint32_t EarlyBroadcasts::*count) {
-    EarlyBroadcasts& early = turn.shard.later.since_9.since_10.early_broadcasts;
+    EarlyBroadcasts& early = turn.shard.early_broadcasts;
     const auto is_for_it = [&](const Pending& each) { return !is_small(each) && process.starts_with(each.prefix); };
     const auto runs = std::ranges::count_if(turn.shard.broadcasts->pending, is_for_it);
     const bool has_room = runs == 0 || early.*count < std::max(early.allowed, limits::least_early_broadcasts);
     if (has_room) early.*count += runs;
-    catch_up(turn, {}, process, nullptr, has_room ? hand_to : hand_as_mail);
+    catch_up(turn, process, nullptr, has_room ? hand_to : hand_as_mail);
 }
 
 // Many at once, so that those on disk cost only one wait. Returns the place after the last.
@@ -109,27 +104,17 @@ bool hand_out(Turn& turn, Pending& broadcast, std::size_t count, const auto& end
         if (broadcast.passed >= fetched) fetched = fetch_next_receivers(turn.shard.processes, broadcast, count);
         const std::string_view name = broadcast.receivers.name_at(broadcast.passed);
         if (ends_before(name)) return false;
-        catch_up(turn, broadcast.from, name, &broadcast);
+        catch_up(turn, name, &broadcast);
         hand_to(turn, broadcast, broadcast.passed);
     }
     return true;
-}
-
-void hand_out(Turn& turn, Pending& broadcast, std::size_t count) {
-    hand_out(turn, broadcast, count, [](std::string_view /*name*/) { return false; });
 }
 
 void forget_broadcast(ShardState& shard, const std::deque<Pending>::iterator& broadcast) {
     shard.broadcasts->pending.erase(broadcast);
     if (!shard.broadcasts->pending.empty()) return;
     shard.broadcasts.reset();
-    shard.later.since_9.since_10.early_broadcasts = {};
-}
-
-void finish_oldest(Turn& turn) {
-    const auto oldest = turn.shard.broadcasts->pending.begin();
-    hand_out(turn, *oldest, oldest->receivers.size());
-    forget_broadcast(turn.shard, oldest);
+    shard.early_broadcasts = {};
 }
 
 // Each receiver needs ties, and a copy of the message.
@@ -145,7 +130,7 @@ void keep_rest_as_mail(Turn& turn, Pending& broadcast, bool presses) {
         hand_as_mail(turn, broadcast, broadcast.passed);
         if (broadcast.passed + pressing < broadcast.receivers.size()) continue;
         Process* const process = turn.shard.processes.find(broadcast.receivers.name_at(broadcast.passed));
-        if (process == nullptr || !has_broadcast_to_handle(turn.shard, *process)) continue;
+        if (process == nullptr || !has_broadcast_to_handle(*process)) continue;
         process->ties->presses_broadcasters = true;
         reconsider(turn, *process);
     }
@@ -193,7 +178,7 @@ void on_broadcast(Turn& turn, const letter::Broadcast& broadcast) {
     ensure(shard.broadcasts)
         .pending.push_back({std::string(broadcast.from), std::string(broadcast.prefix), std::string(broadcast.message),
                             broadcast.sent, shard.now, salt, std::move(receivers)});
-    if (has_untried_broadcast(shard)) shard.later.since_9.since_10.early_broadcasts.allowed = 0;
+    if (has_untried_broadcast(shard)) shard.early_broadcasts.allowed = 0;
     finish_all_but(turn, Cuts::awaits_backup_cut(shard) ? 0 : most_pending);
 }
 
@@ -204,7 +189,7 @@ void finish_broadcasts(Turn& turn) {
 // Several might overlap without end.
 bool is_amid_one_broadcast(const ShardState& shard) {
     constexpr Duration longest_wait = 5s;
-    if (shard.protocol < protocol_of_0_6 || !shard.broadcasts || shard.broadcasts->pending.size() != 1) return false;
+    if (!shard.broadcasts || shard.broadcasts->pending.size() != 1) return false;
     const Pending& broadcast = shard.broadcasts->pending.front();
     return broadcast.passed != 0 && shard.now - broadcast.arrived < longest_wait;
 }
@@ -214,22 +199,20 @@ WallTime handed_out_before(const ShardState& shard) {
     return std::ranges::min_element(shard.broadcasts->pending, {}, &Pending::sent)->sent;
 }
 
-void catch_up_before_letter(Turn& turn, ByteView from, ByteView to) {
-    if (!keeps_order_of_arrival(turn.shard)) return catch_up(turn, from, to, nullptr);
+void catch_up_before_letter(Turn& turn, ByteView to) {
     catch_up_within_allowance(turn, to, &EarlyBroadcasts::by_letters);
 }
 
 void catch_up_before_input(Turn& turn, ByteView process) {
-    if (keeps_order_of_arrival(turn.shard) && !turn.shard.hold)
-        catch_up_within_allowance(turn, process, &EarlyBroadcasts::by_inputs);
+    if (!turn.shard.hold) catch_up_within_allowance(turn, process, &EarlyBroadcasts::by_inputs);
 }
 
 void catch_up_before_run(Turn& turn, ByteView process) {
-    if (keeps_order_of_arrival(turn.shard) && !turn.shard.hold) catch_up(turn, {}, process, nullptr);
+    if (!turn.shard.hold) catch_up(turn, process, nullptr);
 }
 
 void catch_up_within_run(Turn& turn, ByteView process) {
-    if (keeps_order_of_arrival(turn.shard)) catch_up(turn, {}, process, nullptr, hand_within_run);
+    catch_up(turn, process, nullptr, hand_within_run);
 }
 
 void step_broadcasts(Turn& turn, std::span<const Broadcasts::Share> shares) {
@@ -269,15 +252,6 @@ bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most
         }
     }
     return is_held_back;
-}
-
-void step_broadcasts_of_0_5(Turn& turn, std::optional<WallTime> finish_through) {
-    ShardState& shard = turn.shard;
-    const WallTime through = std::max(finish_through.value_or(WallTime{}), shard.now - spread);
-    while (shard.broadcasts && shard.broadcasts->pending.front().arrived <= through) finish_oldest(turn);
-    if (!shard.broadcasts) return;
-    for (Pending& broadcast : shard.broadcasts->pending) hand_out(turn, broadcast, receivers_due(broadcast, shard.now));
-    shard.broadcasts->stepped = shard.now;
 }
 
 bool has_untried_broadcast(const ShardState& shard) {

@@ -62,8 +62,7 @@ void finish_broadcasts(Turn& turn);
 [[nodiscard]] WallTime handed_out_before(const ShardState& shard);
 
 // These are only for a shard that has Broadcasts. The first four give a process the broadcasts that it has yet to get.
-// Before protocol 10, only a letter did that, and only for those of its own sender.
-void catch_up_before_letter(Turn& turn, ByteView from, ByteView to);
+void catch_up_before_letter(Turn& turn, ByteView to);
 void catch_up_before_input(Turn& turn, ByteView process);
 // Before the run of anything else that may give the process an event or end it.
 void catch_up_before_run(Turn& turn, ByteView process);
@@ -77,8 +76,6 @@ bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most
 // Whether a large one has yet to show what its handlers cost.
 [[nodiscard]] bool has_untried_broadcast(const ShardState& shard);
 [[nodiscard]] WallTime next_broadcast_step(const ShardState& shard);
-// Before protocol 9 the time alone set the pace, but for those that arrived by `finish_through`.
-void step_broadcasts_of_0_5(Turn& turn, std::optional<WallTime> finish_through);
 
 void save_broadcasts(const ShardState& shard, Buffer& out);
 void load_broadcasts(ShardState& shard, wire::Reader& in);

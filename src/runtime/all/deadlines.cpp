@@ -6,7 +6,7 @@ namespace tandem::runtime {
 namespace {
 
 const HeldGroup* find_held(const ShardState& shard, std::string_view group) {
-    const std::vector<HeldGroup>& held = shard.later.since_9.since_10.held_groups;
+    const std::vector<HeldGroup>& held = shard.held_groups;
     const auto found = std::ranges::lower_bound(held, group, std::less(), &HeldGroup::name);
     return found != held.end() && found->name == group ? &*found : nullptr;
 }
@@ -51,7 +51,7 @@ WallTime delivered_before(const ShardState& shard, std::string_view group) {
 // While mail waits the deadline stays one, because an ordinary timer may overtake the mail of a slow process.
 void tend_deadlines(ShardState& shard, Process& process) {
     if (!process.is_behind()) {
-        process.timers->follow_clock_steps(shard.clock_stepped());
+        process.timers->follow_clock_steps(shard.clock_stepped);
         process.timers->release_deadlines(delivered_before(shard, group_of(process.name)));
         shard.timers.enqueue(process);
     }
@@ -64,7 +64,7 @@ void index_deadlines(ShardState& shard, const Process& process) {
 }
 
 void index_held_deadlines(ShardState& shard) {
-    if (shard.later.since_9.since_10.held_groups.empty()) return;
+    if (shard.held_groups.empty()) return;
     const ProcessTable& processes = shard.processes;
     processes.peek_at_each(
         [&](std::size_t place) { return find_held(shard, group_of(processes.name_at(place))) != nullptr; },

@@ -79,15 +79,10 @@ WallTime next_roll_call(const ShardState& shard) {
 
 void on_roll_call(Turn& turn, const letter::RollCall& call) {
     ShardState& shard = turn.shard;
-    const letter::Present of_author{.points = call.caller, .call = call.call, .now = shard.now};
-    letter::Present of_shard = of_author;
+    letter::Present of_shard{.points = call.caller, .call = call.call, .now = shard.now};
     of_shard.answering_points = call.points.range().width();
     for_each_author(shard, [&](const Process& author) {
-        if (shard.protocol < protocol_of_0_6_1) {
-            ++of_shard.authors;
-            keep_unsent(turn, shard.processes.at(author.place), of_author);
-            reconsider(turn, shard.processes.at(author.place));
-        } else if (author.ties->unsent_leaving != 0) {
+        if (author.ties->unsent_leaving != 0) {
             const UnsentAge& age = author.ties->unsent_age;
             of_shard.now = std::min(of_shard.now, just_before(std::max(age.all_since, age.leaving_since)));
         }
@@ -106,8 +101,7 @@ void on_present(Turn& turn, const letter::Present& answer) {
     call.unfinished = 0;
     const WallTime before =
         std::max(call.delivered_before, std::min(call.earliest_answer, handed_out_before(turn.shard)));
-    if (turn.shard.protocol >= protocol_of_0_6_1)
-        turn.shard.later.since_9.since_10.held_groups = find_held_groups(turn.shard, before);
+    turn.shard.held_groups = find_held_groups(turn.shard, before);
     call.delivered_before = before;
     release_deadlines(turn.shard);
     advance_table_change(turn);

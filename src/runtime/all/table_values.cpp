@@ -32,9 +32,9 @@ void TableValues::keep_initial_values_of(const std::function<bool(const Program&
     std::erase_if(initial_, [&](const auto& each) { return !is_in_use(*each.first->program); });
 }
 
-schema::Problem TableValues::decode(const TableValue& value, bool is_sealed, const void*& object) const {
-    std::shared_ptr<const void>& decoded = is_sealed ? value.sealed : value.unsealed;
-    if (!decoded && is_sealed && seal_ != nullptr) {
+schema::Problem TableValues::decode(const TableValue& value, const void*& object) const {
+    std::shared_ptr<const void>& decoded = value.decoded;
+    if (!decoded && seal_ != nullptr) {
         decoded = seal_([&] {
             schema::Problem in_sealed_memory;  // Which goes with the failure, so the problem is found again below.
             return load(value, in_sealed_memory);

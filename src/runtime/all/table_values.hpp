@@ -11,9 +11,7 @@ namespace tandem::runtime {
 struct TableValue {
     const ProcessType* type = nullptr;  // Null if the running module cannot read it.
     std::string message;
-    // Each is decoded when a handler first asks for it. Only logs from before protocol 8 use the second.
-    mutable std::shared_ptr<const void> sealed;
-    mutable std::shared_ptr<const void> unsealed;
+    mutable std::shared_ptr<const void> decoded;  // When a handler first asks for it.
 };
 
 class TableValues {
@@ -26,7 +24,7 @@ public:
     // Between entries. An initial value keeps its module's code loaded.
     void keep_initial_values_of(const std::function<bool(const Program&)>& is_in_use);
     // Within a handler's step. Sets `object` to the decoded value.
-    [[nodiscard]] schema::Problem decode(const TableValue& value, bool is_sealed, const void*& object) const;
+    [[nodiscard]] schema::Problem decode(const TableValue& value, const void*& object) const;
 
 private:
     Sealer seal_;

@@ -61,13 +61,12 @@ schema::Problem transcode(Turn& turn, const item::SharedTable& table, const Prog
     converted.append({reinterpret_cast<const char*>(&wanted->value.fingerprint), schema::fingerprint_size});
     return schema::transcode(from->schema(), from->schema().find_message(fingerprint)->type,
                              table.message.substr(schema::fingerprint_size), program.schema(), wanted->value.type,
-                             converted, loss.conversion(edition_of(turn.shard)));
+                             converted, loss.conversion());
 }
 
 // A step, since SavedAs::load is user code. With `rules`, it must also lose nothing that they do not allow.
 schema::Problem check_loadable(Turn& turn, const ProcessType& type, ByteView message,
                                const std::optional<schema::Conversion>& rules) {
-    if (turn.shard.protocol < protocol_of_true_answers) return std::nullopt;
     if (const event::Park* const park = turn.take_park({type.name})) return park->reason;
     const RunningStep step(turn, type.name, "being loaded");
     const ByteView value = message.substr(schema::fingerprint_size);
@@ -87,7 +86,7 @@ schema::Problem convert(Turn& turn, const item::SharedTable& table, const Progra
 
 // A value that was set before protocol 9 may repeat a key, and then loses that entry under the running module too.
 schema::Problem check_entries(Turn& turn, const Tables::Table& table, const ProcessType& type, schema::Drops drops) {
-    const schema::Conversion rules = rules_for_deploys(turn.shard, drops);
+    const schema::Conversion rules = rules_for_deploys(drops);
     schema::Problem cause = check_loadable(turn, type, turn.workspace.converted.view(), rules);
     const TableValue& value = *table.value;
     if (cause && value.type != nullptr && check_loadable(turn, *value.type, value.message, rules) == cause)
@@ -129,19 +128,13 @@ schema::Problem check_value(const ShardState& shard, const request::SetTable& se
 bool would_escape_check(Turn& turn, const request::SetTable& set) {
     const ShardState& shard = turn.shard;
     const auto refuses = [&](const auto& deploy) {
-        // A switch drops only the current value, and not one that is on its way.
-        if (shard.protocol < protocol_of_0_6_1 && schema::is_dropped(deploy.drops, set.name)) return false;
         const Program& next = turn.workspace.programs.get(deploy.module);
         if (convert(turn, {set.name, set.version, set.message}, next, {.drops = deploy.drops})) return true;
-        return shard.protocol >= protocol_of_0_6 &&
-               check_loadable(turn, *next.table_named(set.name), turn.workspace.converted.view(),
-                              rules_for_deploys(shard, deploy.drops));
+        return check_loadable(turn, *next.table_named(set.name), turn.workspace.converted.view(),
+                              rules_for_deploys(deploy.drops))
+            .has_value();
     };
-    if (shard.protocol >= protocol_of_0_6) return std::ranges::any_of(shard.later.since_9.coming_deploys, refuses);
-    constexpr Duration longest_until_prepared = std::chrono::seconds(15);
-    const std::optional<LatestCheck>& check = shard.later.latest_check;
-    return check && !check->problem && check->module != shard.latest_deploy.module &&
-           shard.served() - check->served <= longest_until_prepared && refuses(*check);
+    return std::ranges::any_of(shard.coming_deploys, refuses);
 }
 
 bool has_begun(const ShardState& shard, const request::SetTable& set) {
@@ -162,8 +155,7 @@ schema::Problem find_table(Turn& turn, std::uint32_t fingerprint, const void*& o
     const TableValue& value =
         table == nullptr || table->is_dropped() ? turn.workspace.table_values.initial(*type) : *table->value;
     if (value.type != type) return fmt::format("the table {} was set for another module. Set it again", type->name);
-    const bool is_sealed = turn.shard.protocol >= protocol_of_true_answers;
-    if (const schema::Problem problem = turn.workspace.table_values.decode(value, is_sealed, object))
+    if (const schema::Problem problem = turn.workspace.table_values.decode(value, object))
         return fmt::format("the table {} cannot be loaded: {}", type->name, *problem);
     return std::nullopt;
 }
@@ -187,7 +179,7 @@ void serve_table(Turn& turn, Subscriber client, const request::SetTable& set) {
     if (is_changing_a_table(shard) || set.version != (table == nullptr ? 0 : table->version) + 1)
         return turn.answer(client, answer::NotFound{});
     if (const schema::Problem problem =
-            check_loadable(turn, *shard.program->table_named(set.name), set.message, rules_for_clients(shard)))
+            check_loadable(turn, *shard.program->table_named(set.name), set.message, rules_for_clients()))
         return turn.answer(client, answer::Refused{fmt::format("the table cannot be loaded: {}", *problem)});
     if (would_escape_check(turn, set)) return turn.answer(client, answer::Busy{});
     // Each change takes roll calls, so no two have the same id.
@@ -198,8 +190,7 @@ void serve_table(Turn& turn, Subscriber client, const request::SetTable& set) {
 
 void serve_table(Turn& turn, Subscriber client, const request::SetTableOnce& once) {
     constexpr std::size_t most_remembered = 256;
-    if (turn.shard.protocol < protocol_of_0_6_1) return turn.answer(client, answer::Busy{});
-    std::vector<wire::Fixed64>& latest = turn.shard.later.since_9.since_10.table_changes;
+    std::vector<wire::Fixed64>& latest = turn.shard.table_changes;
     const wire::Fixed64 id{hash64(wire::encode(client.gateway), once.id)};
     if (std::ranges::count(latest, id) != 0) return turn.answer(client, answer::Done{});
     if (has_begun(turn.shard, once.set)) return turn.answer(client, answer::NotFound{});
@@ -211,7 +202,7 @@ void serve_table(Turn& turn, Subscriber client, const request::SetTableOnce& onc
 
 void serve_table(Turn& turn, Subscriber client, const request::KeepTables& keep) {
     ShardState& shard = turn.shard;
-    shard.later.since_9.was_set_back = true;
+    shard.was_set_back = true;
     auto& [current, coming, change] = ensure(shard.tables);
     std::erase_if(current, [&](const auto& named) {
         return std::ranges::count(keep.tables, summary_of_table(named.first, named.second)) == 0;
@@ -293,7 +284,7 @@ void on_table(Turn& turn, const letter::Table& letter) {
     }
     // If shard 0 was set back as well, it sends again what it sent long ago.
     const Tables::Table* const own = find_current(shard, letter.name);
-    if (shard.later.since_9.was_set_back && own != nullptr && own->version >= letter.version) return;
+    if (shard.was_set_back && own != nullptr && own->version >= letter.version) return;
     ensure(shard.tables).coming = {letter.change, std::string(letter.name),
                                    upgraded(turn, {letter.name, letter.version, letter.message})};
 }
@@ -326,7 +317,7 @@ void upgrade_tables(Turn& turn) {
         if (!table.is_dropped() && table.value->type == nullptr &&
             schema::is_dropped(turn.shard.losses.running.drops, name)) {
             table = table_of(turn.shard, {name, table.version + 1, {}}, turn.workspace);
-            stays = turn.shard.id == 0 && turn.shard.protocol >= protocol_of_0_6_1;
+            stays = turn.shard.id == 0;
         }
         named = stays ? std::next(named) : current.erase(named);
     }

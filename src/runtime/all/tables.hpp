@@ -27,7 +27,7 @@ struct Tables {
         std::uint64_t version = 0;
         std::shared_ptr<const TableValue> value;
 
-        // Shard 0 keeps such a table for its version alone, so that no version comes twice. From protocol 10 on.
+        // Shard 0 keeps such a table for its version alone, so that no version comes twice.
         [[nodiscard]] bool is_dropped() const { return value->message.empty(); }
     };
     struct Coming {

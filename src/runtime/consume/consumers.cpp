@@ -47,25 +47,22 @@ void drop_acknowledged(Turn& turn, Consumer& consumer) {
 }
 
 const AcknowledgedParts* find_parts(const ShardState& shard, const Consumer& consumer) {
-    const std::vector<AcknowledgedParts>& all = shard.later.since_9.acknowledged_parts;
+    const std::vector<AcknowledgedParts>& all = shard.acknowledged_parts;
     const auto found = std::ranges::find(all, consumer.spec.name, &AcknowledgedParts::consumer);
     return found == all.end() ? nullptr : &*found;
 }
 
-// Zero before `protocol_of_0_6_1`, when no stream could be told of it.
 StreamPosition furthest_acknowledged(const ShardState& shard, const Consumer& consumer, Range part) {
     const AcknowledgedParts* const parts = find_parts(shard, consumer);
-    return parts == nullptr || shard.protocol < protocol_of_0_6_1 ? StreamPosition{}
-                                                                  : furthest_acknowledged_in(*parts, part);
+    return parts == nullptr ? StreamPosition{} : furthest_acknowledged_in(*parts, part);
 }
 
 // `part` is empty for a question that asks for no records.
 void answer_stream(Turn& turn, Subscriber client, const Consumer& consumer, std::optional<Range> part,
                    const answer::Followed& followed) {
     const StreamPosition furthest = part ? furthest_acknowledged(turn.shard, consumer, *part) : StreamPosition{};
-    const StateOfProtocol10& state = turn.shard.later.since_9.since_10;
     const answer::FollowedWithNotes noted{followed, furthest > followed.from ? furthest : StreamPosition{},
-                                          state.restored_recoveries, state.shared_past};
+                                          turn.shard.restored_recoveries, turn.shard.shared_past};
     const bool has_notes =
         noted.furthest != StreamPosition{} || noted.restored_recoveries || noted.shared_past != SharedPast{};
     has_notes ? turn.answer(client, noted) : turn.answer(client, followed);
@@ -120,8 +117,7 @@ void note_read(Turn& turn, Consumer& consumer, const request::ReadBacklog& read)
     consumer.latest = std::max(consumer.latest, read.latest);
     catch_up(consumer, turn.shard.now);
     consumer.last_read = turn.shard.served();
-    if (Stamp& through = turn.shard.later.since_9.since_10.read_through; turn.shard.protocol >= protocol_of_0_6_1)
-        through = std::max(through, consumer.latest % stamps_per_restore);
+    turn.shard.read_through = std::max(turn.shard.read_through, consumer.latest % stamps_per_restore);
     if (consumer.spec.is_transient) consumer.backlog.drop_through(block_site(turn), read.delivered);
 }
 
@@ -157,7 +153,7 @@ void let_go_of_part(Turn& turn, Consumer& consumer, Range part) {
 }
 
 void sift_if_full(Turn& turn, Consumer& consumer) {
-    if (turn.shard.protocol < protocol_of_0_6_1 || fullness(turn, consumer) == 0) return;
+    if (fullness(turn, consumer) == 0) return;
     if (const AcknowledgedParts* const parts = find_parts(turn.shard, consumer)) {
         drop_acknowledged(turn, consumer);  // For the streams whose leases have run out.
         sift_backlog(block_site(turn), consumer, *parts);
@@ -167,8 +163,8 @@ void sift_if_full(Turn& turn, Consumer& consumer) {
 
 // A stream says that it has delivered nothing until it is open, and now and then until it has had a record.
 void prompt_if_stuck(Turn& turn, Consumer& consumer, Range part, const request::ReadBacklog& read) {
-    if (turn.shard.protocol < protocol_of_0_6_1 || read.delivered != StreamPosition{} ||
-        fullness(turn, consumer) == 0 || !part.overlaps(turn.layout().range_of(turn.shard.id)))
+    if (read.delivered != StreamPosition{} || fullness(turn, consumer) == 0 ||
+        !part.overlaps(turn.layout().range_of(turn.shard.id)))
         return;
     const AcknowledgedParts* const parts = find_parts(turn.shard, consumer);
     if (read.after <= consumer.life.acknowledged || (parts != nullptr && read.after <= acknowledged_in(*parts, part)))
@@ -252,7 +248,7 @@ bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteV
         if (!wants(shard, consumer.spec, process, message)) continue;
         consumer.latest = std::max(consumer.latest + 1, stamp_at(consumer, shard.now));
         consumer.backlog.append(block_site(turn),
-                                {wire::Fixed64{consumer.latest}, process.name, number, message, shard.id_offset()});
+                                {wire::Fixed64{consumer.latest}, process.name, number, message, shard.id_offset});
         note_record_for_prompts(shard, consumer, process.name);
         has_laggard |= lags(consumer);
         if (!consumer.life.streams.empty() && fullness(turn, consumer) != 0) drop_acknowledged(turn, consumer);
@@ -315,11 +311,9 @@ void serve_consumer(Turn& turn, Subscriber client, const request::PutConsumer& p
         consumer = &by_name[spec.name];
         consumer->spec = spec;
         consumer->spec.quota_bytes = default_quota_bytes;
-        if (shard.protocol >= protocol_of_true_answers) {
-            // Its records follow those of any earlier consumer of this name, in the cluster that was backed up too.
-            consumer->latest = restores_behind(shard.era) * stamps_per_restore;
-            consumer->life.birth = stamp_at(*consumer, shard.now);
-        }
+        // Its records follow those of any earlier consumer of this name, in the cluster that was backed up too.
+        consumer->latest = restores_behind(shard.era) * stamps_per_restore;
+        consumer->life.birth = stamp_at(*consumer, shard.now);
     } else if (consumer->spec.prefix != spec.prefix || consumer->spec.types != spec.types) {
         return turn.answer(client, answer::Refused{"a consumer of that name has another prefix or other types"});
     }
@@ -344,7 +338,6 @@ void serve_consumer(Turn& turn, Subscriber client, const request::ReadBacklog& r
 }
 
 void serve_consumer(Turn& turn, Subscriber client, const request::FollowBacklog& follow) {
-    if (turn.shard.protocol < protocol_of_true_answers) return turn.answer(client, answer::Busy{});
     const request::ReadBacklog& read = follow.read;
     Consumer* const consumer = find_reached(turn, client, read);
     if (consumer == nullptr) return;
@@ -371,14 +364,10 @@ void serve_consumer(Turn& turn, Subscriber client, const request::Acknowledge& a
     if (acknowledge.through.stamp > consumer->latest) {
         return turn.answer(client, answer::Refused{"that id is not part of this cluster's history"});
     }
-    if (turn.shard.protocol >= protocol_of_true_answers) {
-        consumer->life.acknowledged = std::max(consumer->life.acknowledged, acknowledge.through);
-        drop_acknowledged(turn, *consumer);
-        drop_what_parts_have_acknowledged(turn, *consumer);
-        sift_if_full(turn, *consumer);
-    } else {
-        consumer->backlog.drop_through(block_site(turn), acknowledge.through);
-    }
+    consumer->life.acknowledged = std::max(consumer->life.acknowledged, acknowledge.through);
+    drop_acknowledged(turn, *consumer);
+    drop_what_parts_have_acknowledged(turn, *consumer);
+    sift_if_full(turn, *consumer);
     let_go_if_there_is_room(turn, *consumer);
     turn.answer(client, answer::Done{});
 }
@@ -387,7 +376,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::DeleteConsumer
     Consumer* const consumer = find_reached(turn, client, deletion);
     if (consumer == nullptr) return;
     consumer->backlog = Backlog();
-    std::erase_if(turn.shard.later.since_9.acknowledged_parts,
+    std::erase_if(turn.shard.acknowledged_parts,
                   [&](const AcknowledgedParts& parts) { return parts.consumer == deletion.consumer; });
     let_go_if_there_is_room(turn, *consumer);
     drop_consumers_if(turn.shard, [&](const Consumer& each) { return &each == consumer; });
@@ -395,24 +384,22 @@ void serve_consumer(Turn& turn, Subscriber client, const request::DeleteConsumer
 }
 
 void note_parting(ShardState& shard, const event::Parted& parted) {
-    StateOfProtocol10& state = shard.later.since_9.since_10;
-    if (state.shared_past.former_origin == parted.former_origin) return;
-    state.shared_past = {parted.former_origin, state.read_through};
+    if (shard.shared_past.former_origin == parted.former_origin) return;
+    shard.shared_past = {parted.former_origin, shard.read_through};
     // A primary that is cut off logs questions too, behind records that the former cluster never had.
     if (parted.first_in_doubt)
-        state.shared_past.through = std::min(state.read_through, surely_committed(shard, *parted.first_in_doubt));
+        shard.shared_past.through = std::min(shard.read_through, surely_committed(shard, *parted.first_in_doubt));
     if (!shard.consumers) return;
-    for (auto& [name, consumer] : shard.consumers->by_name) catch_up(consumer, WallTime(Duration(state.read_through)));
+    for (auto& [name, consumer] : shard.consumers->by_name) catch_up(consumer, WallTime(Duration(shard.read_through)));
 }
 
 AcknowledgedParts& acknowledged_parts_of(ShardState& shard, std::string_view consumer) {
-    std::vector<AcknowledgedParts>& all = shard.later.since_9.acknowledged_parts;
+    std::vector<AcknowledgedParts>& all = shard.acknowledged_parts;
     const auto found = std::ranges::find(all, consumer, &AcknowledgedParts::consumer);
     return found != all.end() ? *found : all.emplace_back(std::string(consumer));
 }
 
 void serve_consumer(Turn& turn, Subscriber client, const request::FollowPart& follow) {
-    if (turn.shard.protocol < protocol_of_0_6) return turn.answer(client, answer::Busy{});
     Consumer* const consumer = find_reached(turn, client, follow.read);
     if (consumer == nullptr) return;
     // Acknowledgements end once the backlog is full, but reads go on.
@@ -442,7 +429,6 @@ void serve_consumer(Turn& turn, Subscriber client, const request::FollowPart& fo
 }
 
 void serve_consumer(Turn& turn, Subscriber client, const request::AcknowledgePart& of_part) {
-    if (turn.shard.protocol < protocol_of_0_6) return turn.answer(client, answer::Busy{});
     request::Acknowledge whole = of_part.acknowledge;
     Consumer* const consumer = find_reached(turn, client, whole);
     if (consumer == nullptr) return;
@@ -472,7 +458,7 @@ std::vector<BacklogSummary> summarize_backlogs(const ShardState& shard, const Wo
 void excuse_readers(ShardState& shard, Duration silence) {
     // An idle shard is as silent between its ticks, so a reader is excused only if it read just before.
     constexpr Duration lately = std::chrono::seconds(5);
-    if (silence <= lately || shard.protocol < protocol_of_true_answers) return;
+    if (silence <= lately) return;
     const auto excuse = [&](WallTime& last_read) {
         if (shard.served() - last_read < lately) last_read += silence - lately;
     };

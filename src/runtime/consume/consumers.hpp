@@ -13,7 +13,7 @@ struct ShardState;
 struct Turn;
 struct Workspace;
 
-// What protocol 8 added to a consumer. It keeps its defaults until the shard runs that.
+// The part of a consumer that a snapshot has in its tail.
 struct ConsumerLife {
     struct Stream {
         Subscriber reader;

@@ -43,7 +43,7 @@ bool begins_with_record_of(const Backlog& backlog, Range part) {
 
 bool prompt_if_past_backlog(ShardState& shard, const Consumer& consumer, Range part, StreamPosition after) {
     if (has_record_after(consumer.backlog, part, after)) return false;
-    std::vector<Prompt>& prompts = shard.later.since_9.since_10.prompts;
+    std::vector<Prompt>& prompts = shard.prompts;
     auto prompt = find_prompt(prompts, consumer, part);
     if (prompt == prompts.end()) {
         if (prompts.size() >= most_parts_prompted) return false;
@@ -56,7 +56,7 @@ bool prompt_if_past_backlog(ShardState& shard, const Consumer& consumer, Range p
 }
 
 void make_room_beside(ShardState& shard, const Consumer& consumer, Range part, std::uint64_t share) {
-    std::vector<Prompt>& prompts = shard.later.since_9.since_10.prompts;
+    std::vector<Prompt>& prompts = shard.prompts;
     const auto prompt = find_prompt(prompts, consumer, part);
     if (prompt == prompts.end() || !prompt->awaits_record || prompt->room_bytes != 0) return;
     if (begins_with_record_of(consumer.backlog, part)) prompt->room_bytes = consumer.backlog.bytes() + share / 2;
@@ -64,26 +64,25 @@ void make_room_beside(ShardState& shard, const Consumer& consumer, Range part, s
 
 std::uint64_t room_for_backlog(const ShardState& shard, const Consumer& consumer, std::uint64_t share) {
     std::uint64_t room = share;
-    for (const Prompt& prompt : shard.later.since_9.since_10.prompts) {
+    for (const Prompt& prompt : shard.prompts) {
         if (prompt.awaits_record && prompt.consumer == consumer.spec.name) room = std::max(room, prompt.room_bytes);
     }
     return std::min(room, 2 * share);
 }
 
 bool is_record_awaited(const ShardState& shard, const Consumer& consumer, std::string_view process) {
-    return std::ranges::any_of(shard.later.since_9.since_10.prompts,
+    return std::ranges::any_of(shard.prompts,
                                [&](const Prompt& prompt) { return awaits_record_of(prompt, consumer, process); });
 }
 
 void note_record_for_prompts(ShardState& shard, const Consumer& consumer, std::string_view process) {
-    for (Prompt& prompt : shard.later.since_9.since_10.prompts) {
+    for (Prompt& prompt : shard.prompts) {
         if (awaits_record_of(prompt, consumer, process)) prompt.awaits_record = false;
     }
 }
 
 void forget_prompts(ShardState& shard, const Consumer& consumer) {
-    std::erase_if(shard.later.since_9.since_10.prompts,
-                  [&](const Prompt& prompt) { return prompt.consumer == consumer.spec.name; });
+    std::erase_if(shard.prompts, [&](const Prompt& prompt) { return prompt.consumer == consumer.spec.name; });
 }
 
 }  // namespace tandem::runtime

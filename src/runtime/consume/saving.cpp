@@ -111,16 +111,15 @@ std::vector<BacklogPart> backlog_parts(const ShardState& shard) {
         add_ready(item::Consumer{consumer.spec, consumer.latest});
         const ConsumerLife& life = consumer.life;
         if (shard.id == 0 && life.birth != 0) add_ready(item::ConsumerBirth{consumer.spec.name, life.birth});
-        if (shard.protocol >= protocol_of_0_6 && life.acknowledged != StreamPosition{})
-            add_ready(item::Acknowledged{consumer.spec.name, life.acknowledged});
+        if (life.acknowledged != StreamPosition{}) add_ready(item::Acknowledged{consumer.spec.name, life.acknowledged});
         for (const BlockPtr& block : consumer.backlog.blocks()) {
             if (block->last > life.acknowledged) parts.push_back({consumer.spec.name, block, life.acknowledged});
         }
         add_ready(item::Backlog{consumer.spec.name, kept_after(consumer.backlog.tail(), life.acknowledged)});
     });
-    if (shard.protocol >= protocol_of_0_6) add_ready(item::Positions{shard.later.since_9.positions});
-    for (const AcknowledgedParts& acknowledged : shard.later.since_9.acknowledged_parts) add_ready(acknowledged);
-    if (shard.protocol >= protocol_of_0_6_1) add_ready(shard.later.since_9.since_10.call_keys);
+    add_ready(item::Positions{shard.positions});
+    for (const AcknowledgedParts& acknowledged : shard.acknowledged_parts) add_ready(acknowledged);
+    add_ready(shard.call_keys);
     return parts;
 }
 
@@ -129,14 +128,12 @@ void restore_consumer(ShardState& shard, const item::Consumer& saved) {
     consumer.spec = saved.spec;
     consumer.restored_from = consumer.latest == 0 ? saved.latest : std::min(consumer.restored_from, saved.latest);
     consumer.latest = std::max(consumer.latest, (saved.latest / stamps_per_restore + 1) * stamps_per_restore);
-    if (shard.protocol >= protocol_of_true_answers) {
-        consumer.life.birth = static_cast<Stamp>(shard.now.time_since_epoch().count());
-    }
+    consumer.life.birth = static_cast<Stamp>(shard.now.time_since_epoch().count());
 }
 
 bool restore_birth(ShardState& shard, const item::ConsumerBirth& saved) {
     Consumer* const consumer = find_consumer(shard, saved.consumer);
-    if (consumer != nullptr && shard.protocol >= protocol_of_true_answers) consumer->life.restored_birth = saved.birth;
+    if (consumer != nullptr) consumer->life.restored_birth = saved.birth;
     return consumer != nullptr;
 }
 

@@ -103,7 +103,7 @@ void Cuts::end(Cut& cut) const {
 }
 
 void Cuts::end_abandoned_for(CutId next) {
-    if (owner_of(next) == 0 || shard_.protocol < protocol_of_0_6) return;
+    if (owner_of(next) == 0) return;
     std::vector<Cut*> owned;
     for (Cut& cut : cuts_) {
         if (cut.phase != Phase::ended && owner_of(cut.id) == owner_of(next)) owned.push_back(&cut);
@@ -112,7 +112,6 @@ void Cuts::end_abandoned_for(CutId next) {
 }
 
 bool Cuts::end_silent_backup() {
-    if (shard_.protocol < protocol_of_0_6_1) return false;
     const auto last_heard = [](const Cut& cut) {
         return cut.is_backup && cut.phase != Phase::ended ? cut.expires - cut_lease : WallTime::max();
     };
@@ -134,9 +133,7 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::OpenCut& open) {
     ShardState& shard = turn.shard;
     const std::size_t splits = turn.layout().splits().size();
     if (splits > open.splits) return turn.answer(client, answer::NotFound{});
-    const bool awaits_split = shard.protocol >= protocol_of_0_6_1 ? is_handing_over(shard, turn.workspace)
-                                                                  : is_in_a_split(shard, turn.workspace);
-    if (splits < open.splits || awaits_split) return turn.answer(client, answer::Busy{});
+    if (splits < open.splits || is_handing_over(shard, turn.workspace)) return turn.answer(client, answer::Busy{});
     // A backup waits for a deploy to end. A recovery can put a shard back into one that no gateway is finishing.
     if (open.contents.is_backup() && !convert_more_states(turn)) return turn.answer(client, answer::Unfinished{});
     if (open.contents.is_backup() && is_amid_one_broadcast(shard)) return turn.answer(client, answer::Unfinished{});

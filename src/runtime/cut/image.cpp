@@ -64,7 +64,7 @@ void Image::take() {
     if (contents_.is_backup()) backlogs_ = backlog_parts(shard_);
     summary_ = {.units = first_backlog_unit_ + backlogs_.size(),
                 .modules = shard_.ran,
-                .is_deploying = shard_.prepared != nullptr || shard_.later.since_9.conversion.left != 0,
+                .is_deploying = shard_.prepared != nullptr || shard_.conversion.left != 0,
                 .tables = checksum_of_tables(shard_)};
     if (contents_.has_letters()) {
         for (const auto& [from, highest] : shard_.taken.list()) summary_.taken.push_back({from, highest});
@@ -177,12 +177,12 @@ void Image::prefetch(std::uint64_t unit) const {
 void Image::write_tables(Buffer& out) const {
     if (!contents_.is_backup()) return;
     put_item(out, item::Head{snapshot_format, shard_.served(), wire::encode(shard_.losses.running), shard_.era});
-    if (shard_.protocol >= protocol_of_0_6_1) put_item(out, item::LeastProtocol{shard_.protocol});
+    put_item(out, item::LeastProtocol{shard_.protocol});
     put_item(out, item::Tables{saved(shard_.endings), saved(shard_.last_records), saved(shard_.producer_names)});
     put_table_items(shard_, out);
-    if (shard_.protocol >= protocol_of_true_answers) put_item(out, item::Clock{shard_.now});
-    if (shard_.clock_stepped() != Duration{}) put_item(out, item::ClockSteps{shard_.clock_stepped()});
-    for (const EarlierRun& run : shard_.later.since_9.earlier_runs) put_item(out, item::EventHadRun{run.process});
+    put_item(out, item::Clock{shard_.now});
+    if (shard_.clock_stepped != Duration{}) put_item(out, item::ClockSteps{shard_.clock_stepped});
+    for (const EarlierRun& run : shard_.earlier_runs) put_item(out, item::EventHadRun{run.process});
 }
 
 void Image::write_key(KeyNumber key, Buffer& out) const {
@@ -209,8 +209,7 @@ void Image::write_scanned(const Process& process, Buffer& out) {
     process.ties->mail.for_each([&](const Event& mail) {
         if (mail.is_from_process()) write_mail({mail.sender, process.name, opened(mail.message)}, out);
         // It was acknowledged while the process was parked.
-        if (mail.cause == Cause::input && shard_.protocol >= protocol_of_0_6_1)
-            write_mail({{}, process.name, mail.message}, out);
+        if (mail.cause == Cause::input) write_mail({{}, process.name, mail.message}, out);
     });
     process.ties->unsent.for_each([&](const Unsent& unsent) { write_letters(unsent.frame, out); });
 }

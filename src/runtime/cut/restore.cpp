@@ -36,14 +36,14 @@ bool read_whole(ByteView bytes, const auto& read) {
 }
 
 // An outcome replaces a notice that it is still to come, and an erasure replaces the outcome.
-int finality_of(ByteView reply, Protocol protocol) {
-    if (protocol >= protocol_of_0_6_1 && is_erased_reply(reply)) return 3;
+int finality_of(ByteView reply) {
+    if (is_erased_reply(reply)) return 3;
     if (notice_in(reply, Notice::Kind::awaited) || notice_in(reply, Notice::Kind::parked)) return 0;
     return reply.empty() ? 1 : 2;
 }
 
 SeenInRestore& seen_in_restore(ShardState& shard) {
-    return shard.later.since_9.since_10.seen_in_restore;
+    return shard.seen_in_restore;
 }
 
 // Each returns false if the item is malformed.
@@ -53,55 +53,44 @@ public:
 
     bool operator()(const item::Head& head) {
         hold_.postponement = hold_.served - bounded(head.served);
-        shard_.later.since_9.since_10.restored_clock_stepped = {};
-        if (shard_.protocol >= protocol_of_0_6 && restores_behind(shard_.era) == 0) jump_ids(shard_.id_offset());
+        shard_.restored_clock_stepped = {};
+        if (restores_behind(shard_.era) == 0) jump_ids(shard_.id_offset);
         shard_.era = std::max(shard_.era, era_after_restore(head.era, shard_.now));
         // They came from loading the backup's modules, and not from what its cluster did.
-        shard_.later.since_9.since_10.call_keys.name_forms.clear();
+        shard_.call_keys.name_forms.clear();
         return head.state_format == snapshot_format && read_whole(head.allowed_losses, [&](wire::Reader& in) {
                    shard_.losses.running = in.get<AllowedLoss>();
                });
     }
 
-    // Before protocol 10 this refuses as 0.6.0 does, which cannot read the item.
-    bool operator()(const item::LeastProtocol& least) const {
-        return shard_.protocol >= std::max(least.protocol, protocol_of_0_6_1);
-    }
+    bool operator()(const item::LeastProtocol& least) const { return shard_.protocol >= least.protocol; }
 
     bool operator()(const item::IdsAbove& above) {
-        if (shard_.protocol < protocol_of_0_6_1) return false;
         keep_ids_above(above.plain_id);
         return true;
     }
 
     bool operator()(const item::Recoveries& recoveries) {
-        if (shard_.protocol < protocol_of_0_6_1) return false;
-        shard_.later.since_9.since_10.restored_recoveries = recoveries.hash;
+        shard_.restored_recoveries = recoveries.hash;
         return true;
     }
 
     bool operator()(const item::Clock& clock) {
-        if (shard_.protocol < protocol_of_true_answers) return false;
         shard_.skip_to(bounded(clock.now));
         // A backup does not say which expired producers its cluster had dropped.
-        if (shard_.protocol >= protocol_of_0_6) {
-            WallTime& forgotten_by = shard_.later.since_9.producer_expiry.forgotten_by;
-            forgotten_by = std::max(forgotten_by, bounded(clock.now));
-        }
+        WallTime& forgotten_by = shard_.producer_expiry.forgotten_by;
+        forgotten_by = std::max(forgotten_by, bounded(clock.now));
         return true;
     }
 
     bool operator()(const item::ClockSteps& steps) {
-        if (shard_.protocol < protocol_of_0_6_1) return false;
-        shard_.later.since_9.since_10.restored_clock_stepped = credible_steps(steps.stepped);
+        shard_.restored_clock_stepped = credible_steps(steps.stepped);
         return true;
     }
 
+    // A split leaves each half a copy of the other's keys and endings, which goes stale. A backup has both copies.
     bool operator()(const item::Tables& tables) {
-        return read_whole(tables.endings,
-                          [&](wire::Reader& in) {
-                              protocol_reconciles_halves() ? shard_.endings.absorb(in) : shard_.endings.load(in);
-                          }) &&
+        return read_whole(tables.endings, [&](wire::Reader& in) { shard_.endings.absorb(in); }) &&
                read_whole(tables.last_records, [&](wire::Reader& in) { absorb_last_records(in); }) &&
                read_whole(tables.producer_names, [&](wire::Reader& in) { shard_.producer_names.load(in); });
     }
@@ -126,13 +115,11 @@ public:
     bool operator()(const item::Key& key) {
         return read_whole(key.record, [&](wire::Reader& in) {
             const auto is_truer = [&](Keys::Use& loaded, const Keys::Use& known) {
-                if (!protocol_reconciles_halves()) return false;
                 if (!key.process.empty() || merge_tallies(loaded, known)) return true;
                 // A process comes after its own shard's keys.
                 const bool has_own =
                     !shard_.processes.name_with_hash(static_cast<std::uint64_t>(known.process)).empty();
-                return !has_own &&
-                       finality_of(loaded.reply, shard_.protocol) > finality_of(known.reply, shard_.protocol);
+                return !has_own && finality_of(loaded.reply) > finality_of(known.reply);
             };
             shard_.keys.load_key(in, hold_.postponement, is_truer);
         });
@@ -143,9 +130,7 @@ public:
         if (turn_.shard_of(saved.name()) != shard_.id) return false;
         const std::span<const ModuleHash> modules(module, module == shard_.ran.end() ? 0 : 1);
         const std::size_t place = shard_.processes.find_or_add(saved.name()).place;
-        const auto load = [&](wire::Reader& in) {
-            load_process(shard_, in, snapshot_format, modules, turn_.workspace);
-        };
+        const auto load = [&](wire::Reader& in) { load_process(shard_, in, modules, turn_.workspace); };
         if (!read_whole(saved.record, load)) {
             forget_process(shard_, std::string(saved.name()));  // Half of one would make a snapshot that cannot load.
             return false;
@@ -161,7 +146,7 @@ public:
     // Its numbers and times were the old cluster's. Without them, the operator has to choose how the event goes on.
     bool operator()(const item::EventHadRun& run) {
         if (check_name(turn_, run.process)) return false;
-        shard_.later.since_9.earlier_runs.push_back({.process = std::string(run.process)});
+        shard_.earlier_runs.push_back({.process = std::string(run.process)});
         return true;
     }
 
@@ -180,7 +165,7 @@ public:
     }
 
     bool operator()(const AcknowledgedParts& saved) {
-        if (shard_.protocol >= protocol_of_0_6) acknowledge_parts(acknowledged_parts_of(shard_, saved.consumer), saved);
+        acknowledge_parts(acknowledged_parts_of(shard_, saved.consumer), saved);
         return true;
     }
 
@@ -189,14 +174,11 @@ public:
     bool operator()(const auto& /*of_a_scan*/) const { return false; }
 
 private:
-    // A split leaves each half a copy of the other's keys and endings, which goes stale. A backup has both copies.
-    [[nodiscard]] bool protocol_reconciles_halves() const { return shard_.protocol >= protocol_of_true_answers; }
-
-    void jump_ids(IdOffset past) { shard_.later.since_9.id_offset = id_offset_after(past, shard_.now); }
+    void jump_ids(IdOffset past) { shard_.id_offset = id_offset_after(past, shard_.now); }
 
     // The old cluster's clock may have been ahead of this one's.
     void keep_ids_above(PlainId id) {
-        if (id >= shard_.id_offset() && shard_.id_offset() != 0) jump_ids(id);
+        if (id >= shard_.id_offset && shard_.id_offset != 0) jump_ids(id);
     }
 
     void absorb_last_records(wire::Reader& in) {
@@ -212,11 +194,10 @@ private:
             keep_ids_above(log.latest_id());
         }
         process.producers.postpone(hold_.postponement);
-        if (shard_.protocol >= protocol_of_0_6_1 && !process.producers.erased_numberings().empty())
-            seen_in_restore(shard_).erased_producer = true;
+        if (!process.producers.erased_numberings().empty()) seen_in_restore(shard_).erased_producer = true;
         if (process.timers) {
-            process.timers->follow_clock_steps(shard_.later.since_9.since_10.restored_clock_stepped);
-            process.timers->rebase_clock_steps(shard_.clock_stepped());
+            process.timers->follow_clock_steps(shard_.restored_clock_stepped);
+            process.timers->rebase_clock_steps(shard_.clock_stepped);
         }
         if (!process.ties) return;
         // The old cluster's back pressure came from its outboxes, which this one does not have.
@@ -241,7 +222,7 @@ void load_part(Turn& turn, ByteView bytes) {
     }
     if (stream.size() != hold.partial_item.size()) hold.partial_item = std::string(stream);
     turn.shard.has_expiring = true;
-    turn.shard.later.since_9.forget_surveys();
+    turn.shard.forget_surveys();
     turn.killed = true;  // The census has changed.
 }
 
@@ -253,7 +234,7 @@ void finish_loading(Turn& turn) {
 
 void answer_held(Turn& turn, Subscriber client, ByteView payload) {
     wire::Reader reader(payload);
-    if (turn.shard.protocol >= protocol_of_0_6_1 && reader.varint() == wire::tag_of<request::Any, request::Input>) {
+    if (reader.varint() == wire::tag_of<request::Any, request::Input>) {
         seen_in_restore(turn.shard).input = true;
         const auto input = reader.get<request::Input>();
         if (reader.ok() && turn.shard.hold->phase == Phase::loaded)
@@ -267,10 +248,10 @@ void release(Turn& turn) {
     shard.was_restored = shard.hold->phase == Phase::loaded;
     shard.hold.reset();
     seen_in_restore(shard) = {};
-    if (!shard.was_restored || shard.protocol < protocol_of_0_6_1) return;
+    if (!shard.was_restored) return;
     doubt_positions(shard);
     // Another history may have given out ids during the hold. This era has no record yet, so its offset can change.
-    shard.later.since_9.id_offset = id_offset_after(shard.id_offset(), shard.now);
+    shard.id_offset = id_offset_after(shard.id_offset, shard.now);
     // A gateway that is told of records which it lacks subscribes again, and so learns of the offset.
     for (const Subscriber& subscriber : shard.subscriptions.expire(WallTime::max(), shard.processes))
         turn.answer(subscriber, answer::Reminder{std::numeric_limits<RecordNumber>::max()});
@@ -304,7 +285,6 @@ schema::Problem take_step(Turn& turn, const request::Restore& restore) {
             forget_salts_of_queues(shard);
             return std::nullopt;
         case RestoreStep::hold_again:
-            if (shard.protocol < protocol_of_0_6_1) break;
             if (!shard.hold) ensure(shard.hold) = {{}, shard.served(), Phase::loaded, lost_stream};
             return std::nullopt;
         case RestoreStep::abandon:

@@ -32,7 +32,7 @@ void for_each_message_on_its_way(ShardState& shard, const auto& visit) {
     Buffer sends;
     shard.outbox.append_unconfirmed(sends);
     for_each_send(sends.view(), [&](const output::Send& send) { visit_letters(Parcel::open(send.payload).letters); });
-    visit_letters(shard.local.letters.view());
+    visit_letters(shard.local_letters.view());
     if (shard.broadcasts) {
         for (const Broadcasts::Pending& broadcast : shard.broadcasts->pending)
             visit(letter::Message{broadcast.prefix, broadcast.from, broadcast.message});
@@ -41,12 +41,7 @@ void for_each_message_on_its_way(ShardState& shard, const auto& visit) {
         if (author == nullptr || !author->ties) return;
         author->ties->unsent.for_each([&](const Unsent& unsent) { visit_letters(unsent.frame); });
     };
-    if (shard.protocol >= protocol_of_0_6) {
-        for (const std::string& name : shard.awaiting_tick) visit_unsent(shard.processes.find_to_read(name));
-    } else {
-        for (std::size_t place = 0; place < shard.processes.size(); ++place)
-            visit_unsent(shard.processes.awake_at(place));
-    }
+    for (const std::string& name : shard.awaiting_tick) visit_unsent(shard.processes.find_to_read(name));
 }
 
 // Keeps the first problem, and tries nothing after it.
@@ -72,7 +67,7 @@ public:
         process.ties->mail.for_each([&](const Event& mail) {
             if (!mail.is_note()) message("the mail of", process.name, mail.message);
         });
-        if (is_current_ && !process.ties->watching.empty()) message("a watch of", process.name, exited_message({}));
+        if (!process.ties->watching.empty()) message("a watch of", process.name, exited_message({}));
         return work_;
     }
 
@@ -95,8 +90,8 @@ public:
                 return;
             }
         }
-        if (!cause && is_current_) cause = check_handler(*type, receiver, kept, accepted);
-        if (!cause && is_current_) cause = check_decoding(*type, receiver, message, accepted);
+        if (!cause) cause = check_handler(*type, receiver, kept, accepted);
+        if (!cause) cause = check_decoding(*type, receiver, message, accepted);
         if (!cause || may_lose_message(turn_, message, loss_)) return;
         problem = fmt::format("the module cannot take {} {}: {}. --drop {} would discard all such messages", place,
                               receiver, *cause, name_of(message));
@@ -110,8 +105,8 @@ private:
     bool is_sure_to_convert(const Process& process) {
         constexpr std::size_t most_bytes = 64 * limits::kib;
         const ProcessType& type = process.instance.type();
-        return turn_.shard.protocol >= protocol_of_0_6 && process.audited_size <= most_bytes &&
-               program_.reads_every_state_of(type, turn_.shard.protocol) && !tried_types_.insert(&type).second;
+        return process.audited_size <= most_bytes && program_.reads_every_state_of(type) &&
+               !tried_types_.insert(&type).second;
     }
 
     std::string name_of(ByteView message) {
@@ -124,7 +119,7 @@ private:
 
     schema::Problem check_output(const Process& process) {
         const ProcessType* const running = turn_.shard.type_of(process.name);
-        if (!is_current_ || running == nullptr || !process.output->log.has_records_since({})) return std::nullopt;
+        if (running == nullptr || !process.output->log.has_records_since({})) return std::nullopt;
         const ProcessType* const type = program_.type_of(process.name);
         const Retention kept = type == nullptr ? Retention{} : type->retention;
         if (kept.age >= running->retention.age && kept.records >= running->retention.records) return std::nullopt;
@@ -157,7 +152,7 @@ private:
 
     schema::Problem check_decoding(const ProcessType& type, std::string_view receiver, ByteView sent,
                                    ByteView accepted) {
-        const schema::Conversion rules = rules_for_deploys(turn_.shard, loss_.drops);
+        const schema::Conversion rules = rules_for_deploys(loss_.drops);
         schema::Problem cause = check_decodable(turn_, type, accepted, rules);
         const bool fails_already = cause && as_running(receiver, sent) != nullptr &&
                                    check_decodable(turn_, *turn_.shard.type_of(receiver), sent, rules) == cause;
@@ -171,13 +166,13 @@ private:
         const ProcessType* const running = turn_.shard.type_of(receiver);
         if (running == nullptr) return false;
         const bool is_numbered = source_of(message).schema().is_of_0_4() && !running->program->schema().enums().empty();
-        if (!is_numbered && (!is_current_ || running->find_accepted(message) != nullptr ||
-                             has_hook(turn_, type, message) || has_run_since(last_to_accept(receiver, message))))
+        if (!is_numbered && (running->find_accepted(message) != nullptr || has_hook(turn_, type, message) ||
+                             has_run_since(last_to_accept(receiver, message))))
             return false;
         if (convert_to_deliver(turn_, *running, message)) return false;
         const std::string by_running(turn_.workspace.converted.view());
         if (!is_numbered && !has_hook(turn_, *running, message) && !has_hook(turn_, type, by_running)) return false;
-        if (type.find_accepted(by_running) != nullptr) return is_current_ && by_running != direct;
+        if (type.find_accepted(by_running) != nullptr) return by_running != direct;
         return !convert_message(turn_, type, by_running, loss_) && turn_.workspace.converted.view() != direct;
     }
 
@@ -213,7 +208,6 @@ private:
     const AllowedLoss& loss_;
     std::set<const ProcessType*> tried_types_;
     std::int64_t work_ = 0;
-    bool is_current_ = edition_of(turn_.shard) == schema::Edition::current;
 };
 
 // A consumer knows its records by their names, and would get no more of one that is renamed.
@@ -231,7 +225,7 @@ std::optional<std::string> record_lost_to(const ConsumerSpec& spec, const Progra
 }
 
 schema::Problem check_consumers(const ShardState& shard, const Program& program, schema::Drops drops) {
-    if (!shard.consumers || shard.protocol < protocol_of_true_answers) return std::nullopt;
+    if (!shard.consumers) return std::nullopt;
     for (const auto& [name, consumer] : shard.consumers->by_name) {
         if (consumer.is_call_queue()) continue;
         if (const std::optional<std::string> type = record_lost_to(consumer.spec, *shard.program, program, drops)) {
@@ -251,9 +245,8 @@ schema::Problem try_module(Turn& turn, const request::Check& check,
     ShardState& shard = turn.shard;
     const Program& program = turn.workspace.programs.get(check.module);
     const schema::Schema& running = shard.program->schema();
-    if (auto problem = schema::check_upgrade(running, program.schema(), check.drops, edition_of(shard))) return problem;
-    if (auto problem = schema::check_sendable_messages(running, program.schema(), check.drops, edition_of(shard)))
-        return problem;
+    if (auto problem = schema::check_upgrade(running, program.schema(), check.drops)) return problem;
+    if (auto problem = schema::check_sendable_messages(running, program.schema(), check.drops)) return problem;
     if (auto problem = check_consumers(shard, program, check.drops)) return problem;
 
     const AllowedLoss loss{.drops = check.drops};
@@ -275,7 +268,7 @@ schema::Problem try_processes(Turn& turn, const request::Check& check,
 
 bool has_settled(ShardState& shard) {
     // A held shard delivers nothing, and the trial covers its unsent letters.
-    if (shard.hold && shard.protocol >= protocol_of_true_answers) return true;
+    if (shard.hold) return true;
     bool settled = !is_changing_a_table(shard);
     for_each_message_on_its_way(shard, [&](const letter::Message& letter) {
         const ProcessType* const type = shard.type_of(letter.to);
@@ -288,7 +281,7 @@ bool has_settled(ShardState& shard) {
 schema::Problem check_new_consumer(Turn& turn, const ConsumerSpec& spec) {
     const ShardState& shard = turn.shard;
     if (shard.consumers && shard.consumers->by_name.contains(spec.name)) return std::nullopt;
-    for (const ComingDeploy& coming : shard.later.since_9.coming_deploys) {
+    for (const ComingDeploy& coming : shard.coming_deploys) {
         const Program& next = turn.workspace.programs.get(coming.module);
         if (const std::optional<std::string> type = record_lost_to(spec, *shard.program, next, coming.drops))
             return fmt::format("a module is being deployed that has no message named {}", *type);

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration lease_count_interval = std::chrono::milliseconds(500);
 
 bool changes_nothing(const ShardState& shard, ModuleHash module) {
-    return shard.protocol < protocol_of_0_6 || shard.program == nullptr || shard.program->hash() == module;
+    return shard.program == nullptr || shard.program->hash() == module;
 }
 
 // A gateway's ids rise, so a request that was held up does not reach the Check of a later try.
@@ -21,8 +21,7 @@ bool was_checked_by(const ComingDeploy& deploy, Subscriber client, ModuleHash mo
 
 bool may_not_fit(Turn& turn, const Process& process, const ComingDeploy& deploy) {
     if (turn.rerun != nullptr) return false;  // The event has had its effects, and cannot be put off any more.
-    return !turn.workspace.programs.get(deploy.module)
-                .reads_every_state_of(process.instance.type(), turn.shard.protocol);
+    return !turn.workspace.programs.get(deploy.module).reads_every_state_of(process.instance.type());
 }
 
 bool can_afford_trial(ComingDeploy& deploy, std::uint64_t state_bytes, WallTime now) {
@@ -42,14 +41,14 @@ bool can_afford_trial(ComingDeploy& deploy, std::uint64_t state_bytes, WallTime 
 
 void expect_deploy(ShardState& shard, ComingDeploy deploy) {
     deploy.counted = shard.now;
-    if (!changes_nothing(shard, deploy.module)) shard.later.since_9.coming_deploys.push_back(std::move(deploy));
+    if (!changes_nothing(shard, deploy.module)) shard.coming_deploys.push_back(std::move(deploy));
 }
 
 void begin_deploy(Turn& turn, const request::Prepare& prepare) {
     const auto is_this_one = [&](const ComingDeploy& deploy) {
         return !deploy.lease && deploy.module == prepare.module && deploy.drops == prepare.drops;
     };
-    if (std::ranges::none_of(turn.shard.later.since_9.coming_deploys, is_this_one))
+    if (std::ranges::none_of(turn.shard.coming_deploys, is_this_one))
         expect_deploy(turn.shard, {prepare.module, prepare.drops});
     // A late copy of the last deploy's request must leave the check of the next one standing.
     const bool is_late = turn.shard.prepared == nullptr;
@@ -58,12 +57,12 @@ void begin_deploy(Turn& turn, const request::Prepare& prepare) {
 }
 
 void end_coming_deploys(Turn& turn, const std::function<bool(const ComingDeploy&)>& has_ended) {
-    if (std::erase_if(turn.shard.later.since_9.coming_deploys, has_ended) != 0) release_put_off(turn);
+    if (std::erase_if(turn.shard.coming_deploys, has_ended) != 0) release_put_off(turn);
 }
 
 bool renew_check(ShardState& shard, Subscriber client, ModuleHash module) {
     bool stands = changes_nothing(shard, module) || (shard.prepared != nullptr && shard.prepared->hash() == module);
-    for (ComingDeploy& deploy : shard.later.since_9.coming_deploys) {
+    for (ComingDeploy& deploy : shard.coming_deploys) {
         if (!was_checked_by(deploy, client, module)) continue;
         deploy.lease = check_lease;
         stands = true;
@@ -77,7 +76,7 @@ void call_off_deploy(Turn& turn, Subscriber client, ModuleHash module) {
 
 WallTime next_count_of_leases(const ShardState& shard) {
     WallTime next = WallTime::max();
-    for (const ComingDeploy& deploy : shard.later.since_9.coming_deploys) {
+    for (const ComingDeploy& deploy : shard.coming_deploys) {
         if (deploy.lease) next = std::min(next, deploy.counted + lease_count_interval);
     }
     return next;
@@ -85,7 +84,7 @@ WallTime next_count_of_leases(const ShardState& shard) {
 
 void count_down_leases(Turn& turn) {
     const WallTime now = turn.shard.now;
-    for (ComingDeploy& deploy : turn.shard.later.since_9.coming_deploys) {
+    for (ComingDeploy& deploy : turn.shard.coming_deploys) {
         if (deploy.lease) *deploy.lease -= std::min(now - std::exchange(deploy.counted, now), 2 * lease_count_interval);
     }
     end_coming_deploys(turn, [](const ComingDeploy& deploy) { return deploy.lease && *deploy.lease <= Duration{}; });
@@ -93,7 +92,7 @@ void count_down_leases(Turn& turn) {
 
 BeforeDeploy admit_before_deploy(Turn& turn, const Process& process) {
     BeforeDeploy verdict = BeforeDeploy::runs;
-    for (ComingDeploy& deploy : turn.shard.later.since_9.coming_deploys) {
+    for (ComingDeploy& deploy : turn.shard.coming_deploys) {
         if (!may_not_fit(turn, process, deploy)) continue;
         const Program& next = turn.workspace.programs.get(deploy.module);
         if (!can_afford_trial(deploy, next.weigh_state(process.name, process.audited_size), turn.shard.now))
@@ -109,7 +108,7 @@ bool leaves_to_prepared_module(Turn& turn, const Process& process) {
 }
 
 bool fits_coming_modules(Turn& turn, const Process& process) {
-    return std::ranges::all_of(turn.shard.later.since_9.coming_deploys, [&](const ComingDeploy& deploy) {
+    return std::ranges::all_of(turn.shard.coming_deploys, [&](const ComingDeploy& deploy) {
         if (!may_not_fit(turn, process, deploy)) return true;
         Instance converted;
         RehearsalSlice slice;

@@ -68,19 +68,15 @@ void switch_to_prepared(Turn& turn) {
     shard.ran.push_back(shard.program->hash());
     end_coming_deploys(turn, [](const ComingDeploy& /*any*/) { return true; });
     upgrade_tables(turn);
-    if (shard.protocol < protocol_of_0_6) {
-        for (std::size_t place = 0; place < shard.processes.size(); ++place) upgrade_at(turn, place);
-        return;
-    }
-    shard.later.since_9.forget_surveys();
+    shard.forget_surveys();
     shard.last_active = 0;  // Copies whose walks differ must not compare a state that only one has converted.
-    if (shard.processes.size() != 0) shard.later.since_9.conversion = begin_walk(turn);
+    if (shard.processes.size() != 0) shard.conversion = begin_walk(turn);
     std::ignore = convert_more_states(turn);  // All of a small shard.
 }
 
 bool convert_more_states(Turn& turn) {
     ShardState& shard = turn.shard;
-    const bool is_over = walk_on(turn, shard.later.since_9.conversion, work::slice, [&](std::size_t place) {
+    const bool is_over = walk_on(turn, shard.conversion, work::slice, [&](std::size_t place) {
         const ProcessType* const type = shard.processes.type_at(place);
         return type == nullptr || type->program == shard.program ? 0 : upgrade_at(turn, place);
     });
@@ -99,11 +95,11 @@ schema::Problem convert_state(Turn& turn, const Process& process, const Program&
     // Saving had the time of the largest state, which would let a hook that loops hold the node for half a minute.
     constexpr std::size_t room_to_grow = 8;
     turn.workspace.activity.state_bytes = std::min(room_to_grow * state.size(), limits::state_bytes);
-    schema::Conversion rules = loss.conversion(edition_of(turn.shard));
-    rules.vets = turn.shard.protocol >= protocol_of_0_6;
+    schema::Conversion rules = loss.conversion();
+    rules.vets = true;
     std::optional<Rehearsal> rehearsal;
     if (type->is_vetted_slowly) rules.director = &rehearsal.emplace(turn, process, *type, state.size(), slice);
-    const bool is_same = turn.shard.protocol >= protocol_of_0_6 && program.has_same_state_as(process.instance.type());
+    const bool is_same = program.has_same_state_as(process.instance.type());
     const schema::Problem problem = is_same ? converted.load({type, state.view()})
                                             : converted.migrate(*type, state.view(), process.instance.type(), rules);
     if (!problem) return std::nullopt;
@@ -119,30 +115,6 @@ schema::Problem prepare_module(Turn& turn, const request::Prepare& prepare) {
     return std::nullopt;
 }
 
-schema::Problem prepare_module(Turn& turn, const request::PrepareFormat2& prepare) {
-    ShardState& shard = turn.shard;
-    if (schema::Problem problem = fence(shard, prepare.module, prepare.version)) return problem;
-    if (is_running(shard, prepare.module)) {
-        shard.prepared = nullptr;
-        return std::nullopt;
-    }
-    const Program& program = turn.workspace.programs.get(prepare.module);
-    if (shard.prepared == &program) return std::nullopt;
-    if (shard.program != nullptr) {
-        if (schema::Problem problem =
-                schema::check_upgrade(shard.program->schema(), program.schema(), {}, schema::Edition::of_0_5_0))
-            return problem;
-    }
-    shard.losses.prepared = {.any_removed_field = true};
-    schema::Problem problem;
-    shard.processes.peek_at_each([&](const Process& process) {
-        Instance trial;
-        if (process.instance && !problem) problem = convert_state(turn, process, program, shard.losses.prepared, trial);
-    });
-    if (!problem) shard.prepared = &program;
-    return problem;
-}
-
 schema::Problem switch_module(Turn& turn, const request::Switch& next) {
     if (is_running(turn.shard, next.module)) return std::nullopt;
     if (schema::Problem problem = fence(turn.shard, next.module, next.version)) return problem;
@@ -155,8 +127,7 @@ schema::Problem switch_module(Turn& turn, const request::Switch& next) {
 
 void switch_if_sender_has(Turn& turn, const letter::Message& letter) {
     // The node returns a message whichever module runs, so that shows nothing.
-    if (turn.shard.protocol >= protocol_of_true_answers && envelope_in(letter.message, Envelope::Kind::returned))
-        return;
+    if (envelope_in(letter.message, Envelope::Kind::returned)) return;
     // A sender of this shard has not switched either: its message is left over from an earlier version.
     if (accepts(turn.shard.program, letter) || turn.shard_of(letter.from) == turn.shard.id) return;
     if (!accepts(turn.shard.prepared, letter)) return;
@@ -171,7 +142,7 @@ schema::Problem upgrade(Turn& turn, Process& process) {
     if (problem) return problem;
     process.instance = std::move(converted);
     // A check may have tried the earlier state, and takes a process for unchanged unless it has had an event.
-    if (process.is_parked()) turn.shard.later.since_9.forget_surveys();
+    if (process.is_parked()) turn.shard.forget_surveys();
     return std::nullopt;
 }
 

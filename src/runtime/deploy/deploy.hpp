@@ -9,7 +9,6 @@ namespace tandem::runtime {
 
 [[nodiscard]] schema::Problem prepare_module(Turn& turn, const request::Prepare& prepare);
 // Also checks the module, but only against the states, and lets removed fields be lost.
-[[nodiscard]] schema::Problem prepare_module(Turn& turn, const request::PrepareFormat2& prepare);
 // A process that cannot be converted after all parks, and keeps its state in the old version.
 [[nodiscard]] schema::Problem switch_module(Turn& turn, const request::Switch& next);
 
@@ -20,9 +19,9 @@ namespace tandem::runtime {
 // at once, since the old code would lose the message's new fields.
 void switch_if_sender_has(Turn& turn, const letter::Message& letter);
 
-// Whether the process must be upgraded before its next event. Before protocol 9 only a parked one was ever left behind.
+// Whether the process must be upgraded before its next event.
 inline bool is_left_behind(const ShardState& shard, const Process& process) {
-    return process.instance.type().program != shard.program && shard.protocol >= protocol_of_0_6;
+    return process.instance.type().program != shard.program;
 }
 // Brings a running process that a switch left behind to the running module.
 [[nodiscard]] schema::Problem upgrade(Turn& turn, Process& process);

@@ -10,14 +10,12 @@ namespace tandem::runtime {
 // What the operator let one deploy lose.
 struct AllowedLoss {
     std::vector<std::string> drops;
-    bool any_removed_field = false;  // As in every deploy of format 2.
+    bool any_removed_field = false;  // Until the first deploy, and after one that 0.4.0 made.
 
-    [[nodiscard]] schema::Conversion conversion(schema::Edition edition) const {
+    [[nodiscard]] schema::Conversion conversion() const {
         using enum schema::Conversion::Removed;
-        return {.removed = any_removed_field ? dropped : refused_unless_default,
-                .drops = drops,
-                .refuses_retyping = edition == schema::Edition::current,
-                .edition = edition};
+        return {
+            .removed = any_removed_field ? dropped : refused_unless_default, .drops = drops, .refuses_retyping = true};
     }
 };
 

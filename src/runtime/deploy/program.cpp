@@ -20,17 +20,15 @@ Retention retention_of(const schema::Schema& schema, const schema::Process& proc
 }
 
 bool always_converts(const ProcessType& earlier, const ProcessType& later) {
-    constexpr auto edition = schema::Edition::current;
     const schema::Schema& from = earlier.program->schema();
     const schema::Schema& to = later.program->schema();
     const schema::TypeId state = earlier.description->state;
     const auto is_harmless = [](const schema::Difference& one) {
         return one.effect == schema::Difference::Effect::none;
     };
-    return !later.may_fail_to_load && !schema::find_upgrade_hook(from, state, to, *later.description, edition) &&
-           !schema::check_rollback(from, *earlier.description, to, *later.description, {}, edition) &&
-           std::ranges::all_of(schema::differences(from, state, to, later.description->state, {}, edition),
-                               is_harmless);
+    return !later.may_fail_to_load && !schema::find_upgrade_hook(from, state, to, *later.description) &&
+           !schema::check_rollback(from, *earlier.description, to, *later.description, {}) &&
+           std::ranges::all_of(schema::differences(from, state, to, later.description->state, {}), is_harmless);
 }
 
 SearchStarts starts_in(const auto& items, const auto& key_of) {
@@ -129,8 +127,8 @@ Program::Fit Program::fit_of(const ProcessType& earlier) const {
         const schema::TypeId state = earlier.description->state;
         const schema::TypeId later_state = later->description->state;
         const bool is_sure = schema::unwritten_differences(from, state, schema(), later_state, {}).empty();
-        known->second = is_sure ? Fit::converts : Fit::converts_named_values;
-        if (schema::identical(from, state, schema(), later_state, schema::Edition::current)) known->second = Fit::same;
+        known->second = is_sure ? Fit::converts : Fit::unsure;
+        if (schema::identical(from, state, schema(), later_state)) known->second = Fit::same;
     }
     return known->second;
 }

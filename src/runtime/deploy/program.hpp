@@ -123,15 +123,14 @@ public:
     [[nodiscard]] const ProcessType* table_of_type(std::uint32_t fingerprint) const;
 
     // Whether the types alone show that this module can take over any state of another module's type.
-    [[nodiscard]] bool reads_every_state_of(const ProcessType& earlier, Protocol protocol) const {
-        return fit_of(earlier) >= (protocol >= protocol_of_0_6_1 ? Fit::converts : Fit::converts_named_values);
+    [[nodiscard]] bool reads_every_state_of(const ProcessType& earlier) const {
+        return fit_of(earlier) >= Fit::converts;
     }
     // Whether it can even load each as it is.
     [[nodiscard]] bool has_same_state_as(const ProcessType& earlier) const { return fit_of(earlier) == Fit::same; }
 
 private:
-    // Protocol 9 takes the second for the third, though an enum may hold a number that has no name.
-    enum class Fit : std::uint8_t { unsure, converts_named_values, converts, same };
+    enum class Fit : std::uint8_t { unsure, converts, same };
 
     // Remembered, since comparing two types takes longer than loading a small state.
     [[nodiscard]] Fit fit_of(const ProcessType& earlier) const;

@@ -17,7 +17,7 @@ std::int64_t budget_beside(std::size_t state_bytes) {
 }
 
 bool has_passed_before(const ShardState& shard, ModuleHash module, wire::Fixed64 handler) {
-    return std::ranges::any_of(shard.later.since_9.since_10.rehearsed, [&](const Rehearsed& each) {
+    return std::ranges::any_of(shard.rehearsed, [&](const Rehearsed& each) {
         return each.module == module && std::ranges::binary_search(each.passed, handler);
     });
 }
@@ -35,7 +35,7 @@ Rehearsal::Rehearsal(Turn& turn, const Process& process, const ProcessType& next
       turn_(turn),
       earlier_(process.instance.type()),
       next_(next),
-      slice_(turn.shard.protocol >= protocol_of_0_6_1 ? slice : nullptr),
+      slice_(slice),
       budget_(budget_beside(state_bytes)),
       seed_(hash64(process.name, static_cast<std::uint64_t>(earlier_.module))) {}
 
@@ -61,26 +61,24 @@ void Rehearsal::note_passed(std::uint64_t fuel) {
 
 bool Rehearsal::converts_by(std::size_t hook) const {
     const auto is_converted = [&](const schema::Message& sent) {
-        return schema::find_message_hook(earlier_.program->schema(), sent, next_.program->schema(), *next_.description,
-                                         schema::Edition::current) == hook;
+        return schema::find_message_hook(earlier_.program->schema(), sent, next_.program->schema(),
+                                         *next_.description) == hook;
     };
-    return turn_.shard.protocol >= protocol_of_0_6_1 &&
-           std::ranges::any_of(earlier_.description->accepts, is_converted);
+    return std::ranges::any_of(earlier_.description->accepts, is_converted);
 }
 
 Rehearsed& rehearsed_for(ShardState& shard, ModuleHash module) {
-    std::vector<Rehearsed>& all = shard.later.since_9.since_10.rehearsed;
+    std::vector<Rehearsed>& all = shard.rehearsed;
     const auto found = std::ranges::find(all, module, &Rehearsed::module);
     return found != all.end() ? *found : all.emplace_back(Rehearsed{module});
 }
 
 void forget_stale_rehearsals(ShardState& shard) {
-    StateOfProtocol9& state = shard.later.since_9;
-    std::erase_if(state.since_10.rehearsed, [&](const Rehearsed& each) {
-        const bool is_converting = state.conversion.left != 0 && shard.program->hash() == each.module;
-        const bool has_passed = state.passed_survey && state.passed_survey->module == each.module;
-        return !is_converting && !has_passed && std::ranges::count(state.surveys, each.module, &Survey::module) == 0 &&
-               std::ranges::count(state.coming_deploys, each.module, &ComingDeploy::module) == 0;
+    std::erase_if(shard.rehearsed, [&](const Rehearsed& each) {
+        const bool is_converting = shard.conversion.left != 0 && shard.program->hash() == each.module;
+        const bool has_passed = shard.passed_survey && shard.passed_survey->module == each.module;
+        return !is_converting && !has_passed && std::ranges::count(shard.surveys, each.module, &Survey::module) == 0 &&
+               std::ranges::count(shard.coming_deploys, each.module, &ComingDeploy::module) == 0;
     });
 }
 

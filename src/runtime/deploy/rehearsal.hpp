@@ -15,7 +15,7 @@ struct RehearsalSlice {
     std::int64_t work = 0;  // As in walk.hpp.
 };
 
-// Directs one conversion, within its step. Without a slice, and before protocol 10, it leaves no handler for later.
+// Directs one conversion, within its step. Without a slice, it leaves no handler for later.
 class Rehearsal : public abi::Director {
 public:
     Rehearsal(Turn& turn, const Process& process, const ProcessType& next, std::size_t state_bytes,

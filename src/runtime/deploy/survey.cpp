@@ -22,10 +22,10 @@ bool was_bound_by(const ComingDeploy& deploy, const Survey& survey) {
     return deploy.lease && deploy.gateway == survey.gateway && deploy.request == survey.binding;
 }
 
-bool is_kept_true(const StateOfProtocol9& state, const request::Check& check) {
-    return std::ranges::any_of(state.coming_deploys, [&](const ComingDeploy& deploy) {
+bool is_kept_true(const ShardState& shard, const request::Check& check) {
+    return std::ranges::any_of(shard.coming_deploys, [&](const ComingDeploy& deploy) {
         return deploy.module == check.module && deploy.drops == check.drops &&
-               std::ranges::none_of(state.surveys, [&](const Survey& open) { return was_bound_by(deploy, open); });
+               std::ranges::none_of(shard.surveys, [&](const Survey& open) { return was_bound_by(deploy, open); });
     });
 }
 
@@ -39,20 +39,19 @@ bool has_rested_since(const Process& process, WallTime since, WallTime now) {
 
 // Any gateway may go on with a survey that binds nothing, so a command that moves to another box loses no work.
 std::optional<Survey> take_survey(ShardState& shard, Subscriber client, const request::Check& check, CheckFor purpose) {
-    StateOfProtocol9& state = shard.later.since_9;
-    std::erase_if(state.surveys, [&](const Survey& survey) {
+    std::erase_if(shard.surveys, [&](const Survey& survey) {
         if (!survey.binding) return shard.served() - survey.served > check_lease;
-        return std::ranges::none_of(state.coming_deploys,
+        return std::ranges::none_of(shard.coming_deploys,
                                     [&](const ComingDeploy& deploy) { return was_bound_by(deploy, survey); });
     });
-    const auto found = std::ranges::find_if(state.surveys, [&](const Survey& survey) {
+    const auto found = std::ranges::find_if(shard.surveys, [&](const Survey& survey) {
         return is_survey_of(survey, check) &&
                (survey.binding ? purpose == CheckFor::deploy && survey.gateway == client.gateway
                                : purpose == CheckFor::answer);
     });
-    if (found == state.surveys.end()) return std::nullopt;
+    if (found == shard.surveys.end()) return std::nullopt;
     Survey survey = std::move(*found);
-    state.surveys.erase(found);
+    shard.surveys.erase(found);
     return survey;
 }
 
@@ -65,7 +64,7 @@ std::int64_t try_further(ShardState& shard, const Survey& survey, const Process&
         return wire::Fixed64{hash64(which.view())};
     };
     RehearsalSlice slice;
-    for (Rehearsed& each : shard.later.since_9.since_10.rehearsed) {
+    for (Rehearsed& each : shard.rehearsed) {
         if (each.left != 0 && each.module == survey.module && each.visit == this_visit())
             slice.left = std::exchange(each.left, 0);
     }
@@ -79,10 +78,9 @@ std::int64_t try_further(ShardState& shard, const Survey& survey, const Process&
 
 CheckOutcome survey_a_slice(Turn& turn, Subscriber client, const request::Check& check, CheckFor purpose) {
     ShardState& shard = turn.shard;
-    StateOfProtocol9& state = shard.later.since_9;
     const std::optional<Survey> earlier = take_survey(shard, client, check, purpose);
     if (earlier && Subscriber{earlier->gateway, earlier->request} == client) {
-        state.surveys.push_back(*earlier);
+        shard.surveys.push_back(*earlier);
         return {.is_unfinished = true};
     }
     const auto binding = purpose == CheckFor::deploy ? std::optional(client.id) : std::nullopt;
@@ -91,13 +89,13 @@ CheckOutcome survey_a_slice(Turn& turn, Subscriber client, const request::Check&
     survey.request = client.id;
     survey.served = shard.served();
 
-    const bool has_passed = state.passed_survey && is_survey_of(*state.passed_survey, check);
+    const bool has_passed = shard.passed_survey && is_survey_of(*shard.passed_survey, check);
     bool is_over = false;
     const auto walk = [&](const TryProcess& try_process) {
         is_over = walk_on(turn, survey.walk, binding ? binding_slice : work::slice, [&](std::size_t place) {
             std::int64_t done = 0;
             shard.processes.peek(place, [&](const Process& process) {
-                if (!has_passed || !has_rested_since(process, state.passed_survey->began, shard.now))
+                if (!has_passed || !has_rested_since(process, shard.passed_survey->began, shard.now))
                     done = try_further(shard, survey, process, try_process);
                 if (done != work::unfinished) done = std::max(done, work::of_reading(process.audited_size));
             });
@@ -112,9 +110,9 @@ CheckOutcome survey_a_slice(Turn& turn, Subscriber client, const request::Check&
     if (binding && !earlier) expect_deploy(shard, {check.module, check.drops, client.gateway, client.id, check_lease});
     if (binding && earlier) std::ignore = renew_check(shard, client, check.module);
     if (is_over) {
-        state.passed_survey = std::move(survey);
+        shard.passed_survey = std::move(survey);
     } else {
-        state.surveys.push_back(std::move(survey));
+        shard.surveys.push_back(std::move(survey));
     }
     return {.is_unfinished = !is_over};
 }
@@ -122,17 +120,13 @@ CheckOutcome survey_a_slice(Turn& turn, Subscriber client, const request::Check&
 CheckOutcome run_check(Turn& turn, Subscriber client, const request::Check& check, CheckFor purpose) {
     const ShardState& shard = turn.shard;
     if (shard.program == nullptr || shard.program->hash() == check.module) return {};
-    if (shard.protocol >= protocol_of_0_6) return survey_a_slice(turn, client, check, purpose);
-    return {try_module(turn, check, [&](const TryProcess& try_process) {
-        shard.processes.peek_at_each([&](const Process& process) { try_process(process, nullptr); });
-    })};
+    return survey_a_slice(turn, client, check, purpose);
 }
 
 }  // namespace
 
 CheckOutcome check_deploy(Turn& turn, Subscriber client, const request::Check& check, CheckFor purpose) {
-    if (turn.shard.protocol < protocol_of_true_answers) return run_check(turn, client, check, purpose);
-    std::optional<LatestCheck>& latest = turn.shard.later.latest_check;
+    std::optional<LatestCheck>& latest = turn.shard.latest_check;
     if (latest && Subscriber{latest->gateway, latest->request} == client && latest->module == check.module)
         return {latest->problem};
     CheckOutcome outcome = run_check(turn, client, check, purpose);
@@ -145,10 +139,10 @@ CheckOutcome check_again_if_lapsed(Turn& turn, Subscriber client, const request:
     ShardState& shard = turn.shard;
     const request::Check check{order.prepare.module, order.prepare.drops};
     const auto is_it = [&](const Program* program) { return program != nullptr && program->hash() == check.module; };
-    if (shard.protocol < protocol_of_0_6_1 || is_it(shard.program) || is_it(shard.prepared)) return {};
-    std::uint64_t& unfit = shard.later.since_9.since_10.unfit_deploy;
+    if (is_it(shard.program) || is_it(shard.prepared)) return {};
+    std::uint64_t& unfit = shard.unfit_deploy;
     if (unfit == order.began) return {"the module did not fit"};
-    if (order.prepare.version < shard.latest_deploy.version || is_kept_true(shard.later.since_9, check)) return {};
+    if (order.prepare.version < shard.latest_deploy.version || is_kept_true(shard, check)) return {};
     if (!convert_more_states(turn)) return {.is_unfinished = true};
     // A check cannot judge a table's coming value, nor wait for it, since the shards that are prepared may hold it up.
     CheckOutcome outcome = is_changing_a_table(shard) ? CheckOutcome{"a table is being set"}

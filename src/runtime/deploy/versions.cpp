@@ -39,7 +39,7 @@ schema::Problem convert(Turn& turn, const ProcessType& type, ByteView message, c
     converted.clear();
     const schema::Schema& to = type.program->schema();
     const schema::Message& sent = *from->schema().find_message(schema::fingerprint_in(message));
-    const auto hook = schema::find_message_hook(from->schema(), sent, to, *type.description, rules.edition);
+    const auto hook = schema::find_message_hook(from->schema(), sent, to, *type.description);
     if (!hook) return schema::transcode_message(from->schema(), message, to, *type.description, converted, rules);
     if (const event::Park* const park = turn.take_park({sent.name})) return park->reason;
     const RunningStep step(turn, sent.name, "its upgrade");
@@ -49,15 +49,14 @@ schema::Problem convert(Turn& turn, const ProcessType& type, ByteView message, c
 }  // namespace
 
 schema::Problem convert_message(Turn& turn, const ProcessType& type, ByteView message, const AllowedLoss& loss) {
-    return convert(turn, type, message, loss.conversion(edition_of(turn.shard)));
+    return convert(turn, type, message, loss.conversion());
 }
 
 schema::Problem convert_to_deliver(Turn& turn, const ProcessType& type, ByteView message) {
     const AllowedLoss& loss = turn.shard.losses.running;
-    schema::Conversion rules = loss.conversion(edition_of(turn.shard));
+    schema::Conversion rules = loss.conversion();
     schema::Problem problem = convert(turn, type, message, rules);
-    if (!problem || !rules.refuses_retyping || may_lose_message(turn, message, loss) || has_hook(turn, type, message))
-        return problem;
+    if (!problem || may_lose_message(turn, message, loss) || has_hook(turn, type, message)) return problem;
     // The deploy may have been checked by 0.5.0, which told its operator that an integer keeps its number as an enum.
     rules.refuses_retyping = false;
     return convert(turn, type, message, rules);
@@ -66,19 +65,16 @@ schema::Problem convert_to_deliver(Turn& turn, const ProcessType& type, ByteView
 bool has_hook(Turn& turn, const ProcessType& type, ByteView message) {
     const std::uint32_t fingerprint = schema::fingerprint_in(message);
     const Program* const from = program_knowing(turn.shard, turn.workspace.programs, fingerprint);
-    return from != nullptr &&
-           schema::find_message_hook(from->schema(), *from->schema().find_message(fingerprint), type.program->schema(),
-                                     *type.description, edition_of(turn.shard));
+    return from != nullptr && schema::find_message_hook(from->schema(), *from->schema().find_message(fingerprint),
+                                                        type.program->schema(), *type.description);
 }
 
 schema::Problem convert_input(Turn& turn, const ProcessType& type, ByteView message) {
     const Program* const from = program_knowing(turn.shard, turn.workspace.programs, schema::fingerprint_in(message));
-    if (from == nullptr || turn.shard.in_format_2)
-        return convert_message(turn, type, message, turn.shard.losses.running);
+    if (from == nullptr) return convert_message(turn, type, message, turn.shard.losses.running);
     turn.workspace.converted.clear();
-    return schema::transcode_message(
-        from->schema(), message, type.program->schema(), *type.description, turn.workspace.converted,
-        {.removed = schema::Conversion::Removed::refused, .edition = edition_of(turn.shard)});
+    return schema::transcode_message(from->schema(), message, type.program->schema(), *type.description,
+                                     turn.workspace.converted, {.removed = schema::Conversion::Removed::refused});
 }
 
 bool may_lose_message(Turn& turn, ByteView message, const AllowedLoss& loss) {
@@ -89,8 +85,7 @@ bool may_lose_message(Turn& turn, ByteView message, const AllowedLoss& loss) {
 StrayReply judge_stray_reply(Turn& turn, ByteView asker, ByteView reply) {
     const ShardState& shard = turn.shard;
     const schema::Message* const sent = shard.program->schema().find_message(schema::fingerprint_in(reply));
-    if (shard.protocol < protocol_of_0_6_1 || sent == nullptr || !is_process_name(asker))
-        return StrayReply::is_a_mistake;
+    if (sent == nullptr || !is_process_name(asker)) return StrayReply::is_a_mistake;
     const auto is_accepted_in = [&](const Program& program) {
         const ProcessType* const type = program.type_of(asker);
         return type != nullptr && schema::find_accepted(*type->description, sent->name) != nullptr;
@@ -115,17 +110,13 @@ schema::Problem check_decodable(Turn& turn, const ProcessType& type, ByteView me
     const schema::Message& accepted = *schema::find_accepted(*type.description, schema::fingerprint_in(message));
     if (const event::Park* const park = turn.take_park({accepted.name})) return park->reason;
     const RunningStep step(turn, accepted.name, "being decoded");
-    // A message of both languages has a type in each. Protocol 9 takes the one that the module lists, for any receiver.
-    const schema::Message& described = turn.shard.protocol >= protocol_of_0_6_1
-                                           ? accepted
-                                           : *type.program->schema().find_message(accepted.fingerprint);
-    return type.program->module().check_message(described.type, message, rules);
+    return type.program->module().check_message(accepted.type, message, rules);
 }
 
 schema::Problem vet_delivery(Turn& turn, const ProcessType& type, ByteView sent, ByteView accepted) {
     const ShardState& shard = turn.shard;
     if (!vets_on_delivery(shard, *type.find_accepted(accepted))) return std::nullopt;
-    const schema::Conversion rules = rules_for_deploys(shard, shard.losses.running.drops);
+    const schema::Conversion rules = rules_for_deploys(shard.losses.running.drops);
     const schema::Problem problem = check_decodable(turn, type, accepted, rules);
     if (!problem) return std::nullopt;
     // If every module that can have saved it reads it so, no deploy is to blame, and the check lets it pass too.

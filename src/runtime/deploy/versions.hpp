@@ -6,19 +6,14 @@
 
 namespace tandem::runtime {
 
-inline schema::Edition edition_of(const ShardState& shard) {
-    return shard.protocol >= protocol_of_true_answers ? schema::Edition::current : schema::Edition::of_0_5_0;
-}
-
-// A client's input or table must arrive whole. Before protocol 9 it only had to be decodable.
-inline std::optional<schema::Conversion> rules_for_clients(const ShardState& shard) {
-    if (shard.protocol < protocol_of_0_6) return std::nullopt;
-    return schema::Conversion{.origin = schema::Origin::client, .vets = true};
+// A client's input or table must arrive whole.
+inline schema::Conversion rules_for_clients() {
+    return {.origin = schema::Origin::client, .vets = true};
 }
 
 // So must a message or a table that a new module takes over, but for the deploy's drops.
-inline schema::Conversion rules_for_deploys(const ShardState& shard, schema::Drops drops) {
-    return {.drops = drops, .vets = shard.protocol >= protocol_of_0_6};
+inline schema::Conversion rules_for_deploys(schema::Drops drops) {
+    return {.drops = drops, .vets = true};
 }
 
 // The module that knows this version of a message, or null.
@@ -54,8 +49,7 @@ enum class StrayReply : std::uint8_t { is_a_mistake, can_arrive, is_late };
 // A message does not say which module saved it, and its fingerprint does not cover a SavedAs::load or a map's order.
 // So once a shard knows of two modules, each message that has either is vetted as it is delivered.
 inline bool vets_on_delivery(const ShardState& shard, const ProcessType::Accepted& accepted) {
-    return accepted.may_arrive_changed && shard.protocol >= protocol_of_0_6 &&
-           (shard.ran.size() > 1 || shard.prepared != nullptr);
+    return accepted.may_arrive_changed && (shard.ran.size() > 1 || shard.prepared != nullptr);
 }
 // Why the handler would not get what was `sent`, which is `accepted` in the version of `type`. It may take steps.
 [[nodiscard]] schema::Problem vet_delivery(Turn& turn, const ProcessType& type, ByteView sent, ByteView accepted);

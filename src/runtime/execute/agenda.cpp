@@ -17,30 +17,30 @@ constexpr std::uint32_t steps_of_quick = limits::slice_time / slow_event;
 constexpr Duration patience_of_timers = std::chrono::milliseconds(400);
 constexpr Duration patience_of_broadcasts = std::chrono::seconds(4);
 
-struct AgendaOfProtocol10 {
-    std::uint32_t early_broadcasts = 0;  // As EarlyBroadcasts::allowed.
-    friend bool operator==(const AgendaOfProtocol10&, const AgendaOfProtocol10&) = default;
+// Each of these parts is left out while it and those that follow have their defaults.
+struct EarlyShare {
+    std::uint32_t allowed = 0;  // As in EarlyBroadcasts.
+    friend bool operator==(const EarlyShare&, const EarlyShare&) = default;
 };
 
-struct AgendaOfProtocol9 {
-    std::vector<Broadcasts::Share> broadcasts;
-    wire::Tail<AgendaOfProtocol10> since_10;
-    friend bool operator==(const AgendaOfProtocol9&, const AgendaOfProtocol9&) = default;
+struct BroadcastShares {
+    std::vector<Broadcasts::Share> shares;
+    wire::Tail<EarlyShare> early;
+    friend bool operator==(const BroadcastShares&, const BroadcastShares&) = default;
 };
 
-// What protocol 8 added.
-struct LaterAgenda {
+struct AgendaBounds {
     std::vector<std::uint32_t> most_steps;  // For each of the backlogs.
-    wire::Tail<AgendaOfProtocol9> since_9;
-    friend bool operator==(const LaterAgenda&, const LaterAgenda&) = default;
+    wire::Tail<BroadcastShares> broadcasts;
+    friend bool operator==(const AgendaBounds&, const AgendaBounds&) = default;
 };
 
 struct Agenda {
     std::optional<TimerKey> last_timer;  // A process whose earliest timer comes after this waits for a later Tick.
     std::vector<ByteView> backlogs;      // These processes share one Tick's steps and bytes.
     bool calls_roll = false;
-    std::optional<WallTime> last_broadcast;  // Before protocol 9, those that arrived by then are finished.
-    wire::Tail<LaterAgenda> later;
+    std::optional<WallTime> unused;
+    wire::Tail<AgendaBounds> bounds;
 };
 
 // They are all chosen first, so that a timer which sets another cannot keep the Tick going.
@@ -50,7 +50,7 @@ void run_due_timers(Turn& turn, std::optional<TimerKey> last) {
     Buffer& names = turn.workspace.due_names;
     names.clear();
     for (const Process* const process : turn.shard.timers.take_due(std::min(last.value_or(all_due), all_due))) {
-        if (has_broadcast_to_handle(turn.shard, *process)) turn.shard.waited_at.insert(process->name);
+        if (has_broadcast_to_handle(*process)) turn.shard.waited_at.insert(process->name);
         // Whether one that cannot fire is still queued is in no snapshot, so it must not count. `reconsider` puts it
         // back.
         if (process->pressed || process->is_behind()) continue;
@@ -90,7 +90,7 @@ void ease_hold(ShardState& shard, std::string_view name, std::int64_t most_steps
 }
 
 void run_backlogs(Turn& turn, const Agenda& agenda) {
-    const std::vector<std::uint32_t>& bounds = agenda.later.most_steps;
+    const std::vector<std::uint32_t>& bounds = agenda.bounds.most_steps;
     TickPart part(turn, TickWork::backlogs);
     for (std::size_t place = 0; place < agenda.backlogs.size(); ++place) {
         if (part.ends_before([&] { return line::PlaceInTick{.minor = place}; })) {
@@ -104,7 +104,6 @@ void run_backlogs(Turn& turn, const Agenda& agenda) {
         const Instant started = turn.workspace.stopwatch.start();
         run_backlog(turn, process, std::min(most_steps, limits::steps_per_tick / std::ssize(agenda.backlogs)),
                     limits::send_bytes_per_entry / agenda.backlogs.size());
-        if (turn.shard.protocol < protocol_of_true_answers) continue;
         ease_hold(turn.shard, process, most_steps);
         if (turn.outputs == nullptr || turn.steps == steps_before) continue;
         turn.timed_backlogs.push_back(
@@ -119,15 +118,12 @@ void run_agenda(Turn& turn, ByteView encoded) {
     if (!agenda) throw std::runtime_error("a Tick is malformed");
     ++turn.logged_runs;
     if (turn.shard.expects_deploy()) count_down_leases(turn);
-    if (turn.shard.respite().on_tick(turn.shard.now)) release_put_off(turn);
+    if (turn.shard.respite.on_tick(turn.shard.now)) release_put_off(turn);
     if (turn.outputs != nullptr || !TANDEM_PLANTED("timer-not-logged")) run_due_timers(turn, agenda->last_timer);
+    if (turn.shard.broadcasts) step_broadcasts(turn, agenda->bounds.broadcasts.shares);
     if (turn.shard.broadcasts) {
-        turn.shard.protocol >= protocol_of_0_6 ? step_broadcasts(turn, agenda->later.since_9.broadcasts)
-                                               : step_broadcasts_of_0_5(turn, agenda->last_broadcast);
-    }
-    if (turn.shard.broadcasts) {
-        const std::uint32_t allowed = agenda->later.since_9.since_10.early_broadcasts;
-        turn.shard.later.since_9.since_10.early_broadcasts = {has_untried_broadcast(turn.shard) ? 0 : allowed};
+        const std::uint32_t allowed = agenda->bounds.broadcasts.early.allowed;
+        turn.shard.early_broadcasts = {has_untried_broadcast(turn.shard) ? 0 : allowed};
     }
     if (turn.shard.roll_call) spread_table(turn);
     if (agenda->calls_roll) begin_roll_call_if_allowed(turn);
@@ -182,7 +178,7 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
     for (auto name = shard.waited_at.begin(); name != shard.waited_at.end() && agenda.backlogs.size() < backlogs / 2 &&
                                               first_letters < limits::send_bytes_per_entry / 2;) {
         const Process* const process = shard.processes.find_to_read(*name);
-        const bool is_waited_at = process != nullptr && has_broadcast_to_handle(shard, *process);
+        const bool is_waited_at = process != nullptr && has_broadcast_to_handle(*process);
         if (is_waited_at) add_backlog(*name, *process);
         name = is_waited_at ? std::next(name) : shard.waited_at.erase(name);
     }
@@ -204,19 +200,18 @@ void Planner::plan(ShardState& shard, WallTime at, Buffer& out) {
     if (steps_.size() <= most_backlogs || steps_.size() > 2 * waiting.size())
         std::erase_if(steps_, [&](const auto& known) { return !waiting.contains(known.first); });
     for (const ByteView process : agenda.backlogs)
-        agenda.later.most_steps.push_back(steps_for(*shard.processes.find(process)));
+        agenda.bounds.most_steps.push_back(steps_for(*shard.processes.find(process)));
     agenda.calls_roll = shard.roll_call && next_roll_call(shard) <= at;
-    std::vector<Broadcasts::Share>& shares = agenda.later.since_9.broadcasts;
+    std::vector<Broadcasts::Share>& shares = agenda.bounds.broadcasts.shares;
     if (shard.broadcasts) {
         const Duration age = shard.now - shard.broadcasts->pending.front().arrived;
         is_behind |= share_out_broadcasts(shard, at, pace_.runs(age, patience_of_broadcasts),
                                           affordable(TickWork::broadcasts), shares);
-        if (shard.protocol >= protocol_of_0_6_1 && !has_untried_broadcast(shard))
-            agenda.later.since_9.since_10.early_broadcasts = affordable(TickWork::broadcasts);
+        if (!has_untried_broadcast(shard)) agenda.bounds.broadcasts.early.allowed = affordable(TickWork::broadcasts);
     }
     pace_.on_asked(at, shard.now, is_behind);
     if (agenda.last_timer || !agenda.backlogs.empty() || agenda.calls_roll ||
-        agenda.later.since_9.added() != AgendaOfProtocol9{})
+        agenda.bounds.broadcasts.added() != BroadcastShares{})
         wire::put(out, agenda);
 }
 

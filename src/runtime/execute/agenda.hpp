@@ -25,7 +25,7 @@ public:
         if (shard.broadcasts) next = std::min(next, next_broadcast_step(shard));
         if (shard.roll_call) next = std::min(next, is_spreading_a_table(shard) ? shard.now : next_roll_call(shard));
         if (shard.expects_deploy()) next = std::min(next, next_count_of_leases(shard));
-        if (shard.respite().lasts()) next = std::min(next, shard.respite().next_tick(shard.now));
+        if (shard.respite.lasts()) next = std::min(next, shard.respite.next_tick(shard.now));
         return shard.awaiting_tick.empty() ? next : std::min(next, next_backlog(shard));
     }
     // Whether so many timers have been set since the last plan that its Tick could be long.

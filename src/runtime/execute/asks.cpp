@@ -19,7 +19,7 @@ abi::Asker Call::defer() {
 }
 
 std::uint64_t Call::ticket() const {
-    return make_ticket(shard_, event_.seq, fresh_id());
+    return make_ticket(event_.seq, fresh_id());
 }
 
 abi::Refusal Call::reply_to(const abi::Asker& asker, ByteView message) {
@@ -80,7 +80,6 @@ abi::Refusal Call::every(Duration period, ByteView message, std::uint64_t& id) {
 }
 
 abi::Refusal Call::at(Duration from_now, ByteView message, std::uint64_t& id) {
-    if (shard_.protocol < protocol_of_0_6_1) return schedule(from_now, message, message, id);
     return schedule(from_now, message, seal(Envelope{Envelope::Kind::dated, message}), id);
 }
 

@@ -9,7 +9,7 @@ namespace tandem::runtime {
 class BatchLine {
 public:
     BatchLine(ShardState& shard, Endpoint gateway, ByteView process, const input_note::InBatch& note)
-        : batches_(shard.later.batches), note_(note), can_be_noted_(shard.protocol >= protocol_of_true_answers) {
+        : batches_(shard.batches), note_(note) {
         if (note.line == 0) return;
         key_ = wire::Fixed64{hash64(process, hash64(wire::encode(gateway), note.batch))};
         if (note.after != 0 || note.is_resent) progress_ = batches_.find(key_);
@@ -23,7 +23,7 @@ public:
     void on_answer(const Answer& /*answer*/) {
         using namespace answer;  // NOLINT(google-build-using-namespace)
         if (!is_any_of<Answer, Saved, Duplicate, Uncompared, Withheld, Refused, NotFound, Full>) return;
-        if (note_.line == 0 || must_wait() || !can_be_noted_) return;
+        if (note_.line == 0 || must_wait()) return;
         if (progress_ == nullptr) return batches_.add({key_, note_.line});
         progress_->line = std::max(progress_->line, note_.line);
     }
@@ -36,7 +36,6 @@ private:
 
     RecentBatches& batches_;
     const input_note::InBatch& note_;
-    bool can_be_noted_;
     wire::Fixed64 key_{};
     RecentBatches::Progress* progress_ = nullptr;
 };

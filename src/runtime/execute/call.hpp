@@ -160,7 +160,7 @@ public:
         digest_number(static_cast<std::uint64_t>(delay.count()));
         ++timer_count_;
         if (last_timer_ == 0) last_timer_ = fresh_id();
-        id = shard_.in_format_2 ? ++shard_.last_timer : ++last_timer_;
+        id = ++last_timer_;
         perform<IsDeadline ? &Call::do_set_deadline : &Call::do_schedule>(TimerKey{shard_.now + delay, id}, kept);
         return nullptr;
     }
@@ -267,14 +267,14 @@ private:
     }
 
     void do_schedule(TimerKey key, ByteView message) {
-        ensure(process_.timers).follow_clock_steps(shard_.clock_stepped());
+        ensure(process_.timers).follow_clock_steps(shard_.clock_stepped);
         process_.timers->add(key, message);
         shard_.timers.enqueue(process_);
         observe(Effect::scheduled, key.due - shard_.now, message);
     }
 
     void do_set_deadline(TimerKey key, ByteView message) {
-        ensure(process_.timers).follow_clock_steps(shard_.clock_stepped());
+        ensure(process_.timers).follow_clock_steps(shard_.clock_stepped);
         process_.timers->add_deadline(key, message);
         tend_deadlines(shard_, process_);
         observe(Effect::scheduled, key.due - shard_.now, message);
@@ -282,14 +282,11 @@ private:
 
     void do_cancel(std::uint64_t id) { cancel_timer(shard_, process_, id); }
 
-    void do_watch(ByteView name) {
-        if (shard_.in_format_2) return begin_watch(turn_, process_, name, 0, true);
-        ensure(later_).watches.emplace(name);
-    }
+    void do_watch(ByteView name) { ensure(later_).watches.emplace(name); }
 
     // Only as the event found them, so that it makes no difference whether effects are held.
     void look_at_timers() {
-        if (std::exchange(has_seen_timers_, true) && !shard_.in_format_2) return;
+        if (std::exchange(has_seen_timers_, true)) return;
         timer_count_ = process_.timers ? process_.timers->size() : 0;
         if (timer_count_ != 0) last_timer_ = process_.timers->last_id();
     }
@@ -305,8 +302,7 @@ private:
     std::uint64_t& own_stream() {
         if (stream_) return *stream_;
         const std::array<std::uint64_t, 4> place{shard_.random, static_cast<std::uint64_t>(shard_.position.index),
-                                                 shard_.in_format_2 ? turn_.lives_ended : turn_.ordinal,
-                                                 process_.events};
+                                                 turn_.ordinal, process_.events};
         return stream_.emplace(hash64(process_.name, hash64({reinterpret_cast<const char*>(&place), sizeof place})));
     }
 
@@ -336,7 +332,7 @@ private:
         if (message.size() > limits::message_bytes || handled_.effect_bytes > limits::event_effect_bytes) [[unlikely]] {
             return refuse_size(message);
         }
-        if ((effect == Effect::emitted || effect == Effect::replied) && shard_.protocol >= protocol_of_0_6_1 &&
+        if ((effect == Effect::emitted || effect == Effect::replied) &&
             shard_.program->is_too_deep_for_clients(message)) [[unlikely]]
             return refuse_depth();
         handled_.digest = hash64(message, handled_.digest + static_cast<std::uint64_t>(effect));

@@ -28,8 +28,8 @@ constexpr std::string_view a_switch = "a deploy to switch";
 // Its sender may have switched already, and may count on the prepared module's handler, as for the type of a reply.
 bool may_be_ahead_of_switch(const Turn& turn, const Event& event) {
     const ShardState& shard = turn.shard;
-    return shard.protocol >= protocol_of_0_6_1 && shard.prepared != nullptr && shard.expects_deploy() &&
-           turn.rerun == nullptr && event.is_from_process() && turn.shard_of(event.sender) != shard.id;
+    return shard.prepared != nullptr && shard.expects_deploy() && turn.rerun == nullptr && event.is_from_process() &&
+           turn.shard_of(event.sender) != shard.id;
 }
 
 [[gnu::cold]] void park_on(Turn& turn, Process& process, const Event& event, std::string reason) {
@@ -44,7 +44,6 @@ bool may_be_ahead_of_switch(const Turn& turn, const Event& event) {
     keep_mail(turn, process, event, MailEnd::front);
     raise_caution(turn.shard, *process.ties);
     if (!has_run && may_be_ahead_of_switch(turn, event)) make_wait(turn, process, a_switch);
-    if (turn.shard.in_format_2) return;
     // So that a process which parks on some copies only is the one that is found to differ.
     turn.shard.digests.record(hash64("parked"), process.name, schema::fingerprint_in(opened(event.message)),
                               turn.shard.position.index);
@@ -52,8 +51,7 @@ bool may_be_ahead_of_switch(const Turn& turn, const Event& event) {
 }
 
 [[gnu::cold]] void park_as_logged(Turn& turn, Process& process, const Event& event, const event::Park& park) {
-    if (turn.shard.protocol >= protocol_of_0_6_1)
-        turn.shard.respite().on_failure(park, process.name, event.message, turn.shard.now);
+    turn.shard.respite.on_failure(park, process.name, event.message, turn.shard.now);
     park_on(turn, process, event, park.reason);
 }
 
@@ -92,7 +90,7 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
     }
     const RunningStep step(turn, process.name, "starting");
     if (const schema::Problem problem = process.instance.start(*type)) {
-        if (turn.shard.in_format_2 || turn.workspace.transcriber.has_run_well()) step.fail("threw: " + *problem);
+        if (turn.workspace.transcriber.has_run_well()) step.fail("threw: " + *problem);
         park_on(turn, process, event, step.explain("threw: " + *problem));  // There is nothing to undo.
         return false;
     }
@@ -103,7 +101,7 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
 
 // An event that the log shows to have run well must do so again, and only a transcript can show that.
 Duration cpu_limit_for(const Turn& turn, const Process& process, const Event& event) {
-    if (turn.shard.protocol < protocol_of_0_6 || turn.transcript) return usual_cpu_limit;
+    if (turn.transcript) return usual_cpu_limit;
     return turn.workspace.loops.cpu_limit(process.name, schema::fingerprint_in(event.message), turn.shard.now);
 }
 
@@ -132,8 +130,7 @@ bool calls_for_caution(Turn& turn, const Process& process, const Event& event) {
 
 // Whether the latest deploy may discard this message, for which the process has no use any more.
 [[gnu::cold]] bool may_discard(Turn& turn, const Event& event) {
-    return turn.shard.protocol >= protocol_of_true_answers &&
-           may_lose_message(turn, opened(event.message), turn.shard.losses.running);
+    return may_lose_message(turn, opened(event.message), turn.shard.losses.running);
 }
 
 bool is_part_of_ask(const Turn& turn, const ProcessType& type, const ProcessType::Accepted& accepted) {
@@ -147,12 +144,6 @@ void spend(Turn& turn, Process& process, const Event& event) {
     const Occasion* const occasion = turn.workspace.occasion;
     if (occasion != nullptr && occasion->answered != 0) cancel_timer(turn.shard, process, occasion->answered);
     if (process.ties && process.ties->slice != 0 && event.cause != Cause::input) ++process.ties->slice_used;
-}
-
-// Earlier protocols did so on every copy. A copy that follows a logged failure never did, so its primary must not.
-[[gnu::cold]] bool spent_when_malformed(Turn& turn, const Event& original) {
-    const Protocol protocol = turn.shard.protocol;
-    return protocol < protocol_of_0_6 || (protocol < protocol_of_0_6_1 && may_discard(turn, original));
 }
 
 // `event` is `original` in the version that the process accepts.
@@ -194,10 +185,9 @@ bool run_accepted(Turn& turn, Process& process, const Event& original, const Eve
         park_on(turn, process, original, std::move(turn.workspace.refusal));
         return true;
     }
-    if (handled.malformed) [[unlikely]] {
-        if (spent_when_malformed(turn, original)) spend(turn, process, event);
+    // Nothing is spent, since a copy that follows the logged failure spends nothing either.
+    if (handled.malformed) [[unlikely]]
         return false;
-    }
     spend(turn, process, event);
     account(turn, process, event, handled);
     return true;
@@ -254,7 +244,7 @@ std::optional<std::string> accepted_version(Turn& turn, Process& process, const 
         const ByteView timer = process.timers ? process.timers->message_of(envelope->ask) : ByteView{};
         if (const std::optional<Envelope> ask = envelope_in(timer, Kind::timeout)) {
             purpose = accepted_version(turn, process, original, ask->message);
-            if (!purpose && (process.is_parked() || turn.shard.protocol < protocol_of_true_answers)) return true;
+            if (!purpose && process.is_parked()) return true;
             occasion.answered = envelope->ask;
             occasion.ending = purpose ? abi::Ending{.kind = abi::Ending::Kind::reply, .purpose = to_abi(*purpose)}
                                       : ending_without_purpose(turn, process.instance.type(), *envelope);

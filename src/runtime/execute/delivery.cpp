@@ -50,7 +50,7 @@ bool run_input(Turn& turn, Process& process, const Event& input) {
         // It is sent again, for the new module to read.
         if (is_well_formed && process.awaits_deploy()) take_mail(process);
     });
-    if (!is_well_formed && !was_running && turn.shard.protocol >= protocol_of_true_answers) undo_start(turn, process);
+    if (!is_well_formed && !was_running) undo_start(turn, process);
     return is_well_formed;
 }
 
@@ -60,8 +60,7 @@ bool admit_mail(Turn& turn, Process& process, Mail& mail) {
     if (mail.cause == Cause::exit && mail.seq != 0) {
         return accept_exit(turn, process, mail.sender, std::exchange(mail.seq, 0));
     }
-    if (mail.cause == Cause::broadcast && turn.shard.protocol < protocol_of_0_6_1) mail.cause = Cause::message;
-    return process.instance || turn.shard.protocol < protocol_of_true_answers;
+    return static_cast<bool>(process.instance);
 }
 
 }  // namespace
@@ -83,9 +82,8 @@ void deliver_taken_input(Turn& turn, Process& process, const Event& input, bool 
 }
 
 bool will_keep(Turn& turn, Process& process, Cause cause) {
-    const Protocol protocol = turn.shard.protocol;
-    if (protocol >= protocol_of_0_6 && process.rate.begins_surge(turn.shard.now)) begin_trial(turn, process);
-    return process.must_keep(cause, protocol);
+    if (process.rate.begins_surge(turn.shard.now)) begin_trial(turn, process);
+    return process.must_keep(cause);
 }
 
 void fire_earliest_timer(Turn& turn, Process& process) {
@@ -120,7 +118,7 @@ void handle_first_mail(Turn& turn, Process& process) {
 
 void skip_first_mail(Turn& turn, Process& process) {
     note_dropped(turn, process, take_mail(process).view());
-    if (turn.shard.protocol >= protocol_of_0_6_1 && process.instance && process.events == 0) {
+    if (process.instance && process.events == 0) {
         apply_first_notes_of_this_life(turn, process);
         undo_start(turn, process);
         end_watches(turn, process);
@@ -133,7 +131,6 @@ void end_process(Turn& turn, Process& process) {
     if (process.instance) --turn.shard.tallies[process.tally].processes;
     process.instance.reset();
     turn.killed = true;
-    if (turn.shard.protocol < protocol_of_true_answers) process.producers.drop_replies();
     forget_instance(turn, process);
 }
 
@@ -144,9 +141,7 @@ void forget_instance(Turn& turn, Process& process) {
     forget_earlier_run(turn.shard, process.name);
     process.timers.reset();
     turn.shard.has_expiring |= process.output != nullptr || process.has_log();
-    if (turn.shard.protocol < protocol_of_true_answers) process.producers.drop_replies(/*keeps_notices=*/true);
     process.events = 0;
-    ++turn.lives_ended;
     process.rate = {};
     process.audited_size = 0;
     process.audit_shift = 0;

@@ -7,15 +7,14 @@
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/agenda.hpp"
 #include "runtime/execute/flat_loop.hpp"
-#include "runtime/execute/format_2.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/sweep.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/flow/putting_off.hpp"
+#include "runtime/old_rules.hpp"
 #include "runtime/outside/positions.hpp"
 #include "runtime/snapshot/audit.hpp"
 #include "runtime/snapshot/loadability.hpp"
-#include "runtime/split/seeds_of_0_5.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -32,12 +31,9 @@ class EventRunner {
 public:
     explicit EventRunner(Turn& turn) : turn_(turn), shard_(turn.shard) {}
 
-    void operator()(const event::Unused& /*unused*/) { throw std::runtime_error("an entry is of an unknown format"); }
-
-    void operator()(const event::BeginFormat2& begin) {
-        shard_.random = static_cast<std::uint64_t>(begin.seed);
-        if (begin.after_loss) shard_.outbox.begin_epoch(static_cast<std::uint64_t>(shard_.position.term));
-        shard_.in_format_2 = true;
+    template <int Tag>
+    void operator()(const event::Unused<Tag>& /*unused*/) {
+        throw std::runtime_error("an entry is of an unknown format");
     }
 
     void operator()(const event::Begin& begin) {
@@ -45,21 +41,18 @@ public:
         shard_.era = era_after(shard_.era, shard_.now);
         shard_.outbox.begin_epoch(static_cast<std::uint64_t>(epoch_of(shard_.position.term)));
         shard_.digests.expect_new_primary();
-        shard_.later.in_outage = false;
+        shard_.in_outage = false;
         set_full_disks(turn_, false);
-        if (shard_.in_format_2) format_2::leave(turn_);
     }
 
     // The flat loop has taken these, unless their tags are spelt as no primary writes them.
-    void operator()(const event::Message& /*message*/) { (*this)(event::Unused{}); }
-    void operator()(const event::Request& /*request*/) { (*this)(event::Unused{}); }
+    void operator()(const event::Message& /*message*/) { (*this)(event::Unused<0>{}); }
+    void operator()(const event::Request& /*request*/) { (*this)(event::Unused<0>{}); }
 
     void operator()(const event::Tick& tick) {
         turn_.ticked = true;
         if (!shard_.hold) run_agenda(turn_, tick.agenda);
     }
-
-    void operator()(const event::TickFormat2& /*tick*/) { format_2::tick(turn_); }
 
     void operator()(const event::Confirmed& confirmed) {
         const DebtChanges changes = shard_.outbox.confirm(confirmed, shard_.now, turn_.workspace.spill);
@@ -72,25 +65,23 @@ public:
     void operator()(const event::UseProtocol& use) { shard_.protocol = std::max(shard_.protocol, use.protocol); }
 
     void operator()(const event::OfferSalt& offer) {
-        std::optional<wire::Fixed64>& salt = shard_.later.since_9.since_10.call_keys.salt;
+        std::optional<wire::Fixed64>& salt = shard_.call_keys.salt;
         if (!salt) salt = offer.salt;
     }
 
-    void operator()(const event::Outage& outage) { shard_.later.in_outage = outage.lasts; }
+    void operator()(const event::Outage& outage) { shard_.in_outage = outage.lasts; }
 
     void operator()(const event::FullDisks& full) { set_full_disks(turn_, full.lasts); }
 
     void operator()(const event::ClockStep& step) {
-        shard_.later.since_9.since_10.clock_stepped = credible_steps(shard_.clock_stepped() + credible_steps(step.by));
+        shard_.clock_stepped = credible_steps(shard_.clock_stepped + credible_steps(step.by));
     }
 
     void operator()(const event::Split& split) { on_split(turn_, split); }
 
-    void operator()(const event::Reseed& reseed) { on_reseed(turn_, reseed); }
-
     // Each gateway subscribes again, and so learns of the new ids before it passes on a record.
     void operator()(const event::Forked& /*forked*/) {
-        shard_.later.since_9.id_offset = id_offset_after(shard_.id_offset(), shard_.now);
+        shard_.id_offset = id_offset_after(shard_.id_offset, shard_.now);
         shard_.subscriptions.expire(WallTime::max(), shard_.processes);
         doubt_positions(shard_);
     }
@@ -107,7 +98,7 @@ public:
 
     void operator()(const event::Park& park) {
         update_earlier_runs(shard_, park);
-        shard_.respite().on_park(park);
+        shard_.respite.on_park(park);
     }
 
     void operator()(const event::Divergence& divergence) {
@@ -134,7 +125,7 @@ private:
 void excuse_silence(ShardState& shard, const Entry& entry) {
     const Duration silence = entry.time - shard.now;
     shard.subscriptions.excuse_silence(silence);
-    if (shard.later.in_outage) {
+    if (shard.in_outage) {
         shard.skip_to(entry.time);
         shard.next_sweep = shard.now + limits::sweep_interval;
         return;
@@ -143,15 +134,12 @@ void excuse_silence(ShardState& shard, const Entry& entry) {
         if (shard.consumers) excuse_readers(shard, silence);
         return;
     }
-    // 0.4.0 counted every silence, but the one in which it was replaced ends with a Begin of this version.
-    if (!shard.in_format_2 || wire::Reader(entry.events).varint() == wire::tag_of<event::Any, event::Begin>) {
-        shard.unserved += silence;
-    }
+    shard.unserved += silence;
 }
 
 void close_entry(Turn& turn) {
     ShardState& shard = turn.shard;
-    Packing packing{&turn.layout(), shard.in_format_2 ? format_2::parcel_bytes : limits::parcel_bytes};
+    Packing packing{&turn.layout(), limits::parcel_bytes};
     if (!shard.has_cuts) return shard.outbox.close_entry(packing, turn.outputs);
     packing.stamp = shard.cuts->stamp();
     const ByteView sends = shard.outbox.close_and_pack_entry(packing);
@@ -182,8 +170,11 @@ void execute(Turn& turn, Entry entry) {
     if (!unpacked) throw malformed();
     entry.events = *unpacked;
     ShardState& shard = turn.shard;
-    if (entry.position.term != shard.position.term && shard.protocol >= protocol_of_0_6) [[unlikely]]
-        note_pause(shard.later.since_9.pauses, {shard.now, entry.time}, shard.protocol >= protocol_of_0_6_1);
+    if (!shard.has_begun()) [[unlikely]] {
+        require_protocol_first(entry);
+    } else if (entry.position.term != shard.position.term) [[unlikely]] {
+        note_pause(shard.pauses, {shard.now, entry.time});
+    }
     // Disks that have come back from images look like those of a blackout.
     if (static_cast<std::uint32_t>(epoch_of(entry.position.term)) >=
         static_cast<std::uint32_t>(epoch_of(shard.position.term)) + epochs_skipped) [[unlikely]]
@@ -197,14 +188,12 @@ void execute(Turn& turn, Entry entry) {
     if (shard.hold) begin_held_entry(turn, entry);
     if (shard.has_cuts) Cuts::begin_entry(turn, entry);
     if (shard.now >= shard.next_sweep || (is_sweeping(shard) && !shard.hold)) sweep(turn, silence);
-    if (shard.in_format_2) format_2::begin_entry(turn);
     turn.allowance_per_byte = 1 + limits::send_bytes_per_entry / (entry.events.size() + 1);
     for (wire::Reader events(entry.events); !events.done();) {
         if (!run_letters_and_requests(turn, events)) wire::read_frame<event::Any>(events, EventRunner(turn));
         if (!events.ok()) throw malformed();
     }
     turn.workspace.transcriber.catch_up(turn, std::numeric_limits<std::uint32_t>::max());
-    if (shard.in_format_2) format_2::end_entry(turn);
     if (turn.tries_loading) try_loading_all(turn);
     close_entry(turn);
     shard.residency.tend(turn.workspace.records);

@@ -12,7 +12,7 @@ using Item = Worklist::Item;
 
 [[gnu::always_inline]] inline void begin_letters_run(Turn& turn, const auto& letter) {
     if (turn.shard.broadcasts) [[unlikely]]
-        catch_up_before_letter(turn, letter.from, letter.to);
+        catch_up_before_letter(turn, letter.to);
     begin_logged_run(turn, letter.to, weight_of(letter));
 }
 
@@ -43,7 +43,7 @@ using Item = Worklist::Item;
 }
 
 [[gnu::always_inline]] inline bool leaves_work(const ShardState& shard, const Item& item) {
-    return !shard.local.letters.empty() || shard.in_format_2 || may_have_backlog(shard, item);
+    return !shard.local_letters.empty() || may_have_backlog(shard, item);
 }
 
 }  // namespace

@@ -30,7 +30,6 @@ ModuleHash running_module(const ShardState& shard) {
 // The gateway has seen a deploy go ahead before this shard has. Converting the input back would lose its new fields.
 bool must_await_switch(const ShardState& shard, const request::Input& input) {
     if (shard.prepared == nullptr) return false;
-    if (shard.in_format_2 && std::ranges::count(shard.ran, shard.prepared->hash()) != 0) return false;
     const auto accepted_by = [&](const ProcessType* type) {
         return type != nullptr && type->find_accepted(input.message) != nullptr;
     };
@@ -46,17 +45,13 @@ schema::Problem check_input(Turn& turn, const request::Input& input) {
     return schema::validate_input(type->program->schema(), *type->description, input.message);
 }
 
-bool must_be_vetted(const ShardState& shard, const ProcessType::Accepted& accepted) {
-    return accepted.may_arrive_changed && shard.protocol >= protocol_of_0_6;
-}
-
 // Whether the handler would see the input at once. Its own decoding is then the only check needed.
 bool is_ready_for(const ShardState& shard, const Process* process, ByteView message) {
     if (process == nullptr || !process->instance || process->is_behind() || message.size() > limits::message_bytes)
         return false;
     if (is_left_behind(shard, *process)) return false;
     const ProcessType::Accepted* const accepted = process->instance.type().find_accepted(message);
-    return accepted != nullptr && !must_be_vetted(shard, *accepted);
+    return accepted != nullptr && !accepted->may_arrive_changed;
 }
 
 // Why an input that is no repeat is not taken.
@@ -77,17 +72,15 @@ public:
           notes_(notes),
           line_(shard_, client.gateway, input.process, notes.in_batch),
           process_(shard_.processes.find(input.process, turn.addressee_slot)),
-          key_(notes.key == KeyId{} ? KeyId{input.producer} : notes.key) {
-        // 0.4.0 logged no digest of what the client sent, so nothing can be held against a repeat of its inputs.
-        if (!shard_.in_format_2) digest_ = notes.digest != 0 ? notes.digest : digest_from(hash64(input.message));
-    }
+          key_(notes.key == KeyId{} ? KeyId{input.producer} : notes.key),
+          digest_(notes.digest != 0 ? notes.digest : digest_from(hash64(input.message))) {}
 
     void take() {
         if (shard_.is_deleting_producers() && waits_for_deletion()) [[unlikely]]
             return turn_away(answer::Busy{}, /*was_tried=*/false);
         if (!(input_.seq == 0 ? has_new_key() : has_next_number())) return;
         const std::optional<Objection> objection = judge();
-        if (transcriber_.settles_inputs(shard_.protocol)) return obey_log(objection);
+        if (transcriber_.settles_inputs()) return obey_log(objection);
         if (objection) return turn_away(*objection, /*was_tried=*/false);
         only_uses_number() ? take_blank() : try_to_apply();
     }
@@ -105,7 +98,7 @@ private:
 
     bool waits_for_deletion() {
         if (input_.seq == 0 || !is_being_deleted(shard_, input_.producer)) return false;
-        if (!transcriber_.settles_inputs(shard_.protocol) || transcriber_.find_turned_away() != nullptr) return true;
+        if (!transcriber_.settles_inputs() || transcriber_.find_turned_away() != nullptr) return true;
         finish_deleting_producers(turn_);  // This copy has more processes than the primary had.
         process_ = shard_.processes.find(input_.process);
         return false;
@@ -116,7 +109,7 @@ private:
         if (line_.must_wait()) return answer::Busy{};
         if (notes_.read_by && notes_.read_by != running_module(shard_)) return objection_to_other_module();
         if (!notes_.outdated.empty()) return answer::Refused{notes_.outdated};
-        if (auto objection = shard_.in_format_2 ? std::nullopt : look_for_room()) return objection;
+        if (auto objection = look_for_room()) return objection;
         if (only_uses_number()) {
             if (schema::Problem problem = check_name(turn_, input_.process)) return refusal(std::move(*problem));
             process_ = &shard_.processes.find_or_add(input_.process);
@@ -140,7 +133,7 @@ private:
     answer::Refused refusal(std::string why) { return {turn_.workspace.refusal = std::move(why)}; }
 
     void turn_away(const Objection& objection, bool was_tried) {
-        transcriber_.note_turned_away(shard_.protocol, is_final(objection), was_tried);
+        transcriber_.note_turned_away(is_final(objection), was_tried);
         std::visit([&](const auto& each) { answer(each); }, objection);
     }
 
@@ -167,39 +160,33 @@ private:
 
     // A running process is pressed once it has fed the consumer. One that has yet to start would escape that.
     [[nodiscard]] bool would_feed_full_backlog() const {
-        return (shard_.protocol < protocol_of_0_6_1 || !finds_it_running()) &&
-               has_full_backlog_for(turn_, input_.process);
+        return !finds_it_running() && has_full_backlog_for(turn_, input_.process);
     }
-
-    // Whether an input runs before it is acknowledged, unless its process is parked. Earlier it could join any mail.
-    [[nodiscard]] bool protocol_runs_inputs_at_once() const { return shard_.protocol >= protocol_of_true_answers; }
 
     [[nodiscard]] bool is_overloaded() const {
         if (transcriber_.bytes_so_far() > limits::transcript_bytes) return true;
-        if (shard_.respite().covers(input_.process, input_.message)) return true;
+        if (shard_.respite.covers(input_.process, input_.message)) return true;
         return process_ != nullptr &&
-               (process_->pressed || process_->awaits_deploy() || must_input_wait(shard_, *process_, input_) ||
+               (process_->pressed || process_->awaits_deploy() || must_input_wait(*process_, input_) ||
                 (process_->ties && process_->ties->has_had_its_inputs()));
     }
 
     void count_if_held_back(Ties& ties) {
-        if (!ties.limits_inputs() || ties.parked || !protocol_runs_inputs_at_once()) return;
+        if (!ties.limits_inputs() || ties.parked) return;
         ++ties.inputs_since_tick;
         if (ties.needs_tick_at_once()) shard_.awaiting_tick.insert(process_->name);
     }
 
     // No new input joins them, so the wait ends however many messages the process gets.
     [[nodiscard]] bool has_inputs_ahead() const {
-        if (process_ == nullptr || !process_->is_behind() || !protocol_runs_inputs_at_once()) return false;
+        if (process_ == nullptr || !process_->is_behind()) return false;
         if (process_->awaits_deploy()) return process_->ties->inputs_in_mail != 0;
-        if (process_->is_parked() && shard_.protocol >= protocol_of_0_6) return false;
+        if (process_->is_parked()) return false;
         // The timer on which it had parked is spent, so an input that overtook it could not cancel it.
         return process_->is_working_off_inputs() || process_->ties->mail.front().cause == Cause::timer;
     }
 
-    [[nodiscard]] bool finds_it_running() const {
-        return process_ != nullptr && (protocol_runs_inputs_at_once() ? process_->is_running() : process_->is_alive());
-    }
+    [[nodiscard]] bool finds_it_running() const { return process_ != nullptr && process_->is_running(); }
 
     // After `check_input`. A handler's own decoding would not notice that it loses something, and that of a parked
     // process would come only once the input had been acknowledged.
@@ -207,9 +194,9 @@ private:
         const ProcessType& type = *shard_.type_of(input_.process);
         const bool is_accepted = type.find_accepted(input_.message) != nullptr;
         const ByteView message = is_accepted ? input_.message : turn_.workspace.converted.view();
-        const bool will_be_kept = process_ != nullptr && process_->is_parked() && protocol_runs_inputs_at_once();
-        if (!will_be_kept && !must_be_vetted(shard_, *type.find_accepted(message))) return std::nullopt;
-        return check_decodable(turn_, type, message, rules_for_clients(shard_));
+        const bool will_be_kept = process_ != nullptr && process_->is_parked();
+        if (!will_be_kept && !type.find_accepted(message)->may_arrive_changed) return std::nullopt;
+        return check_decodable(turn_, type, message, rules_for_clients());
     }
 
     // With no reply kept, it may be among the inputs that have yet to run.
@@ -226,7 +213,7 @@ private:
     // A reply is kept, so it can wait here while large answers leave. Sent all at once, they would overflow a link.
     void acknowledge(auto acknowledgement) {
         if ((process_ != nullptr && process_->is_parked()) || is_sealed(acknowledgement.reply)) [[unlikely]] {
-            if (!shard_.in_format_2) acknowledgement.reply = reply_to_tell(turn_, process_, acknowledgement.reply);
+            acknowledgement.reply = reply_to_tell(turn_, process_, acknowledgement.reply);
         }
         const bool must_wait = acknowledgement.reply.size() >= limits::large_reply_bytes && turn_.outputs != nullptr &&
                                turn_.outputs->size() > limits::burst_bytes;
@@ -304,18 +291,12 @@ private:
 
     // Those between belong to other processes, unless this one lacks an earlier input.
     [[gnu::noinline]] bool skips_numbers(const input_note::Skips& skips, std::uint64_t next) {
-        if (shard_.protocol < protocol_of_0_6) {
-            answer(answer::Busy{});
-        } else if (const schema::Problem problem = check_name(turn_, input_.process)) {
+        if (const schema::Problem problem = check_name(turn_, input_.process)) {
             answer(answer::Refused{*problem});
         } else if (skips.after >= next || position_reached(skips) < skips.position) {
             answer(answer::Gap{std::max(skips.after, next)});
-        } else if (shard_.protocol >= protocol_of_0_6_1) {
+        } else {
             skips_ = true;
-            return true;
-        } else {  // The numbers are gone even if the input is then turned away.
-            if (process_ == nullptr) process_ = &shard_.processes.find_or_add(input_.process);
-            process_->producers.skip_through(input_.producer, input_.seq - 1);
             return true;
         }
         return false;
@@ -351,8 +332,7 @@ private:
             if (!*is_other || notes_.former_digest == 0) return is_other;
             return shard_.recent_inputs.had_other_input(input_, notes_.former_digest);
         }
-        if (shard_.protocol < protocol_of_0_6) return false;
-        if (shard_.later.since_9.blanks.has_number_of(input_)) return !is_blank();
+        if (shard_.blanks.has_number_of(input_)) return !is_blank();
         // Nobody waits for the answer to a stray copy of such an input, so whoever does has lost count.
         if (input_.seq <= producers.acknowledged(input_.producer) || is_anothers_number()) return true;
         return std::nullopt;
@@ -375,9 +355,9 @@ private:
         Producers& producers = process_->producers;
         if (producers.size() >= limits::producers_per_process && producers.numbering(input_.producer).seq == 0)
             return answer::Full{"the process knows too many producers: delete some with DELETE /v1/producers/NAME"};
-        if (!producers.is_full_of_replies(input_.producer, shard_.protocol)) return std::nullopt;
+        if (!producers.is_full_of_replies(input_.producer)) return std::nullopt;
         if (notes_.follows) return answer::Busy{};
-        producers.make_room(input_.producer, shard_.protocol);  // The gateway has had them all.
+        producers.make_room(input_.producer);  // The gateway has had them all.
         return std::nullopt;
     }
 
@@ -385,20 +365,19 @@ private:
         const std::uint64_t next = skips_ ? process_->producers.numbering(input_.producer).seq + 1 : input_.seq;
         if (skips_) process_->producers.skip_through(input_.producer, input_.seq - 1);
         process_->producers.advance(input_.producer, digest_);
-        if (notes_.limits && shard_.protocol >= protocol_of_0_6_1) {
+        if (notes_.limits) {
             process_->producers.set_owner(input_.producer, limits_);
             if (!limits_.empty())
                 process_->producers.tenure(input_.producer).note_input(sender(), next, input_.seq, digest_, is_blank());
         }
-        if (shard_.protocol >= protocol_of_0_6)
-            process_->producers.note_acknowledged(input_.producer, notes_.acknowledged);
-        if (input_.seq != 1 && digest_ != 0) shard_.recent_inputs.add(input_, digest_, shard_.protocol);
-        if (!notes_.producer.empty()) shard_.producer_names.add(input_.producer, notes_.producer, shard_.protocol);
+        process_->producers.note_acknowledged(input_.producer, notes_.acknowledged);
+        if (input_.seq != 1 && digest_ != 0) shard_.recent_inputs.add(input_, digest_);
+        if (!notes_.producer.empty()) shard_.producer_names.add(input_.producer, notes_.producer);
     }
 
     void take_blank() {
         use_up_number();
-        if (shard_.protocol >= protocol_of_0_6 && is_blank()) shard_.later.since_9.blanks.add(input_);
+        if (is_blank()) shard_.blanks.add(input_);
         answer(answer::Saved{});
     }
 
@@ -415,7 +394,7 @@ private:
 
     void apply_as_logged() {
         turn_.workspace.reply.clear();
-        const bool must_wait = has_inputs_ahead() || must_input_wait(shard_, *process_, input_);
+        const bool must_wait = has_inputs_ahead() || must_input_wait(*process_, input_);
         deliver_taken_input(turn_, *process_, as_event(), must_wait);
         count_as_taken();
     }
@@ -430,11 +409,11 @@ private:
         if (input_.seq == 0 ? is_sealed(reply) : !reply.empty())
             keep_reply(turn_, *process_, key_.low, input_.seq, reply);
         // An input that waits in the mail gets its reply later.
-        if ((!reply.empty() || process_->is_behind()) && input_.seq != 0 && shard_.protocol >= protocol_of_0_6_1)
+        if ((!reply.empty() || process_->is_behind()) && input_.seq != 0)
             process_->producers.note_replied_to(input_.producer, notes_.caller);
         if (process_->ties && !process_->ties->waiters.empty()) forget_waiter(*process_->ties, waiter_id_of(input_));
         if (!had_slow_inputs_ && process_->has_slow_inputs()) [[unlikely]]
-            shard_.respite().on_slow_input(input_.process, input_.message, shard_.now);
+            shard_.respite.on_slow_input(input_.process, input_.message, shard_.now);
         if (process_->ties) count_if_held_back(*process_->ties);
         acknowledge(answer::Saved{reply});
         shard_.processes.tidy(*process_);

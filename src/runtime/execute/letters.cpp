@@ -3,7 +3,7 @@
 #include "runtime/all/broadcasts.hpp"
 #include "runtime/execute/routine.hpp"
 #include "runtime/execute/watches.hpp"
-#include "runtime/split/seeds_of_0_5.hpp"
+#include "runtime/old_rules.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -48,8 +48,9 @@ void receive(Turn& turn, const letter::HoldQuery& letter) {
     on_hold_query(turn, letter);
 }
 
-void receive(Turn& turn, const letter::Seed& letter) {
-    on_seed(turn, letter);
+// A child that is whole ignored these.
+void receive(Turn& turn, const letter::Seed& /*letter*/) {
+    if (is_unborn(turn.shard, turn.workspace)) throw OlderRulesNeeded();
 }
 
 void receive(Turn& turn, const letter::Handover& letter) {
@@ -67,13 +68,12 @@ void receive(Turn& turn, const letter::ExitedFormat2& letter) {
 
 // The usual case, in which the letter need not be copied out of the way of its handler's sends, nor read twice.
 bool receive_lone_message(Turn& turn) {
-    LocalLetters& local = turn.shard.local;
-    wire::Reader reader(local.letters.view());
+    wire::Reader reader(turn.shard.local_letters.view());
     if (reader.varint() != wire::tag_of<letter::Any, letter::Message>) return false;
     const auto message = reader.get<letter::Message>();
     if (!reader.ok() || !reader.done()) return false;
-    turn.workspace.letter.swap(local.letters);
-    local.letters.clear();
+    turn.workspace.letter.swap(turn.shard.local_letters);
+    turn.shard.local_letters.clear();
     if (turn.shard.broadcasts) [[unlikely]]
         catch_up_within_run(turn, message.to);
     receive(turn, message);
@@ -88,15 +88,13 @@ void receive_letter(Turn& turn, ByteView frame) {
 
 void receive_broadcast(Turn& turn, const letter::Message& message) {
     Process& process = receiver_of(turn, message);
-    const bool is_kept = turn.shard.protocol >= protocol_of_true_answers && will_keep(turn, process, Cause::broadcast);
-    // One that runs at once can still end in the mail, if it fails or is put off.
-    const bool is_marked = is_kept || turn.shard.protocol >= protocol_of_0_6_1;
-    deliver(turn, process, {is_marked ? Cause::broadcast : Cause::message, message.from, message.message});
+    // It is marked, since even one that runs at once can still end in the mail, if it fails or is put off.
+    deliver(turn, process, {Cause::broadcast, message.from, message.message});
     turn.shard.processes.tidy(process);
 }
 
 void receive_local_letter(Turn& turn) {
-    Buffer& letters = turn.shard.local.letters;
+    Buffer& letters = turn.shard.local_letters;
     wire::Reader reader(letters.view());
     read_author(reader);
     Buffer& first = turn.workspace.letter;
@@ -109,7 +107,7 @@ void receive_local_letter(Turn& turn) {
 }
 
 void deliver_local_letters(Turn& turn) {
-    while (!turn.shard.local.letters.empty()) {
+    while (!turn.shard.local_letters.empty()) {
         if (!receive_lone_message(turn)) receive_local_letter(turn);
     }
 }

@@ -14,14 +14,14 @@ void apply_note(Turn& turn, Process& process, const Event& note) {
         process.producers.skip_through(note.producer, note.seq);
 }
 
-bool may_have_notes(const Turn& turn, const Process& process) {
-    return process.ties && !process.ties->mail.empty() && turn.shard.protocol >= protocol_of_0_6_1;
+bool may_have_notes(const Process& process) {
+    return process.ties && !process.ties->mail.empty();
 }
 
 }  // namespace
 
 void apply_or_keep_note(Turn& turn, Process& process, const Event& note) {
-    may_have_notes(turn, process) ? keep_mail(turn, process, note, MailEnd::back) : apply_note(turn, process, note);
+    may_have_notes(process) ? keep_mail(turn, process, note, MailEnd::back) : apply_note(turn, process, note);
 }
 
 void keep_note_second(Turn& turn, Process& process, const Event& note) {
@@ -31,18 +31,18 @@ void keep_note_second(Turn& turn, Process& process, const Event& note) {
 }
 
 void apply_first_notes(Turn& turn, Process& process) {
-    while (may_have_notes(turn, process) && process.ties->mail.front().is_note())
+    while (may_have_notes(process) && process.ties->mail.front().is_note())
         apply_note(turn, process, take_mail(process).view());
 }
 
 void apply_first_notes_of_this_life(Turn& turn, Process& process) {
-    while (may_have_notes(turn, process) && process.ties->mail.front().is_note() &&
+    while (may_have_notes(process) && process.ties->mail.front().is_note() &&
            !is_coming_watch(process.ties->mail.front()))
         apply_note(turn, process, take_mail(process).view());
 }
 
 void apply_all_notes(Turn& turn, Process& process) {
-    if (!may_have_notes(turn, process)) return;
+    if (!may_have_notes(process)) return;
     process.ties->mail.for_each([&](const Event& mail) {
         if (mail.is_note() && mail.cause != Cause::skipped_timer) apply_note(turn, process, mail);
     });

@@ -7,7 +7,7 @@ namespace {
 
 // The producer's numbers start again, so what its old inputs still answer must not reach the new ones.
 void disown_mail(Turn& turn, Process& process, ProducerId producer) {
-    if (!process.ties || process.ties->inputs_in_mail == 0 || turn.shard.protocol < protocol_of_true_answers) return;
+    if (!process.ties || process.ties->inputs_in_mail == 0) return;
     Spool<Event>& mail = process.ties->mail;
     std::exchange(mail, {}).for_each([&](Event event) {
         if (event.seq != 0 && event.producer == producer) event.producer = {};
@@ -42,17 +42,15 @@ bool delete_slice(Turn& turn, ProducerDeletion& deletion) {
 void delete_producer(Turn& turn, ProducerId producer) {
     ShardState& shard = turn.shard;
     ProducerDeletion deletion{producer, begin_walk(turn)};
-    if (!is_being_deleted(shard, producer) && !delete_slice(turn, deletion))
-        shard.later.since_9.since_10.deletions.push_back(deletion);
+    if (!is_being_deleted(shard, producer) && !delete_slice(turn, deletion)) shard.deletions.push_back(deletion);
     // A held shard runs no Ticks, and a backup holds no deletion.
-    if (shard.protocol < protocol_of_0_6_1 || shard.hold || Cuts::awaits_backup_cut(shard))
-        finish_deleting_producers(turn);
+    if (shard.hold || Cuts::awaits_backup_cut(shard)) finish_deleting_producers(turn);
     shard.producer_names.forget(producer);
-    shard.later.since_9.blanks.forget(producer);
+    shard.blanks.forget(producer);
 }
 
 void go_on_deleting_producers(Turn& turn) {
-    std::vector<ProducerDeletion>& deletions = turn.shard.later.since_9.since_10.deletions;
+    std::vector<ProducerDeletion>& deletions = turn.shard.deletions;
     for (auto deletion = deletions.begin(); deletion != deletions.end();)
         deletion = delete_slice(turn, *deletion) ? deletions.erase(deletion) : std::next(deletion);
 }

@@ -1,4 +1,4 @@
-// Deleting a producer visits every process that may know it, and those may all be on disk. From protocol 10 on, Ticks
+// Deleting a producer visits every process that may know it, and those may all be on disk. Ticks
 // do that in slices. Whatever could see the producer half deleted waits meanwhile.
 #pragma once
 
@@ -12,7 +12,7 @@ void go_on_deleting_producers(Turn& turn);
 void finish_deleting_producers(Turn& turn);
 
 [[nodiscard]] inline bool is_being_deleted(const ShardState& shard, ProducerId producer) {
-    return std::ranges::count(shard.later.since_9.since_10.deletions, producer, &ProducerDeletion::producer) != 0;
+    return std::ranges::count(shard.deletions, producer, &ProducerDeletion::producer) != 0;
 }
 
 }  // namespace tandem::runtime

@@ -12,30 +12,30 @@ bool had_expired_by(WallTime time, const ShardState& shard, ProducerId producer,
 }  // namespace
 
 bool has_expired(const ShardState& shard, ProducerId producer, std::string_view name) {
-    return shard.protocol >= protocol_of_0_6 && had_expired_by(shard.now, shard, producer, name);
+    return had_expired_by(shard.now, shard, producer, name);
 }
 
 answer::Expired answer_to_expired(const ShardState& shard, ProducerId producer, std::string_view name) {
-    return {shard.now, had_expired_by(shard.later.since_9.producer_expiry.forgotten_by, shard, producer, name)};
+    return {shard.now, had_expired_by(shard.producer_expiry.forgotten_by, shard, producer, name)};
 }
 
 void begin_forgetting_producers(ShardState& shard) {
-    if (shard.protocol < protocol_of_0_6 || shard.hold) return;
-    auto& [round, forgotten_by] = shard.later.since_9.producer_expiry;
+    if (shard.hold) return;
+    auto& [round, forgotten_by] = shard.producer_expiry;
     if (!round || round->due > shard.served()) return;
     round->is_under_way = true;
     forgotten_by = std::max(forgotten_by, round->expired_by);
 }
 
 bool may_have_expired_producers(const ShardState& shard, std::size_t place) {
-    const std::optional<ProducerExpiry::Round>& round = shard.later.since_9.producer_expiry.next_round;
+    const std::optional<ProducerExpiry::Round>& round = shard.producer_expiry.next_round;
     return round && round->is_under_way && shard.processes.may_have_producer(place, [&](ProducerId producer) {
         return shard.producer_names.has_expired(producer, round->expired_by);
     });
 }
 
 bool forget_expired_producers(ShardState& shard, std::size_t place) {
-    const std::optional<ProducerExpiry::Round>& round = shard.later.since_9.producer_expiry.next_round;
+    const std::optional<ProducerExpiry::Round>& round = shard.producer_expiry.next_round;
     if (!round || !may_have_expired_producers(shard, place)) return true;
     std::vector<ProducerId> expired;
     shard.processes.peek(place, [&](const Process& process) {
@@ -52,8 +52,8 @@ bool forget_expired_producers(ShardState& shard, std::size_t place) {
 }
 
 void end_forgetting_producers(ShardState& shard) {
-    if (shard.protocol < protocol_of_0_6 || shard.hold) return;
-    std::optional<ProducerExpiry::Round>& round = shard.later.since_9.producer_expiry.next_round;
+    if (shard.hold) return;
+    std::optional<ProducerExpiry::Round>& round = shard.producer_expiry.next_round;
     ProducerNames& names = shard.producer_names;
     if (round && round->is_under_way) {
         names.forget_expired(round->expired_by);

@@ -13,8 +13,8 @@ public:
     void publish(const ProcessType* type, ByteView message) {
         ShardState& shard = turn_.shard;
         auto& [log, subscribers] = shard.output_of(process_);
-        const Retention retention = type == nullptr ? Retention{} : type->retention.under(shard.protocol);
-        const Era began = log.enter(shard.era, shard.id_offset()) ? shard.era : 0;
+        const Retention retention = type == nullptr ? Retention{} : type->retention;
+        const Era began = log.enter(shard.era, shard.id_offset) ? shard.era : 0;
         const ByteView record = log.append(message, shard.served(), retention);
         shard.has_expiring |= log.has_expiring(retention);
         if (process_.instance) ++shard.tallies[process_.tally].records;

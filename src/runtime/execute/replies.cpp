@@ -35,19 +35,17 @@ std::optional<std::uint64_t> find_ticket(const Producers& producers, Claim claim
 }
 
 // Zero for a key.
-std::uint64_t seq_of(const ShardState& shard, const Process* process, Claim claim) {
+std::uint64_t seq_of(const Process* process, Claim claim) {
     if (is_bare_number(claim.ticket)) return claim.ticket;
     if ((claim.ticket & key_flag) != 0 || process == nullptr) return 0;
-    if (shard.protocol >= protocol_of_0_6_1) {
-        if (const std::optional<std::uint64_t> seq = find_ticket(process->producers, claim)) return *seq;
-    }
+    if (const std::optional<std::uint64_t> seq = find_ticket(process->producers, claim)) return *seq;
     const std::uint64_t latest = process->producers.numbering(claim.producer).seq;
     return latest - static_cast<std::uint32_t>(latest - claim.ticket);
 }
 
 // `process` is the one with that name, or null.
 ByteView kept_reply(const ShardState& shard, ByteView name, const Process* process, Claim claim) {
-    const std::uint64_t seq = seq_of(shard, process, claim);
+    const std::uint64_t seq = seq_of(process, claim);
     ByteView kept;
     if (seq == 0) {
         kept = shard.keys.reply(name, claim.producer);
@@ -77,23 +75,21 @@ void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t
     }
     if (seq == 0) {
         // An input that has run before can be in the mail again (reruns.hpp), and its first reply stands.
-        const bool stands =
-            turn.shard.protocol >= protocol_of_0_6 && !turn.shard.keys.reply(process.name, producer).empty();
+        const bool stands = !turn.shard.keys.reply(process.name, producer).empty();
         if (!stands) turn.shard.keys.set_reply(process.name, producer, reply);
         return;
     }
-    process.producers.keep_reply(producer, seq, reply, turn.shard.served(), turn.shard.protocol);
+    process.producers.keep_reply(producer, seq, reply, turn.shard.served());
     turn.shard.has_expiring = true;
 }
 
 void note_dropped(Turn& turn, Process& process, const Event& mail) {
-    if (mail.cause != Cause::input || turn.shard.protocol < protocol_of_true_answers) return;
+    if (mail.cause != Cause::input) return;
     keep_reply(turn, process, mail.producer, mail.seq,
                seal(Notice{Kind::refused, "the input waited at a parked process, and an operator dropped it"}));
 }
 
-std::uint64_t make_ticket(const ShardState& shard, std::uint64_t seq, std::uint64_t random) {
-    if (shard.protocol < protocol_of_true_answers) return seq;
+std::uint64_t make_ticket(std::uint64_t seq, std::uint64_t random) {
     return ticket_flag | (seq == 0 ? key_flag : 0) | ((random << 32U) & (key_flag - 1)) |
            static_cast<std::uint32_t>(seq);
 }
@@ -102,7 +98,7 @@ void keep_deferred_reply(Turn& turn, Process& process, Claim claim, ByteView rep
     if (!owes(process, claim) || !is_awaited(turn.shard, process, claim)) return;
     if (process.ties) process.ties->claims.erase(claim);
     const std::string replied = seal(Notice{Kind::replied, reply, {}, is_bare_number(claim.ticket) ? 0 : claim.ticket});
-    const std::uint64_t seq = seq_of(turn.shard, &process, claim);
+    const std::uint64_t seq = seq_of(&process, claim);
     if (seq == 0) return turn.shard.keys.set_reply(process.name, claim.producer, replied);
     process.producers.replace_reply(claim.producer, seq, replied, turn.shard.served());
 }

@@ -11,8 +11,8 @@ void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t
 void note_dropped(Turn& turn, Process& process, const Event& mail);
 
 // A *ticket* stands for an input's number in an Asker, a Notice and a request::FindReply. It has random bits too, which
-// tell the input from a later one under the same number or key. Before protocol 8 it was the bare number.
-[[nodiscard]] std::uint64_t make_ticket(const ShardState& shard, std::uint64_t seq, std::uint64_t random);
+// tell the input from a later one under the same number or key. One that 0.5.0 stored is the bare number.
+[[nodiscard]] std::uint64_t make_ticket(std::uint64_t seq, std::uint64_t random);
 // Does nothing unless this life of the process deferred that reply, and has given none since.
 void keep_deferred_reply(Turn& turn, Process& process, Claim claim, ByteView reply);
 // For a sweep. The process must have ties.

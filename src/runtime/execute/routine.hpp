@@ -44,7 +44,7 @@ namespace tandem::runtime {
                                                                         ByteView message) {
     const ShardState& shard = turn.shard;
     if (!process.instance || process.ties || is_to_be_timed(turn, process)) return nullptr;
-    if (!turn.parks.empty() || shard.puts_events_off() || shard.has_full_disks() || shard.caution.is_raised(shard.now))
+    if (!turn.parks.empty() || shard.puts_events_off() || shard.has_full_disks || shard.caution.is_raised(shard.now))
         return nullptr;
     if (turn.workspace.transcriber.logs_a_failure() || is_left_behind(shard, process)) return nullptr;
     const ProcessType::Accepted* const accepted = process.instance.type().find_accepted(message);
@@ -67,7 +67,7 @@ namespace tandem::runtime {
     if (process.rate.begins_surge(turn.shard.now)) [[unlikely]]
         begin_trial(turn, process);
     turn.workspace.transcriber.begin_event(turn, process);
-    if (process.must_keep(event.cause, turn.shard.protocol)) [[unlikely]] {
+    if (process.must_keep(event.cause)) [[unlikely]] {
         keep_mail(turn, process, event, MailEnd::back);
     } else {
         run();

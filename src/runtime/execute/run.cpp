@@ -3,7 +3,6 @@
 #include "base/rare.hpp"
 #include "runtime/all/broadcast_mail.hpp"
 #include "runtime/execute/delivery.hpp"
-#include "runtime/execute/format_2.hpp"
 #include "runtime/execute/letters.hpp"
 #include "runtime/flow/pressure.hpp"
 
@@ -22,8 +21,7 @@ bool send_unsent(Turn& turn, Process& process) {
         return true;
     };
     while (!ties.unsent.empty() && std::visit(send, ties.unsent.front().letter())) ties.unsent.pop_front();
-    if (turn.shard.protocol >= protocol_of_0_6_1)
-        ties.unsent_age.note_sent(waiting - ties.unsent.size(), ties.unsent.size(), turn.shard.now);
+    ties.unsent_age.note_sent(waiting - ties.unsent.size(), ties.unsent.size(), turn.shard.now);
     reconsider(turn, process);
     return ties.unsent.size() != waiting;
 }
@@ -46,16 +44,15 @@ bool has_starved_timer(const ShardState& shard, const Process& process) {
         return false;
     // It waits for its own reply, and for the inputs that the process saved while it was parked. Both waits end, since
     // later mail goes behind them, and new inputs are turned away meanwhile.
-    return shard.protocol < protocol_of_0_6_1 ||
-           !(process.ties->replies_in_mail.has(earliest->id) || process.is_working_off_inputs());
+    return !(process.ties->replies_in_mail.has(earliest->id) || process.is_working_off_inputs());
 }
 
 bool fire_timer(Turn& turn, Process& process) {
     const WallTime now = turn.shard.now;
-    if (process.timers) process.timers->follow_clock_steps(turn.shard.clock_stepped());
+    if (process.timers) process.timers->follow_clock_steps(turn.shard.clock_stepped);
     if (turn.budget <= 0 || !(process.has_timer_to_fire(now) || has_starved_timer(turn.shard, process))) return false;
     if (turn.shard.holds_timers()) return false;
-    if (has_broadcast_to_handle(turn.shard, process) && must_timer_wait(turn, process)) return false;
+    if (has_broadcast_to_handle(process) && must_timer_wait(turn, process)) return false;
     --turn.budget;
     fire_earliest_timer(turn, process);
     return true;
@@ -83,7 +80,7 @@ void keep_unsent(Turn& turn, Process& author, const letter::Any& letter) {
     TANDEM_RARE("a letter waits for a later run");
     Ties& ties = ensure(author.ties);
     // The letters that a restore brings were made earlier.
-    const bool is_dated = turn.shard.protocol >= protocol_of_0_6_1 && !turn.shard.hold;
+    const bool is_dated = !turn.shard.hold;
     if (is_dated && ties.unsent.empty()) ties.unsent_age = UnsentAge::beginning_at(turn.shard.now);
     Buffer frame;
     std::visit(
@@ -112,7 +109,6 @@ void drop_messages_to_itself(Turn& turn, Process& author) {
 }
 
 void finish_long_run(Turn& turn, std::string_view process) {
-    if (turn.shard.in_format_2) return format_2::follow_up(turn);
     deliver_local_letters(turn);
     if (turn.shard.awaiting_tick.empty() || turn.shard.hold || !turn.shard.awaiting_tick.contains(process)) return;
     keep_at(turn, process, [&](Process& found) { return work_off_backlog(turn, found, false); });
@@ -121,8 +117,7 @@ void finish_long_run(Turn& turn, std::string_view process) {
 void run_broadcasts_in_mail(Turn& turn, const request::Input& input) {
     const ByteView process = input.process;
     const Process* const behind = turn.shard.processes.find_to_read(process);
-    if (behind == nullptr || !has_broadcast_to_handle(turn.shard, *behind) || behind->pressed || turn.shard.hold)
-        return;
+    if (behind == nullptr || !has_broadcast_to_handle(*behind) || behind->pressed || turn.shard.hold) return;
     const wire::Fixed64 id = waiter_id_of(input);
     if (find_waiter(*behind, id) != nullptr) {
         turn.shard.waited_at.insert(behind->name);  // It is in no snapshot.
@@ -136,7 +131,7 @@ void run_broadcasts_in_mail(Turn& turn, const request::Input& input) {
     begin_run(turn, hash64(process, ~std::uint64_t{turn.logged_runs}), is_left_to_ticks ? 0 : limits::steps_per_event,
               limits::send_bytes_per_timer_run);
     keep_at(turn, process, [&](Process& found) {
-        if (!has_broadcast_to_handle(turn.shard, found)) return false;
+        if (!has_broadcast_to_handle(found)) return false;
         move_broadcasts_forward(turn, found);
         const bool goes_on = turn.budget-- > 0;
         goes_on ? handle_first_mail(turn, found) : add_waiter(turn.shard, found, id);

@@ -7,10 +7,7 @@
 
 namespace tandem::runtime {
 
-// Format 2 had no runs: its steps were counted through the entry, and drew on the shard's budget.
 [[gnu::always_inline]] inline void begin_run(Turn& turn, std::uint64_t id, std::int64_t steps, std::size_t bytes) {
-    if (turn.shard.in_format_2) [[unlikely]]
-        return;
     turn.ordinal = static_cast<std::uint32_t>(id) * 0x9E3779B1U;  // Far apart, since a deploy is one long run.
     turn.workspace.transcriber.begin_run(id);
     turn.budget = steps;
@@ -24,21 +21,19 @@ namespace tandem::runtime {
 }
 
 template <class Letter>
-[[gnu::always_inline]] inline bool is_local(const ShardState& shard, const Letter& letter) {
-    // An answer to a roll call names no process. Protocol 7 took its two empty names for one group, and so lost it.
-    if constexpr (std::is_same_v<Letter, letter::Present>) {
-        if (shard.protocol >= protocol_of_true_answers) return false;
-    }
-    return stays_in_group(by_halves(letter.to), by_halves(letter.from)) && !shard.in_format_2;
+[[gnu::always_inline]] inline bool is_local(const Letter& letter) {
+    // An answer to a roll call names no process. Its two empty names must not count as one group.
+    if constexpr (std::is_same_v<Letter, letter::Present>) return false;
+    return stays_in_group(by_halves(letter.to), by_halves(letter.from));
 }
 
 // False if the run has no room for the letter.
 template <class Letter>
 [[gnu::always_inline]] inline bool send_within_run(Turn& turn, const Letter& letter) {
-    if (is_local(turn.shard, letter)) {
+    if (is_local(letter)) {
         if (turn.budget <= 0) return false;
         --turn.budget;
-        put_letter(turn.shard.local.letters, letter);
+        put_letter(turn.shard.local_letters, letter);
     } else {
         if (weight_of(letter) > turn.allowance) return false;
         turn.allowance -= weight_of(letter);
@@ -63,7 +58,7 @@ void finish_long_run(Turn& turn, std::string_view process);
 // Delivers the letters within the group, and gives the rest of the run to the work that waits at `process`.
 inline void finish_run(Turn& turn, std::string_view process) {
     const ShardState& shard = turn.shard;
-    if (!shard.local.letters.empty() || !shard.awaiting_tick.empty() || shard.in_format_2) {
+    if (!shard.local_letters.empty() || !shard.awaiting_tick.empty()) {
         finish_long_run(turn, process);
     }
 }

@@ -24,14 +24,14 @@ void settle_shown_state(Turn& turn, std::string_view process) {
     ShardState& shard = turn.shard;
     Transcriber& transcriber = turn.workspace.transcriber;
     const line::Shown* const logged = transcriber.find_shown();
-    if (shard.protocol < protocol_of_0_6_1 || (turn.transcript && logged == nullptr)) return;
+    if (turn.transcript && logged == nullptr) return;
     const Process* const found = shard.processes.find_to_read(process);
     if (found == nullptr || !found->instance) return;
-    ShownStates& shown = shard.later.since_9.since_10.shown_states;
+    ShownStates& shown = shard.shown_states;
     const wire::Fixed64 version = version_of(*found);
     // A copy that has run other events, or has parked on one, would run some twice if it took the state.
     if (logged != nullptr ? logged->version != version
-                          : shard.has_full_disks() || found->audited_size > limits::shown_state_bytes ||
+                          : shard.has_full_disks || found->audited_size > limits::shown_state_bytes ||
                                 !shown.wants(version, shard.now))
         return;
 

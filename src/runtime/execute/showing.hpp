@@ -1,5 +1,5 @@
 // A state that a client reads goes into the entry's transcript, as a record does. A copy whose handlers have left
-// another state takes the logged one, so a failover or a blackout cannot take a read back. From protocol 10 on.
+// another state takes the logged one, so a failover or a blackout cannot take a read back.
 #pragma once
 
 #include "runtime/execute/turn.hpp"

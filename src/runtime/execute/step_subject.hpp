@@ -1,5 +1,5 @@
 // An entry that has failed has no transcript, so its next run goes by the clock again, and may come to another event
-// under the same ordinal. From protocol 10 on, a step's number therefore also covers what the step is for.
+// under the same ordinal. A step's number therefore also covers what the step is for.
 #pragma once
 
 #include "runtime/state/process.hpp"

@@ -13,7 +13,7 @@ namespace {
 
 // The latest records of a process that has ended go by their age alone, unless its type asks for more than is usual.
 void expire_ended_output(ShardState& shard, const Process& ended, const Retention& retention) {
-    if (shard.in_format_2 || retention.records > limits::output_records) return;
+    if (retention.records > limits::output_records) return;
     if (ended.output->log.has_records_since(shard.served() - retention.age)) {
         shard.has_expiring = true;
         return;
@@ -21,9 +21,9 @@ void expire_ended_output(ShardState& shard, const Process& ended, const Retentio
     Process& process = shard.processes.at(ended.place);
     OutputLog& log = process.output->log;
     if (!process.output->subscribers.empty() || log.latest() > LastRecords::highest) {
-        log.drop_records(shard.protocol);
+        log.drop_records();
     } else {
-        shard.last_records.add(process.name, log.runs(shard.protocol));
+        shard.last_records.add(process.name, log.runs());
         process.output.reset();
         shard.has_expiring = true;  // The next sweep deals with whatever is left.
         shard.processes.tidy(process);
@@ -51,7 +51,7 @@ void expire_ties(ShardState& shard, Process& process) {
 // It asks for a process to change only if it must, or every sweep would put all of them into the next snapshot.
 void expire(ShardState& shard, const Process& process) {
     if (process.producers.next_expiry() <= shard.served())
-        shard.processes.at(process.place).producers.expire_replies(shard.served(), shard.protocol);
+        shard.processes.at(process.place).producers.expire_replies(shard.served());
     shard.has_expiring |= process.producers.has_replies();
     if (process.ties &&
         !(process.ties->claims.empty() && process.ties->told_of.empty() && process.ties->waiters.empty())) {
@@ -59,7 +59,7 @@ void expire(ShardState& shard, const Process& process) {
     }
     if (process.has_log() && !process.is_alive()) return expire_ended_log(shard, process);
     if (!process.output) return;
-    const Retention retention = shard.retention_of(process.name).under(shard.protocol);
+    const Retention retention = shard.retention_of(process.name);
     if (process.output->log.has_expired(shard.served(), retention)) {
         shard.processes.at(process.place).output->log.trim(shard.served(), retention);
     }
@@ -98,7 +98,7 @@ void begin_sweep(Turn& turn) {
     shard.endings.expire();
     shard.processes.forget_idle_index();
     expire_consumers(shard);
-    if (!shard.in_format_2) forget_finished_backlogs(shard);
+    forget_finished_backlogs(shard);
     if (is_sweeping(shard)) return;
     begin_forgetting_producers(shard);
     shard.sweep_walk = begin_walk(turn);
@@ -109,7 +109,6 @@ std::int64_t visits_after(const ShardState& shard, Duration silence, bool is_fir
     constexpr std::int64_t most = 4096;
     constexpr Duration whole = 2 * limits::sweep_interval / 3;
     const auto all = static_cast<std::int64_t>(shard.processes.size());
-    if (shard.protocol < protocol_of_0_6) return all;
     return is_first ? most : std::min(most, 1 + all * std::clamp(silence, Duration{}, whole) / whole);
 }
 

@@ -1,5 +1,5 @@
 // Every half minute a shard *sweeps* away what has expired: keys, leases, replies, records and the numbers of
-// producers. From protocol 9 on, a large shard visits its processes a few with each entry. One at rest is woken only if
+// producers. A large shard visits its processes a few with each entry. One at rest is woken only if
 // the visit would change it.
 #pragma once
 

@@ -30,7 +30,7 @@ public:
     // Call before each run. `place()` gives a line::PlaceInTick, which rises from run to run.
     bool ends_before(const auto& place) {
         if (logged_end_ != nullptr && place() >= *logged_end_) return true;
-        if (is_out_of_time() && transcriber_.note_end(turn_.shard.protocol, {tick_, work_, place()})) return true;
+        if (is_out_of_time() && transcriber_.note_end({tick_, work_, place()})) return true;
         ++runs_;
         return false;
     }

@@ -67,7 +67,7 @@ void Transcriber::begin_entry(const Turn& turn) {
     may_have_lines_ = has_failed_ = went_by_clock_ = false;
     overruns_.drop_sample();
     handler_time_before_entry_ = handler_time();
-    if (turn.shard.protocol < protocol_of_0_6) {
+    if (!turn.shard.has_begun()) {  // The entry that names a log's first protocol has no transcript.
         mode_ = Mode::off;
     } else if (turn.transcript) {
         mode_ = Mode::following;
@@ -125,8 +125,8 @@ const line::TurnedAway* Transcriber::find_turned_away() const {
     return line_of_run(turned_away_, place_.run);
 }
 
-void Transcriber::note_turned_away(Protocol protocol, bool is_final, bool was_tried) {
-    if (mode_ == Mode::writing && protocol >= protocol_of_0_6_1)
+void Transcriber::note_turned_away(bool is_final, bool was_tried) {
+    if (mode_ == Mode::writing)
         wire::put_frame<line::Any>(written_last_, line::TurnedAway{place_.run, is_final, was_tried});
 }
 
@@ -134,8 +134,8 @@ const line::Resumed* Transcriber::find_resumed() const {
     return line_of_run(resumed_, place_.run);
 }
 
-void Transcriber::note_resumed(Protocol protocol, LogIndex had_run_in, std::optional<wire::Fixed64> skipped) {
-    if (mode_ == Mode::writing && protocol >= protocol_of_0_6_1)
+void Transcriber::note_resumed(LogIndex had_run_in, std::optional<wire::Fixed64> skipped) {
+    if (mode_ == Mode::writing)
         wire::put_frame<line::Any>(written_last_, line::Resumed{place_.run, had_run_in, skipped});
 }
 
@@ -145,12 +145,12 @@ const line::Killed* Transcriber::find_killed(std::string_view process) const {
     return found == of_run.end() ? nullptr : &*found;
 }
 
-std::uint64_t Transcriber::settle_kill(Protocol protocol, std::string_view process, std::uint64_t own) {
-    if (settles_inputs(protocol)) {
+std::uint64_t Transcriber::settle_kill(std::string_view process, std::uint64_t own) {
+    if (settles_inputs()) {
         const line::Killed* const logged = find_killed(process);
         return logged == nullptr ? 0 : logged->dropped_inputs;
     }
-    if (mode_ == Mode::writing && protocol >= protocol_of_0_6_1)
+    if (mode_ == Mode::writing)
         wire::put_frame<line::Any>(written_last_, line::Killed{place_.run, wire::Fixed64{hash64(process)}, own});
     return own;
 }
@@ -171,8 +171,8 @@ const line::PlaceInTick* Transcriber::find_end(std::uint32_t logged_runs, TickWo
     return nullptr;
 }
 
-bool Transcriber::note_end(Protocol protocol, const line::OutOfTime& end) {
-    if (mode_ != Mode::writing || protocol < protocol_of_0_6_1) return false;
+bool Transcriber::note_end(const line::OutOfTime& end) {
+    if (mode_ != Mode::writing) return false;
     wire::put_frame<line::Any>(written_last_, end);
     went_by_clock_ = true;
     return true;
@@ -205,7 +205,7 @@ void Transcriber::charge_for_time(Turn& turn, Process& process, Cause cause) {
         // A backup that limits them before its primary does is loaded again.
         const bool is_patient = process.has_slow_inputs() || turn.outputs == nullptr;
         const auto per_tick = overruns_.charge_inputs(turn.shard.id, turn.shard.now, is_patient);
-        if (!per_tick || turn.shard.protocol < protocol_of_0_6_1) return;
+        if (!per_tick) return;
         // Each such line can have the backups loaded again.
         if (process.has_slow_inputs() && 2 * *per_tick > process.ties->slow_inputs) return;
         pass(turn, process, line::SlowInputs{*per_tick});
@@ -220,7 +220,7 @@ void Transcriber::charge_for_time(Turn& turn, Process& process, Cause cause) {
 
 void Transcriber::finish_lines(Turn& turn, Process& process, Cause cause) {
     if (overruns_.has_sample()) [[unlikely]] {
-        const bool is_long = written_.size() > limits::transcript_bytes && turn.shard.protocol >= protocol_of_0_6_1;
+        const bool is_long = written_.size() > limits::transcript_bytes;
         if (is_long && !turn.is_full && pass(turn, process, line::FilledEntry{})) fill_entry(turn);
         charge_for_time(turn, process, cause);
     }

@@ -66,18 +66,18 @@ struct PutOff {
 // After this event the process was held back for the time that it had taken (flow/overruns.hpp). It comes last.
 struct Overran {};
 
-// The event made a call to a service that has no name, and so drew this count for its key. From protocol 10 on.
+// The event made a call to a service that has no name, and so drew this count for its key.
 struct CallCount {
     ProducerId counter{};
     std::uint64_t count = 0;
 };
 
-// After this input, those of its process were limited for the time that they had taken. From protocol 10 on.
+// After this input, those of its process were limited for the time that they had taken.
 struct SlowInputs {
     std::uint32_t per_tick = 0;
 };
 
-// This event made the transcript so long that the entry's further work was left to Ticks. From protocol 10 on.
+// This event made the transcript so long that the entry's further work was left to Ticks.
 struct FilledEntry {};
 
 // The rest are from protocol 10 on. They come at the end of the transcript, under no heading.
@@ -211,19 +211,17 @@ public:
     [[nodiscard]] bool has_run_well() const { return mode_ == Mode::following && !logs_a_failure(); }
 
     // Whether the log has settled what becomes of each new input. All are then taken but those that it turned away.
-    [[nodiscard]] bool settles_inputs(Protocol protocol) const {
-        return mode_ == Mode::following && protocol >= protocol_of_0_6_1;
-    }
+    [[nodiscard]] bool settles_inputs() const { return mode_ == Mode::following; }
     // These two are for the input of the present run.
     [[nodiscard]] const line::TurnedAway* find_turned_away() const;
-    void note_turned_away(Protocol protocol, bool is_final, bool was_tried);
+    void note_turned_away(bool is_final, bool was_tried);
 
     // Likewise for its command.
     [[nodiscard]] const line::Resumed* find_resumed() const;
-    void note_resumed(Protocol protocol, LogIndex had_run_in, std::optional<wire::Fixed64> skipped);
+    void note_resumed(LogIndex had_run_in, std::optional<wire::Fixed64> skipped);
     [[nodiscard]] const line::Killed* find_killed(std::string_view process) const;
     // How many inputs the kill drops. The log overrules this copy's `own` count.
-    std::uint64_t settle_kill(Protocol protocol, std::string_view process, std::uint64_t own);
+    std::uint64_t settle_kill(std::string_view process, std::uint64_t own);
 
     // And for its read. False if this copy may not decide what is logged.
     [[nodiscard]] const line::Shown* find_shown() const;
@@ -234,7 +232,7 @@ public:
     // Null unless the log has that part of the Tick end early.
     [[nodiscard]] const line::PlaceInTick* find_end(std::uint32_t logged_runs, TickWork work) const;
     // False if this copy may not decide that.
-    bool note_end(Protocol protocol, const line::OutOfTime& end);
+    bool note_end(const line::OutOfTime& end);
 
 private:
     enum class Mode : std::uint8_t { off, writing, following };

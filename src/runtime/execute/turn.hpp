@@ -23,7 +23,7 @@ bool has_messages(const Answer& answer) {
 }
 
 inline void name_running_module(const ShardState& shard, Buffer& payload) {
-    if (shard.protocol < protocol_of_0_6 || shard.program == nullptr || !shard.program->has_enums()) return;
+    if (shard.program == nullptr || !shard.program->has_enums()) return;
     if (const auto [module, version] = shard.latest_deploy; module == shard.program->hash())
         wire::put_frame<answer::Any>(payload, answer::Switched{module, version});
 }
@@ -42,7 +42,6 @@ struct Turn {
     std::int64_t budget = 0;  // How many more timers, pieces of mail and letters within the group this run may handle.
     std::size_t allowance = ~std::size_t{0};  // How many more bytes it may send through the log.
     std::size_t allowance_per_byte = 1;
-    std::uint32_t lives_ended = 0;  // By exits and kills in this entry.
     bool has_events = false;
     bool is_full = false;  // See line::FilledEntry.
     bool ticked = false;
@@ -61,7 +60,7 @@ struct Turn {
     [[nodiscard]] bool changed_census() const { return steps != 0 || killed; }
 
     [[nodiscard]] Step next_step(const StepSubject& subject) const {
-        const auto mark = static_cast<std::uint32_t>(shard.protocol >= protocol_of_0_6_1 ? subject.hash : 0);
+        const auto mark = static_cast<std::uint32_t>(subject.hash);
         return {shard.position.index,
                 ordinal + mark * 0x85EBCA6BU};  // Or one more event would make up for a step less.
     }
@@ -77,7 +76,6 @@ struct Turn {
         for (const event::Park& park : parks) {
             if (park.step != next_step(subject)) continue;
             take_step(subject);
-            if (shard.in_format_2) shard.digests.count_park();
             return &park;
         }
         return nullptr;
@@ -89,14 +87,11 @@ struct Turn {
     // Outside the bounds of the run, and out of order with the author's other letters. For those, see `send_letter`.
     template <class Letter>
     [[gnu::always_inline]] void post(const Letter& letter) {
-        if (shard.in_format_2 && shard_of(letter.to) == shard.id) [[unlikely]] {
-            return wire::put_frame<letter::Any>(shard.local.letters, letter);
-        }
         shard.outbox.add(letter);
     }
 
     // This entry holds something of an erased process.
-    void note_erased_trace() { shard.later.since_9.since_10.latest_trace = {shard.id, shard.position}; }
+    void note_erased_trace() { shard.latest_trace = {shard.id, shard.position}; }
 
     template <class Answer>
     void answer(Subscriber to, const Answer& answer, bool tells_of_trace = false) {
@@ -105,7 +100,7 @@ struct Turn {
             std::is_same_v<Answer, answer::Saved> || std::is_same_v<Answer, answer::Duplicate> ||
             std::is_same_v<Answer, answer::Uncompared> || std::is_same_v<Answer, answer::Done>;
         workspace.encoded.clear();
-        if (const auto& trace = shard.later.since_9.since_10.latest_trace; tells_of_trace && trace)
+        if (const auto& trace = shard.latest_trace; tells_of_trace && trace)
             wire::put_frame<answer::Any>(workspace.encoded, answer::NeedsPurge{trace->shard, trace->at});
         if (has_messages(answer)) name_running_module(shard, workspace.encoded);
         wire::put_frame<answer::Any>(workspace.encoded, answer);

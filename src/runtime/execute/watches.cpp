@@ -14,7 +14,6 @@ namespace {
 using Life = letter::Watch::Life;
 
 void tell_watcher(Turn& turn, Process& ended, std::string_view watcher, std::uint64_t watch) {
-    if (turn.shard.in_format_2) return turn.post(letter::ExitedFormat2{watcher, ended.name});
     turn.shard.endings.note_told(ended.name, watcher);
     send_letter(turn, ended, letter::Exited{watcher, ended.name, watch});
 }
@@ -25,20 +24,11 @@ bool is_watching(const Process& watcher, std::string_view watched, std::uint64_t
     return watch != watcher.ties->watching.end() && id >= watch->second.first && id <= watch->second.latest;
 }
 
-// Mail that an exit has left over may start no life, and nothing would then end the watch.
-bool has_life_to_watch(const Turn& turn, const Process& process) {
-    return turn.shard.protocol >= protocol_of_true_answers ? process.is_running() : process.is_alive();
-}
-
 }  // namespace
 
 // A repeat is sent too: only the watched process knows whether it is still the same life.
 void begin_watch(Turn& turn, Process& watcher, std::string_view watched, std::uint64_t fresh_id, bool starts_it) {
     const auto [watch, is_new] = ensure(watcher.ties).watching.try_emplace(std::string(watched));
-    if (turn.shard.in_format_2) {
-        if (is_new) turn.post(letter::WatchFormat2{watched, watcher.name, true});
-        return;
-    }
     if (is_new) watch->second = {fresh_id, fresh_id};
     watcher.ties->told_of.erase(watch->first);
     const std::uint64_t id = ++watch->second.latest;
@@ -46,23 +36,19 @@ void begin_watch(Turn& turn, Process& watcher, std::string_view watched, std::ui
 }
 
 void end_watches(Turn& turn, Process& process) {
-    if (!turn.shard.in_format_2) turn.shard.endings.note_ended(process.name);
+    turn.shard.endings.note_ended(process.name);
     if (!process.ties) return;
     for (const auto& [watcher, id] : std::exchange(process.ties->watchers, {}))
         tell_watcher(turn, process, watcher, id);
     for (const auto& [watched, ids] : std::exchange(process.ties->watching, {})) {
-        if (turn.shard.in_format_2) {
-            turn.post(letter::WatchFormat2{watched, process.name, false});
-        } else {
-            send_letter(turn, process, letter::Watch{watched, process.name, 0, Life::none});
-        }
+        send_letter(turn, process, letter::Watch{watched, process.name, 0, Life::none});
     }
     for (const auto& [watched, sweeps] : std::exchange(process.ties->told_of, {}))
         send_letter(turn, process, letter::Watch{watched, process.name, 0, Life::none});
 }
 
 void end_overtaken_watches(Turn& turn, Process& process) {
-    if (turn.shard.protocol < protocol_of_0_6_1 || process.is_running() || !process.is_behind()) return;
+    if (process.is_running() || !process.is_behind()) return;
     // A watch stays behind its own sender's messages, and so is for the life that they start.
     Names senders_ahead;
     remove_mail_if(turn, process, [&](const Event& mail) {
@@ -77,7 +63,7 @@ void end_overtaken_watches(Turn& turn, Process& process) {
 
 void set_coming_watch_aside(Turn& turn, Process& process) {
     Ties& ties = *process.ties;
-    if (turn.shard.protocol < protocol_of_0_6_1 || ties.mail.empty()) return;
+    if (ties.mail.empty()) return;
     const auto watch = ties.watchers.extract(std::string(ties.mail.front().sending_process()));
     if (watch.empty()) return;
     keep_mail(turn, process, {Cause::watch, watch.key(), wire::encode(Life::coming), {}, watch.mapped()},
@@ -101,7 +87,7 @@ void apply_watch(Turn& turn, Process& process, const Event& note) {
     if (life == Life::none) {
         watchers.erase(watcher);
         turn.shard.endings.forget_told(process.name, watcher);  // The news, if any, came too late.
-    } else if (life == Life::latest && !has_life_to_watch(turn, process) && !watchers.contains(watcher) &&
+    } else if (life == Life::latest && !process.is_running() && !watchers.contains(watcher) &&
                turn.shard.endings.is_news(process.name, watcher)) {
         TANDEM_RARE("a watch on a process that has just ended");
         tell_watcher(turn, process, watcher, note.seq);
@@ -116,8 +102,7 @@ void apply_watch(Turn& turn, Process& process, const Event& note) {
 void on_exited(Turn& turn, const letter::Exited& letter) {
     Process* const watcher = turn.shard.processes.find(letter.to);
     if (watcher == nullptr || !is_watching(*watcher, letter.from, letter.id)) return;
-    const bool waits =
-        turn.shard.protocol >= protocol_of_true_answers && letter.id != 0 && will_keep(turn, *watcher, Cause::exit);
+    const bool waits = letter.id != 0 && will_keep(turn, *watcher, Cause::exit);
     if (!waits) accept_exit(turn, *watcher, letter.from, letter.id);
     deliver(turn, *watcher, {Cause::exit, letter.from, exited_message(letter.from), {}, waits ? letter.id : 0});
     turn.shard.processes.tidy(*watcher);
@@ -128,10 +113,8 @@ bool accept_exit(Turn& turn, Process& watcher, std::string_view watched, std::ui
     const auto watch = watcher.ties->watching.find(watched);
     if (id != watch->second.latest) return true;
     watcher.ties->watching.erase(watch);
-    if (turn.shard.protocol >= protocol_of_true_answers) {
-        watcher.ties->told_of.emplace(watched, 0);
-        turn.shard.has_expiring = true;
-    }
+    watcher.ties->told_of.emplace(watched, 0);
+    turn.shard.has_expiring = true;
     return true;
 }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/rare.hpp"
-#include "runtime/execute/format_2.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -33,29 +32,28 @@ bool is_congested(const Ties& ties) {
 }
 
 // Once on, a halt lasts until the mail is much shorter; otherwise each event could flip it for every feeder.
-Halt halt_of(const Ties& ties, Protocol protocol) {
+Halt halt_of(const Ties& ties) {
     const Halt before = ties.signal.halt;
     if (ties.mail_bytes <= (before == Halt::nobody ? limits::park_senders_mail_bytes : limits::press_mail_bytes))
         return Halt::nobody;
-    if (protocol < protocol_of_true_answers) return Halt::all;
     return ties.mail_bytes > limits::park_all_senders_mail_bytes / (before == Halt::all ? 2 : 1) ? Halt::all
                                                                                                  : Halt::unless_halting;
 }
 
 // Hops only grow round a cycle, so once the congestion is gone its members soon stop pressing each other.
-Signal signal_of(const Ties& ties, Protocol protocol, bool awaits_disk_room) {
-    if (is_congested(ties)) return {1, halt_of(ties, protocol)};
+Signal signal_of(const Ties& ties, bool awaits_disk_room) {
+    if (is_congested(ties)) return {1, halt_of(ties)};
     if (ties.presses_broadcasters || awaits_disk_room) return {1};
     const std::uint8_t nearest = ties.holds.fewest_hops();
     return nearest < limits::pressure_hops ? Signal{static_cast<std::uint8_t>(nearest + 1)} : Signal{};
 }
 
-std::optional<std::string> broken_quota(const Ties& ties, Protocol protocol) {
+std::optional<std::string> broken_quota(const Ties& ties) {
     if (std::cmp_greater(ties.debt.bytes, limits::park_unsettled_bytes)) {
         return fmt::format("over {} MiB of its sends are undelivered; it goes on by itself once they are",
                            limits::park_unsettled_bytes / limits::mib);
     }
-    const std::optional<std::string_view> receiver = ties.holds.first_to_halt(halt_of(ties, protocol) != Halt::nobody);
+    const std::optional<std::string_view> receiver = ties.holds.first_to_halt(halt_of(ties) != Halt::nobody);
     if (!receiver) return std::nullopt;
     if (receiver->starts_with(consumer_hold)) {
         return fmt::format("the backlog of {} is at twice its quota; it goes on by itself once there is room",
@@ -79,8 +77,7 @@ void clear_parked(Turn& turn, Process& process) {
 void enforce_quotas(Turn& turn, Process& process) {
     const std::optional<Parked>& parked = process.ties->parked;
     if (parked && parked->why != Parked::Why::quota) return;
-    std::optional<std::string> reason =
-        process.is_alive() ? broken_quota(*process.ties, turn.shard.protocol) : std::nullopt;
+    std::optional<std::string> reason = process.is_alive() ? broken_quota(*process.ties) : std::nullopt;
     if (reason && !parked) {
         TANDEM_RARE("parked at a quota");
         set_parked(turn, process, Parked::Why::quota, std::move(*reason));
@@ -97,7 +94,7 @@ void park(Turn& turn, Process& process, Parked::Why why, std::string reason) {
 }
 
 void raise_caution(ShardState& shard, const Ties& ties) {
-    if (shard.in_format_2 || !ties.parked || ties.parked->why != Parked::Why::event || ties.mail.empty()) return;
+    if (!ties.parked || ties.parked->why != Parked::Why::event || ties.mail.empty()) return;
     shard.caution.raise(schema::fingerprint_in(ties.mail.front().message), shard.now);
 }
 
@@ -108,14 +105,14 @@ void set_pace(Turn& turn, const Pace& pace) {
     ties.slice = pace.slice;
     ties.slow_inputs = 0;
     // The quick events that lift a pace may be inputs, which say nothing of the mail that they overtook.
-    ties.on_trial = pace.slice == 0 && !ties.mail.empty() && turn.shard.protocol >= protocol_of_true_answers;
+    ties.on_trial = pace.slice == 0 && !ties.mail.empty();
     ties.begin_slice(turn.shard.now);
     reconsider(turn, *process);
     turn.shard.processes.tidy(*process);
 }
 
 void begin_trial(Turn& turn, Process& process) {
-    if (turn.shard.protocol < protocol_of_true_answers || (process.ties && process.ties->is_held_back())) return;
+    if (process.ties && process.ties->is_held_back()) return;
     ensure(process.ties).on_trial = true;
     reconsider(turn, process);
 }
@@ -195,16 +192,12 @@ void reconsider(Turn& turn, Process& process) {
     if (ties.broadcasts_in_mail == 0 || ties.parked) ties.presses_broadcasters = false;
     const bool awaits_disk_room = process.awaits_deploy() && turn.shard.holds_messages();  // Its mail takes room too.
     process.pressed = is_congested(ties) || !ties.holds.empty() || awaits_disk_room;
-    if (const Signal signal = signal_of(ties, turn.shard.protocol, awaits_disk_room); signal != ties.signal) {
+    if (const Signal signal = signal_of(ties, awaits_disk_room); signal != ties.signal) {
         ties.signal = signal;
         for (const std::string& feeder : ties.feeders) turn.post(letter::Pressure{feeder, process.name, signal});
         if (signal.hops == 0) ties.feeders.clear();
     }
-    if (turn.shard.in_format_2) {
-        format_2::schedule(turn.shard, process);
-    } else if (ties.has_backlog()) {
-        turn.shard.awaiting_tick.insert(process.name);
-    }
+    if (ties.has_backlog()) turn.shard.awaiting_tick.insert(process.name);
     if (process.has_deadlines()) tend_deadlines(turn.shard, process);
     if (!process.pressed && !process.is_behind()) turn.shard.timers.enqueue(process);
 }
@@ -212,7 +205,7 @@ void reconsider(Turn& turn, Process& process) {
 bool feeds_congestion(const Turn& turn, const Process& process, std::string_view to) {
     const ShardId to_shard = turn.shard_of(to);
     if (process.ties->holds.contains(to) || !process.ties->unsent.empty()) return true;
-    return turn.shard.outbox.lags(to_shard) || (to_shard == turn.shard.id && turn.shard.local.charged != 0);
+    return turn.shard.outbox.lags(to_shard);
 }
 
 void press_feeder(Turn& turn, Process& process, std::string_view sender) {
@@ -234,8 +227,7 @@ void on_pressure(Turn& turn, const letter::Pressure& letter) {
 void query_holds(Turn& turn, Process& process) {
     ShardState& shard = turn.shard;
     Ties& ties = *process.ties;
-    if (shard.protocol < protocol_of_true_answers || shard.now < ties.holds_queried + limits::hold_query_interval)
-        return;
+    if (shard.now < ties.holds_queried + limits::hold_query_interval) return;
     ties.holds_queried = shard.now;
     for (const auto& [receiver, hold] : ties.holds) {
         if (receiver.starts_with(consumer_hold) || shard.outbox.lags(turn.shard_of(receiver))) continue;

@@ -7,9 +7,9 @@ namespace {
 
 // Inputs and timers are held back already, but processes can keep each other busy without those.
 bool lacks_disk_room_for(ShardState& shard, const Event& event) {
-    if (!shard.has_full_disks() || !event.is_from_process()) return false;
+    if (!shard.has_full_disks || !event.is_from_process()) return false;
     if (shard.holds_messages()) return true;
-    shard.later.since_9.since_10.bytes_on_full_disks += limits::bytes_beside_a_message + event.message.size();
+    shard.bytes_on_full_disks += limits::bytes_beside_a_message + event.message.size();
     return false;
 }
 
@@ -18,7 +18,7 @@ bool lacks_disk_room_for(ShardState& shard, const Event& event) {
 bool must_put_off(Turn& turn, const Process& process, const Event& event) {
     if (turn.rerun != nullptr) return false;  // The event has had its effects.
     const bool has_reason =
-        lacks_disk_room_for(turn.shard, event) || turn.shard.respite().covers(process.name, event.message);
+        lacks_disk_room_for(turn.shard, event) || turn.shard.respite.covers(process.name, event.message);
     return has_reason && turn.workspace.transcriber.puts_off(turn, process, {.has_run = false}, /*own=*/true);
 }
 
@@ -33,9 +33,8 @@ void release_put_off(Turn& turn) {
 }
 
 void set_full_disks(Turn& turn, bool are_full) {
-    StateOfProtocol10& state = turn.shard.later.since_9.since_10;
-    state.has_full_disks = are_full;
-    if (!are_full && std::exchange(state.bytes_on_full_disks, 0) != 0) release_put_off(turn);
+    turn.shard.has_full_disks = are_full;
+    if (!are_full && std::exchange(turn.shard.bytes_on_full_disks, 0) != 0) release_put_off(turn);
 }
 
 }  // namespace tandem::runtime

@@ -1,5 +1,5 @@
 // Two reasons, beside a coming deploy, for which an event waits as its process's first mail: the shard takes a respite
-// from events like it (state/respite.hpp), or its disks are full. From protocol 10 on.
+// from events like it (state/respite.hpp), or its disks are full.
 #pragma once
 
 #include "runtime/execute/turn.hpp"

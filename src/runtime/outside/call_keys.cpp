@@ -42,7 +42,7 @@ CallKey key_of_name(Turn& turn, const Process& asker, ByteView to, ByteView requ
     NameType type{&schema, name.type};
     std::string bytes(name.bytes);
     std::vector<NameType> too_narrow;
-    for (const NameForm& form : turn.shard.later.since_9.since_10.call_keys.name_forms) {
+    for (const NameForm& form : turn.shard.call_keys.name_forms) {
         if (form.service != service_of(to) || form.request != present.name) continue;
         const std::optional<NameType> earlier = name_type_in(turn.workspace.programs, form);
         if (!earlier) continue;
@@ -70,18 +70,16 @@ CallKey next_key(Turn& turn, Process& asker, std::string_view salted, TimerKey t
     for (const std::string_view field : schema::fields_that_name_calls) {
         const std::optional<schema::FieldValue> name = field_of_message(schema, request, field);
         if (!name || name->bytes.find_first_not_of('\0') == ByteView::npos) continue;
-        if (turn.shard.protocol < protocol_of_0_6_1 || !holds_nothing(schema, *name))
-            return key_of_name(turn, asker, to, request, *name);
+        if (!holds_nothing(schema, *name)) return key_of_name(turn, asker, to, request, *name);
         kind = Unnamed::by_wrapped_blank;
     }
     const ProducerId counter = counter_of(service_of(to), kind);
     asker.producers.advance(counter, /*digest=*/1);
     const std::uint64_t count = asker.producers.numbering(counter).seq;
-    if (turn.shard.protocol >= protocol_of_0_6_1)
-        turn.workspace.transcriber.pass(turn, asker, line::CallCount{counter, count});
+    turn.workspace.transcriber.pass(turn, asker, line::CallCount{counter, count});
     if (count == 1) {
         const std::string_view which = kind == Unnamed::by_zero_bytes ? "" : " with blank names";
-        turn.shard.producer_names.add(counter, fmt::format("calls to {}{}", service_of(to), which), protocol_of_0_6);
+        turn.shard.producer_names.add(counter, fmt::format("calls to {}{}", service_of(to), which));
     }
     // Until the shard has its salt, the timer's random id keeps the key apart from those of other clusters.
     const std::uint64_t stand_in = salted == call_queue_prefix ? timer.id : 0;
@@ -95,9 +93,9 @@ bool counts_calls_to(std::string_view service, ProducerId producer) {
 
 void keep_forms_of_names(Turn& turn, const Program& next) {
     ShardState& shard = turn.shard;
-    if (shard.protocol < protocol_of_0_6_1 || shard.program == nullptr) return;
+    if (shard.program == nullptr) return;
     const schema::Schema& running = shard.program->schema();
-    std::vector<NameForm>& forms = shard.later.since_9.since_10.call_keys.name_forms;
+    std::vector<NameForm>& forms = shard.call_keys.name_forms;
     const auto forms_of = [&](const schema::Service& service) {
         std::vector<NameForm> its;
         std::ranges::copy_if(forms, std::back_inserter(its), [&](const NameForm& form) {
@@ -109,7 +107,7 @@ void keep_forms_of_names(Turn& turn, const Program& next) {
         const std::optional<schema::TypeId> type = type_of_call_name(running, service.request);
         const auto is_its_type = [&](const NameForm& form) {
             const std::optional<NameType> known = name_type_in(turn.workspace.programs, form);
-            return known && identical(*known->schema, known->id, running, *type, schema::Edition::current);
+            return known && identical(*known->schema, known->id, running, *type);
         };
         if (type && std::ranges::none_of(forms_of(service), is_its_type))
             forms.push_back({service.name, service.request.name, shard.program->hash(), service.request.fingerprint});
@@ -128,8 +126,8 @@ void keep_forms_of_names(Turn& turn, const Program& next) {
 bool restore_call_keys(Turn& turn, const CallKeyBasis& saved) {
     ShardState& shard = turn.shard;
     const auto has_run = [&](const NameForm& form) { return std::ranges::count(shard.ran, form.module) != 0; };
-    if (shard.protocol < protocol_of_0_6_1 || !std::ranges::all_of(saved.name_forms, has_run)) return false;
-    shard.later.since_9.since_10.call_keys = saved;
+    if (!std::ranges::all_of(saved.name_forms, has_run)) return false;
+    shard.call_keys = saved;
     return true;
 }
 

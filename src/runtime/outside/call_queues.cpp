@@ -82,16 +82,15 @@ std::optional<ServiceCall> open_call_in(ShardState& shard, const KeptRecord& rec
     // A step of the clocks may have put the ask's timeout off since.
     const bool is_open =
         open_ask(asker, record.number) &&
-        shard.now < std::max(call->deadline, asker->timers->due_of(record.number, shard.clock_stepped()));
+        shard.now < std::max(call->deadline, asker->timers->due_of(record.number, shard.clock_stepped));
     return is_open ? call : std::nullopt;
 }
 
-// The queue may have dropped the answers up to here. From `protocol_of_0_6_1` on, it keeps that as its acknowledgement.
+// The queue may have dropped the answers up to here. It keeps that as its acknowledgement, unless 0.6.0 saved it.
 Stamp forgotten_through(const ShardState& shard, const Consumer& answered) {
     const Stamp noted = answered.life.acknowledged.stamp;
-    return noted == 0 || shard.protocol < protocol_of_0_6_1
-               ? stamp_at(answered, shard.now - answers_remembered_by_0_6_0_for)
-               : std::max(noted, stamp_at(answered, shard.now - answers_remembered_for));
+    return noted == 0 ? stamp_at(answered, shard.now - answers_remembered_by_0_6_0_for)
+                      : std::max(noted, stamp_at(answered, shard.now - answers_remembered_for));
 }
 
 class CallTaker {
@@ -113,7 +112,7 @@ public:
         answered.latest = std::max(answered.latest, stamp_at(answered, shard_.now));
         // Whole blocks only, since dropping part of one means writing it again.
         const StreamPosition old = StreamPosition::last_at(forgotten_through(shard_, answered));
-        if (shard_.protocol >= protocol_of_0_6_1) answered.life.acknowledged = old;
+        answered.life.acknowledged = old;
         const auto& blocks = answered.backlog.blocks();
         if (blocks.empty() || blocks.front()->last <= old) answered.backlog.drop_through(block_site(turn_), old);
 
@@ -198,7 +197,7 @@ schema::Problem why_refused(Turn& turn, const ProcessType& type, const request::
     if (outcome.reply.empty()) return std::string(outcome.why_refused);
     const ProcessType::Accepted* const accepted = type.find_accepted(outcome.reply);
     if (accepted == nullptr || !accepted->may_arrive_changed) return std::nullopt;
-    const schema::Problem problem = check_decodable(turn, type, outcome.reply, rules_for_clients(turn.shard));
+    const schema::Problem problem = check_decodable(turn, type, outcome.reply, rules_for_clients());
     return problem ? "the service succeeded, but its answer cannot be read: " + *problem : problem;
 }
 
@@ -243,7 +242,7 @@ bool queue_call(Turn& turn, Process& asker, TimerKey timer, ByteView to, ByteVie
     Consumer& fresh = queues.fresh;
     if (fresh.backlog.records() == 0 && !fresh.life.streams.empty())
         turn.answer(fresh.life.streams.front().reader, answer::CallsWait{service_of(to), turn.shard.id});
-    if (const auto& salt = turn.shard.later.since_9.since_10.call_keys.salt) give_salt(fresh, *salt);
+    if (const auto& salt = turn.shard.call_keys.salt) give_salt(fresh, *salt);
     const ServiceCall call{next_key(turn, asker, fresh.spec.prefix, timer, to, request), to, request, timer.due};
     append_call(turn, fresh, asker.name, timer.id, wire::encode(call));
     const std::uint64_t quotas = queues.quotas_filled(turn);
@@ -262,16 +261,15 @@ std::string_view service_counted_by(const ShardState& shard, ProducerId producer
 }
 
 void forget_salts_of_queues(ShardState& shard) {
-    if (!shard.consumers || shard.protocol < protocol_of_0_6_1) return;
+    if (!shard.consumers) return;
     for (auto& [name, queue] : shard.consumers->by_name) {
         if (queue.is_call_queue()) queue.spec.prefix.resize(call_queue_prefix.size());
     }
 }
 
 void serve_calls(Turn& turn, Subscriber client, const request::TakeCalls& take) {
-    if (turn.shard.protocol < protocol_of_0_6) return turn.answer(client, answer::Busy{});
     Consumer& fresh = call_queue(turn.shard, take.service, "");
-    give_salt(fresh, turn.shard.later.since_9.since_10.call_keys.salt.value_or(take.salt));
+    give_salt(fresh, turn.shard.call_keys.salt.value_or(take.salt));
     if (take.quota_bytes != 0) fresh.spec.quota_bytes = take.quota_bytes;
     fresh.spec.types.assign(take.trouble.empty() ? 0 : 1, std::string(take.trouble));
     fresh.life.streams.assign(1, {.reader = client, .last_read = turn.shard.served()});
@@ -281,7 +279,7 @@ void serve_calls(Turn& turn, Subscriber client, const request::TakeCalls& take) 
 
 void serve_calls(Turn& turn, Subscriber client, const request::AnswerCall& outcome) {
     ShardState& shard = turn.shard;
-    if (shard.protocol < protocol_of_0_6 || shard.program == nullptr) return turn.answer(client, answer::Busy{});
+    if (shard.program == nullptr) return turn.answer(client, answer::Busy{});
     if (is_for_erased_life(shard, outcome)) {
         turn.note_erased_trace();
         return turn.answer(client, answer::Done{}, /*tells_of_trace=*/true);

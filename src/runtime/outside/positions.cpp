@@ -26,13 +26,13 @@ wire::Fixed64 reader_of(const ProducerPosition& position) {
 }
 
 bool is_doubted(const ShardState& shard, const ProducerPosition& position) {
-    const auto& readers = shard.later.since_9.since_10.position_readers;
+    const auto& readers = shard.position_readers;
     return readers && !std::ranges::binary_search(*readers, reader_of(position));
 }
 
 void note_reading(ShardState& shard, const ProducerPosition& position) {
     if (!is_doubted(shard, position)) return;
-    std::vector<wire::Fixed64>& readers = *shard.later.since_9.since_10.position_readers;
+    std::vector<wire::Fixed64>& readers = *shard.position_readers;
     if (readers.size() >= 4 * most_positions) readers.clear();  // Any name can be read.
     readers.insert(std::ranges::lower_bound(readers, reader_of(position)), reader_of(position));
 }
@@ -40,12 +40,11 @@ void note_reading(ShardState& shard, const ProducerPosition& position) {
 }  // namespace
 
 void doubt_positions(ShardState& shard) {
-    if (shard.protocol >= protocol_of_0_6_1) shard.later.since_9.since_10.position_readers.emplace();
+    shard.position_readers.emplace();
 }
 
 void serve_position(Turn& turn, Subscriber client, const request::RaisePosition& raise) {
-    if (turn.shard.protocol < protocol_of_0_6) return turn.answer(client, answer::Busy{});
-    std::vector<ProducerPosition>& positions = turn.shard.later.since_9.positions;
+    std::vector<ProducerPosition>& positions = turn.shard.positions;
     const std::uint64_t before = position_in(positions, raise.to);
     if (before < raise.from || before >= raise.to.through || is_doubted(turn.shard, raise.to))
         return turn.answer(client, answer::ProducersPosition{before});
@@ -53,7 +52,7 @@ void serve_position(Turn& turn, Subscriber client, const request::RaisePosition&
         *place_of_position(positions, raise.to) = raise.to;
     } else if (positions.size() < most_positions) {
         positions.insert(place_of_position(positions, raise.to), raise.to);
-        turn.shard.producer_names.add(raise.to.producer, raise.name, turn.shard.protocol);
+        turn.shard.producer_names.add(raise.to.producer, raise.name);
     } else {
         return turn.answer(client, answer::Refused{fmt::format("a cluster keeps {} positions: delete some producers",
                                                                most_positions)});
@@ -67,20 +66,18 @@ void serve_position(Turn& turn, Subscriber client, const request::ReadPosition& 
 }
 
 void forget_positions(ShardState& shard, ProducerId producer) {
-    std::erase_if(shard.later.since_9.positions, [&](const auto& each) { return each.producer == producer; });
+    std::erase_if(shard.positions, [&](const auto& each) { return each.producer == producer; });
 }
 
 void restore_positions(ShardState& shard, const item::Positions& saved) {
-    if (shard.protocol < protocol_of_0_6) return;
-    StateOfProtocol9& state = shard.later.since_9;
-    if (!std::exchange(state.has_restored_positions, true)) state.positions = saved.positions;
-    for (ProducerPosition& each : state.positions)
+    if (!std::exchange(shard.has_restored_positions, true)) shard.positions = saved.positions;
+    for (ProducerPosition& each : shard.positions)
         each.through = std::min(each.through, position_in(saved.positions, each));
-    std::erase_if(state.positions, [](const ProducerPosition& each) { return each.through == 0; });
+    std::erase_if(shard.positions, [](const ProducerPosition& each) { return each.through == 0; });
 }
 
 std::uint64_t position_of(const ShardState& shard, ProducerId producer, std::uint64_t reach) {
-    return position_in(shard.later.since_9.positions, {producer, reach});
+    return position_in(shard.positions, {producer, reach});
 }
 
 }  // namespace tandem::runtime

@@ -27,7 +27,7 @@ schema::Problem why_not_callable(const ProcessType& asker, std::string_view to, 
 }  // namespace
 
 bool names_service(const ShardState& shard, std::string_view to) {
-    return shard.protocol >= protocol_of_0_6 && shard.program->schema().has_service(to.substr(0, to.find('/')));
+    return shard.program->schema().has_service(to.substr(0, to.find('/')));
 }
 
 schema::Problem check_call(const ProcessType& asker, std::string_view to, ByteView request) {

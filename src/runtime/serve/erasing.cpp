@@ -24,7 +24,7 @@ bool shares_ancestry(const Turn& turn, std::string_view process) {
 bool may_have_traces_of(const Turn& turn, std::string_view process) {
     const ShardState& shard = turn.shard;
     // A restore logs backlogs and nameless keys in every shard that overlaps the one that they came from.
-    if (shard.was_restored && shard.protocol >= protocol_of_true_answers) return true;
+    if (shard.was_restored) return true;
     return shares_ancestry(turn, process) || shard.keys.has_any_of(process);
 }
 
@@ -34,10 +34,10 @@ bool erase_record(Turn& turn, std::string_view name) {
     if (process == nullptr) return false;
     const bool was_running = process->is_alive();
     if (was_running) kill_process(turn, *process);
-    process->producers.forget_replies(turn.shard.protocol);
-    if (turn.shard.protocol >= protocol_of_0_6_1) process->producers.note_erasure();
+    process->producers.forget_replies();
+    process->producers.note_erasure();
     if (process->ties) process->ties->log = {};
-    if (process->output) process->output->log.drop_records(turn.shard.protocol);
+    if (process->output) process->output->log.drop_records();
     turn.shard.has_expiring = true;
     turn.shard.processes.tidy(*process);
     return was_running;
@@ -51,20 +51,16 @@ bool erase_traces(Turn& turn, const std::vector<std::uint64_t>& hashes, bool tel
     turn.workspace.held_state = {};
     shard.residency.note_erasure();
     // A deploy's refusal can quote a state.
-    if (shard.protocol >= protocol_of_0_6) shard.later.latest_check.reset();
+    shard.latest_check.reset();
     forget_tallied_refusals(shard);
     bool was_running = false;
     for (const std::uint64_t hash : hashes) {
-        shard.keys.drop_replies(wire::Fixed64{hash}, tells_repeats && shard.protocol >= protocol_of_0_6);
+        shard.keys.drop_replies(wire::Fixed64{hash}, tells_repeats);
         const std::string name(shard.processes.name_with_hash(hash));
         was_running |= !name.empty() && erase_record(turn, name);
     }
     keep_only_records_of(turn, [&](ByteView process) { return !is_erased(hash64(process)); });
     return was_running;
-}
-
-bool holds_childs_seed(const ShardState& shard) {
-    return shard.splitting && shard.splitting->bequest && !shard.splitting->bequest->seed.empty();
 }
 
 // No process can have this name, so no erasure drops what its keys hold.
@@ -80,7 +76,7 @@ void keep_under_key(ShardState& shard, std::string_view owner, KeyId key, const 
 KeyId key_in_this_shard(const Turn& turn, const request::Erase& erase) {
     const ShardState& shard = turn.shard;
     const KeyId of_owner = key_of_erasure(erase.once);
-    if (shard.protocol < protocol_of_0_6_1 || turn.shard_of(erase.name) == shard.id) return of_owner;
+    if (turn.shard_of(erase.name) == shard.id) return of_owner;
     if (shard.keys.find(erase.name, of_owner) != nullptr) return of_owner;
     return KeyId{wire::Fixed64{hash64("in another shard", static_cast<std::uint64_t>(of_owner.low))}};
 }
@@ -113,7 +109,7 @@ std::optional<ErasureMark> find_mark(const ShardState& shard, const request::Era
 bool has_carried_out(const Turn& turn, const request::Erase& erase, KeyId once) {
     const ShardState& shard = turn.shard;
     if (shard.keys.find(erase.name, once) == nullptr) return false;
-    if (shard.protocol < protocol_of_0_6_1 || !shard.was_restored || turn.shard_of(erase.name) == shard.id) return true;
+    if (!shard.was_restored || turn.shard_of(erase.name) == shard.id) return true;
     return find_mark(shard, erase).value_or(ErasureMark{}) != ErasureMark{};
 }
 
@@ -123,7 +119,7 @@ void keep_mark(ShardState& shard, const request::Erase& erase, ErasureMark mark,
 
 void keep_answer(ShardState& shard, std::string_view name, KeyId once, bool was_running) {
     // With a digest, a later erasure leaves a notice in place of the reply, which so stays empty or not.
-    const InputDigest digest = shard.protocol >= protocol_of_0_6_1 ? digest_from(hash64("erase")) : 0;
+    const InputDigest digest = digest_from(hash64("erase"));
     shard.keys.add(name, once, digest, was_running ? "was running" : "", shard.served());
 }
 
@@ -143,7 +139,7 @@ void put_key_back(ShardState& shard, const request::Erase& erase, ErasureMark ma
 void put_remains_back(Turn& turn, const LedgerEntry& entry) {
     ShardState& shard = turn.shard;
     const Remains& remains = entry.remains;
-    if (entry.process.mark <= shard.later.since_9.latest_erasure) return;
+    if (entry.process.mark <= shard.latest_erasure) return;
     if (!is_process_name(remains.name) || turn.shard_of(remains.name) != shard.id) return;
     if (remains.key) put_key_back(shard, {remains.name, remains.key->once}, entry.process.mark, *remains.key);
     // Its producers may send the lost inputs again, as a bridge does by itself.
@@ -174,9 +170,8 @@ bool repeat_lost_erasures(Turn& turn, const std::vector<ErasedProcess>& processe
     for (const ErasedProcess& process : processes) {
         // A process whose erasure is still in the log may have begun a new life. Of another shard's there are only
         // keys.
-        if (process.mark <= shard.later.since_9.latest_erasure && own.contains(process.point)) continue;
+        if (process.mark <= shard.latest_erasure && own.contains(process.point)) continue;
         hashes.push_back(static_cast<std::uint64_t>(process.hash));
-        if (shard.protocol < protocol_of_0_6_1) continue;
         if (std::string name(shard.processes.name_with_hash(hashes.back())); !name.empty())
             names.push_back(std::move(name));
     }
@@ -204,7 +199,7 @@ bool has_lately_erased_any(const ShardState& shard) {
 void kill_process(Turn& turn, Process& process) {
     // After a failure that came only on a replay, the mail begins with inputs that had been applied.
     std::uint64_t inputs = process.ties ? process.ties->inputs_in_mail : 0;
-    const std::uint64_t dropped = turn.workspace.transcriber.settle_kill(turn.shard.protocol, process.name, inputs);
+    const std::uint64_t dropped = turn.workspace.transcriber.settle_kill(process.name, inputs);
     apply_all_notes(turn, process);
     turn.shard.killed_bytes += std::max<std::uint64_t>(process.audited_size, process.instance.last_saved_size());
     end_process(turn, process);
@@ -216,7 +211,7 @@ void kill_process(Turn& turn, Process& process) {
         });
     }
     drop_mail(*process.ties);
-    if (turn.shard.protocol >= protocol_of_true_answers) drop_messages_to_itself(turn, process);
+    drop_messages_to_itself(turn, process);
     unpark(turn, process);
 }
 
@@ -233,15 +228,13 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
     const bool is_repeat = has_carried_out(turn, erase, once);
     if (!is_repeat) {
         // Another shard's copies may be of a later life, so a restore must not take them for the erased ones.
-        const bool tells_repeats = shard.protocol < protocol_of_0_6_1 || turn.shard_of(erase.name) == shard.id;
+        const bool tells_repeats = turn.shard_of(erase.name) == shard.id;
         const bool was_running = erase_traces(turn, {hash64(erase.name)}, tells_repeats);
         keep_answer(shard, erase.name, once, was_running);
-        if (shard.protocol >= protocol_of_0_6_1) {
-            note_erasure_time(shard, erase.name);
-            keep_mark(shard, erase, here, shard.now);
-        }
+        note_erasure_time(shard, erase.name);
+        keep_mark(shard, erase, here, shard.now);
     }
-    if (shard.protocol >= protocol_of_0_6) shard.later.since_9.latest_erasure = here;
+    shard.latest_erasure = here;
     const answer::Erased erased{shard.position, found_it_running(shard, erase.name, once)};
     const std::optional<ErasureMark> earlier = is_repeat ? find_mark(shard, erase) : std::nullopt;
     earlier ? turn.answer(client, answer::ErasedEarlier{erased, *earlier}) : turn.answer(client, erased);
@@ -249,14 +242,12 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
 
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& repeat) {
     ShardState& shard = turn.shard;
-    if (holds_childs_seed(shard)) return turn.answer(client, answer::Busy{});
     const bool was_running = repeat_lost_erasures(turn, repeat.processes);
-    shard.later.since_9.latest_erasure = {shard.id, shard.position};
+    shard.latest_erasure = {shard.id, shard.position};
     turn.answer(client, answer::Erased{shard.position, was_running});
 }
 
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatEarlierErasures& repeat) {
-    if (holds_childs_seed(turn.shard)) return turn.answer(client, answer::Busy{});
     std::vector<ErasedProcess> processes;
     std::ranges::transform(repeat.entries, std::back_inserter(processes), &LedgerEntry::process);
     for (const LedgerEntry& entry : repeat.entries) put_remains_back(turn, entry);

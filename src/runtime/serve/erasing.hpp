@@ -13,7 +13,7 @@ Remains remains_of(ShardState& shard, const request::ReadRemains& read);
 
 // As `tandem kill` does. The caller tidies the process afterwards.
 void kill_process(Turn& turn, Process& process);
-// The latest erasure of that name, which is remembered for at least 23 hours. From protocol 10 on.
+// The latest erasure of that name, which is remembered for at least 23 hours.
 std::optional<WallTime> lately_erased_at(const ShardState& shard, std::string_view name);
 bool has_lately_erased_any(const ShardState& shard);
 

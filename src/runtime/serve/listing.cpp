@@ -83,8 +83,7 @@ void weigh_changed_states(const ShardState& shard, std::string_view prefix) {
 
 // All that a listing can be sorted by.
 ProcessSummary measure(const Turn& turn, const Process& process, const CpuSamples::Shares& cpu) {
-    const std::uint64_t state_bytes =
-        turn.shard.protocol >= protocol_of_0_6 ? process.instance.last_saved_size() : process.audited_size;
+    const std::uint64_t state_bytes = process.instance.last_saved_size();
     return {.events = process.events,
             .events_per_second = process.rate.per_second(turn.shard.now),
             .cpu_per_second = cpu.of(process.name),

@@ -37,13 +37,13 @@ LogIndex entry_of_earlier_run(const ShardState& shard, const Process& process) {
 
 void log_resume(Turn& turn, const Process& process, bool skips) {
     const auto skipped = skips ? std::optional(hash_of_event(process.ties->mail.front())) : std::nullopt;
-    turn.workspace.transcriber.note_resumed(turn.shard.protocol, entry_of_earlier_run(turn.shard, process), skipped);
+    turn.workspace.transcriber.note_resumed(entry_of_earlier_run(turn.shard, process), skipped);
 }
 
 std::optional<schema::Problem> replay_resume_of_later_event(Turn& turn, Process& process) {
     const Transcriber& transcriber = turn.workspace.transcriber;
     const LogIndex had_run_in = entry_of_earlier_run(turn.shard, process);
-    if (had_run_in == LogIndex{} || !transcriber.settles_inputs(turn.shard.protocol)) return std::nullopt;
+    if (had_run_in == LogIndex{} || !transcriber.settles_inputs()) return std::nullopt;
     const line::Resumed* const logged = transcriber.find_resumed();
     if (logged == nullptr) return schema::Problem("the process was not resumed");
     if (logged->had_run_in == had_run_in) return std::nullopt;
@@ -67,7 +67,6 @@ void apply_skip_of_timer(Turn& turn, Process& process, const Event& note) {
 }
 
 void forget_skips_of_unset_timers(Turn& turn, Process& process) {
-    if (turn.shard.protocol < protocol_of_0_6_1) return;
     remove_mail_if(turn, process, [&](const Event& mail) {
         if (mail.cause != Cause::skipped_timer) return false;
         const std::optional<TimerKey> timer = find_skipped_timer(process, mail);

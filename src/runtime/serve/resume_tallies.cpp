@@ -34,7 +34,6 @@ std::optional<KeptTally> find_tally(const ShardState& shard, ProducerId once) {
 
 void serve_resume_key(Turn& turn, Subscriber client, const request::KeyResumeAll& key, WallTime fenced_at) {
     ShardState& shard = turn.shard;
-    if (shard.protocol < protocol_of_0_6_1) return turn.answer(client, answer::Busy{});
     const InputDigest digest = digest_from(static_cast<std::uint64_t>(key.digest));
     const KeptTally fresh{fenced_at};
     if (const Keys::Use* const use = shard.keys.find(owner_of_tallies, {key.once}); use == nullptr) {

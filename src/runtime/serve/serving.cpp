@@ -56,7 +56,7 @@ public:
         Process* const known = shard_.processes.find_to_read(subscribe.process);
         Process& process = known != nullptr && known->output ? *known : shard_.processes.find_or_add(subscribe.process);
         const OutputLog& log = shard_.output_of(process).log;
-        const answer::Subscribed backlog = log.read(subscribe.after.value_or(log.latest()), shard_.id_offset());
+        const answer::Subscribed backlog = log.read(subscribe.after.value_or(log.latest()), shard_.id_offset);
         if (!backlog.more) shard_.subscriptions.add(client_, process, shard_.now);
         if (backlog.records.empty() || has_room_to_answer()) answer(backlog);
     }
@@ -114,8 +114,7 @@ public:
 
     void operator()(const request::Kill& kill) {
         const Transcriber& transcriber = turn_.workspace.transcriber;
-        const bool found_none =
-            transcriber.settles_inputs(shard_.protocol) && transcriber.find_killed(kill.process) == nullptr;
+        const bool found_none = transcriber.settles_inputs() && transcriber.find_killed(kill.process) == nullptr;
         const auto act = [&](Process& process) -> schema::Problem {
             kill_process(turn_, process);
             return std::nullopt;
@@ -145,7 +144,7 @@ public:
         const bool stands = awaits_backup(shard_) || renew_check(shard_, client_, keep.module);
         stands ? answer(answer::Done{}) : answer(answer::NotFound{});
     }
-    void operator()(const request::PrepareFormat2& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
+    void operator()(const request::Unused& /*unused*/) { refuse("the request is of an unknown format"); }
     void operator()(const request::Prepare& prepare) { answer_deploy(prepare_module(turn_, prepare)); }
     void operator()(const request::PrepareIfFit& order) {
         const CheckOutcome outcome =
@@ -160,8 +159,8 @@ public:
     void operator()(const request::WhichModules& /*which*/) { answer_deploy(std::nullopt); }
 
     void operator()(const request::TryLoading& trial) {
-        LogIndex& tried_at = shard_.later.since_9.states_tried_at;
-        if (shard_.protocol < protocol_of_0_6 || tried_at > trial.since) return;
+        LogIndex& tried_at = shard_.states_tried_at;
+        if (tried_at > trial.since) return;
         tried_at = shard_.position.index;
         turn_.tries_loading = true;
     }
@@ -169,7 +168,7 @@ public:
     void operator()(const request::OpenCut& open) {
         if (open.contents.is_backup() && shard_.is_deleting_producers()) {
             // Deletions may follow each other without end, so only a single one is waited for.
-            if (shard_.later.since_9.since_10.deletions.size() == 1) return answer(answer::Unfinished{});
+            if (shard_.deletions.size() == 1) return answer(answer::Unfinished{});
             finish_deleting_producers(turn_);
         }
         Cuts::serve(turn_, client_, open);
@@ -198,7 +197,7 @@ public:
         answer(answer::Done{});
     }
 
-    void operator()(const request::ListPauses& /*list*/) { answer(answer::Pauses{shard_.later.since_9.pauses}); }
+    void operator()(const request::ListPauses& /*list*/) { answer(answer::Pauses{shard_.pauses}); }
 
     void operator()(const request::Revive& /*revive*/) { refuse("the request is malformed"); }
     void operator()(const request::ListTables& list) {
@@ -232,12 +231,10 @@ public:
 
     void operator()(const request::Fenced& fenced) {
         using enum RecentCommands::Verdict;
-        if (shard_.protocol < protocol_of_true_answers) return answer(answer::Busy{});  // It is about to be raised.
-        RecentCommands& recent = shard_.later.commands;
+        RecentCommands& recent = shard_.commands;
         const RecentCommands::Verdict verdict = recent.take(fenced, shard_.now);
         if (verdict == is_late) {
-            return answer(Fence{shard_.protocol >= protocol_of_0_6 ? recent.version_of(fenced.subject) : recent.count,
-                                shard_.now});
+            return answer(Fence{recent.version_of(fenced.subject), shard_.now});
         }
         // The producer may have started from 1 again since, and must not be forgotten a second time.
         const bool forgets =

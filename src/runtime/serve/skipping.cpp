@@ -11,7 +11,7 @@ namespace {
 
 // A reply that is skipped needs no word, since its ask still times out.
 bool hears_of_skip(Turn& turn, const Process& process, const Event& event) {
-    if (turn.shard.protocol < protocol_of_0_6_1 || !process.instance || event.cause != Cause::timer) return false;
+    if (!process.instance || event.cause != Cause::timer) return false;
     if (envelope_in(event.message, Envelope::Kind::reply)) return false;  // It is such word itself.
     const ProcessType& type = process.instance.type();
     const schema::Schema& schema = type.program->schema();

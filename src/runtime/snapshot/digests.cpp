@@ -5,8 +5,7 @@
 namespace tandem::runtime {
 namespace {
 
-// Since format 3, the total before the first of its events follows. From protocol 9 on, each digest's second byte
-// follows that.
+// The total before the first of its events follows, and then each digest's second byte.
 struct Note {
     std::uint64_t parks = 0;
     std::uint64_t first = 0;  // How many events came before these.

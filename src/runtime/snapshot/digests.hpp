@@ -45,8 +45,6 @@ public:
     void keep_name(const std::string& process);
     // Leaves it as if it had just been loaded. The total still proves a difference in the events so far.
     void forget_events() { forget(trail_.size() / sizeof(Event)); }
-    // In format 2, notes that were made before a park rewrote history do not apply.
-    void count_park() { ++parks_; }
 
     [[nodiscard]] bool has_unproposed() const { return (proposed_ < count_ && !trail_.empty()) || owes_note_; }
     // Appends a note's payload, for the events since the last one.
@@ -104,7 +102,7 @@ private:
     std::uint64_t proposed_ = 0;
     bool owes_note_ = false;
     Fifo<KeptName> kept_names_;
-    std::uint64_t parks_ = 0;
+    std::uint64_t parks_ = 0;  // Only 0.4.0 counted them. Notes must still agree with what a state of its time holds.
     std::uint64_t forgotten_total_ = 0;
     bool differs_ = false;  // From the latest note.
     bool has_new_primary_ = false;

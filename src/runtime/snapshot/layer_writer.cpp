@@ -22,7 +22,7 @@ LayerWriter::LayerWriter(const ShardState& shard, Buffer tables, Changes content
     : shard_(shard),
       modules_(shard.ran),
       piece_bytes_(piece_bytes),
-      tries_loading_(shard.later.since_9.states_tried_at != shard.position.index),
+      tries_loading_(shard.states_tried_at != shard.position.index),
       unsaved_(std::move(contents.processes)),
       next_key_(std::max(contents.first_key, shard.keys.first_number())),
       end_key_(shard.keys.end_number()),
@@ -47,7 +47,7 @@ void LayerWriter::save_process(std::size_t place) {
     if (!unsaved_.contains(place)) return;
     unsaved_.erase(place);
     const Process* const awake = shard_.processes.awake_at(place);  // One at rest was loaded on trial then.
-    if (awake != nullptr && is_loadable_ && tries_loading_ && may_prove_unloadable(shard_, *awake)) {
+    if (awake != nullptr && is_loadable_ && tries_loading_ && may_prove_unloadable(*awake)) {
         add([&](Buffer& out) { save_record(*awake, modules_, out, &is_loadable_); });
     } else {
         add([&](Buffer& out) { save_record(shard_.processes, place, modules_, out); });

@@ -7,8 +7,8 @@
 namespace tandem::runtime {
 namespace {
 
-bool needs_trial_load(const ShardState& shard, const Process& process) {
-    return shard.protocol >= protocol_of_0_6 && process.instance && process.instance.type().may_fail_to_load;
+bool needs_trial_load(const Process& process) {
+    return process.instance && process.instance.type().may_fail_to_load;
 }
 
 schema::Problem load_in_step(Turn& turn, const Process& process, ByteView state) {
@@ -21,16 +21,15 @@ schema::Problem load_in_step(Turn& turn, const Process& process, ByteView state)
 
 }  // namespace
 
-bool may_prove_unloadable(const ShardState& shard, const Process& process) {
-    return needs_trial_load(shard, process) &&
-           !(process.is_parked() && process.ties->parked->why == Parked::Why::loading);
+bool may_prove_unloadable(const Process& process) {
+    return needs_trial_load(process) && !(process.is_parked() && process.ties->parked->why == Parked::Why::loading);
 }
 
 schema::Problem try_loading(Turn& turn, std::size_t place) {
     Buffer state;
     schema::Problem cause;
     turn.shard.processes.peek(place, [&](const Process& process) {
-        if (!needs_trial_load(turn.shard, process)) return;
+        if (!needs_trial_load(process)) return;
         process.save_state(state);
         cause = load_in_step(turn, process, state.view());
     });
@@ -51,8 +50,7 @@ void try_loading_all(Turn& turn) {
         const ProcessType* const type = shard.processes.type_at(place);
         if (type == nullptr || !type->may_fail_to_load) continue;
         bool is_in_doubt = false;
-        shard.processes.peek(place,
-                             [&](const Process& process) { is_in_doubt = may_prove_unloadable(shard, process); });
+        shard.processes.peek(place, [&](const Process& process) { is_in_doubt = may_prove_unloadable(process); });
         if (is_in_doubt) try_loading(turn, place);
     }
 }

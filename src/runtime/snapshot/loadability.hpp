@@ -9,7 +9,7 @@
 namespace tandem::runtime {
 
 // Whether the process's state may prove unloadable, which it is not yet known to be.
-[[nodiscard]] bool may_prove_unloadable(const ShardState& shard, const Process& process);
+[[nodiscard]] bool may_prove_unloadable(const Process& process);
 
 // These take a step for each state that may fail to load. A process whose state does fail parks, and keeps only its
 // bytes. The problem is the reason.

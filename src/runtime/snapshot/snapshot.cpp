@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "runtime/consume/saving.hpp"
+#include "runtime/old_rules.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/snapshot/layers.hpp"
+#include "runtime/snapshot/tables_tail.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -16,9 +18,9 @@ struct Head {
     WallTime now;
     WallTime next_sweep;
     WallTime next_sampled_audit;
-    WallTime next_slices;
+    WallTime unused_time;
     wire::Fixed64 random{};
-    std::uint64_t last_timer = 0;
+    std::uint64_t unused_id = 0;
     std::uint32_t last_active = 0;
     std::vector<ModuleHash> ran;  // The last is running.
     std::optional<ModuleHash> prepared;
@@ -26,7 +28,7 @@ struct Head {
     std::vector<Tally> tallies;
     std::vector<from_node::Leading::Taken> taken;
     ByteView local_letters;
-    std::uint64_t local_charged = 0;
+    std::uint64_t unused_bytes = 0;
 };
 
 std::uint32_t number_among(std::span<const ModuleHash> modules, const ProcessType* type) {
@@ -43,7 +45,7 @@ void enrol(ShardState& shard, Process& process) {
     const Ties* const ties = process.ties.get();
     if (ties == nullptr) return;
     if (ties->parked) shard.parked.insert(process.name);
-    if (ties->has_backlog() && (!shard.in_format_2 || ties->has_used_slice())) shard.awaiting_tick.insert(process.name);
+    if (ties->has_backlog()) shard.awaiting_tick.insert(process.name);
 }
 
 void save_head(ShardState& shard, Buffer& out) {
@@ -51,37 +53,33 @@ void save_head(ShardState& shard, Buffer& out) {
     wire::put(out, Head{shard.now,
                         shard.next_sweep,
                         shard.next_sampled_audit,
-                        shard.next_slices,
+                        {},
                         wire::Fixed64{shard.random},
-                        shard.last_timer,
+                        0,
                         shard.last_active,
                         shard.ran,
                         prepared,
                         shard.latest_deploy,
                         {shard.tallies.begin(), shard.tallies.end()},
                         shard.taken.list(),
-                        shard.local.letters.view(),
-                        shard.local.charged});
+                        shard.local_letters.view()});
 }
 
-void load_head(ShardState& shard, wire::Reader& in, Programs& programs) {
+void load_head(ShardState& shard, wire::Reader& in, Programs* programs) {
     auto head = in.get<Head>();
-    if (!in.ok() || head.local_charged > head.local_letters.size()) return in.fail();
+    if (!in.ok()) return;
     shard.now = head.now;
     shard.next_sweep = head.next_sweep;
     shard.next_sampled_audit = head.next_sampled_audit;
-    shard.next_slices = head.next_slices;
     shard.random = static_cast<std::uint64_t>(head.random);
-    shard.last_timer = head.last_timer;
     shard.last_active = head.last_active;
     shard.ran = std::move(head.ran);
-    if (!shard.ran.empty()) shard.program = &programs.get(shard.ran.back());
-    if (head.prepared) shard.prepared = &programs.get(*head.prepared);
+    if (programs != nullptr && !shard.ran.empty()) shard.program = &programs->get(shard.ran.back());
+    if (programs != nullptr && head.prepared) shard.prepared = &programs->get(*head.prepared);
     shard.latest_deploy = head.latest_deploy;
     shard.tallies.assign(head.tallies.begin(), head.tallies.end());
     for (const auto& [from, highest] : head.taken) shard.taken.note(from, highest);
-    shard.local.letters.append(head.local_letters);
-    shard.local.charged = head.local_charged;
+    shard.local_letters.append(head.local_letters);
 }
 
 void save_inputs(const ShardState& shard, Buffer& out) {
@@ -100,19 +98,10 @@ void load_keys(Keys& keys, const std::vector<Layer>& layers, wire::Reader& table
     if (keys.end_number() - keys.first_number() != count) tables.fail();
 }
 
-void load_inputs(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in, std::uint32_t format) {
-    if (format == 2) return shard.keys.load_format_2(in);
+void load_inputs(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in) {
     in.read(shard.unserved);
     load_keys(shard.keys, layers, in);
     shard.producer_names.load(in);
-}
-
-void load_draining(ShardState& shard, wire::Reader& in) {
-    for (const ByteView name : in.get<std::vector<ByteView>>()) {
-        Process& process = shard.processes.find_or_add(name);
-        ensure(process.ties).draining = true;
-        shard.draining.push_back(&process);
-    }
 }
 
 // An increment may come from another copy than its base. If the two ever differed, their records may not fit together.
@@ -120,70 +109,54 @@ wire::Fixed64 checksum_of_records(const ShardState& shard) {
     return wire::Fixed64{shard.processes.checksum() ^ shard.keys.checksum()};
 }
 
-// Those that come before the processes.
-void load_tables(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in, std::uint32_t format,
-                 Workspace& workspace) {
-    shard.in_format_2 = in.get<bool>() || format == 2;
-    load_head(shard, in, workspace.programs);
+// Those that come before the processes. Without `programs`, the shard is only fit to be looked at.
+void load_tables(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in, Workspace& workspace,
+                 Programs* programs) {
+    if (in.get<bool>()) throw OlderRulesNeeded();
+    load_head(shard, in, programs);
     shard.digests.load(in);
     shard.outbox.load(in, workspace.spill);
-    load_inputs(shard, layers, in, format);
-    if (format != 2) {
-        shard.endings.load(in);
-        shard.last_records.load(in);
-        in.read(shard.caution);
-        shard.losses = in.get<AllowedLosses>();
-        Cuts::load(shard, in);
-        load_splitting(shard, in, workspace);
-        load_consumers(shard, layers, in, workspace.spill);
-        load_broadcasts(shard, in);
-        load_roll_call(shard, in);
-        load_shared_tables(shard, in, workspace);
-        shard.protocol = std::max(shard.protocol, in.get<Protocol>());  // A child may know a later one than its seed.
-        in.read(shard.era);
-        shard.recent_inputs.load(in);
-        in.read(shard.was_restored);
-        if (in.get<bool>()) in.read(ensure(shard.hold));
+    load_inputs(shard, layers, in);
+    shard.endings.load(in);
+    shard.last_records.load(in);
+    in.read(shard.caution);
+    shard.losses = in.get<AllowedLosses>();
+    Cuts::load(shard, in);
+    load_splitting(shard, in, workspace);
+    load_consumers(shard, layers, in, workspace.spill);
+    load_broadcasts(shard, in);
+    load_roll_call(shard, in);
+    load_shared_tables(shard, in, workspace);
+    if (const auto protocol = in.get<Protocol>(); protocol >= oldest_protocol) {
+        shard.protocol = std::max(shard.protocol, protocol);  // A child may know a later one than its parent's half.
+    } else if (protocol != 0 && shard.now != WallTime{}) {    // 0.6.1 wrote 6 for a shard whose log was empty.
+        throw OlderRulesNeeded();
     }
+    in.read(shard.era);
+    shard.recent_inputs.load(in);
+    in.read(shard.was_restored);
+    if (in.get<bool>()) in.read(ensure(shard.hold));
 }
 
-std::uint32_t format_of(ByteView snapshot) {
+std::vector<Layer> open_snapshot(ByteView snapshot) {
     const auto format = wire::Reader(snapshot).get<std::uint32_t>();
-    if (format < 2 || format > snapshot_format) {
-        verified(snapshot);  // The number itself may be damaged.
-        throw std::runtime_error(fmt::format("the snapshot is of format {}, and this version reads formats 2 to {}",
-                                             format, snapshot_format));
-    }
-    return format;
-}
-
-struct OpenedSnapshot {
-    std::uint32_t format = 0;
-    std::vector<Layer> layers;
-    wire::Reader tables;
-};
-
-OpenedSnapshot open_snapshot(ByteView snapshot) {
-    const std::uint32_t format = format_of(snapshot);
-    // Format 2 is one run of bytes, with the records in the midst of the tables.
-    if (format == 2) return {format, {}, wire::Reader(verified(snapshot).substr(1))};
-    std::vector<Layer> layers = read_layers(snapshot);
-    const wire::Reader tables(layers.back().head.tables);
-    return {format, std::move(layers), tables};
+    if (format == snapshot_format) return read_layers(snapshot);
+    verified(snapshot);  // The number itself may be damaged.
+    if (format == 2) throw OlderRulesNeeded();
+    throw std::runtime_error(
+        fmt::format("the snapshot is of format {}, and this version reads format {}", format, snapshot_format));
 }
 
 }  // namespace
 
-void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, std::span<const ModuleHash> modules,
-                  Workspace& workspace) {
+void load_process(ShardState& shard, wire::Reader& in, std::span<const ModuleHash> modules, Workspace& workspace) {
     Process& process = shard.processes.find_or_add(in.get<ByteView>());
     if (process.instance) return in.fail();
-    if (format == 2) process.producers.load_format_2(in, shard.served());
     const auto type_in = [&](std::uint32_t module) -> const ProcessType* {
         if (module >= modules.size() || std::ranges::count(shard.ran, modules[module]) == 0) return nullptr;
         return workspace.programs.get(modules[module]).type_of(process.name);
     };
-    read_body(process, in, format, std::cref(type_in), &workspace.spill);
+    read_body(process, in, std::cref(type_in), &workspace.spill);
     enrol(shard, process);
     if (!in.ok() || !shard.residency.rest_if_idle(process.place, workspace.records))
         process.instance.load_borrowed_bytes();
@@ -209,7 +182,7 @@ void save_record(const Keys& keys, KeyNumber number, Buffer& out) {
 }
 
 void save_tables(ShardState& shard, Buffer& out) {
-    wire::put(out, shard.in_format_2);
+    wire::put(out, false);  // True in a shard that ran by the rules of 0.4.0.
     save_head(shard, out);
     shard.digests.save(out);
     shard.outbox.save(out);
@@ -231,12 +204,8 @@ void save_tables(ShardState& shard, Buffer& out) {
     if (shard.hold) wire::put(out, *shard.hold);
     wire::put(out, shard.processes.size(), checksum_of_records(shard));
     shard.subscriptions.save(out);
-    wire::put(out, shard.draining.size());
-    for (const Process* const process : shard.draining) wire::put(out, process->name);
-    shard.later.consumers = lives_of_consumers(shard);
-    shard.later.since_9.sweep_walk = shard.sweep_walk;
-    wire::put(out, shard.later);
-    shard.later.consumers.clear();
+    wire::put(out, 0U);  // The length of a list that only those rules had.
+    save_tables_tail(shard, out);
 }
 
 void run_first_module(ShardState& shard, Workspace& workspace) {
@@ -246,9 +215,17 @@ void run_first_module(ShardState& shard, Workspace& workspace) {
 }
 
 WallTime time_of_snapshot(ByteView snapshot) {
-    wire::Reader tables = open_snapshot(snapshot).tables;
-    std::ignore = tables.get<bool>();  // Whether the shard is in format 2.
+    wire::Reader tables(open_snapshot(snapshot).back().head.tables);
+    std::ignore = tables.get<bool>();
     return tables.get<Head>().now;
+}
+
+void examine_snapshot(ByteView snapshot, Workspace& workspace) {
+    const std::vector<Layer> layers = open_snapshot(snapshot);
+    wire::Reader tables(layers.back().head.tables);
+    const auto shard = std::make_unique<ShardState>();
+    load_tables(*shard, layers, tables, workspace, nullptr);
+    if (!tables.ok()) throw std::runtime_error("the snapshot is malformed");
 }
 
 void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace) {
@@ -261,12 +238,12 @@ bool SnapshotLoader::load_piece(std::size_t bytes) {
         if (shard_.id < workspace_.first_layout.size()) run_first_module(shard_, workspace_);
         return true;
     }
-    if (format_ == 0) load_up_to_processes();
+    if (layers_.empty()) load_up_to_processes();
     for (std::size_t loaded = 0; next_record_ < records_.size() && tables_.ok(); ++next_record_) {
         if (loaded >= bytes) return false;
         const auto& [record, layer] = records_[next_record_];
         wire::Reader in(record);
-        load_process(shard_, in, snapshot_format, layer->head.modules, workspace_);
+        load_process(shard_, in, layer->head.modules, workspace_);
         if (!in.ok() || !in.done()) tables_.fail();
         loaded += record.size();
     }
@@ -275,30 +252,20 @@ bool SnapshotLoader::load_piece(std::size_t bytes) {
 }
 
 void SnapshotLoader::load_up_to_processes() {
-    OpenedSnapshot opened = open_snapshot(snapshot_);
-    format_ = opened.format;
-    layers_ = std::move(opened.layers);
-    tables_ = opened.tables;
-    load_tables(shard_, layers_, tables_, format_, workspace_);
+    layers_ = open_snapshot(snapshot_);
+    tables_ = wire::Reader(layers_.back().head.tables);
+    load_tables(shard_, layers_, tables_, workspace_, &workspace_.programs);
     const std::uint64_t count = tables_.varint();
-    if (format_ == 2) {
-        for (auto left = count; left != 0 && tables_.ok(); --left)
-            load_process(shard_, tables_, format_, shard_.ran, workspace_);
-        return;
-    }
     tables_.read(checksum_);
     records_ = newest_records(layers_, RecordKind::process, 0, count);
 }
 
 void SnapshotLoader::load_after_processes() {
-    if (format_ != 2 && (shard_.processes.size() != records_.size() || checksum_of_records(shard_) != checksum_))
-        tables_.fail();
+    if (shard_.processes.size() != records_.size() || checksum_of_records(shard_) != checksum_) tables_.fail();
     shard_.subscriptions.load(tables_, shard_.processes);
-    load_draining(shard_, tables_);
-    shard_.later = tables_.get<wire::Tail<StateOfProtocol8>>();
-    shard_.sweep_walk = shard_.later.since_9.sweep_walk;
+    if (tables_.varint() != 0) tables_.fail();
+    load_tables_tail(shard_, tables_);
     index_held_deadlines(shard_);
-    if (!load_lives_of_consumers(shard_, std::exchange(shard_.later.consumers, {}))) tables_.fail();
     if (!tables_.ok() || !tables_.done()) throw std::runtime_error("the snapshot is malformed");
 }
 

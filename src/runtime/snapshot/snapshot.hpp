@@ -10,8 +10,7 @@ namespace tandem::runtime {
 
 void save_tables(ShardState& shard, Buffer& out);
 // A record names its module by its place in `modules`.
-void load_process(ShardState& shard, wire::Reader& in, std::uint32_t format, std::span<const ModuleHash> modules,
-                  Workspace& workspace);
+void load_process(ShardState& shard, wire::Reader& in, std::span<const ModuleHash> modules, Workspace& workspace);
 // These append a LayerRecord. With `is_loadable`, the saved state is loaded on trial.
 void save_record(const ProcessTable& processes, std::size_t place, std::span<const ModuleHash> modules, Buffer& out);
 void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable = nullptr);
@@ -37,8 +36,7 @@ private:
     ShardState& shard_;
     ByteView snapshot_;
     Workspace& workspace_;
-    std::uint32_t format_ = 0;  // Zero before the first piece.
-    std::vector<Layer> layers_;
+    std::vector<Layer> layers_;  // Empty before the first piece.
     wire::Reader tables_{{}};
     std::vector<std::pair<ByteView, const Layer*>> records_;
     std::size_t next_record_ = 0;
@@ -47,5 +45,7 @@ private:
 
 // The time of the last entry that it covers. It loads no module, and throws as `load_snapshot` does.
 WallTime time_of_snapshot(ByteView snapshot);
+// Reads as far as the shard's protocol, with no module, and throws as `load_snapshot` would by then.
+void examine_snapshot(ByteView snapshot, Workspace& workspace);
 
 }  // namespace tandem::runtime

@@ -84,7 +84,7 @@ void Snapshotter::begin(const to_node::TakeSnapshot& order) {
 
 // As a base, since `begin` has forgotten what the first attempt was to save.
 bool Snapshotter::try_to_begin_again() {
-    if (shard_.later.since_9.states_tried_at != shard_.position.index) return false;
+    if (shard_.states_tried_at != shard_.position.index) return false;
     begin({shard_.id, bin(), is_to_save_});
     return true;
 }

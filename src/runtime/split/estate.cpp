@@ -28,34 +28,34 @@ void load_estate(Turn& turn, ByteView estate) {
     Outbox outbox = std::exchange(shard.outbox, {});
     const std::uint64_t random = shard.random;
     const WallTime now = shard.now;
-    const Duration stepped = shard.clock_stepped();
+    const Duration stepped = shard.clock_stepped;
     const Era era = shard.era;
-    const IdOffset id_offset = shard.id_offset();
-    const bool in_outage = shard.later.in_outage;
-    const bool has_full_disks = shard.has_full_disks();
-    const std::optional<wire::Fixed64> salt = shard.later.since_9.since_10.call_keys.salt;
-    const std::uint64_t former_origin = shard.later.since_9.since_10.shared_past.former_origin;
+    const IdOffset id_offset = shard.id_offset;
+    const bool in_outage = shard.in_outage;
+    const bool has_full_disks = shard.has_full_disks;
+    const std::optional<wire::Fixed64> salt = shard.call_keys.salt;
+    const std::uint64_t former_origin = shard.shared_past.former_origin;
     load_snapshot(shard, estate, turn.workspace);
     if (shard.id >= turn.layout().size()) throw std::runtime_error("a parent's state does not name this shard");
     shard.outbox = std::move(outbox);
     shard.random = random;
     // The parent has counted the steps up to its own time.
-    shard.later.since_9.since_10.clock_stepped += std::clamp(now - shard.now, Duration{}, stepped);
+    shard.clock_stepped += std::clamp(now - shard.now, Duration{}, stepped);
     // Nobody served the processes since they left their parent.
-    if (shard.protocol >= protocol_of_true_answers) shard.skip_to(now);
+    shard.skip_to(now);
     shard.now = std::max(shard.now, now);
-    shard.later.in_outage = in_outage;
-    shard.later.since_9.since_10.has_full_disks = has_full_disks;
-    shard.later.since_9.since_10.bytes_on_full_disks = 0;
-    shard.respite().await_no_park();
-    shard.later.since_9.states_tried_at = {};  // That was a place in the parent's log.
+    shard.in_outage = in_outage;
+    shard.has_full_disks = has_full_disks;
+    shard.bytes_on_full_disks = 0;
+    shard.respite.await_no_park();
+    shard.states_tried_at = {};  // That was a place in the parent's log.
     shard.era = era_after(std::max(shard.era, era), shard.now);
-    if (id_offset > shard.id_offset()) doubt_positions(shard);
+    if (id_offset > shard.id_offset) doubt_positions(shard);
     // It cannot tell which of its parent's entries were committed before the cluster parted.
     if (former_origin != 0) note_parting(shard, {former_origin, WallTime{}});
-    shard.later.since_9.id_offset = std::max(shard.id_offset(), id_offset);
+    shard.id_offset = std::max(shard.id_offset, id_offset);
     // The parent may have set this half aside before it heard of the upgrade.
-    if (auto& inherited = shard.later.since_9.since_10.call_keys.salt; !inherited) inherited = salt;
+    if (!shard.call_keys.salt) shard.call_keys.salt = salt;
     shard.has_expiring = true;
     shard.cuts.reset();
     for (Tally& tally : shard.tallies) tally = {tally.type};  // The parent keeps the counts so far.

@@ -27,7 +27,7 @@ Names take_names(Names& names, Range range) {
 // Drops what belongs to the processes of the other half. It does not walk them.
 void keep_own_part(Turn& turn, const ProcessFilter& is_own) {
     ShardState& shard = turn.shard;
-    std::erase_if(shard.later.since_9.earlier_runs, [&](const EarlierRun& run) { return !is_own(run.process); });
+    std::erase_if(shard.earlier_runs, [&](const EarlierRun& run) { return !is_own(run.process); });
     keep_only_records_of(turn, is_own);
     shard.last_active = 0;
     turn.killed = true;  // The census has changed.

@@ -6,22 +6,54 @@
 #include "base/rare.hpp"
 #include "runtime/execute/turn.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/old_rules.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/estate.hpp"
 #include "runtime/split/half.hpp"
-#include "runtime/split/seeds_of_0_5.hpp"
 
 namespace tandem::runtime {
 namespace {
 
-enum class Manner : std::uint8_t { in_place, by_seed };
+// A shard that a recovery has set back can meet a split that a release before 0.6.0 made. That child is whole already.
+enum class Manner : std::uint8_t { in_place, long_ago };
+
+// No send has so low a number.
+constexpr SendNumber before_all_sends = (SendNumber{1} << 40U) - 1;
+
+// A place in a snapshot, where a child of a release before 0.6.0 gathered its processes.
+struct SeedArrival {
+    wire::Fixed64 checksum{};
+    ByteView bytes;
+};
 
 void begin_to_own(Turn& turn) {
     const Layout& layout = turn.layout();
     if (turn.shard.id < layout.first_count() || turn.shard.id >= layout.size())
         throw std::runtime_error("a split does not name this shard as its child");
-    turn.shard.taken.note(layout.splits()[turn.shard.id - layout.first_count()].parent, last_seed_number);
+    turn.shard.taken.note(layout.splits()[turn.shard.id - layout.first_count()].parent, before_all_sends);
     turn.has_inherited = true;
+}
+
+void begin_as_heir(Turn& turn) {
+    turn.shard.splitting->held.all = !TANDEM_PLANTED("child-sends-at-once");
+    begin_to_own(turn);
+}
+
+Splitting& splitting_of(Turn& turn) {
+    auto& splitting = turn.shard.splitting;
+    if (!splitting) splitting = std::make_unique<Splitting>(Splitting{turn.workspace.first_layout});
+    return *splitting;
+}
+
+void begin_bequest(Turn& turn, ShardId child) {
+    TANDEM_RARE("a shard forks");
+    ShardState& shard = turn.shard;
+    // The rest of the backup's stream would come to the parent alone.
+    if (shard.hold && shard.hold->phase == Hold::Phase::loading && shard.hold->received != 0)
+        shard.hold->phase = Hold::Phase::failed;
+    shard.splitting->bequest = {child, shard.position.index, shard.outbox.closing_number()};
+    // So that something is to be confirmed, even if nothing else was on its way.
+    turn.post(letter::Handover{.shard = child, .held = {.all = true}});
 }
 
 void divide(Turn& turn, ShardId child) {
@@ -53,23 +85,22 @@ void follow_splits(Turn& turn, const Splits& splits, bool is_orphan, Manner mann
     const Edition edition = layout.edition_of(shard.id);
     // An orphan that has split has nothing to bequeath, but its latest child may be waiting for a half.
     const bool starts_empty = is_orphan && !was_born;
-    const bool may_fork = was_born || (starts_empty && shard.protocol >= protocol_of_true_answers);
+    const bool may_fork = was_born || starts_empty;
     if (starts_empty) run_first_module(shard, turn.workspace);
-    // An orphan's edition also changes by its birth, to its own id. Protocol 9 takes that for a split.
-    const bool has_child = edition > shard.id || shard.protocol < protocol_of_0_6_1;
+    // An orphan's edition also changes by its birth, to its own id.
+    const bool has_child = edition > shard.id;
     const bool has_split = may_fork && has_child && edition != before.edition_of(shard.id);
     if (shard.cuts) shard.cuts->end_unsealed();
     if (has_split) {
         begin_bequest(turn, edition);
-        manner == Manner::in_place ? divide(turn, edition) : bequeath_seed(turn);
+        if (manner == Manner::in_place) divide(turn, edition);
     }
     apply_debts(turn, shard.outbox.readdress(before, layout, turn.workspace.spill, turn.outputs));
     // A shard that a recovery has set back can have missed the births of earlier children too.
     const bool has_missed_births = was_born && layout.heirs_of(shard.id, before.size()).size() > 2;
-    if (has_split && (manner == Manner::by_seed || has_missed_births)) shed(turn);
+    if (has_split && (manner == Manner::long_ago || has_missed_births)) shed(turn);
     if (!is_orphan) return;
     TANDEM_RARE("a child goes on without its parent's half");
-    splitting.arrival = {};
     splitting.held = {};
     begin_to_own(turn);
 }
@@ -80,45 +111,20 @@ const Layout& layout_of(const ShardState& shard, const Workspace& workspace) {
     return shard.splitting ? shard.splitting->layout : workspace.first_layout;
 }
 
-Splitting& splitting_of(Turn& turn) {
-    auto& splitting = turn.shard.splitting;
-    if (!splitting) splitting = std::make_unique<Splitting>(Splitting{turn.workspace.first_layout});
-    return *splitting;
-}
-
 bool is_unborn(const ShardState& shard, const Workspace& workspace) {
     return shard.id >= layout_of(shard, workspace).size();
 }
 
-void begin_bequest(Turn& turn, ShardId child) {
-    TANDEM_RARE("a shard forks");
-    ShardState& shard = turn.shard;
-    // The rest of the backup's stream would come to the parent alone.
-    if (shard.hold && shard.hold->phase == Hold::Phase::loading && shard.hold->received != 0)
-        shard.hold->phase = Hold::Phase::failed;
-    shard.splitting->bequest = {child, shard.position.index, shard.outbox.closing_number()};
-    // So that something is to be confirmed, even if nothing else was on its way.
-    turn.post(letter::Handover{.shard = child, .held = {.all = true}});
-}
-
-void begin_as_heir(Turn& turn) {
-    turn.shard.splitting->held.all = !TANDEM_PLANTED("child-sends-at-once");
-    begin_to_own(turn);
-}
-
 void on_split(Turn& turn, const event::Split& split) {
-    follow_splits(turn, split.splits, split.is_orphan, Manner::by_seed);
+    follow_splits(turn, split.splits, split.is_orphan, Manner::long_ago);
 }
 
 void on_split(Turn& turn, const event::NewSplits& news) {
     TANDEM_RARE("a shard is told only of the new splits");
-    // A copy with an older program could not have read it, so none may take it.
-    if (turn.shard.protocol < protocol_of_new_splits) throw std::runtime_error("a NewSplits is out of place");
-    follow_splits(turn, splits_after(turn, news.known, news.splits), false, Manner::by_seed);
+    follow_splits(turn, splits_after(turn, news.known, news.splits), false, Manner::long_ago);
 }
 
 void on_split(Turn& turn, const event::SplitInPlace& split) {
-    if (turn.shard.protocol < protocol_of_0_6) throw std::runtime_error("a SplitInPlace is out of place");
     follow_splits(turn, splits_after(turn, split.known, split.splits), split.is_orphan, Manner::in_place);
 }
 
@@ -144,11 +150,7 @@ void hand_over(Turn& turn, const event::Confirmed& confirmed) {
     std::vector<ShardId> held;
     for (const auto& [to, first_unconfirmed] : confirmed.lagging) {
         if (first_unconfirmed <= bequest->through) held.push_back(to);
-        // A child that is set back takes its seed and nothing more, until erasures that wait for this are done.
-        if (to == bequest->child && first_unconfirmed > last_seed_number && turn.shard.protocol >= protocol_of_0_6)
-            bequest->seed = std::string();
     }
-    if (std::ranges::count(held, bequest->child) == 0) bequest->seed = std::string();
     if (std::exchange(bequest->held, held) == held) return;
     turn.post(letter::Handover{.shard = bequest->child, .held = {.to = held}});
     if (!held.empty()) return TANDEM_RARE("a child holds its sends to a shard that lags");
@@ -181,14 +183,17 @@ void save_splitting(const ShardState& shard, Buffer& out) {
     wire::put(out, shard.splitting != nullptr);
     if (!shard.splitting) return;
     const Splitting& splitting = *shard.splitting;
-    wire::put(out, splitting.layout.splits(), splitting.bequest, splitting.arrival, splitting.held);
+    wire::put(out, splitting.layout.splits(), splitting.bequest, SeedArrival{}, splitting.held);
 }
 
 void load_splitting(ShardState& shard, wire::Reader& in, const Workspace& workspace) {
     if (!in.get<bool>()) return;
-    shard.splitting = std::make_unique<Splitting>(Splitting{Layout(workspace.first_layout.size(), in.get<Splits>()),
-                                                            in.get<std::optional<Splitting::Bequest>>(),
-                                                            in.get<Splitting::Arrival>(), in.get<HeldSends>()});
+    Layout layout(workspace.first_layout.size(), in.get<Splits>());
+    auto bequest = in.get<std::optional<Splitting::Bequest>>();
+    const auto arrival = in.get<SeedArrival>();
+    if (!arrival.bytes.empty() || (bequest && !bequest->seed.empty())) throw OlderRulesNeeded();
+    shard.splitting =
+        std::make_unique<Splitting>(Splitting{std::move(layout), std::move(bequest), in.get<HeldSends>()});
 }
 
 }  // namespace tandem::runtime

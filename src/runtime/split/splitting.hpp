@@ -32,26 +32,17 @@ struct Splitting {
         ShardId child = 0;
         LogIndex forked_at{};
         SendNumber through = 0;                    // Of all that was sent before the fork.
-        std::string seed;                          // Only for seeds_of_0_5.hpp, until the child has committed it.
+        std::string seed;                          // Empty, unless the split needs older rules.
         std::optional<std::vector<ShardId>> held;  // What the child was last told.
-    };
-    // Only for seeds_of_0_5.hpp: a child's, until its seed is whole.
-    struct Arrival {
-        wire::Fixed64 checksum{};
-        std::string bytes;
     };
 
     Layout layout;
     std::optional<Bequest> bequest;
-    Arrival arrival;
     HeldSends held;
     // From the split until the release. No snapshot is taken meanwhile, so none has this.
     bool is_child_dependent = false;
     std::shared_ptr<Half> half;  // No part of the state. It stays until the host says what is to become of it.
 };
-
-// A seed's parts were numbered below every other send, so that they came first on their channel.
-inline constexpr SendNumber last_seed_number = (SendNumber{1} << 40U) - 1;
 
 void on_split(Turn& turn, const event::Split& split);
 void on_split(Turn& turn, const event::NewSplits& news);
@@ -71,11 +62,6 @@ void hand_over(Turn& turn, const event::Confirmed& confirmed);
 // A child that has yet to get its parent's half.
 [[nodiscard]] bool is_unborn(const ShardState& shard, const Workspace& workspace);
 [[nodiscard]] bool may_take_snapshot(const ShardState& shard);
-
-// The steps that seeds_of_0_5.hpp shares.
-Splitting& splitting_of(Turn& turn);
-void begin_bequest(Turn& turn, ShardId child);
-void begin_as_heir(Turn& turn);
 
 void save_splitting(const ShardState& shard, Buffer& out);
 void load_splitting(ShardState& shard, wire::Reader& in, const Workspace& workspace);

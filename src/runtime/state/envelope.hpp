@@ -13,7 +13,7 @@ struct Envelope {
         timeout,   // That timer, whose message is the ask's purpose.
         repeat,    // A timer with the period `time`.
         returned,  // A tandem::Undelivered.
-        dated,     // A timer for a time on the clocks, and not for a delay. From protocol 10 on.
+        dated,     // A timer for a time on the clocks, and not for a delay.
     };
 
     Kind kind = Kind::question;

@@ -156,11 +156,4 @@ void Keys::load_key(wire::Reader& in, Duration postponement, const IsTruer& is_t
     oldest_first_[known->second.number - first_number_].since = age.since;
 }
 
-void Keys::load_format_2(wire::Reader& in) {
-    for (auto left = in.varint(); left != 0 && in.ok(); --left) {
-        const Age age{{in.get<wire::Fixed64>()}, in.get<WallTime>()};
-        insert(age, {.reply = in.get<std::string>()});
-    }
-}
-
 }  // namespace tandem::runtime

@@ -68,7 +68,6 @@ public:
     // Of two copies of one key it keeps the first, unless `is_truer` says so. That may first add to the second.
     using IsTruer = std::function<bool(Use& loaded, const Use& known)>;
     void load_key(wire::Reader& in, Duration postponement = {}, const IsTruer& is_truer = {});
-    void load_format_2(wire::Reader& in);
 
 private:
     // The low half of an id here has the process mixed in, and is enough to find a place in the table.

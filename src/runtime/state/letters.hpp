@@ -49,7 +49,7 @@ struct Exited {
     std::uint64_t id = 0;  // Of the latest Watch that came during that life.
 };
 
-// These two are the same with an id of zero.
+// These two are the same with an id of zero. Only 0.4.0 made them, but a stored process may still have one to send.
 struct WatchFormat2 {
     ByteView to;
     ByteView from;
@@ -67,7 +67,7 @@ struct Pressure {
     Signal signal;
 };
 
-// These two go from a shard to its child (split/splitting.hpp), and name no process.
+// These two go from a shard to its child (split/splitting.hpp), and name no process. Only older rules sent seeds.
 struct Seed {
     ByteView to;
     ByteView from;
@@ -145,7 +145,7 @@ struct TableSwitch {
     std::uint64_t change = 0;
 };
 
-// Asks for a Pressure that tells whether a hold still stands. From protocol 8 on.
+// Asks for a Pressure that tells whether a hold still stands.
 struct HoldQuery {
     ByteView to;
     ByteView from;

@@ -15,8 +15,8 @@ OutputLog::OutputLog(std::span<const RunOfRecords> runs) {
     if (era_.era == 0) era_ = {};
 }
 
-std::vector<RunOfRecords> OutputLog::runs(Protocol protocol) const {
-    if (protocol < protocol_of_0_6 || latest_ == 0) return {{.last = latest_}};
+std::vector<RunOfRecords> OutputLog::runs() const {
+    if (latest_ == 0) return {{.last = latest_}};
     const PlainIds ids(earlier_eras_);
     const std::span<const EraStart> earlier = eras_in(earlier_eras_);
     std::vector<EraStart> eras(earlier.begin(), earlier.end());
@@ -160,7 +160,7 @@ void OutputLog::save(Buffer& out) const {
     wire::put(out, era_, earlier_eras_);
 }
 
-void OutputLog::load(wire::Reader& in, std::uint32_t format) {
+void OutputLog::load(wire::Reader& in) {
     in.read(latest_);
     records_.append(in.get<ByteView>());
     for (const Block& block : in.get<std::vector<Block>>()) {
@@ -168,7 +168,6 @@ void OutputLog::load(wire::Reader& in, std::uint32_t format) {
         blocks_.push_back(block);
     }
     if (!blocks_.empty() && latest_ == 0) in.fail();
-    if (format == 2) return;
     in.read(era_);
     earlier_eras_ = in.get<std::vector<EraStart>>();
 }

@@ -16,10 +16,6 @@ struct Retention {
     std::uint64_t records = limits::output_records;
 
     [[nodiscard]] bool keeps_few() const { return records < limits::output_records; }
-    // A box of 0.5.1 keeps the default at least, and every copy must keep the same.
-    [[nodiscard]] Retention under(Protocol protocol) const {
-        return keeps_few() && protocol < protocol_of_0_6 ? Retention{age} : *this;
-    }
 };
 
 // Records that follow each other, up to `last`, with one era and one offset of their ids.
@@ -36,9 +32,9 @@ public:
     // It has no records, and its next follows these runs.
     explicit OutputLog(std::span<const RunOfRecords> runs);
 
-    // What outlasts the records, oldest first. Before protocol 9 that was only the last number.
-    [[nodiscard]] std::vector<RunOfRecords> runs(Protocol protocol) const;
-    void drop_records(Protocol protocol) { *this = OutputLog(runs(protocol)); }
+    // What outlasts the records, oldest first.
+    [[nodiscard]] std::vector<RunOfRecords> runs() const;
+    void drop_records() { *this = OutputLog(runs()); }
 
     [[nodiscard]] RecordNumber latest() const { return latest_; }
     [[nodiscard]] std::uint64_t latest_id() const;
@@ -70,7 +66,7 @@ public:
     // Counts every record as written that much later.
     void postpone(Duration by);
     void save(Buffer& out) const;
-    void load(wire::Reader& in, std::uint32_t format);
+    void load(wire::Reader& in);
 
 private:
     struct Block {

@@ -86,12 +86,12 @@ struct Process {
     }
     // New events must wait behind the mail.
     [[nodiscard]] bool is_behind() const { return ties && (ties->parked || !ties->mail.empty()); }
-    [[nodiscard]] bool must_keep(Cause cause, Protocol protocol) const {
+    [[nodiscard]] bool must_keep(Cause cause) const {
         if (!ties) return false;
         // An input overtakes waiting messages, since its answer must tell what its handler did.
-        if (cause == Cause::input && protocol >= protocol_of_true_answers) return is_parked();
+        if (cause == Cause::input) return is_parked();
         if (ties->slice == 0 || ties->parked) return is_behind() || ties->on_trial;
-        return cause == Cause::input ? ties->inputs_in_mail != 0 : is_behind() || ties->has_used_slice();
+        return is_behind() || ties->has_used_slice();
     }
     // It has been resumed, and has not yet run all the inputs that it took while it was parked.
     [[nodiscard]] bool is_working_off_inputs() const { return ties && ties->inputs_in_mail != 0 && !ties->parked; }

@@ -25,24 +25,24 @@ struct SavedTies {
     std::vector<ByteView> watching;
 };
 
-// What format 3 added. The ids are in the order of the names above.
-struct TiesOfFormat3 {
+// They follow the mail. The ids are in the order of the names above.
+struct TiesAfterMail {
     WallTime slice_ends;
     std::vector<std::uint64_t> watcher_ids;
     std::vector<WatchIds> watching_ids;
     LogLines log;
 };
 
-struct TiesOfProtocol10 {
+struct TiesOfFlow {
     UnsentAge unsent_age;
     bool presses_broadcasters = false;
     std::uint32_t slow_inputs = 0;
     std::vector<Waiter> waiters;
-    friend bool operator==(const TiesOfProtocol10&, const TiesOfProtocol10&) = default;
+    friend bool operator==(const TiesOfFlow&, const TiesOfFlow&) = default;
 };
 
-// What protocol 8 added.
-struct TiesOfProtocol8 {
+// Left out while they have their defaults.
+struct RareTies {
     struct Told {
         ByteView of;
         std::uint32_t sweeps = 0;
@@ -53,8 +53,8 @@ struct TiesOfProtocol8 {
     bool on_trial = false;
     std::uint32_t inputs_since_tick = 0;
     WallTime holds_queried;
-    wire::Tail<TiesOfProtocol10> since_10;
-    friend bool operator==(const TiesOfProtocol8&, const TiesOfProtocol8&) = default;
+    wire::Tail<TiesOfFlow> flow;
+    friend bool operator==(const RareTies&, const RareTies&) = default;
 };
 
 struct Life {
@@ -100,16 +100,15 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
                              views_of(ties.watching)});
     wire::put(out, ties.mail.size());
     ties.mail.save(out);
-    wire::put(out, TiesOfFormat3{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
+    wire::put(out, TiesAfterMail{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
     wire::put(out, ties.unsent.size());
     ties.unsent.save(out);
-    wire::Tail<TiesOfProtocol8> latest{
-        {{},
-         {ties.claims.begin(), ties.claims.end()},
-         ties.on_trial,
-         ties.inputs_since_tick,
-         ties.holds_queried,
-         {{ties.unsent_age, ties.presses_broadcasters, ties.slow_inputs, ties.waiters}}}};
+    wire::Tail<RareTies> latest{{{},
+                                 {ties.claims.begin(), ties.claims.end()},
+                                 ties.on_trial,
+                                 ties.inputs_since_tick,
+                                 ties.holds_queried,
+                                 {{ties.unsent_age, ties.presses_broadcasters, ties.slow_inputs, ties.waiters}}}};
     for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
     wire::put(out, latest);
 }
@@ -121,7 +120,7 @@ void load_spool(Spool<Record>& spool, wire::Reader& in, Spill* spill) {
         spool.push_front(record);
 }
 
-void load_ties(Process& process, wire::Reader& in, std::uint32_t format, Spill* spill) {
+void load_ties(Process& process, wire::Reader& in, Spill* spill) {
     const auto saved = in.get<SavedTies>();
     Ties& ties = ensure(process.ties);
     ties.parked = saved.parked;
@@ -134,22 +133,22 @@ void load_ties(Process& process, wire::Reader& in, std::uint32_t format, Spill* 
     ties.signal = saved.signal;
     ties.feeders = names_of(saved.feeders);
     load_spool(ties.mail, in, spill);
-    const TiesOfFormat3 later = format == 2 ? TiesOfFormat3{} : in.get<TiesOfFormat3>();
+    const auto later = in.get<TiesAfterMail>();
     ties.slice_ends = later.slice_ends;
     ties.log = later.log;
     ties.watchers = map_of(saved.watchers, later.watcher_ids);
     ties.watching = map_of(saved.watching, later.watching_ids);
-    if (format != 2) load_spool(ties.unsent, in, spill);
-    const auto latest = format == 2 ? wire::Tail<TiesOfProtocol8>{} : in.get<wire::Tail<TiesOfProtocol8>>();
+    load_spool(ties.unsent, in, spill);
+    const auto latest = in.get<wire::Tail<RareTies>>();
     for (const auto& [of, sweeps] : latest.told) ties.told_of.emplace(of, sweeps);
     ties.claims = {latest.claims.begin(), latest.claims.end()};
     ties.on_trial = latest.on_trial;
     ties.inputs_since_tick = latest.inputs_since_tick;
     ties.holds_queried = latest.holds_queried;
-    ties.unsent_age = latest.since_10.unsent_age;
-    ties.presses_broadcasters = latest.since_10.presses_broadcasters;
-    ties.slow_inputs = latest.since_10.slow_inputs;
-    ties.waiters = latest.since_10.waiters;
+    ties.unsent_age = latest.flow.unsent_age;
+    ties.presses_broadcasters = latest.flow.presses_broadcasters;
+    ties.slow_inputs = latest.flow.slow_inputs;
+    ties.waiters = latest.flow.waiters;
     ties.mail.for_each([&](const Event& mail) {
         ties.broadcasts_in_mail += mail.cause == Cause::broadcast ? 1 : 0;
         ties.replies_in_mail.add(mail.message);
@@ -181,7 +180,7 @@ void save_life(const Process& process, Buffer& out, bool* is_loadable) {
     wire::put(out, process.timers->last_id());
 }
 
-void load_life(Process& process, wire::Reader& in, std::uint32_t format, const TypeInModule& type_in) {
+void load_life(Process& process, wire::Reader& in, const TypeInModule& type_in) {
     const auto module = in.get<std::uint32_t>();
     const auto life = in.get<Life>();
     process.rate.load(in);
@@ -190,8 +189,8 @@ void load_life(Process& process, wire::Reader& in, std::uint32_t format, const T
         if (timers == SavedTimers::after_steps)
             ensure(process.timers).rebase_clock_steps(credible_steps(in.get<Duration>()));
         ensure(process.timers).load(in);
-        if (format != 2) process.timers->load_deadlines(in);
-        if (format != 2) process.timers->skip_ids_to(in.varint());
+        process.timers->load_deadlines(in);
+        process.timers->skip_ids_to(in.varint());
     }
     constexpr std::uint8_t event_count_bits = 64;
     if (!in.ok() || life.audit_shift >= event_count_bits) return in.fail();
@@ -221,11 +220,11 @@ std::size_t write_body(const Process& process, std::uint32_t module, Buffer& out
     return module_at;
 }
 
-void read_body(Process& process, wire::Reader& in, std::uint32_t format, const TypeInModule& type_in, Spill* spill) {
-    if (format != 2) process.producers.load(in);  // Those of format 2 need the shard's time, so the caller reads them.
-    if (in.get<bool>()) load_life(process, in, format, type_in);
-    if (in.get<bool>()) ensure(process.output).log.load(in, format);
-    if (in.get<bool>()) load_ties(process, in, format, spill);
+void read_body(Process& process, wire::Reader& in, const TypeInModule& type_in, Spill* spill) {
+    process.producers.load(in);
+    if (in.get<bool>()) load_life(process, in, type_in);
+    if (in.get<bool>()) ensure(process.output).log.load(in);
+    if (in.get<bool>()) load_ties(process, in, spill);
 }
 
 }  // namespace tandem::runtime

@@ -8,7 +8,7 @@
 
 namespace tandem::runtime {
 
-inline constexpr std::uint32_t snapshot_format = 3;  // Format 2, of 0.4.0, is read too.
+inline constexpr std::uint32_t snapshot_format = 3;
 
 // A record is the process's name and then its *body*. A body names its module by a number, which means something only
 // to whatever holds the record.
@@ -20,7 +20,7 @@ std::size_t write_body(const Process& process, std::uint32_t module, Buffer& out
 // Null if the number names no module that has the process's type.
 using TypeInModule = std::function<const ProcessType*(std::uint32_t module)>;
 // The process's state then stands for bytes of the body. Without `spill`, all its mail is held in memory.
-void read_body(Process& process, wire::Reader& in, std::uint32_t format, const TypeInModule& type_in, Spill* spill);
+void read_body(Process& process, wire::Reader& in, const TypeInModule& type_in, Spill* spill);
 
 // Writes what `write()` appends to `out` as a wire ByteView, without copying it. The length is a varint padded to a
 // fixed width, so that it can be filled in afterwards.

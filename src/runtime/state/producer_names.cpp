@@ -7,9 +7,9 @@
 
 namespace tandem::runtime {
 
-void ProducerNames::add(ProducerId producer, std::string_view name, Protocol protocol) {
+void ProducerNames::add(ProducerId producer, std::string_view name) {
     // Without its name, an expiring producer's numbers would stay for good.
-    const bool is_needed = protocol >= protocol_of_0_6 && expiry_of_producer(name) != WallTime::max();
+    const bool is_needed = expiry_of_producer(name) != WallTime::max();
     if (is_needed || names_.size() < limits::producer_names) insert(producer, name);
 }
 

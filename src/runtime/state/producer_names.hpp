@@ -13,7 +13,7 @@ namespace tandem::runtime {
 
 class ProducerNames {
 public:
-    void add(ProducerId producer, std::string_view name, Protocol protocol);
+    void add(ProducerId producer, std::string_view name);
     void forget(ProducerId producer);
     void forget_expired(WallTime by);
     // Empty if it is not known.

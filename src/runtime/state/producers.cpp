@@ -11,7 +11,7 @@
 namespace tandem::runtime {
 namespace {
 
-// The flags of a saved producer. The second and third are from protocol 9 on, and the rest from 10.
+// The flags of a saved producer.
 constexpr unsigned saved_as_disputed = 1;
 constexpr unsigned saved_with_refusals = 2;
 constexpr unsigned saved_with_open_inputs = 4;
@@ -47,11 +47,8 @@ std::size_t Producers::Other::all_bytes() const {
     return static_cast<std::size_t>(bytes[plain] + bytes[deferred] + bytes[notice]);
 }
 
-void Producers::Other::note_forgotten(const Reply& reply, Protocol protocol) {
-    if (protocol < protocol_of_true_answers) return;
-    forgotten_made = forgotten_through == 0 ? reply.made : std::max(forgotten_made, reply.made);
+void Producers::Other::note_forgotten(const Reply& reply) {
     forgotten_through = std::max(forgotten_through, reply.seq);
-    if (protocol < protocol_of_0_6) return;
     forgotten_made = {};
     if (notice_in(reply.message, Notice::Kind::refused)) refused_through = std::max(refused_through, reply.seq);
 }
@@ -63,24 +60,23 @@ Producers::Reply Producers::Other::take_oldest() {
     return oldest;
 }
 
-void Producers::Other::forget_while(Protocol protocol, const auto& is_unwanted) {
-    while (!replies.empty() && is_unwanted(replies.front())) note_forgotten(take_oldest(), protocol);
+void Producers::Other::forget_while(const auto& is_unwanted) {
+    while (!replies.empty() && is_unwanted(replies.front())) note_forgotten(take_oldest());
 }
 
-void Producers::Other::forget_if(Protocol protocol, const auto& is_unwanted) {
+void Producers::Other::forget_if(const auto& is_unwanted) {
     for (Fifo<Reply> all = std::exchange(replies, {}); !all.empty(); all.pop_front()) {
         if (is_unwanted(all.front())) {
             count(all.front(), -1);
-            note_forgotten(all.front(), protocol);
+            note_forgotten(all.front());
         } else {
             replies.push_back(std::move(all.front()));
         }
     }
 }
 
-void Producers::Other::forget_oldest(Protocol protocol, Sort sort, std::size_t down_to_bytes) {
-    forget_if(protocol,
-              [&](const Reply& old) { return std::cmp_greater(bytes[sort], down_to_bytes) && old.sort() == sort; });
+void Producers::Other::forget_oldest(Sort sort, std::size_t down_to_bytes) {
+    forget_if([&](const Reply& old) { return std::cmp_greater(bytes[sort], down_to_bytes) && old.sort() == sort; });
 }
 
 WallTime Producers::Other::end_of(const Reply& reply) const {
@@ -88,17 +84,15 @@ WallTime Producers::Other::end_of(const Reply& reply) const {
     return reply.made + (lasts ? limits::latest_reply_age : limits::earlier_reply_age);
 }
 
-bool Producers::is_full(const Other* other, Protocol protocol) {
+bool Producers::is_full(const Other* other) {
     if (other == nullptr || other->all_bytes() < limits::kept_reply_bytes) return false;
-    if (protocol < protocol_of_true_answers) return other->replies.back().message.size() >= limits::large_reply_bytes;
     return other->large_replies != 0 && std::cmp_greater_equal(other->bytes[plain], limits::kept_reply_bytes);
 }
 
-void Producers::make_room(ProducerId producer, Protocol protocol) {
+void Producers::make_room(ProducerId producer) {
     Other& other = move_to_others(producer);
-    if (protocol < protocol_of_true_answers) return drop_replies(producer, other.numbering.seq);
-    other.forget_if(protocol, [](const Reply& old) { return old.is_large(); });
-    other.forget_oldest(protocol, plain, limits::kept_reply_bytes / 2);  // Or the next large one would fill it again.
+    other.forget_if([](const Reply& old) { return old.is_large(); });
+    other.forget_oldest(plain, limits::kept_reply_bytes / 2);  // Or the next large one would fill it again.
 }
 
 std::size_t Producers::bytes_of(const Other& other) {
@@ -268,20 +262,16 @@ std::optional<std::uint64_t> Producers::first_reply_from(ProducerId producer, st
     return found == other->replies.end() ? std::nullopt : std::optional(found->seq);
 }
 
-void Producers::keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now, Protocol protocol) {
+void Producers::keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now) {
     constexpr std::array room{limits::kept_reply_bytes, limits::kept_deferred_reply_bytes, limits::kept_notice_bytes};
     if (seq > numbering(producer).seq) return;
     Other& other = move_to_others(producer);
     if (!other.replies.empty() && other.replies.back().seq >= seq) return;
-    const bool by_sort = protocol >= protocol_of_true_answers;
-    other.forget_while(protocol, [&](const Reply& old) {
-        return other.has_expired(old, now) || (!by_sort && other.all_bytes() >= limits::kept_reply_bytes);
-    });
+    other.forget_while([&](const Reply& old) { return other.has_expired(old, now); });
     other.add({seq, now, std::string(reply)});
     // Forgetting passes over them all, so it waits until there is much to forget.
     const Sort sort = other.replies.back().sort();
-    if (by_sort && std::cmp_greater(other.bytes[sort], room[sort] + room[sort] / 4))
-        other.forget_oldest(protocol, sort, room[sort]);
+    if (std::cmp_greater(other.bytes[sort], room[sort] + room[sort] / 4)) other.forget_oldest(sort, room[sort]);
 }
 
 void Producers::replace_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now) {
@@ -300,32 +290,17 @@ void Producers::drop_replies(ProducerId producer, std::uint64_t through) {
     while (!other->replies.empty() && other->replies.front().seq <= through) other->take_oldest();
 }
 
-void Producers::drop_replies(bool keeps_notices) {
+void Producers::forget_replies() {
     if (!others_) return;
-    for (auto& [producer, other] : *others_) {
-        const Other before = std::exchange(other, {other.numbering, other.disputed});
-        for (const Reply& reply : before.replies) {
-            if (keeps_notices && is_sealed(reply.message)) other.add(reply);
-        }
-    }
-    return_to_usual_case();
+    for (auto& [producer, other] : *others_) other.forget_if([](const Reply& /*reply*/) { return true; });
 }
 
-void Producers::forget_replies(Protocol protocol) {
-    if (protocol < protocol_of_0_6 || !others_) return drop_replies();
-    for (auto& [producer, other] : *others_) other.forget_if(protocol, [](const Reply& /*reply*/) { return true; });
-}
-
-void Producers::expire_replies(WallTime now, Protocol protocol) {
+void Producers::expire_replies(WallTime now) {
     if (!others_) return;
     for (auto& entry : *others_) {
         Other& other = entry.second;
-        other.forget_while(protocol, [&](const Reply& old) { return other.has_expired(old, now); });
-        if (protocol >= protocol_of_0_6) {
-            other.forgotten_made = {};
-        } else if (now - other.forgotten_made > limits::latest_reply_age) {
-            other.forgotten_through = 0;
-        }
+        other.forget_while([&](const Reply& old) { return other.has_expired(old, now); });
+        other.forgotten_made = {};
         if (other.replies.empty()) other.replies = {};
     }
     return_to_usual_case();
@@ -411,16 +386,6 @@ void Producers::load(wire::Reader& in) {
         }
     }
     if (TANDEM_PLANTED("producers-not-in-snapshot")) *this = {};
-}
-
-void Producers::load_format_2(wire::Reader& in, WallTime now) {
-    in.read(first_numbering_.seq);
-    if (first_numbering_.seq != 0) in.read(first_);
-    for (auto left = in.varint(); left != 0 && in.ok(); --left) {
-        Other& other = move_to_others(in.get<ProducerId>());
-        in.read(other.numbering.seq);
-        if (auto reply = in.get<std::string>(); !reply.empty()) other.add({other.numbering.seq, now, std::move(reply)});
-    }
 }
 
 }  // namespace tandem::runtime

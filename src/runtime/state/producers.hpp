@@ -61,7 +61,7 @@ public:
     [[nodiscard]] InputDigest digest_of(ProducerId producer, std::uint64_t seq) const;
     void forget(ProducerId producer);
     void forget_all(std::span<const ProducerId> producers);
-    // From protocol 10 on, each producer remembers through which number its inputs have been erased.
+    // Each producer remembers through which number its inputs have been erased.
     void note_erasure();
     [[nodiscard]] std::vector<ErasedNumbering> erased_numberings() const;
     void put_back(const ErasedNumbering& erased);
@@ -70,7 +70,7 @@ public:
         return other != nullptr && seq <= other->erased_through;
     }
 
-    // From protocol 10 on, a producer belongs to the limits of the token that used its latest number.
+    // A producer belongs to the limits of the token that used its latest number.
     // Empty for one that has had no input since.
     [[nodiscard]] std::optional<ByteView> owner(ProducerId producer) const;
     // After `advance`.
@@ -98,20 +98,17 @@ public:
     // The lowest number from that one on for which a reply is kept.
     [[nodiscard]] std::optional<std::uint64_t> first_reply_from(ProducerId producer, std::uint64_t seq) const;
     // Does nothing unless `seq` is used up, and above that of every reply kept.
-    void keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now, Protocol protocol);
+    void keep_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now);
     // Does nothing unless one is kept for that number.
     void replace_reply(ProducerId producer, std::uint64_t seq, ByteView reply, WallTime now);
     // One more reply could push out a large one that its gateway has yet to fetch.
-    [[nodiscard]] bool is_full_of_replies(ProducerId producer, Protocol protocol) const {
-        return others_ && is_full(find(producer), protocol);
-    }
+    [[nodiscard]] bool is_full_of_replies(ProducerId producer) const { return others_ && is_full(find(producer)); }
     // For a producer that is so full, once its gateway has had them all.
-    void make_room(ProducerId producer, Protocol protocol);
+    void make_room(ProducerId producer);
     void drop_replies(ProducerId producer, std::uint64_t through);
-    void drop_replies(bool keeps_notices = false);
     // Drops them all, and tells repeats so.
-    void forget_replies(Protocol protocol);
-    void expire_replies(WallTime now, Protocol protocol);
+    void forget_replies();
+    void expire_replies(WallTime now);
     // Counts every reply as made that much later.
     void postpone(Duration by);
     [[nodiscard]] bool has_replies() const;
@@ -131,7 +128,6 @@ public:
 
     void save(Buffer& out) const;
     void load(wire::Reader& in);
-    void load_format_2(wire::Reader& in, WallTime now);
 
 private:
     enum Sort : std::uint8_t { plain, deferred, notice };
@@ -156,7 +152,7 @@ private:
         std::uint64_t forgotten_through = 0;
         std::uint64_t refused_through = 0;
         std::uint64_t erased_through = 0;
-        WallTime forgotten_made;  // Before protocol 9, the first mark expired by this time. Zero if it stays.
+        WallTime forgotten_made;  // Zero, unless 0.5.1 saved it. The next sweep clears it.
         std::unique_ptr<OpenInputs> open;
         std::string owners_limits;
         std::unique_ptr<Tenure> tenure;
@@ -167,10 +163,10 @@ private:
         void add(Reply reply);
         void count(const Reply& reply, int times);
         Reply take_oldest();
-        void note_forgotten(const Reply& reply, Protocol protocol);
-        void forget_while(Protocol protocol, const auto& is_unwanted);
-        void forget_if(Protocol protocol, const auto& is_unwanted);
-        void forget_oldest(Protocol protocol, Sort sort, std::size_t down_to_bytes);
+        void note_forgotten(const Reply& reply);
+        void forget_while(const auto& is_unwanted);
+        void forget_if(const auto& is_unwanted);
+        void forget_oldest(Sort sort, std::size_t down_to_bytes);
         [[nodiscard]] std::size_t all_bytes() const;
         // Or a mark that will expire as they do.
         [[nodiscard]] bool has_replies() const {
@@ -186,7 +182,7 @@ private:
         const auto found = others_->find(producer);
         return found == others_->end() ? nullptr : &found->second;
     }
-    static bool is_full(const Other* other, Protocol protocol);
+    static bool is_full(const Other* other);
     static std::size_t bytes_of(const Other& other);
     Other& move_to_others(ProducerId producer);
     void advance_other(ProducerId producer, InputDigest digest);

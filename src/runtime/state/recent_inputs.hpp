@@ -16,13 +16,12 @@ namespace tandem::runtime {
 // Adding only appends, which costs no cache miss. Searching is slower, and is needed only for a repeat.
 class RecentInputs {
 public:
-    void add(const request::Input& input, InputDigest digest, Protocol protocol) {
-        const bool is_whole = protocol >= protocol_of_true_answers;
-        const std::ptrdiff_t kept = (is_whole ? halves : 1) * limits::recent_inputs;
+    void add(const request::Input& input, InputDigest digest) {
+        constexpr std::ptrdiff_t kept = halves * limits::recent_inputs;
         if (std::ssize(items_) >= 2 * kept) items_.erase(items_.begin(), items_.end() - kept);
         const std::uint64_t key = key_of(input);
         items_.push_back(key | (digest & digest_mask));
-        if (is_whole) items_.push_back(key_of_high_half(key) | (digest >> half_bits));
+        items_.push_back(key_of_high_half(key) | (digest >> half_bits));
     }
 
     // Empty if the input that had this number is no longer among them.
@@ -60,7 +59,7 @@ private:
                ~digest_mask;
     }
 
-    // Oldest first. Each is a key and the low half of a digest. From protocol 8 on, the next has the high half.
+    // Oldest first. Each is a key and the low half of a digest. The next has the high half, unless 0.5.0 saved it.
     std::vector<std::uint64_t> items_;
 };
 

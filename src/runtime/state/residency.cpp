@@ -49,11 +49,10 @@ std::uint32_t memory_of(const Process& process) {
 }
 
 // Other tables point to the rest, or count on finding them awake.
-bool can_rest(const ShardState& shard, const Process& process) {
+bool can_rest(const Process& process) {
     if (process.cannot_rest || (process.ties && (!process.ties->is_still() || process.ties->empty()))) return false;
     if (process.ties && process.ties->mail_bytes > most_mail) return false;
     if (process.output && (!process.output->subscribers.empty() || process.latest_record() == 0)) return false;
-    if (shard.in_format_2 && (process.timers || process.ties || process.output)) return false;
     if (!process.instance) return process.output || process.ties || !process.producers.empty();
     const ProcessType& type = process.instance.type();
     // Each rest would leak, or stop the node again.
@@ -90,7 +89,7 @@ bool Residency::rest(Process& process, RecordStore& store) {
 bool Residency::settle(std::size_t place, bool is_quiet, RecordStore& store) {
     ProcessTable& table = shard_.processes;
     Process& process = *table.homes_[place].process();
-    const bool rests = should_rest(process, is_quiet, store) && can_rest(shard_, process) && rest(process, store);
+    const bool rests = should_rest(process, is_quiet, store) && can_rest(process) && rest(process, store);
     if (!rests) {
         table.awake_bytes_ -= table.homes_[place].awake_bytes();
         table.homes_[place] = {&process, memory_of(process)};

@@ -80,7 +80,7 @@ void RestingRecords::unpack(Packed packed, Process& process, Buffer& body) const
     take_module_place(bytes);
     wire::Reader in(bytes);
     read_body(
-        process, in, snapshot_format, [&](std::uint32_t /*module*/) { return habit.type; }, nullptr);
+        process, in, [&](std::uint32_t /*module*/) { return habit.type; }, nullptr);
     TANDEM_CHECK(in.ok());
     process.tally = habit.tally;
 }

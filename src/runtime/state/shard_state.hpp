@@ -33,13 +33,6 @@
 
 namespace tandem::runtime {
 
-// Letters within a group. They are replayed and never logged, and only in format 2 do they outlast their run.
-struct LocalLetters {
-    Buffer letters;  // Frames of letter::Any.
-    // This many of the first bytes outlasted an entry, and count towards their authors' debts.
-    std::uint64_t charged = 0;
-};
-
 using Tally = from_node::Census::OfType;
 
 // See execute/producer_deletion.hpp.
@@ -47,72 +40,6 @@ struct ProducerDeletion {
     ProducerId producer{};
     Walk walk;
     friend bool operator==(const ProducerDeletion&, const ProducerDeletion&) = default;
-};
-
-// It must keep its defaults until the shard runs that protocol, so that a box of 0.6.0 can load the snapshot.
-struct StateOfProtocol10 {
-    CallKeyBasis call_keys;
-    std::vector<HeldGroup> held_groups;  // By name.
-    std::vector<Prompt> prompts;
-    Stamp read_through = 0;  // The latest that any consumer's reader has been told, without its count of restores.
-    SharedPast shared_past;
-    // Once it may have lost inputs: whose positions have been read since, sorted.
-    std::optional<std::vector<wire::Fixed64>> position_readers;
-    std::vector<wire::Fixed64> table_changes;  // The ids of the latest, oldest first.
-    std::vector<Rehearsed> rehearsed;
-    EarlyBroadcasts early_broadcasts;
-    bool has_full_disks = false;
-    std::vector<ProducerDeletion> deletions;
-    Duration clock_stepped{};           // The sum of all its ClockSteps, and its ancestors'.
-    Duration restored_clock_stepped{};  // That of the shard whose processes a restore is loading.
-    ShownStates shown_states;
-    Respite respite;
-    std::uint64_t bytes_on_full_disks = 0;             // Of the messages that it has handled since they filled.
-    std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
-    std::uint64_t unfit_deploy = 0;           // The `began` of the latest request::PrepareIfFit that failed its check.
-    std::optional<ErasureMark> latest_trace;  // The last entry that has put something erased back into a log.
-    wire::Tail<SeenInRestore> seen_in_restore;
-    friend bool operator==(const StateOfProtocol10&, const StateOfProtocol10&) = default;
-};
-
-// It must keep its defaults until the shard runs that protocol, so that a box of 0.5.1 can load the snapshot.
-struct StateOfProtocol9 {
-    ErasureMark latest_erasure;
-    std::vector<LogPause> pauses;
-    bool was_set_back = false;  // It, or an ancestor, has had its tables replaced after a recovery.
-    std::vector<EarlierRun> earlier_runs;
-    RecentBlanks blanks;
-    ProducerExpiry producer_expiry;
-    IdOffset id_offset = 0;  // Of the records that are emitted now. It changes only together with the era.
-    std::vector<ComingDeploy> coming_deploys;
-    std::vector<Survey> surveys;
-    std::optional<Survey> passed_survey;  // Of the states as the running module has them.
-    Walk conversion;                      // Of the states to the running module.
-    LogIndex states_tried_at{};           // At the end of this entry, every state was loaded on trial.
-
-    // For when states have changed in some other way than by their events.
-    void forget_surveys() {
-        surveys.clear();
-        passed_survey.reset();
-    }
-    std::vector<ProducerPosition> positions;
-    bool has_restored_positions = false;
-    std::vector<AcknowledgedParts> acknowledged_parts;
-    Walk sweep_walk;  // A copy for snapshots of ShardState's, which every entry looks at.
-    wire::Tail<StateOfProtocol10> since_10;
-    friend bool operator==(const StateOfProtocol9&, const StateOfProtocol9&) = default;
-};
-
-// What protocol 8 added to a snapshot. It must keep its defaults until the shard runs that protocol.
-struct StateOfProtocol8 {
-    bool in_outage = false;  // Its primary can commit nothing, so no client can use what it keeps.
-
-    RecentCommands commands;
-    RecentBatches batches;
-    std::vector<ConsumerLife> consumers;  // By name. Filled only while a snapshot is saved or loaded.
-    std::optional<LatestCheck> latest_check;
-    wire::Tail<StateOfProtocol9> since_9;
-    friend bool operator==(const StateOfProtocol8&, const StateOfProtocol8&) = default;
 };
 
 // What most events touch comes first, so that it shares cache lines. The small tables lie within it, so that they share
@@ -127,10 +54,9 @@ struct ShardState {
     Era era = 0;                        // Of the records that are emitted now.
     const Program* program = nullptr;   // Null until there is a module.
     const Program* prepared = nullptr;  // Set between a deploy's two steps.
-    Protocol protocol = first_rolling_protocol;
-    bool in_format_2 = false;    // It is replaying a log of 0.4.0, and must yield what that did.
-    bool has_cuts = false;       // Whether `cuts` is set, which lies in a cold cache line.
-    std::unique_ptr<Hold> hold;  // Set from the start of a restore until the release.
+    Protocol protocol = 0;              // Zero until the first entry has named one.
+    bool has_cuts = false;              // Whether `cuts` is set, which lies in a cold cache line.
+    std::unique_ptr<Hold> hold;         // Set from the start of a restore until the release.
     std::unique_ptr<Splitting> splitting;
     std::unique_ptr<Consumers> consumers;  // Null while there are none.
     std::unique_ptr<Broadcasts> broadcasts;
@@ -138,7 +64,7 @@ struct ShardState {
     Caution caution;
     bool has_expiring = true;  // Some reply or record may yet expire. It only makes a primary ask for Ticks.
     Digests digests;
-    LocalLetters local;
+    Buffer local_letters;  // Frames of letter::Any, within a group. They are replayed and never logged.
     Outbox outbox;
     Walk sweep_walk;
     Names parked;
@@ -164,15 +90,66 @@ struct ShardState {
     bool was_restored = false;
     Names waited_at;  // Inputs or timers may wait for the mail of these. It only has a primary name them sooner.
     std::uint64_t killed_bytes = 0;  // Of states, since this copy last saved a base. Never affects execution.
-    wire::Tail<StateOfProtocol8> later;
+
+    // From here to `seen_in_restore` is the tail of a snapshot's tables (snapshot/tables_tail.hpp).
+    bool in_outage = false;  // Its primary can commit nothing, so no client can use what it keeps.
+    bool has_full_disks = false;
+    std::uint64_t bytes_on_full_disks = 0;  // Of the messages that it has handled since they filled.
+    Respite respite;
+    IdOffset id_offset = 0;    // Of the records that are emitted now. It changes only together with the era.
+    Duration clock_stepped{};  // The sum of all its ClockSteps, and its ancestors'.
+    std::vector<LogPause> pauses;
+    std::vector<EarlierRun> earlier_runs;
+    EarlyBroadcasts early_broadcasts;
+    std::vector<HeldGroup> held_groups;  // By name.
+    ShownStates shown_states;
+    CallKeyBasis call_keys;
+
+    // Deploys.
+    std::vector<ComingDeploy> coming_deploys;
+    std::optional<LatestCheck> latest_check;
+    std::vector<Survey> surveys;
+    std::optional<Survey> passed_survey;  // Of the states as the running module has them.
+    std::vector<Rehearsed> rehearsed;
+    Walk conversion;                 // Of the states to the running module.
+    LogIndex states_tried_at{};      // At the end of this entry, every state was loaded on trial.
+    std::uint64_t unfit_deploy = 0;  // The `began` of the latest request::PrepareIfFit that failed its check.
+
+    // Producers and commands.
+    std::vector<ProducerDeletion> deletions;
+    RecentBatches batches;
+    RecentBlanks blanks;
+    ProducerExpiry producer_expiry;
+    std::vector<ProducerPosition> positions;
+    // Once it may have lost inputs: whose positions have been read since, sorted.
+    std::optional<std::vector<wire::Fixed64>> position_readers;
+    RecentCommands commands;
+    std::vector<wire::Fixed64> table_changes;  // The ids of the latest, oldest first.
+
+    // Consumers.
+    std::vector<AcknowledgedParts> acknowledged_parts;
+    std::vector<Prompt> prompts;
+    Stamp read_through = 0;  // The latest that any consumer's reader has been told, without its count of restores.
+    SharedPast shared_past;
+
+    // Erasures, recoveries and restores.
+    ErasureMark latest_erasure;
+    std::optional<ErasureMark> latest_trace;  // The last entry that has put something erased back into a log.
+    bool was_set_back = false;                // It, or an ancestor, has had its tables replaced after a recovery.
+    bool has_restored_positions = false;
+    Duration restored_clock_stepped{};                 // That of the shard whose processes a restore is loading.
+    std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
+    SeenInRestore seen_in_restore;
+
     std::unique_ptr<Tables> tables;
     std::unique_ptr<Cuts> cuts;  // After the tables that it watches.
 
-    // Only for format 2.
-    std::uint64_t last_timer = 0;
-    WallTime next_slices;
-    Fifo<Process*> draining;  // Those that have mail to work off.
-
+    [[nodiscard]] bool has_begun() const { return protocol != 0; }
+    // For when states have changed in some other way than by their events.
+    void forget_surveys() {
+        surveys.clear();
+        passed_survey.reset();
+    }
     // The clock by which keys, replies and records expire. It stands still while no client could have used them.
     [[nodiscard]] WallTime served() const { return now - unserved; }
     // Moves `now` on, and lets nothing age meanwhile.
@@ -181,21 +158,13 @@ struct ShardState {
         unserved += time - now;
         now = time;
     }
-    [[nodiscard]] bool has_full_disks() const { return later.since_9.since_10.has_full_disks; }
     // They could fill what is left of the disks.
-    [[nodiscard]] bool holds_timers() const { return has_full_disks(); }
-    [[nodiscard]] bool holds_messages() const {
-        return later.since_9.since_10.bytes_on_full_disks >= limits::message_bytes_on_full_disks;
-    }
-    [[nodiscard]] Respite& respite() { return later.since_9.since_10.respite; }
+    [[nodiscard]] bool holds_timers() const { return has_full_disks; }
+    [[nodiscard]] bool holds_messages() const { return bytes_on_full_disks >= limits::message_bytes_on_full_disks; }
     // Whether there is any reason for Parked::Why::deploy.
-    [[nodiscard]] bool puts_events_off() const {
-        return expects_deploy() || holds_messages() || later.since_9.since_10.respite.lasts();
-    }
-    [[nodiscard]] Duration clock_stepped() const { return later.since_9.since_10.clock_stepped; }
-    [[nodiscard]] bool is_deleting_producers() const { return !later.since_9.since_10.deletions.empty(); }
-    [[nodiscard]] IdOffset id_offset() const { return later.since_9.id_offset; }
-    [[nodiscard]] bool expects_deploy() const { return !later.since_9.coming_deploys.empty(); }
+    [[nodiscard]] bool puts_events_off() const { return expects_deploy() || holds_messages() || respite.lasts(); }
+    [[nodiscard]] bool is_deleting_producers() const { return !deletions.empty(); }
+    [[nodiscard]] bool expects_deploy() const { return !coming_deploys.empty(); }
     [[nodiscard]] bool awaits_sweep() const { return has_expiring || !keys.empty() || !endings.empty(); }
     Output& output_of(Process& process) const {
         if (!process.output) [[unlikely]]
@@ -206,7 +175,6 @@ struct ShardState {
     [[nodiscard, gnu::always_inline]] const ProcessType* type_of(std::string_view process) const {
         return program == nullptr ? nullptr : program->type_of(process);
     }
-    // As the newest protocol has it, which lets the most expire.
     [[nodiscard]] Retention retention_of(std::string_view process) const {
         const ProcessType* const type = type_of(process);
         return type == nullptr ? Retention{} : type->retention;

@@ -95,7 +95,6 @@ struct Ties {
     bool broadcasts_are_first = false;     // Spares moving them forward again. Never affects execution.
     bool presses_broadcasters = false;     // Until it has none left.
     std::vector<Waiter> waiters;           // Oldest first.
-    bool draining = false;                 // It is in ShardState::draining.
     Spool<Unsent> unsent;                  // Letters for which their run had no room, and all that it has sent since.
     std::uint64_t unsent_leaving = 0;      // So many of those leave its group. It follows from them.
     UnsentAge unsent_age;
@@ -158,7 +157,7 @@ struct Ties {
     }
 
     [[nodiscard]] bool has_no_work() const {
-        return !parked && !on_trial && mail.empty() && unsent.empty() && !draining && debt == Debt{};
+        return !parked && !on_trial && mail.empty() && unsent.empty() && debt == Debt{};
     }
     [[nodiscard]] bool awaits_sweep() const {
         return !holds.empty() || !told_of.empty() || !claims.empty() || !waiters.empty();
@@ -166,7 +165,7 @@ struct Ties {
     // Nothing here changes until a letter, a request or a sweep looks the process up.
     [[nodiscard]] bool is_still() const {
         if (has_backlog()) return false;
-        return has_no_work() || (parked && !parked->ends_by_itself() && !draining && debt == Debt{});
+        return has_no_work() || (parked && !parked->ends_by_itself() && debt == Debt{});
     }
     [[nodiscard]] bool empty() const {
         return has_no_work() && !awaits_sweep() && feeders.empty() && slice == 0 && watchers.empty() &&

@@ -1,5 +1,5 @@
 // Bounds when a process made the letters that it has yet to send, without a time for each. Deadlines wait by that
-// (all/roll_call.hpp). From protocol 10 on. Its defaults, which stand for the beginning of time, are always true.
+// (all/roll_call.hpp). Its defaults, which stand for the beginning of time, are always true.
 #pragma once
 
 #include <utility>
