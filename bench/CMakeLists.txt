@@ -7,6 +7,11 @@ add_executable(tandem-bench main.cpp)
 target_link_libraries(tandem-bench PRIVATE tandem_bench)
 install(TARGETS tandem-bench)
 
+foreach(script machines runs sampling tabling where)
+  configure_file(where/${script}.py ${CMAKE_BINARY_DIR}/lib/tandem/where/${script}.py COPYONLY)
+endforeach()
+install(DIRECTORY where DESTINATION lib/tandem USE_SOURCE_PERMISSIONS FILES_MATCHING PATTERN *.py PATTERN __pycache__ EXCLUDE)
+
 foreach(module relay national)
   tandem_add_module(${module} ${module}/${module}.cpp)
   target_include_directories(${module} PRIVATE ${PROJECT_SOURCE_DIR})

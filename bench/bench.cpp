@@ -38,6 +38,7 @@ json::object measure(const Options& options) {
         if (!options.quiet) fmt::print(stderr, "Starting {} boxes of {} nodes\n", options.boxes, options.nodes);
         testbed = std::make_unique<Testbed>(options);
         testbed->cluster().wait_healthy(2 * options.patience, is_interrupted);
+        testbed->roughen();
     }
     const ClusterFile cluster = testbed ? testbed->cluster().cluster_file() : load_cluster_file(options.cluster);
     if (options.load == Load::interfaces) {

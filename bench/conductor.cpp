@@ -8,6 +8,7 @@
 #include "bench/operator_probe.hpp"
 #include "bench/striker.hpp"
 #include "bench/sync_probe.hpp"
+#include "bench/where_watch.hpp"
 #include "client/rest/client.hpp"
 
 namespace tandem::bench {
@@ -33,13 +34,29 @@ public:
           drills_(options, cluster, testbed == nullptr ? "" : testbed->cluster().folder().path()),
           stage_(options, cluster, testbed == nullptr ? nullptr : &testbed->cluster(), fetch_placement(http_)) {}
 
+    // A run that is given up is the one whose table is most wanted.
     Results run() {
+        try {
+            drive();
+        } catch (const std::exception&) {
+            if (options_.tells_where() && results_.from != Instant{}) tell_where(keep_what_was_seen());
+            throw;
+        }
+        if (options_.tells_where()) tell_where(std::nullopt);
+        return std::move(results_);
+    }
+
+private:
+    void drive() {
         note_zones();
         stage_.say(fmt::format("Filling the state of {} processes", options_.processes));
         results_.before_fill = stage_.latest_usage();
         stage_.start_load();
         results_.fill_time = steady_now() - results_.before_fill.at;
-        stage_.pass(options_.warm_up);
+        if (options_.where) where_.emplace(options_, *testbed_);
+        const Instant warm = steady_now() + options_.warm_up;
+        if (options_.tells_where()) layout_ = fetch_placement(http_).layout;  // The fill may have split shards.
+        stage_.pass_until(warm);
         if (options_.after_trim) await_trim();
         results_.journals_trimmed = are_journals_trimmed();
         results_.from = stage_.start_measuring();
@@ -54,7 +71,8 @@ public:
             Striker striker(options_, *testbed_, stage_, watch_, http_);
             for (std::uint32_t turn = 0; turn < options_.kills; ++turn) {
                 stage_.pass_until(time_of_fault(turn));
-                results_.episodes.push_back(striker.strike(turn));
+                // It is filled in as it goes, so that a run which is given up still knows of it.
+                striker.strike(turn, results_.episodes.emplace_back());
                 tell_of(results_.episodes.back());
             }
         }
@@ -65,10 +83,38 @@ public:
         if (disk) results_.slowest_sync = disk->slowest();
         drills_.audit();
         results_.failovers = watch_.failovers();
-        return std::move(results_);
     }
 
-private:
+    // Returns the time, which is when the run was given up.
+    Instant keep_what_was_seen() {
+        const Instant now = steady_now();
+        results_.to = std::min(stage_.signals().stop.load(), now);
+        results_.storms = stage_.storms();
+        results_.failovers = watch_.failovers();
+        const std::lock_guard lock(stage_.signals().mutex);
+        if (results_.audit_time == Duration{}) results_.timeline = stage_.signals().timeline;
+        return now;
+    }
+
+    void tell_where(std::optional<Instant> given_up_at) {
+        write_waits(results_, layout_, names_of_endpoints(), given_up_at,
+                    where_ ? where_->folder() : options_.where_files);
+        if (where_) where_->print_table();
+    }
+
+    // An endpoint that the status does not know by that address stands for itself.
+    [[nodiscard]] std::vector<std::string> names_of_endpoints() const {
+        std::vector<std::string> names = http_.cluster().endpoints;
+        for (const json::value& box : first_status_.at("boxes").as_array()) {
+            const std::string place =
+                fmt::format("//{}:{}", box.at("address").as_string().c_str(), box.at("port").to_number<int>());
+            std::ranges::replace_if(
+                names, [&](const std::string& name) { return name.ends_with(place); },
+                box.at("name").as_string().c_str());
+        }
+        return names;
+    }
+
     [[nodiscard]] bool reaches_every_box() const {
         const auto is_kept = [](const json::value& box) { return box.at("state") != "removed"; };
         return std::cmp_equal(std::ranges::count_if(first_status_.at("boxes").as_array(), is_kept),
@@ -137,6 +183,8 @@ private:
     Drills drills_;
     Stage stage_;
     Results results_;
+    Layout layout_;
+    std::optional<WhereWatch> where_;
 };
 
 }  // namespace

@@ -62,6 +62,7 @@ void Driver::poll() {
     for (Client& client : clients_) {
         now_ = steady_now();
         const std::uint64_t moves = client.moves();
+        polled_endpoint_ = client.endpoint();
         client.poll();
         if (client.moves() != moves) last_client_move_ = now_;
     }
@@ -156,8 +157,9 @@ Instant Driver::await_start() {
           [&] { return "consoles cannot connect; " + (consoles_ ? consoles_->trouble() : ""); });
     ++signals_.ready;
     for (poll(); signals_.start.load() > now_; poll()) rest(signals_.start);
-    recent_ = Timeline(signals_.start);
-    return signals_.start;
+    start_ = signals_.start;
+    recent_ = Timeline(start_);
+    return start_;
 }
 
 // A busy generator works in ticks and ignores its sockets between them, which saves both sides most of their wake-ups.
@@ -200,6 +202,7 @@ void Driver::drain(const std::function<std::uint64_t()>& awaited, const std::fun
 void Driver::note_input(Instant due, std::uint64_t messages) {
     Slot& slot = recent_.at(due);
     ++slot.inputs;
+    slot.latest_send = std::max(slot.latest_send, now_ - due);
     slot.messages += messages;
     ++sent_;
     --budget_;
@@ -210,16 +213,27 @@ void Driver::note_saved(const Outcome& outcome) {
     ++saved_;
 }
 
-void Driver::acknowledge(const Outcome& outcome, Instant due) {
+Driver::Sent Driver::remember(std::string_view process, Instant due) const {
+    const Point point = options_.tells_where() ? point_of(process) : 0;
+    return {static_cast<std::uint64_t>((due - start_).count()), point >> (32 - Sent::point_bits)};
+}
+
+void Driver::acknowledge(const Outcome& outcome, Sent sent) {
     note_saved(outcome);
-    recent_.note_acknowledgement(due, now_);
+    const Instant due = start_ + Duration(sent.due_us);
+    Slot& slot = recent_.note_acknowledgement(due, now_);
+    if (now_ - due > slot.slowest_acknowledgement.wait) {
+        const auto point = static_cast<Point>(sent.point) << (32 - Sent::point_bits);
+        slot.slowest_acknowledgement = {now_ - due, polled_endpoint_, {point}};
+    }
     longest_ = std::max(longest_, now_ - due);
 }
 
 void Driver::acknowledge_for_storm(const Outcome& outcome, Instant due) {
     note_saved(outcome);
-    Duration& longest = recent_.at(due).longest_storm_acknowledgement;
-    longest = std::max(longest, now_ - due);
+    Slot& slot = recent_.at(due);
+    ++slot.acknowledged;
+    slot.longest_storm_acknowledgement = std::max(slot.longest_storm_acknowledgement, now_ - due);
 }
 
 void Driver::note_storm_record(Instant due) {
@@ -232,10 +246,12 @@ std::span<const Storm> Driver::storms() const {
     return storms == nullptr ? std::span<const Storm>() : *storms;
 }
 
-void Driver::note_record(Instant due, Role of_faulty_box) {
+void Driver::note_record(Instant due, Role of_faulty_box, const std::function<Slowest::Way()>& way) {
     const Duration wait = steady_now() - due;
     Slot& slot = recent_.at(due);
     slot.waits.add(wait);
+    if (options_.tells_where() && wait > slot.slowest_record.wait)
+        slot.slowest_record = {wait, polled_endpoint_, way ? way() : Slowest::Way()};
     if (of_faulty_box == Role::none) slot.bystanders.add(wait);
     if (of_faulty_box == Role::backup) slot.longest_past_backup = std::max(slot.longest_past_backup, wait);
     longest_ = std::max(longest_, wait);

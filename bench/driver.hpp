@@ -87,7 +87,8 @@ public:
 
     template <class Message>
     void send(Client& through, std::string_view process, const Message& message, Instant due, std::uint64_t messages) {
-        through.send(process, message, [this, due](const Outcome& outcome) { acknowledge(outcome, due); });
+        const Sent sent = remember(process, due);
+        through.send(process, message, [this, sent](const Outcome& outcome) { acknowledge(outcome, sent); });
         note_input(due, messages);
     }
     template <class Message>
@@ -99,7 +100,8 @@ public:
     void note_storm_record(Instant due);
     // Empty until they are planned.
     [[nodiscard]] std::span<const Storm> storms() const;
-    void note_record(Instant due, Role of_faulty_box);
+    // `way` is called only for a record that is the slowest of its slot so far.
+    void note_record(Instant due, Role of_faulty_box, const std::function<Slowest::Way()>& way = {});
     void note_timers(std::uint64_t fired, Duration latest = {}) {
         measured_.timers_fired += fired;
         measured_.latest_timer = std::max(measured_.latest_timer, latest);
@@ -113,7 +115,15 @@ public:
     Measurements finish();
 
 private:
-    void acknowledge(const Outcome& outcome, Instant due);
+    // In one word, since a larger callback would cost an allocation for each input.
+    struct Sent {
+        static constexpr unsigned point_bits = 20;
+        std::uint64_t due_us : 64 - point_bits;  // Since the start.
+        std::uint64_t point : point_bits;        // The first bits of its process's.
+    };
+
+    [[nodiscard]] Sent remember(std::string_view process, Instant due) const;
+    void acknowledge(const Outcome& outcome, Sent sent);
     void acknowledge_for_storm(const Outcome& outcome, Instant due);
     void note_saved(const Outcome& outcome);
     void note_input(Instant due, std::uint64_t messages);
@@ -136,7 +146,9 @@ private:
     std::vector<pollfd> descriptors_;
     Measurements measured_;
     Timeline recent_;  // Since the last publication.
+    Instant start_;
     Instant now_;
+    std::size_t polled_endpoint_ = 0;
     Instant next_publication_;
     Instant last_client_move_;
     std::int64_t budget_ = 0;  // Inputs that may still be sent in this turn.

@@ -61,7 +61,15 @@ private:
         if (!decision) throw WrongAnswer("a feeder emitted a {}", record.body.type());
         accounts_.saw_decision(feeder, record.number, *decision);
         const Instant due = driver_.instant(decision->cause.due);
-        decision->cause.is_storm ? driver_.note_storm_record(due) : driver_.note_record(due, Role::more);
+        if (decision->cause.is_storm) return driver_.note_storm_record(due);
+        driver_.note_record(due, Role::more, [this, meter = decision->cause.meter] { return way_of(meter); });
+    }
+
+    // The meter's number is that in the whole population.
+    [[nodiscard]] Slowest::Way way_of(std::uint32_t meter) const {
+        return {point_of(national::meter_name(options_.district, meter)),
+                point_of(national::transformer_name(options_.district, meter / national::meters_per_transformer)),
+                point_of(national::feeder_name(options_.district, meter / national::meters_per_feeder))};
     }
 
     void send_load(Instant start) {

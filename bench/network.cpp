@@ -13,7 +13,7 @@ namespace {
 constexpr const char* router = "10.213.255.1";
 
 os::File enter_new_namespace() {
-    os::checked(::unshare(CLONE_NEWNET), "this fault needs root, to make network namespaces");
+    os::checked(::unshare(CLONE_NEWNET), "this run needs root, to make network namespaces");
     run_tool({"ip", "link", "set", "lo", "up"});
     return {"/proc/thread-self/ns/net", O_RDONLY};
 }
@@ -81,6 +81,15 @@ void Network::part_zones(std::size_t zones, Duration round_trip) {
                 run_tool({"ip", "route", "add", address(box), "dev", device, "table", table});
             }
         }
+    }
+}
+
+void Network::narrow_links(double bytes_per_second, std::int64_t overhead) const {
+    constexpr std::int64_t burst = 128 << 10;  // With less, the kernel would divide its largest packets.
+    for (const BoxId box : box_ids(namespaces_.size())) {
+        run_inside(box, {"tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate",
+                         fmt::format("{:.0f}bps", bytes_per_second), "overhead", std::to_string(overhead), "burst",
+                         std::to_string(burst + overhead), "latency", "1s"});
     }
 }
 

@@ -24,6 +24,10 @@ public:
     // Deals the boxes out to zones that lie so far apart. This program stays next to all of them.
     void part_zones(std::size_t zones, Duration round_trip);
 
+    // Each box can then send so much in a second, to other boxes and clients together. Each packet counts for
+    // `overhead` bytes more. A packet is what TCP hands down at once, which is up to 64 KiB.
+    void narrow_links(double bytes_per_second, std::int64_t overhead) const;
+
     // `cut` drops all to and from the box, `one_way` all that is sent to it, and `loss` 5% of each.
     void impair(BoxId box, Fault fault) const;
     void mend(BoxId box) const;

@@ -75,6 +75,17 @@ void add_cluster_flags(CLI::App& app, Options& options) {
                           "Keep each box to its share of the cores, as `tandem up` does"),
              add_time(app, "--zone-round-trip-ms", options.zone_round_trip, 1ms,
                       "Delay the packets between zones by half of this each way; needs root"),
+             app.add_option("--link-mb", options.link_mb, "What each box can send, in MB a second; needs root")
+                 ->check(CLI::Range(0.1, 1e5)),
+             add_time(app, "--packet-us", options.packet_cost, 1us, "Each packet also takes that link for so long")
+                 ->needs("--link-mb"),
+             app.add_option("--box-cores", options.box_cores, "Give each box so many cores, which no other uses")
+                 ->check(CLI::Range(1, 1000)),
+             app.add_option("--short-boxes", options.short_boxes,
+                            "At any time so many boxes lose an eighth to a half of those cores; needs root")
+                 ->needs("--box-cores"),
+             add_time(app, "--stall-every", options.stall_gap, 1s,
+                      "Each box stands still for 30 to 300 ms, once in so many seconds on average"),
          }) {
         flag->excludes(outside);
     }
@@ -159,6 +170,10 @@ void add_run_flags(CLI::App& app, Options& options) {
     add_time(app, "--max-wait", options.max_wait, 1s, "Exit with 1 if a client waits longer than so many seconds");
     app.add_flag("--json", options.json, "Print the figures as one JSON object");
     app.add_option("--timeline", options.timeline, "Write the waits of each 100 ms to this CSV file")
+        ->check(os::check_is_local_path);
+    app.add_flag("--where", options.where, "Also print a table of where the time went; needs python3")
+        ->excludes("--cluster");
+    app.add_option("--where-files", options.where_files, "Keep the files behind that table in this new folder")
         ->check(os::check_is_local_path);
     app.add_flag("--quiet", options.quiet, "Print no progress");
     app.add_flag("--demo", options.demo, "A short run with a kill, told in plain words");
@@ -270,7 +285,16 @@ void check(const Options& options) {
     require(options.parts <= substations_of(options), "--parts", "each part needs a substation of its own");
     require(options.parts == 1 || (options.load != Load::fan_out && !is_trial), "--parts",
             "this load cannot be shared out");
+    require(!options.tells_where() || !is_trial, "--where", "interfaces and consumers have no such table");
     if (!options.cluster.empty()) return;
+    require(options.where_files.empty() || options.where, "--where-files", "goes with --where or --cluster");
+    require(options.where_files.empty() || !std::filesystem::exists(options.where_files), "--where-files",
+            "must not exist yet, or the table would mix two runs");
+    require(options.short_boxes <= options.boxes, "--short-boxes", "is more than --boxes");
+    require(packet_overhead(options) <= std::numeric_limits<std::uint16_t>::max(), "--packet-us",
+            "a packet can cost at most the time of 65,535 bytes");
+    require(options.stall_gap == Duration{} || options.fault != Fault::blackout, "--stall-every",
+            "does not go with a blackout");
     const bool needs_spare = options.fault != Fault::none && options.fault != Fault::blackout;
     require(!needs_spare || options.boxes >= 4, "--boxes", "it takes four boxes to outlive one");
     require(options.fault != Fault::kill_two || options.boxes >= 5, "--boxes", "it takes five boxes to outlive two");
@@ -289,7 +313,11 @@ std::string_view name_of(Fault fault) {
 }
 
 bool has_private_network(const Options& options) {
-    return is_in_network(options.fault) || options.zone_round_trip != Duration{};
+    return is_in_network(options.fault) || options.zone_round_trip != Duration{} || options.link_mb != 0;
+}
+
+std::int64_t packet_overhead(const Options& options) {
+    return std::llround(options.link_mb * static_cast<double>(options.packet_cost.count()));
 }
 
 std::string_view name_of(StormKind kind) {

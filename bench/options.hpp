@@ -35,6 +35,11 @@ struct Options {
     bool pin = true;
     std::uint16_t zones = 0;  // The boxes are dealt out to them in turn.
     Duration zone_round_trip{};
+    double link_mb = 0;  // What each box can send in a second. Zero is no limit.
+    Duration packet_cost{};
+    std::uint16_t box_cores = 0;  // Zero if they share the machine's.
+    std::uint16_t short_boxes = 0;
+    Duration stall_gap{};  // On average, for each box. Zero is no stalls.
 
     // The load.
     Load load = Load::grid;
@@ -84,6 +89,10 @@ struct Options {
     bool quiet = false;
     bool demo = false;
     std::filesystem::path timeline;
+    bool where = false;
+    std::filesystem::path where_files;
+
+    [[nodiscard]] bool tells_where() const { return where || !where_files.empty(); }
 };
 
 // The options, with every default worked out, or the exit status once help or an error has been printed.
@@ -94,6 +103,8 @@ std::string_view name_of(Fault fault);
 // Whether each box runs in a network namespace of its own.
 bool has_private_network(const Options& options);
 std::string_view name_of(StormKind kind);
+// What a packet costs its link, in bytes.
+std::int64_t packet_overhead(const Options& options);
 bool is_closed_loop(const Options& options);
 // The roots of the load's trees, which the generators share out. In the national load they are feeders.
 std::uint32_t substations_of(const Options& options);

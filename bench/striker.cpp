@@ -30,8 +30,8 @@ Footprint footprint_of(const std::vector<BoxId>& victims, std::size_t boxes, con
 
 }  // namespace
 
-Episode Striker::strike(std::uint32_t turn) {
-    return options_.fault == Fault::blackout ? black_out() : harm_some(turn);
+void Striker::strike(std::uint32_t turn, Episode& episode) {
+    options_.fault == Fault::blackout ? black_out(episode) : harm_some(turn, episode);
 }
 
 void Striker::await(std::string_view what, Duration interval, const std::function<bool()>& is_done) {
@@ -69,9 +69,9 @@ Episode Striker::zone_of(const Episode& of_one_box) const {
     return episode;
 }
 
-Episode Striker::harm_some(std::uint32_t turn) {
+void Striker::harm_some(std::uint32_t turn, Episode& episode) {
     const Placement placement = fetch_placement(http_);
-    Episode episode = choose_victims(turn, placement);
+    episode = choose_victims(turn, placement);
     if (options_.fault == Fault::zone) episode = zone_of(episode);
     std::vector<BoxId> victims;
     victims.reserve(episode.boxes.size());
@@ -92,11 +92,10 @@ Episode Striker::harm_some(std::uint32_t turn) {
     for (const BoxId box : victims) testbed_.release(box);
     episode.promoted = probe.finish();
     recover(episode, victims);
-    return episode;
 }
 
-Episode Striker::black_out() {
-    Episode episode{{"all"}, "a blackout"};
+void Striker::black_out(Episode& episode) {
+    episode = {{"all"}, "a blackout"};
     PromotionProbe probe(stage_.access(), fetch_placement(http_), std::vector(cluster_.size(), true));
     stage_.say(">>> Killing every box");
     episode.began = episode.ended = steady_now();
@@ -116,7 +115,6 @@ Episode Striker::black_out() {
     note_moves(episode);
     await_quiet_map();
     settle(episode);
-    return episode;
 }
 
 void Striker::outlast(const Episode& episode) {

@@ -17,14 +17,14 @@ public:
           http_(http) {}
 
     // `turn` counts the faults before this one. Throws if the cluster does not recover in time.
-    Episode strike(std::uint32_t turn);
+    void strike(std::uint32_t turn, Episode& episode);
 
 private:
     void await(std::string_view what, Duration interval, const std::function<bool()>& is_done);
     Episode choose_victims(std::uint32_t turn, const Placement& placement);
     [[nodiscard]] Episode zone_of(const Episode& of_one_box) const;
-    Episode harm_some(std::uint32_t turn);
-    Episode black_out();
+    void harm_some(std::uint32_t turn, Episode& episode);
+    void black_out(Episode& episode);
     void outlast(const Episode& episode);
     void note_moves(Episode& episode);
     [[nodiscard]] bool is_repaired(const Episode& episode) const;

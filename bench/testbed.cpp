@@ -46,14 +46,33 @@ Testbed::Folder::~Folder() {
 }
 
 Testbed::Testbed(const Options& options)
-    : fault_(options.fault),
+    : options_(options),
+      fault_(options.fault),
+      cores_(options),
       folder_(options),
       network_(has_private_network(options) ? std::make_unique<Network>(options.boxes) : nullptr),
       ports_(std::size_t{ports_per_box} * options.boxes),
       cluster_(plan(options)) {
     if (fault_ == Fault::disk) disk_.emplace(cluster_.data(box_with_loop_disk));
     if (options.zone_round_trip != Duration{}) network_->part_zones(options.zones, options.zone_round_trip);
+    if (options.link_mb != 0) network_->narrow_links(options.link_mb * 1e6, packet_overhead(options));
     cluster_.start_all();
+}
+
+void Testbed::roughen() {
+    if (options_.stall_gap != Duration{}) stalls_.emplace(options_, cluster_);
+    if (options_.short_boxes == 0) return;
+    for (const BoxId box : cluster_.boxes()) {
+        for (const int cpu : cores_.of(box)) thieves_.emplace_back(options_, box, cpu);
+    }
+}
+
+std::vector<pid_t> Testbed::thieves_of(BoxId box) const {
+    std::vector<pid_t> ids;
+    for (const Thief& thief : thieves_) {
+        if (thief.box() == box) ids.push_back(thief.id());
+    }
+    return ids;
 }
 
 Testbed::~Testbed() {
@@ -80,7 +99,8 @@ LocalCluster::Options Testbed::plan(const Options& options) {
         for (BoxId box = 0; box < options.boxes; ++box) plan.spec.boxes[box].address = Network::address(box);
         plan.prefix = [this](BoxId box) { return network_->enter(box); };
     }
-    plan.share_out_cores = options.pin;
+    plan.share_out_cores = options.pin && options.box_cores == 0;
+    plan.adjust = [this](BoxConfig& config) { config.cpus = cores_.of(config.self); };
     return plan;
 }
 
@@ -89,6 +109,7 @@ std::optional<BoxId> Testbed::prepared_victim() const {
 }
 
 void Testbed::harm(BoxId box) {
+    if (stalls_) stalls_->spare(box);
     if (is_in_network(fault_)) return network_->impair(box, fault_);
     if (disk_) return disk_->freeze();
     if (fault_ == Fault::node) return kill_busiest_node(cluster_.pids(box));
@@ -96,10 +117,16 @@ void Testbed::harm(BoxId box) {
 }
 
 void Testbed::release(BoxId box) {
-    if (is_in_network(fault_)) return network_->mend(box);
-    if (disk_) return disk_->thaw();
-    if (ends_in_kill(fault_)) return cluster_.kill(box);
-    cluster_.thaw(box);
+    if (is_in_network(fault_)) {
+        network_->mend(box);
+    } else if (disk_) {
+        disk_->thaw();
+    } else if (ends_in_kill(fault_)) {
+        cluster_.kill(box);
+    } else {
+        cluster_.thaw(box);
+    }
+    if (stalls_) stalls_->resume(box);
 }
 
 }  // namespace tandem::bench

@@ -60,6 +60,14 @@ Duration Histogram::quantile(double fraction) const {
     return longest_;
 }
 
+std::vector<std::pair<Duration, std::uint32_t>> Histogram::bins() const {
+    std::vector<std::pair<Duration, std::uint32_t>> used;
+    for (std::size_t bin = 0; bin < bins_.size(); ++bin) {
+        if (bins_[bin] != 0) used.emplace_back(std::min(top_of(first_bin_ + bin), longest_), bins_[bin]);
+    }
+    return used;
+}
+
 void Slot::merge(const Slot& other) {
     inputs += other.inputs;
     messages += other.messages;
@@ -71,6 +79,10 @@ void Slot::merge(const Slot& other) {
     longest_acknowledgement = std::max(longest_acknowledgement, other.longest_acknowledgement);
     storm_waits.merge(other.storm_waits);
     longest_storm_acknowledgement = std::max(longest_storm_acknowledgement, other.longest_storm_acknowledgement);
+    acknowledged += other.acknowledged;
+    latest_send = std::max(latest_send, other.latest_send);
+    slowest_acknowledgement.merge(other.slowest_acknowledgement);
+    slowest_record.merge(other.slowest_record);
 }
 
 std::optional<Duration> Slot::longest_wait() const {
@@ -90,12 +102,14 @@ Slot& Timeline::at(Instant due) {
     return slots_[place_of(due)];
 }
 
-void Timeline::note_acknowledgement(Instant due, Instant now) {
+Slot& Timeline::note_acknowledgement(Instant due, Instant now) {
     Slot& slot = at(due);
     slot.longest_acknowledgement = std::max(slot.longest_acknowledgement, now - due);
-    if (now - due <= normal_wait) return;
+    ++slot.acknowledged;
+    if (now - due <= normal_wait) return slot;
     ++slot.backlog_joined;
     ++at(now - normal_wait).backlog_left;
+    return slot;
 }
 
 std::uint64_t Timeline::backlog_at(Instant moment) const {

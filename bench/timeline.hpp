@@ -2,6 +2,7 @@
 // summary of some stretch of it.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <map>
 #include <optional>
 #include <vector>
@@ -19,6 +20,8 @@ public:
     [[nodiscard]] std::uint64_t count() const { return count_; }
     [[nodiscard]] Duration longest() const { return longest_; }
     [[nodiscard]] Duration quantile(double fraction) const;
+    // The top of each bin that is not empty, and its count.
+    [[nodiscard]] std::vector<std::pair<Duration, std::uint32_t>> bins() const;
 
 private:
     void cover(std::size_t bin);
@@ -31,6 +34,19 @@ private:
 
 // The most that a faulty box is to a shard, or to a path.
 enum class Role : std::uint8_t { none, backup, more };
+
+// Which of some readings waited longest, so that its wait can be looked for in the boxes' queues.
+struct Slowest {
+    using Way = boost::container::static_vector<Point, 3>;
+
+    Duration wait{};
+    std::size_t endpoint = 0;  // Through which its answer came.
+    Way way;                   // The points of the processes that it passed, if the load knows them.
+
+    void merge(const Slowest& other) {
+        if (other.wait > wait) *this = other;
+    }
+};
 
 struct Slot {
     std::uint64_t inputs = 0;
@@ -45,6 +61,11 @@ struct Slot {
     // The records and acknowledgements of a storm, which are in none of the waits above.
     Histogram storm_waits;
     Duration longest_storm_acknowledgement{};
+    // For --where.
+    std::uint64_t acknowledged = 0;  // Of `inputs`.
+    Duration latest_send{};          // From an input's due time until its client had it.
+    Slowest slowest_acknowledgement;
+    Slowest slowest_record;
 
     void merge(const Slot& other);
     // For a record, a reply or an acknowledgement. Empty if nothing was awaited.
@@ -62,7 +83,8 @@ public:
     explicit Timeline(Instant start = {}) : start_(start) {}
 
     Slot& at(Instant due);
-    void note_acknowledgement(Instant due, Instant now);
+    // Returns the slot of `due`.
+    Slot& note_acknowledgement(Instant due, Instant now);
     // How many of the inputs that were due before then had no acknowledgement a normal wait after it.
     [[nodiscard]] std::uint64_t backlog_at(Instant moment) const;
     void merge(const Timeline& other);

@@ -1,7 +1,10 @@
 // The real command on small clusters. These check answers; speed is for real runs to judge.
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "support/test_cluster.hpp"
+#include "tools/launch/free_ports.hpp"
 
 namespace tandem::bench {
 namespace {
@@ -185,6 +188,46 @@ TEST(Bench, SeveralRunsShareOnePopulationAndEachChecksItsPart) {
     };
     for (const boost::json::value& substation : substations)
         EXPECT_EQ(district(substation), district(substations.front()));
+}
+
+TEST(Bench, TellsWhereAReadingWaitedForAPausedBox) {
+    const Outcome run = bench({"--boxes=4", "--nodes=1", "--load=national", "--processes=20520", "--rate=4000",
+                               "--fault=pause", "--fault-seconds=1", "--stall-every=2", "--where"});
+    ASSERT_EQ(run.status, 0) << run;
+    EXPECT_EQ(run.json().at("ok"), true);
+    for (const char* const row : {"3 of 4 boxes lived", "| Audits passed | 1 of 1 |", "| Primaries are taken over |",
+                                  "take_over ", "| commit |", "| acknowledgement |", "| record |", ", the median |"})
+        EXPECT_THAT(run.err, HasSubstr(row));
+}
+
+// Seven machines are played by as many scripts on this one.
+TEST(Bench, MakesOneTableFromTheFilesOfManyMachines) {
+    constexpr int boxes = 6;
+    const support::TempFolder folder;
+    const FreePorts ports(std::size_t{10} * boxes);
+    const std::string prefix = std::filesystem::path(support::tandem_program()).parent_path().parent_path();
+    const std::string kit = folder.path() / "kit";
+    const std::string results = folder.path() / "results";
+    const Outcome prepared =
+        support::Program({"python3", "-B", prefix + "/lib/tandem/where/where.py", "prepare", kit, "small", "--prefix",
+                          prefix, "--boxes=6", "--host=127.0.0.1", fmt::format("--port={}", ports.first())})
+            .finish();
+    ASSERT_EQ(prepared.status, 0) << prepared;
+    const std::string start = std::to_string(std::time(nullptr) + 25);
+    std::list<support::Program> machines;
+    for (int number = 0; number <= boxes; ++number) {
+        machines.emplace_back(std::vector<std::string>{"python3", kit + "/where.py", "machine", std::to_string(number),
+                                                       "7", start, results, "small", "--load=--processes 20520",
+                                                       "--seconds=4", "--lasts=16", "--scratch", folder.path()});
+    }
+    for (support::Program& machine : machines) {
+        const Outcome played = machine.finish();
+        ASSERT_EQ(played.status, 0) << played;
+    }
+    const Outcome table = support::Program({"python3", kit + "/where.py", "table", results, "--slots"}).finish();
+    ASSERT_EQ(table.status, 0) << table;
+    for (const char* const row : {"4 of 6 boxes lived", "| Primaries are taken over |", "take_over ", "| record |"})
+        EXPECT_THAT(table.out, HasSubstr(row));
 }
 
 TEST(Bench, RefusesAFaultThatTheClusterCannotOutlive) {

@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 
 #include "bench/results.hpp"
+#include "bench/rough_machines.hpp"
 
 namespace tandem::bench {
 namespace {
@@ -18,6 +19,45 @@ TEST(Histogram, NeverUnderstatesAQuantile) {
         EXPECT_LE(histogram.quantile(0.99), value * 1.032);
         EXPECT_EQ(histogram.quantile(1), 1000s);
     }
+}
+
+TEST(Figures, ASlotKeepsItsSlowestReadingThroughMerges) {
+    Slot all;
+    for (const auto& [wait, point] : {std::pair{20ms, 1U}, {90ms, 2U}, {50ms, 3U}})
+        all.merge({.slowest_record = {.wait = wait, .way = {point}}});
+    EXPECT_EQ(all.slowest_record.wait, 90ms);
+    EXPECT_EQ(all.slowest_record.way, Slowest::Way{2});
+}
+
+TEST(Figures, CountTheWorkOfABoxThatRestarted) {
+    const auto work = [](int uptime_ms, int bytes) {
+        boost::json::object told{{"uptime_ms", uptime_ms}, {"sent_bytes", bytes}, {"loads", {{"woken", bytes / 100}}}};
+        for (const char* const name : {"inputs", "letters", "sent_packets"}) told[name] = 0;
+        for (const char* const name : {"frame_bytes", "successions"}) told[name] = boost::json::object();
+        return told;
+    };
+    WorkDone done;
+    done.add(work(5000, 700), work(6000, 900));
+    done.add(work(6000, 900), work(500, 100));
+    EXPECT_EQ(done.total("sent_bytes"), 300);
+    EXPECT_EQ(done.total("loads/"), 3);
+    EXPECT_EQ(done.box_time, 1500ms);
+}
+
+TEST(Figures, OfARoughRunComeWithSoManyShortBoxesWhichChange) {
+    const Options options{.boxes = 9, .short_boxes = 2, .seed = 5};
+    std::set<BoxId> ever_short;
+    for (std::uint64_t spell = 0; spell < 40; ++spell) {
+        std::vector<double> shares;
+        for (BoxId box = 0; box < options.boxes; ++box) {
+            if (stolen_share(options, box, spell) == 0) continue;
+            shares.push_back(stolen_share(options, box, spell));
+            ever_short.insert(box);
+        }
+        ASSERT_EQ(shares.size(), 2);
+        for (const double share : shares) EXPECT_TRUE(share >= 0.125 && share <= 0.5) << share;
+    }
+    EXPECT_EQ(ever_short.size(), options.boxes);
 }
 
 TEST(Histogram, MergesThoseOfShorterAndLongerWaits) {
