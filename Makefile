@@ -23,7 +23,7 @@ To keep a cluster running, and give it a reading:
 endef
 export NEXT_STEPS
 
-.PHONY: all engine librdkafka servers typescript demo simulate check test test-release test-sanitize soak lint install package clean
+.PHONY: all engine librdkafka servers typescript demo simulate check test test-release test-sanitize soak lint previous install package clean
 .NOTPARALLEL:
 
 all:
@@ -88,12 +88,21 @@ lint:
 	scripts/install-packages build lint
 	scripts/lint
 
+# The release before this one, which `tandem migrate` runs. It is built from the project's git history.
+previous:
+	scripts/install-packages build
+	JOBS=$(JOBS) tests/upgrade/build-previous --only-program
+
+WITH_PREVIOUS = $(MAKE) previous || echo 'Going on without the previous release, so `tandem migrate` will not work.'
+
 install:
 	$(MAKE) engine || echo 'Going on without processes in TypeScript.'
+	$(WITH_PREVIOUS)
 	$(MAKE) all
 	cmake --install $(RELEASE) --prefix $(abspath $(PREFIX))
 
 package: engine librdkafka all
+	$(WITH_PREVIOUS)
 	scripts/install-packages package
 	cpack --config $(RELEASE)/CPackConfig.cmake -B dist
 

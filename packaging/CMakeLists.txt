@@ -23,6 +23,18 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/python DESTINATION share/tandem
 install(FILES copyright DESTINATION share/doc/tandem)
 install(FILES lintian-overrides DESTINATION share/lintian/overrides RENAME tandem)
 
+# `tandem migrate` runs the previous release. The build folder has a link to it, and so serves as an installation too.
+set(previous ${PROJECT_SOURCE_DIR}/tests/upgrade/previous)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${previous})
+file(STRINGS ${previous} commit LIMIT_COUNT 1)
+set(previous_program ${PROJECT_SOURCE_DIR}/build-previous/${commit}/tandem)
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tandem/previous)
+file(CREATE_LINK ${previous_program} ${PROJECT_BINARY_DIR}/lib/tandem/previous/tandem SYMBOLIC)
+install(PROGRAMS ${previous_program} DESTINATION lib/tandem/previous OPTIONAL)
+install(CODE "if(NOT EXISTS \"${previous_program}\")
+    message(STATUS \"Not installing the previous release, which `make previous` builds. `tandem migrate` needs it.\")
+endif()")
+
 # The notices of the very versions that were compiled in. Only Debian is sure to have them there.
 set(boost ${Boost_VERSION_MAJOR}.${Boost_VERSION_MINOR})
 foreach(library musl libboost${boost} libcli11 libfmt libspdlog libtomlplusplus libxxhash)

@@ -55,6 +55,9 @@ public:
     [[nodiscard]] std::filesystem::path config(const std::string& box) const {
         return path_ / (box + ".toml" + ending_);
     }
+    // These two are only for a box that `tandem up` runs.
+    [[nodiscard]] std::filesystem::path data(const std::string& box) const { return path_ / (box + ".data"); }
+    [[nodiscard]] std::filesystem::path log(const std::string& box) const { return path_ / (box + ".log"); }
 
     [[nodiscard]] bool holds_cluster() const { return std::filesystem::exists(cluster_file()); }
 

@@ -25,7 +25,6 @@ struct AddBoxOptions {
 // Needs the folder that `tandem init` wrote around the cluster file. Safe to run again after a failure.
 void add_box(Session& session, const AddBoxOptions& options);
 void drain_box(Session& session, const std::string& name, bool wait);
-void upgrade_cluster(Session& session);
 void split_shards(Session& session, std::uint32_t to);
 // Without `backups`, as many execute as before.
 void set_spares(Session& session, unsigned spares, std::optional<unsigned> backups);

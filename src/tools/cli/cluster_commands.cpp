@@ -1,4 +1,4 @@
-// `tandem split`, `spares` and `upgrade`.
+// `tandem split` and `spares`.
 #include <fmt/format.h>
 
 #include <thread>
@@ -7,11 +7,6 @@
 #include "tools/cli/terminal.hpp"
 
 namespace tandem::cli {
-
-void upgrade_cluster(Session& session) {
-    const rest::Response response = session.change({"POST", "/v1/upgrade"});
-    session.report(response, fmt::format("The cluster runs protocol {}.", count_at(response.json(), "protocol")));
-}
 
 void split_shards(Session& session, std::uint32_t to) {
     using namespace std::chrono_literals;

@@ -4,6 +4,7 @@
 #include <boost/json.hpp>
 #include <thread>
 
+#include "tools/cli/erasures.hpp"
 #include "tools/cli/process_commands.hpp"
 #include "tools/cli/terminal.hpp"
 
@@ -12,29 +13,11 @@ namespace {
 
 namespace json = boost::json;
 
-// The boxes that have not finished.
-struct Unfinished {
-    std::vector<std::string> running;
-    std::vector<std::string> away;
-};
-
-Unfinished unfinished_in(const json::value& status, std::uint64_t erasure) {
-    Unfinished boxes;
-    for (const json::value& box : list_at(status, "boxes")) {
-        const std::string state = text_at(box, "state");
-        if (state == "removed" || count_at(field(box, "figures"), "erased_through") >= erasure) continue;
-        // One that is only late with its answer is not away, until the cluster too has taken it for gone.
-        const bool is_away = field(box, "reachable") != true && (state == "down" || state == "drained");
-        (is_away ? boxes.away : boxes.running).push_back(text_at(box, "name"));
-    }
-    return boxes;
-}
-
 // Returns the boxes that are away.
 std::vector<std::string> await_boxes(Session& session, std::uint64_t erasure) {
     using namespace std::chrono_literals;
     for (const Instant deadline = steady_now() + session.timeout();; std::this_thread::sleep_for(100ms)) {
-        const Unfinished boxes = unfinished_in(session.status(), erasure);
+        const UnfinishedBoxes boxes = unfinished_in(session.status(), erasure);
         if (boxes.running.empty()) return boxes.away;
         if (steady_now() < deadline) continue;
         throw std::runtime_error(fmt::format(
@@ -47,9 +30,25 @@ std::vector<std::string> await_boxes(Session& session, std::uint64_t erasure) {
 
 }  // namespace
 
+json::value begin_erasure(Session& session, const std::string& process) {
+    return session.change({"POST", rest::process_path(process) + "/erase", "", {{"Idempotency-Key", fresh_key()}}})
+        .json();
+}
+
+UnfinishedBoxes unfinished_in(const json::value& status, ErasureNumber erasure) {
+    UnfinishedBoxes boxes;
+    for (const json::value& box : list_at(status, "boxes")) {
+        const std::string state = text_at(box, "state");
+        if (state == "removed" || count_at(field(box, "figures"), "erased_through") >= erasure) continue;
+        // One that is only late with its answer is not away, until the cluster too has taken it for gone.
+        const bool is_away = field(box, "reachable") != true && (state == "down" || state == "drained");
+        (is_away ? boxes.away : boxes.running).push_back(text_at(box, "name"));
+    }
+    return boxes;
+}
+
 void erase(Session& session, const std::string& process) {
-    const json::value begun =
-        session.change({"POST", rest::process_path(process) + "/erase", "", {{"Idempotency-Key", fresh_key()}}}).json();
+    const json::value begun = begin_erasure(session, process);
     const std::vector<std::string> away = await_boxes(session, count_at(begun, "erasure"));
     const bool was_running = field(begun, "was_running") == true;
     if (session.wants_json()) {

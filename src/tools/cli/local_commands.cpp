@@ -16,6 +16,7 @@
 #include "client/rest/client.hpp"
 #include "control/map_journal.hpp"
 #include "io/config/founding_mark.hpp"
+#include "tools/cli/migration/old_data.hpp"
 #include "tools/cli/moment.hpp"
 #include "tools/cli/supervisor.hpp"
 #include "tools/cli/terminal.hpp"
@@ -211,7 +212,10 @@ int up(const ClusterFolder& folder, const UpOptions& options) {
     if (!folder.holds_cluster()) {
         check_module(options.spec.module);
     } else {
-        require_some_data(LocalCluster({.folder = folder.path()}));
+        const LocalCluster cluster({.folder = folder.path()});
+        require_some_data(cluster);
+        for (const BoxId box : cluster.boxes())
+            refuse_old_data(cluster.data(box), cluster.config(box), "--dir " + folder.path().string());
         if (!options.json)
             say("Resuming the cluster in {}, with the boxes, ports and code that it had.", folder.path().string());
     }

@@ -51,7 +51,10 @@ std::vector<std::optional<rest::Response>> statuses_at(const ClusterFile& cluste
     return answers;
 }
 
-Session::Session(SessionOptions options) : options_(std::move(options)), client_(cluster_of(options_), timeout()) {}
+Session::Session(const SessionOptions& options) : Session(options, cluster_of(options)) {}
+
+Session::Session(SessionOptions options, ClusterFile cluster)
+    : options_(std::move(options)), client_(std::move(cluster), timeout()) {}
 
 Duration Session::timeout() const {
     return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options_.timeout_seconds));

@@ -19,7 +19,8 @@ struct SessionOptions {
 
 class Session {
 public:
-    explicit Session(SessionOptions options);
+    explicit Session(const SessionOptions& options);
+    Session(SessionOptions options, ClusterFile cluster);  // In place of the file and the token that they name.
 
     // These throw the cluster's reason if it refuses.
     rest::Response ask(const rest::Request& request, Duration expected = std::chrono::seconds(2));

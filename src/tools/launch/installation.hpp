@@ -25,6 +25,12 @@ inline std::filesystem::path bridge_program() {
     return installation_prefix() / "bin/tandem-bridge";
 }
 
+// The release before this one, which `tandem migrate` runs. A checkout without its history cannot build it.
+inline constexpr std::string_view previous_version = "0.6.1";
+inline std::filesystem::path previous_program() {
+    return installation_prefix() / "lib/tandem/previous/tandem";
+}
+
 inline std::filesystem::path grid_module() {
     return installation_prefix() / "lib/tandem/grid.so";
 }

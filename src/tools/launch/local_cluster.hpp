@@ -72,8 +72,8 @@ public:
     [[nodiscard]] const std::string& name(BoxId box) const { return config(box).boxes[box].name; }
     [[nodiscard]] std::string endpoint(BoxId box) const { return endpoint_of(config(box).boxes[box]); }
     [[nodiscard]] BoxId box_named(std::string_view name) const;
-    [[nodiscard]] std::filesystem::path data(BoxId box) const { return folder_.path() / (name(box) + ".data"); }
-    [[nodiscard]] std::filesystem::path log(BoxId box) const { return folder_.path() / (name(box) + ".log"); }
+    [[nodiscard]] std::filesystem::path data(BoxId box) const { return folder_.data(name(box)); }
+    [[nodiscard]] std::filesystem::path log(BoxId box) const { return folder_.log(name(box)); }
     [[nodiscard]] std::string log_tail(BoxId box) const;
 
 private:

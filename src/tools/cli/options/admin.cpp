@@ -1,6 +1,7 @@
 // The options of the commands that change a cluster.
 #include "tools/cli/admin_commands.hpp"
 #include "tools/cli/local_commands.hpp"
+#include "tools/cli/migration/commands.hpp"
 #include "tools/cli/options/command_line.hpp"
 #include "tools/cli/table_commands.hpp"
 
@@ -8,6 +9,7 @@ namespace tandem::cli {
 namespace {
 
 struct AdminArguments {
+    bool only_prepare = false;
     AddBoxOptions add_box;
     TokenOptions token;
     DeployOptions deploy;
@@ -62,7 +64,9 @@ void add_table_commands(CommandLine& line, AdminArguments& given) {
 void add_box_commands(CommandLine& line, AdminArguments& given) {
     line.remote(line.root(), "upgrade",
                 "Switch on what is new, once every box runs the new program. No box can go back afterwards",
-                upgrade_cluster);
+                [&](Session& session) { given.only_prepare ? prepare_upgrade(session) : upgrade_cluster(session); })
+        .add_flag("--prepare", given.only_prepare,
+                  "Instead, make a cluster that runs the previous release fit for this program");
     line.remote(line.root(), "split", "Split shards while they run, and wait until that is done",
                 [&](Session& session) { split_shards(session, given.split_to); })
         .add_option("--to", given.split_to, "How many shards there should be, at least")

@@ -1,10 +1,14 @@
 // The options of the commands that run a cluster or a box.
+#include <fmt/format.h>
+
 #include "control/folder_stamp.hpp"
 #include "host/host.hpp"
 #include "io/config/kept_addresses.hpp"
 #include "io/config/text_file.hpp"
 #include "io/storage/file_system.hpp"
 #include "tools/cli/local_commands.hpp"
+#include "tools/cli/migration/commands.hpp"
+#include "tools/cli/migration/old_data.hpp"
 #include "tools/cli/options/command_line.hpp"
 #include "tools/launch/installation.hpp"
 
@@ -15,6 +19,7 @@ struct LocalArguments {
     UpOptions up;
     std::filesystem::path path;
     std::filesystem::path data;
+    std::filesystem::path folder_to_migrate;
     bool allow_volatile_data = false;
     std::vector<int> cpus;
     std::vector<std::string> names;
@@ -76,6 +81,42 @@ void add_site_etcd(CLI::App& command, LocalArguments& given) {
                     ->needs(user));
 }
 
+// Returns the two that name the box.
+std::array<CLI::Option*, 2> add_box_options(CLI::App& command, LocalArguments& given) {
+    CLI::Option* const config = command.add_option("--config", given.path, "The box's .toml file")->type_name("FILE");
+    CLI::Option* const data =
+        command.add_option("--data", given.data, "The folder for all that the box stores")->type_name("PATH");
+    command.add_flag("--allow-volatile-data", given.allow_volatile_data,
+                     "Accept a data folder in memory, such as on tmpfs");
+    command.add_option("--cpus", given.cpus, "The processors to keep to, in place of the file's")
+        ->delimiter(',')
+        ->check(CLI::Range(0, CPU_SETSIZE - 1))
+        ->type_name("N,...");
+    return {config, data};
+}
+
+void add_migrate(CommandLine& line, LocalArguments& given) {
+    const auto run = [&] {
+        if (!given.folder_to_migrate.empty()) {
+            migrate_folder(ClusterFolder(given.folder_to_migrate), line.session());
+            return EXIT_SUCCESS;
+        }
+        if (given.data.empty()) throw std::runtime_error("give --config FILE and --data PATH, or else --dir DIR");
+        BoxToMigrate box{given.path, given.data};
+        if (given.allow_volatile_data) box.host_options.emplace_back("--allow-volatile-data");
+        if (!given.cpus.empty()) box.host_options.push_back(fmt::format("--cpus={}", fmt::join(given.cpus, ",")));
+        migrate_box(box, line.session());
+        return EXIT_SUCCESS;
+    };
+    CLI::App& migrate = line.command(
+        line.root(), "migrate", "Make an earlier release's data fit for this one. Run it on every box at once", run);
+    const auto [config, data] = add_box_options(migrate, given);
+    config->needs(data->needs(config));
+    migrate.add_option("--dir", given.folder_to_migrate, "The folder of a cluster that `up` ran, for all its boxes")
+        ->excludes(config)
+        ->type_name("DIR");
+}
+
 }  // namespace
 
 void add_local_commands(CommandLine& line) {
@@ -114,19 +155,15 @@ void add_local_commands(CommandLine& line) {
             BoxConfig config = load_box_config(given.path);
             config.folder = std::filesystem::absolute(given.path).parent_path();
             if (!given.cpus.empty()) config.cpus = given.cpus;
+            refuse_old_data(given.data, config,
+                            fmt::format("--config {} --data {}", given.path.string(), given.data.string()));
             unstamp_if_moved(given.data);
             storage::require_fit_file_system(given.data, given.allow_volatile_data);
             keep_or_recall_own_address(config, std::filesystem::absolute(given.data));
             return run_host(config, std::filesystem::absolute(given.data));
         });
-    host.add_option("--config", given.path, "The box's .toml file")->required()->type_name("FILE");
-    host.add_option("--data", given.data, "The folder for all that the box stores")->required()->type_name("PATH");
-    host.add_flag("--allow-volatile-data", given.allow_volatile_data,
-                  "Accept a data folder in memory, such as on tmpfs");
-    host.add_option("--cpus", given.cpus, "The processors to keep to, in place of the file's")
-        ->delimiter(',')
-        ->check(CLI::Range(0, CPU_SETSIZE - 1))
-        ->type_name("N,...");
+    for (CLI::Option* const option : add_box_options(host, given)) option->required();
+    add_migrate(line, given);
 }
 
 }  // namespace tandem::cli
