@@ -6,6 +6,8 @@
 In the three whose frames were read, the member that fetched it kept missing an entry that the others had committed. Each time it skipped to the log's end, and began its copy anew.
 A real cluster keeps 16 MiB, so a member would have to fall that far behind during every copy. Nothing was changed for this, and the seeds probably pass only because the timing has moved.
 
+The bug is still there: 7256331 waited 10 s again when its short packets were [compressed](../compact-form.md), which changes only their sizes.
+
 Two stories with those bounds, in which three members were paused or lost packets, waited under 2 s on 0.6.0 too. So they would pin nothing, and were not kept.
 
 **7283206** had windows of 750 bytes, and [retries filled its log](retries-fill-a-full-log.md). That is fixed. What remains is overload: with such windows and syncs of 30 ms, a heavy load offers about as many messages as a channel carries.

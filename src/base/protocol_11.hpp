@@ -16,7 +16,7 @@ constexpr Protocol flat_records = protocol_of_0_7;       // A small process runs
 
 // What boxes send and store.
 constexpr Protocol compact_entries = protocol_of_0_7;    // An entry's events have their compact form.
-constexpr Protocol packed_snapshots = protocol_of_0_7;   // Snapshots cross the links compressed.
+constexpr Protocol packed_frames = protocol_of_0_7;      // Lanes send each other peer::Packed.
 constexpr Protocol bundled_inputs = protocol_of_0_7;     // Inputs travel together, and share an answer.
 constexpr Protocol relieved_boxes = protocol_of_0_7;     // A slow box gives up work, and is not taken down.
 constexpr Protocol counted_work = protocol_of_0_7;       // Boxes report where their time and their bytes go.

@@ -299,9 +299,15 @@ struct BadLinks {};
 // Follows each heartbeat to a partner while the sender's disk has only its reserve left. From protocol 9 on.
 struct DiskIsFull {};
 
+// Other frames of this family, in the compact form (channels/packet_packer.hpp). Never within another frame. From
+// `since::packed_frames` on.
+struct Packed {
+    ByteView frames;
+};
+
 using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
                          Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
                          AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
-                         SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull, HurriedStatus>;
+                         SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed>;
 
 }  // namespace tandem::peer

@@ -245,6 +245,7 @@ void Lane::on_map(MapPtr map) {
     lane_.store.follow_protocol(lane_.map->protocol);
     lane_.routes.follow(*lane_.map);
     lane_.link_paces.resize(std::max(lane_.link_paces.size(), lane_.map->boxes.size()));
+    packs_frames_ = are_frames_worth_packing(*lane_.map);
     place_shards(before.get());
     eraser_.on_map();
     lane_.peers.watch_relays(lane_.relays.follow_map(), lane_.now);

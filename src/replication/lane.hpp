@@ -9,6 +9,7 @@
 #include "base/clock_reading.hpp"
 #include "cluster/load.hpp"
 #include "replication/beat_vote.hpp"
+#include "replication/channels/packet_packer.hpp"
 #include "replication/context.hpp"
 #include "replication/repair/eraser.hpp"
 #include "replication/repair/old_disks.hpp"
@@ -52,6 +53,8 @@ public:
     // Only maps that carry this host's incarnation, in order. Some may be skipped.
     void on_map(MapPtr map);
     void on_packet(Endpoint from, ByteView packet, Traffic traffic);
+    // What the shell is to send for an outbox. It is valid until the next call.
+    ByteView pack(Endpoint to, ByteView outbox);
     // Before each packet, from a shell whose turns take time.
     void note_packet_time(Instant now) { lane_.last_packet_at = now; }
     void on_gateway_frames(ByteView frames);
@@ -96,6 +99,7 @@ private:
     void on_age_seen(BoxId by, const peer::AgeSeen& seen);
     NodeId node_for(ShardId shard);
     void dispatch(Endpoint from, ByteView frames);
+    void dispatch(Endpoint from, const peer::Packed& packed);
     template <class Frame>
     bool holds_for_map(Endpoint from, const Frame& frame);
     template <class Frame>
@@ -134,6 +138,9 @@ private:
     Instant drafts_due_ = Instant::max();
     std::map<Endpoint, Buffer> awaiting_map_;  // Frames of terms whose epochs the map has yet to show.
     Buffer from_self_;
+    PacketPacker packer_{lane_.tuning.least_compact_bytes / 8};
+    bool packs_frames_ = false;
+    Buffer unpacked_;      // Empty unless its frames are being handled.
     Instant expected_at_;  // When the shell was asked for the next turn.
     std::uint64_t events_seen_ = 0;
     Instant sweep_at_;

@@ -1,5 +1,6 @@
 // What a lane does with each frame from its peers, its gateway and its nodes, and with each word from its disk.
 #include "base/rare.hpp"
+#include "protocol/compact/reader.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "replication/lane.hpp"
 #include "replication/membership.hpp"
@@ -19,6 +20,17 @@ void Lane::on_packet(Endpoint from, ByteView packet, Traffic traffic) {
     if (!is_known(from)) return;
     if (traffic == Traffic::log) lane_.peers.on_packet(from, lane_.now);
     dispatch(from, packet);
+}
+
+ByteView Lane::pack(Endpoint to, ByteView outbox) {
+    return packs_frames_ && to.box != lane_.self.box ? packer_.pack(outbox) : outbox;
+}
+
+void Lane::dispatch(Endpoint from, const peer::Packed& packed) {
+    const std::optional<ByteView> frames = unpacked_.empty() ? compact::read(packed.frames, unpacked_) : std::nullopt;
+    if (!frames) return static_cast<void>(++lane_.figures.frames_dropped);
+    dispatch(from, *frames);
+    unpacked_.clear();
 }
 
 // A member acts only on maps that its own disk has, or a blackout could forget a line-up that has committed.
@@ -62,6 +74,8 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
         } else if constexpr (std::is_same_v<Frame, Relayed>) {
             if (lane_.relays.take(frame)) dispatch(frame.from, frame.frame);
+        } else if constexpr (std::is_same_v<Frame, Packed>) {
+            dispatch(from, frame);
         } else if constexpr (std::is_same_v<Frame, Heartbeat>) {
             if (const auto answer = lane_.peers.on(from, frame, lane_.now)) lane_.send(from, *answer);
             if (frame.disk.now != 0) old_disks_.check(lane_, from.box, frame.disk);

@@ -17,8 +17,8 @@ class Ports {
 public:
     virtual ~Ports() = default;
 
-    // The shell empties each of these between turns, as one packet, and a large one at any call. A packet may be lost,
-    // repeated or overtaken.
+    // The shell empties each of these between turns, as one packet that `Lane::pack` makes, and a large one at any
+    // call. A packet may be lost, repeated or overtaken.
     virtual Buffer& peer_outbox(Endpoint peer, Traffic traffic) = 0;
     // So much waits for that peer's log link that more might be lost.
     virtual bool is_congested(Endpoint peer) = 0;

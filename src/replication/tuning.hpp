@@ -51,6 +51,7 @@ struct Tuning {
     std::size_t unreplayed_bytes = 64U << 20U;  // Read from the disk, at which a lane's other copies wait to read.
     std::size_t snapshot_room = 128U << 20U;    // With so many bytes of snapshots in memory, a lane begins no other.
     std::size_t replays_at_once = 2;            // Nodes of one lane that replay a piece at a time.
+    std::size_t least_compact_bytes = 4096;     // A shorter entry is left to LZ4. Frames need an eighth as many.
     std::size_t most_direct_boxes = 48;         // A larger cluster relays its messages through a grid.
 
     // Off the beat too, only three members get each entry at once. That saves a quiet cluster a tenth of its cores. The

@@ -10,11 +10,15 @@
 #include "io/net/packet.hpp"
 #include "io/net/records.hpp"
 #include "protocol/client_frames.hpp"
+#include "protocol/compact/cuts.hpp"
+#include "protocol/compact/event_packer.hpp"
+#include "protocol/compact/reader.hpp"
 #include "protocol/cut_items.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "protocol/input_notes.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
+#include "replication/channels/packet_packer.hpp"
 #include "replication/frames.hpp"
 #include "runtime/execute/transcriber.hpp"
 #include "runtime/state/letters.hpp"
@@ -165,10 +169,42 @@ Seeds credit_seeds() {
                                       Credit{0, half})};
 }
 
+// The input is in the compact form. It is also taken for events and for a packet, which must read back as they were.
+bool compact_form(ByteView input) {
+    Buffer packed;
+    Buffer scratch;
+    const auto survives_packing = [&](ByteView plain) {
+        compact::Writer& writer = compact::Writer::of_this_thread();
+        writer.begin(plain);
+        compact::cut_events(writer, plain);
+        packed.clear();
+        writer.finish(packed);
+        return compact::read(packed.view(), scratch) == plain && PacketPacker(1).pack(plain).size() <= plain.size();
+    };
+    Buffer read;
+    const std::optional<ByteView> plain = compact::read(input, read);
+    TANDEM_CHECK(survives_packing(plain.value_or(input.substr(0, compact::Writer::most_bytes))));
+    return plain.has_value();
+}
+
+Seeds compact_form_seeds() {
+    std::string events;
+    for (std::uint64_t id = 100; id < 140; ++id) {
+        const std::string name = "meter/" + std::to_string(id * id);
+        const std::string letter = frames_of<runtime::letter::Any>(runtime::letter::Message{name, "feeder/7", name});
+        events +=
+            frames_of<event::Any>(event::Request{{}, id, frames_of<request::Any>(request::Input{name, {}, id, name})},
+                                  event::Message{3, id, letter}, event::Note{std::string(id % 3 * 40, 'n')});
+    }
+    Buffer scratch;
+    return {std::string(compact::EventPacker(1).pack(events, scratch).substr(1))};
+}
+
 }  // namespace
 
 std::vector<Target> frame_targets() {
     return {{"frames", frames, one_frame_of_each_kind},
+            {"compact_form", compact_form, compact_form_seeds},
             {"packets", packets, [] { return Seeds{packet_of("one") + packet_of("") + packet_of("three")}; }},
             {"tls_records", tls_records, tls_record_seeds},
             {"credits", credits, credit_seeds},

@@ -32,6 +32,16 @@ TEST(Simulator, KeepsEveryPromiseOnTheSeedsThatOnceFailed) {
         EXPECT_THAT(run_trial(seed).problems, IsEmpty()) << "tandem-simulate --replay " << seed;
 }
 
+// The load is so light that hardly an entry or a packet would be long enough otherwise.
+TEST(Simulator, KeepsEveryPromiseWithShortEntriesAndPacketsInTheCompactForm) {
+    const auto pack_all = [](Options& options) {
+        options.lane_tuning.least_compact_bytes = 64;
+        options.zones = std::max<BoxId>(options.zones, 2);
+    };
+    for (std::uint64_t seed = 0; seed < seeds_per_batch; ++seed)
+        EXPECT_THAT(run_trial(seed, Shape::small, Trace::off, pack_all).problems, IsEmpty()) << seed;
+}
+
 // The rarest are met once in several hundred seeds, so this goes on past the fixed ones for as long as it must.
 TEST(Simulator, ReachesEveryRarePathThatNoStoryDoes) {
 #ifdef __SANITIZE_ADDRESS__

@@ -97,7 +97,7 @@ Options options_for(Shape shape, std::uint64_t seed) {
     return options;
 }
 
-Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
+Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace, void (*adjust)(Options&)) {
     Random random(~seed);
     Options options = options_for(shape, seed);
     options.trace = trace;
@@ -120,6 +120,7 @@ Outcome run_trial(std::uint64_t seed, Shape shape, Trace trace) {
     if (seed % 11 < 6 && !load.is_heavy)
         options.zone_distances = {2500us, 2500us, one_zone_is_far ? 10ms : 2500us, 1ms};
     if (seed % 4 == 2) options.lane_tuning.wait_for_node = {};  // Slower nodes then miss their drafts.
+    if (adjust != nullptr) adjust(options);
     Cluster cluster(options);
     World& world = cluster.world();
     world.trace("seed {}: {} boxes of {} lanes, {} shards", seed, options.boxes, options.lanes, options.shards);

@@ -21,7 +21,9 @@ struct Outcome {
 // With the default sizes and timeouts.
 Options options_for(Shape shape, std::uint64_t seed);
 
-Outcome run_trial(std::uint64_t seed, Shape shape = Shape::small, Trace trace = Trace::off);
+// `adjust` may change the options that the seed has drawn.
+Outcome run_trial(std::uint64_t seed, Shape shape = Shape::small, Trace trace = Trace::off,
+                  void (*adjust)(Options&) = nullptr);
 
 // Every handler that is timed by it seems to take a millisecond, so busy cells are paced.
 Instant hasty_clock();

@@ -62,6 +62,8 @@ public:
     [[nodiscard]] int fd() const { return epoll_.get(); }
     [[nodiscard]] const LinkCounters& counters() const { return counters_; }
 
+    void pack_with(Packer packer) { packer_ = std::move(packer); }
+
     [[nodiscard]] const Peer* find(Endpoint endpoint) const {
         const std::size_t place = place_of(endpoint);
         return place < peers_.size() ? peers_[place].get() : nullptr;
@@ -137,7 +139,7 @@ private:
 
     void send_outbox(Peer& peer) {
         if (peer.outbox.empty()) return;
-        send(peer, peer.outbox.view());
+        send(peer, packer_ ? packer_(peer.endpoint, peer.outbox.view()) : peer.outbox.view());
         peer.shrinker.consume(peer.outbox, peer.outbox.size());
     }
 
@@ -289,6 +291,7 @@ private:
     std::array<epoll_event, 128> ready_{};
     std::unique_ptr<Scratch> scratch_ = std::make_unique_for_overwrite<Scratch>();
     LinkCounters counters_;
+    Packer packer_;
 };
 
 Links::Links(Listener& listener, Service service, LaneId lane, std::size_t backlog_limit)
@@ -296,6 +299,10 @@ Links::Links(Listener& listener, Service service, LaneId lane, std::size_t backl
       peers_(std::make_unique<Peers>(*listener.switchboard_, Line{service, lane}, backlog_limit)) {}
 
 Links::~Links() = default;
+
+void Links::pack_with(Packer packer) {
+    peers_->pack_with(std::move(packer));
+}
 
 Buffer& Links::open_outbox(Endpoint to) {
     return peers_->open_outbox(to, open_outboxes_);

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -50,6 +51,10 @@ public:
     Links(const Links&) = delete;
     Links& operator=(const Links&) = delete;
     ~Links();
+
+    // Each outbox passes through this as it is flushed. The result need last only until the next call.
+    using Packer = std::function<ByteView(Endpoint to, ByteView outbox)>;
+    void pack_with(Packer packer);
 
     // Append to this. Ask again after each `flush`. Any endpoint will do, this one included.
     // A large outbox is sent first, since a packet over the limit would be lost however often it was repeated.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "base/protocol_11.hpp"
 #include "base/rare.hpp"
 #include "cluster/health.hpp"
 #include "protocol/requests.hpp"
@@ -122,7 +123,8 @@ void Primary::append(Buffer& events, WallTime time) {
         Buffer& whole = lane_.prefaced_events;
         whole.clear_after_burst();
         replica_.transcripts().put_preface(replica_.log().last() + 1, lane_.tuning.chunk_bytes, whole);
-        whole.append(pack_events(plain.view(), lane_.packed_events));
+        whole.append(protocol_ >= since::compact_entries ? packer_.pack(plain.view(), lane_.packed_events)
+                                                         : pack_events(plain.view(), lane_.packed_events));
         plain.clear();
         const Entry entry = next_entry(at, whole.view());
         lane_.scratch.clear();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/rare.hpp"
+#include "protocol/compact/event_packer.hpp"
 #include "replication/channels/channels.hpp"
 #include "replication/log/admission.hpp"
 #include "replication/log/cut_wait.hpp"
@@ -178,6 +179,7 @@ private:
     Replica& replica_;
     Buffer events_;  // Of the entry that is still open.
     Buffer draft_;   // The events of the entry before it, if that is a draft.
+    compact::EventPacker packer_{lane_.tuning.least_compact_bytes};
     WallTime draft_time_;
     Instant draft_due_;
     std::uint64_t event_count_ = 0;

@@ -132,7 +132,7 @@ NodeThread* LaneThread::start_node() {
 void LaneThread::deliver(Packet packet, Instant at) {
     post(at, [this, from = packet.from, service = packet.service, bytes = std::move(packet.bytes)] {
         if (world().traces(Trace::frames))
-            world().trace("b{} from b{}:{}", self_.box, from.box, describe_frames<peer::Any>(bytes));
+            world().trace("b{} from b{}:{}", self_.box, from.box, describe_frames<peer::Any>(unpack_packet(bytes)));
         lane_.on_packet(from, bytes, service == Service::log ? Traffic::log : Traffic::bulk);
     });
 }
@@ -225,7 +225,8 @@ void LaneThread::flush() {
     for (const auto outbox : used_outboxes_) {
         const auto [peer, traffic] = outbox->first;
         const Service service = traffic == Traffic::log ? Service::log : Service::bulk;
-        if (!outbox->second.empty()) site_.network.send({self_, peer, service, take_all(outbox->second)});
+        if (!outbox->second.empty())
+            site_.network.send({self_, peer, service, std::string(lane_.pack(peer, take_all(outbox->second)))});
     }
     used_outboxes_.clear();
     for (NodeId id = 0; id < static_cast<NodeId>(nodes_.size()); ++id) {

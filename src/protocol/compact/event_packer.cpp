@@ -1,0 +1,39 @@
+#include "protocol/compact/event_packer.hpp"
+
+#include "protocol/compact/cuts.hpp"
+#include "protocol/compact/lz4.hpp"
+#include "protocol/entry.hpp"
+
+namespace tandem::compact {
+namespace {
+
+constexpr unsigned entries_between_trials = 15;
+
+ByteView compact_events(ByteView events, Buffer& scratch) {
+    Writer& writer = Writer::of_this_thread();
+    writer.begin(events);
+    cut_events(writer, events);
+    scratch.clear_after_burst();
+    wire::put(scratch, events_mark);
+    writer.finish(scratch);
+    return is_worth_packing(scratch.size(), events.size()) ? scratch.view() : events;
+}
+
+}  // namespace
+
+ByteView EventPacker::pack(ByteView events, Buffer& scratch) {
+    if (events.size() < least_bytes_ || events.size() > Writer::most_bytes || is_read_by_lanes(events))
+        return pack_events(events, scratch);
+    if (until_trial_ != 0) {
+        --until_trial_;
+        return prefers_compact_ ? compact_events(events, scratch) : pack_events(events, scratch);
+    }
+    until_trial_ = entries_between_trials;
+    const std::size_t by_lz4 = pack_events(events, scratch).size();
+    const ByteView compact = compact_events(events, scratch);
+    // LZ4 is five times quicker to read, so the compact form must save a quarter.
+    prefers_compact_ = 4 * compact.size() <= 3 * by_lz4;
+    return prefers_compact_ ? compact : pack_events(events, scratch);
+}
+
+}  // namespace tandem::compact
