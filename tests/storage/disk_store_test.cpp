@@ -1,6 +1,7 @@
 #include <malloc.h>
 
 #include <atomic>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -210,6 +211,59 @@ TEST_F(DiskStoreTest, AFolderInUseOrOfAnotherClusterIsRefusedUnharmed) {
     --options.cluster_id;
     reopen();
     expect_complete(4);
+}
+
+std::uint64_t bytes_read_by_this_program() {
+    std::ifstream counters("/proc/self/io");
+    std::string name;
+    std::uint64_t bytes = 0;
+    counters >> name >> bytes;
+    return bytes;
+}
+
+class IndexedJournalTest : public StoreFixture {
+protected:
+    static constexpr ShardId shards = 20;
+    static constexpr std::uint64_t rounds = 40;
+
+    IndexedJournalTest() {
+        options.journal_bytes = std::uint64_t{1} << 30U;
+        options.scrubbing = {.bytes_per_second = 1, .pause = std::chrono::hours(1)};
+        reopen();
+    }
+    void write_rounds(std::size_t entry_bytes) {
+        for (std::uint64_t round = 0; round < rounds; ++round) {
+            for (ShardId shard = 0; shard < shards; ++shard) append(shard, entry_bytes);
+            settle();
+        }
+    }
+};
+
+TEST_F(IndexedJournalTest, AShardIsReadWithoutTheOthersEntries) {
+    constexpr std::size_t entry_bytes = 10'000;
+    write_rounds(entry_bytes);
+    const std::uint64_t before = bytes_read_by_this_program();
+    expect_complete(7);
+    EXPECT_LT(bytes_read_by_this_program() - before, shards * rounds * entry_bytes / 4);
+}
+
+TEST_F(IndexedJournalTest, EntriesThatAreTooSmallForAnIndexAreStillFound) {
+    write_rounds(10);
+    expect_complete(7);
+}
+
+TEST_F(IndexedJournalTest, ADamagedEntryIsLeftOutAndOwnedUpTo) {
+    append(1, 3000);
+    settle();
+    append(1, 3000);
+    settle();
+    for (const Serial segment : folder().list().segments) {
+        const std::size_t offset = os::read_file(folder().segment(segment)).find(events_of(1, 2, 3000));
+        if (offset != std::string::npos) flip(folder().segment(segment), offset);
+    }
+    const Holdings holdings = read(1);
+    EXPECT_EQ(indexes_in(holdings, 1), range(1, 1));
+    EXPECT_TRUE(holdings.may_lack_entries);
 }
 
 TEST_F(DiskStoreTest, AWriteInFlightHasAnAge) {

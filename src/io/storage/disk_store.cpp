@@ -204,6 +204,7 @@ private:
         const auto completions = completions_.take();
         if (const Journal::Written* const written = journal_.reap()) {
             segments_.at(written->segment)->bytes = written->end;
+            reads_.on_written(*written);
             listener.on_synced(synced_ = written->write);
         }
         for (const auto& completion : completions) completion(listener);
@@ -259,6 +260,7 @@ private:
             if (!retention_.release(serial)) return false;
             const bool is_damaged = damaged_segments_.erase(serial) != 0;
             keeper_.post([this, serial = serial, is_damaged] { segment_files_.retire(serial, is_damaged); });
+            reads_.on_retired(serial);
             if (lease->inherited) reader_.post([this, serial = serial] { finder_.forget(serial); });
             return true;
         });

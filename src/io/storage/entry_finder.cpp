@@ -64,11 +64,11 @@ SurveyedSegment EntryFinder::inherit_segment(Extent extent, const Selection& uns
     return {scan.condition, highest};
 }
 
-ByShard<Position> EntryFinder::find(std::map<ShardId, Holdings>& holdings, std::span<const Extent> extents,
+ByShard<Position> EntryFinder::find(std::map<ShardId, Holdings>& holdings, std::span<const Source> sources,
                                     Selection selection) {
     for (const auto& [shard, held] : holdings) selection.shards[shard].after = held.snapshot_position;
-    std::vector<ByShard<Found>> found(extents.size());
-    read_each(extents.size(), [&](std::size_t place) { found[place] = find_in(extents[place], selection); });
+    std::vector<ByShard<Found>> found(sources.size());
+    read_each(sources.size(), [&](std::size_t place) { found[place] = find_in(sources[place], selection); });
     ByShard<Position> furthest;
     for (auto& [shard, held] : holdings) {
         std::size_t bytes = 0;
@@ -98,7 +98,13 @@ void EntryFinder::rest_before_reading(std::size_t bytes) {
 }
 
 // On several threads at once, each with another extent.
-ByShard<Found> EntryFinder::find_in(Extent extent, const Selection& selection) {
+ByShard<Found> EntryFinder::find_in(const Source& source, const Selection& selection) {
+    const Extent extent = source.extent;
+    const auto rest = [this](std::size_t bytes) { rest_before_reading(bytes); };
+    if (source.places) {
+        if (auto found = read_entries(folder_, extent.serial, *source.places, selection, rest))
+            return std::move(*found);
+    }
     if (extent.inherited) {
         auto& [highest, sorted] = inherited_.at(extent.serial);
         const auto is_here = [&highest = highest](const auto& wanted) {
@@ -113,7 +119,7 @@ ByShard<Found> EntryFinder::find_in(Extent extent, const Selection& selection) {
         }
         sorted.reset();
     }
-    return scan_segment(folder_, extent, selection, [this](std::size_t bytes) { rest_before_reading(bytes); }).found;
+    return scan_segment(folder_, extent, selection, rest).found;
 }
 
 }  // namespace tandem::storage

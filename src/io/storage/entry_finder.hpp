@@ -12,6 +12,7 @@
 #include "base/os/priority.hpp"
 #include "base/os/worker.hpp"
 #include "io/storage/disk_slack.hpp"
+#include "io/storage/segment_index.hpp"
 #include "io/storage/snapshot_files.hpp"
 #include "io/storage/sorted_segment.hpp"
 
@@ -20,14 +21,19 @@ namespace tandem::storage {
 // Every call but the constructor, `set_leisure` and `has_sorted_all` blocks.
 class EntryFinder {
 public:
+    struct Source {
+        Extent extent;
+        std::optional<EntryPlaces> places;  // Of the selected shards' entries, if they are known.
+    };
+
     EntryFinder(Folder folder, DiskSlack& slack) : folder_(std::move(folder)), slack_(slack) {
         for (os::Worker& scanner : scanners_) scanner.post(os::give_way);
     }
 
     // The first call.
     Survey inherit(std::span<const Extent> extents, const std::vector<SnapshotOutline>& snapshots);
-    // Adds each shard's entries in `extents` after its snapshot. Returns the furthest position that each then has.
-    ByShard<Position> find(std::map<ShardId, Holdings>& holdings, std::span<const Extent> extents, Selection selection);
+    // Adds each shard's entries in `sources` after its snapshot. Returns the furthest position that each then has.
+    ByShard<Position> find(std::map<ShardId, Holdings>& holdings, std::span<const Source> sources, Selection selection);
     // From any thread. It also affects the call of `find` that is under way.
     void set_leisure(bool at_leisure) { is_at_leisure_ = at_leisure; }
     // From any thread. False if the disk had no room for that.
@@ -48,7 +54,7 @@ private:
     // Calls `read` with each number below `count`, on several threads at once.
     void read_each(std::size_t count, const std::function<void(std::size_t)>& read);
     void rest_before_reading(std::size_t bytes);
-    ByShard<Found> find_in(Extent extent, const Selection& selection);
+    ByShard<Found> find_in(const Source& source, const Selection& selection);
     SurveyedSegment inherit_segment(Extent extent, const Selection& unsaved);
 
     const Folder folder_;

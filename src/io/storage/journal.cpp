@@ -26,6 +26,7 @@ void Journal::withdraw(ShardId shard) {
 std::size_t Journal::flush() {
     if (in_flight_.size() != 0 || (gathered() == 0 && !write_promised_)) return 0;
     const std::uint64_t offset = offset_;
+    const std::size_t entry_bytes = gathered();
     std::swap(gathering_, in_flight_);
     seal_block(in_flight_, {cluster_, segment_.serial, offset}, next_write());
     begin_block(gathering_);
@@ -35,7 +36,7 @@ std::size_t Journal::flush() {
     high_water_.note_started(gathered_positions_);
     gathered_positions_.clear();
     syncing_since_ = started_at_ = steady_now();
-    writer_.post([this, segment = segment_, offset] { write(segment, offset); });
+    writer_.post([this, segment = segment_, offset, entry_bytes] { write(segment, offset, entry_bytes); });
 
     // Early, since the next write's size is not known yet. If it does not fit after all, or no segment is ready, the
     // file grows, which is only slower.
@@ -47,12 +48,14 @@ std::size_t Journal::flush() {
     return in_flight_.size();
 }
 
-void Journal::write(const OpenSegment& segment, std::uint64_t offset) {
+void Journal::write(const OpenSegment& segment, std::uint64_t offset, std::size_t entry_bytes) {
     slack_.begin_write(steady_now());
     segment.file->write_at(offset, in_flight_.view());
     syncing_since_ = steady_now();
     high_water_.mark_synced(segment.serial, offset + in_flight_.size());
     slack_.end_write(in_flight_.size(), steady_now());
+    constexpr std::size_t header = sizeof(BlockHeader);
+    started_.places = places_of(in_flight_.view().substr(header, entry_bytes), offset + header, started_.write);
     has_ended_ = true;
     completions_.doorbell().ring();
 }

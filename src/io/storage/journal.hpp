@@ -10,6 +10,7 @@
 #include "io/storage/block.hpp"
 #include "io/storage/disk_slack.hpp"
 #include "io/storage/segment_files.hpp"
+#include "io/storage/segment_index.hpp"
 #include "io/storage/sync_times.hpp"
 
 namespace tandem::storage {
@@ -20,6 +21,7 @@ public:
         WriteNumber write = 0;
         Serial segment = 0;
         std::uint64_t end = 0;  // The segment is synced up to here.
+        EntryPlaces places;
     };
 
     // It rings the doorbell of `completions` when a write has ended, and passes a failure on to them.
@@ -62,7 +64,7 @@ public:
 private:
     [[nodiscard]] std::size_t gathered() const { return gathering_.size() - sizeof(BlockHeader); }
     // On the journal's thread.
-    void write(const OpenSegment& segment, std::uint64_t offset);
+    void write(const OpenSegment& segment, std::uint64_t offset, std::size_t entry_bytes);
 
     const std::uint64_t cluster_;
     HighWater& high_water_;

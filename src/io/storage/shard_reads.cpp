@@ -6,7 +6,7 @@ namespace {
 // Of snapshots and entries that are read together. After a blackout every shard is asked for, and they must not all be
 // in memory.
 constexpr std::uint64_t most_bytes_in_batch = std::uint64_t{16} << 20U;
-// Later reads must scan the whole journal, so more of them share one scan.
+// Later reads may have to scan the journal, so more of them share one scan.
 constexpr std::uint64_t most_bytes_in_scan = std::uint64_t{256} << 20U;
 // Further reads wait while the lane holds so much of the snapshots that it has lately been given.
 constexpr std::uint64_t most_bytes_handed_out = std::uint64_t{128} << 20U;
@@ -68,13 +68,17 @@ void ShardReads::dispatch_reads(std::uint64_t most_bytes) {
         batch->selection.shards[read.shard].first_write = read.first_write;
         for (const Lease& lease : read.leases) extents[lease->serial] = *lease;
     }
-    for (const auto& [serial, extent] : extents) batch->extents.push_back(extent);
+    for (const auto& [serial, extent] : extents) {
+        const auto index = indexes_.find(serial);
+        batch->sources.push_back(
+            {extent, index == indexes_.end() ? std::nullopt : index->second.find(batch->selection)});
+    }
     ++batches_in_flight_;
     parts_.keeper.post([this, batch] {
         for (const Read& read : batch->reads)
             batch->holdings[read.shard] = parts_.snapshots.load(read.shard, parts_.shelf);
         parts_.reader.post([this, batch] {
-            batch->furthest = parts_.finder.find(batch->holdings, batch->extents, batch->selection);
+            batch->furthest = parts_.finder.find(batch->holdings, batch->sources, batch->selection);
             parts_.completions.post([this, batch](StoreListener& listener) { finish_reads(*batch, listener); });
         });
     });

@@ -1,11 +1,12 @@
-// Carries out Store::read. Reads of different shards go in batches, which share a scan of the journal and bound the
-// memory that they take. It belongs to the lane's thread.
+// Carries out Store::read. Reads of different shards go in batches, which bound the memory that they take, and share
+// the scan of any segment that has no index. It belongs to the lane's thread.
 #pragma once
 
 #include <deque>
 
 #include "io/storage/entry_finder.hpp"
 #include "io/storage/high_water.hpp"
+#include "io/storage/journal.hpp"
 #include "io/storage/retention.hpp"
 #include "io/storage/snapshot_tips.hpp"
 #include "protocol/held_snapshots.hpp"
@@ -34,6 +35,8 @@ public:
     void dispatch_read_of(ShardId shard);
     // The inherited files are known from now on.
     void on_surveyed() { surveyed_ = true; }
+    void on_written(const Journal::Written& written) { indexes_[written.segment].add(written.places, written.end); }
+    void on_retired(Serial segment) { indexes_.erase(segment); }
     void advance();
     void forget_sorted_copy();
 
@@ -50,7 +53,7 @@ private:
     struct ReadBatch {
         std::vector<Read> reads;
         Selection selection;
-        std::vector<Extent> extents;
+        std::vector<EntryFinder::Source> sources;
         std::map<ShardId, Holdings> holdings;
         ByShard<Position> furthest;
     };
@@ -62,6 +65,7 @@ private:
     void finish_reads(ReadBatch& batch, StoreListener& listener);
 
     Parts parts_;
+    std::map<Serial, SegmentIndex> indexes_;
     bool surveyed_ = false;
     bool has_sorted_copy_ = true;  // Of the inherited segments.
     Instant sorted_until_;
