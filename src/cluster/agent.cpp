@@ -138,7 +138,6 @@ private:
     void beat(Instant now) {
         // On whole multiples, so that the boxes of one machine wake together.
         next_beat_ = next_multiple(now, config_.tuning.heartbeat);
-        detector_.weigh_lateness(neighbours());
         if (is_down_for(BoxFault::stuck_disk)) maps_.try_disk(now);
         const agent_frame::News news = roster_.digest(now);
         for (const BoxId box : must_probe() ? roster_.boxes() : neighbours()) send_heartbeat(box, news, true, now);
@@ -185,7 +184,7 @@ private:
                                  .fails_trial = fails_trial(now),
                                  .disk_stall = map_stall(now)};
         for (const BoxId box : neighbours()) {
-            const Instant deadline = detector_.deadline(box);
+            const Instant deadline = detector_.deadline(box, now);
             // A box on trial names all that keep it out, even one that it has never heard.
             if (deadline <= now || (must_probe() && misses(box, now))) {
                 seen.accused.push_back(box);
@@ -239,6 +238,7 @@ private:
     }
 
     void on(BoxId from, const agent_frame::Heartbeat& heartbeat, Instant now) {
+        if (is_neighbour(from)) detector_.learn_from_gap(from, now);
         const std::optional<Instant> written = detector_.on_heartbeat(from, heartbeat, now);
         if (written) roster_.merge(from, heartbeat.news, *written);
         if (heartbeat.news.wants_ages) asking_for_ages_.insert(from);

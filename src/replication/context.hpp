@@ -61,6 +61,9 @@ struct LaneContext {
         return map->boxes[self.box].state != BoxState::up || own_links.stands_aside();
     }
 
+    // Inputs have just waited here, or a node or the lane has been late. Repair then gets only its least share.
+    [[nodiscard]] bool is_pressed() const { return now < pressed_until; }
+
     template <class Frame>
     void send(Endpoint to, const Frame& frame, Traffic traffic = Traffic::log) {
         if constexpr (peer::may_be_relayed<Frame>) {
@@ -185,6 +188,8 @@ struct LaneContext {
     Instant hand_home_at;       // No shard is handed to its home box before then, so that they go one by one.
     // Of entries that copies have read from the disk, or are reading.
     std::size_t unreplayed_bytes = 0;
+    Instant pressed_until;
+    Instant spares_yield_since;                      // When spares last woke, or none was due to.
     Instant wake_for_snapshot_at;                    // Likewise no spare begins to execute for want of a checkpoint.
     std::map<ShardId, Instant> awaited_checkpoints;  // When each was asked for.
     LaneFigures figures;

@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration tend_interval{3'000};  // While some shard has no primary.
 constexpr Duration hurry{60'000};
+constexpr Duration pressure_lingers{300'000};
 
 std::vector<bool> find_late_nodes(std::span<Membership* const> memberships, std::size_t nodes, Duration limit) {
     std::vector<bool> is_late(nodes);
@@ -41,10 +42,18 @@ void Lane::begin_turn(Instant now, ClockReading clock) {
     if (const Duration late = now - expected_at_; late > lane_.peers.longest_rest()) {
         lane_.peers.excuse(late, now);
         if (late > 4 * lane_.tuning.sweep_interval) lane_.awake_since = now;
+        if (late > lane_.peers.longest_rest() + lane_.tuning.heartbeat) doubt_leads();
     }
     lane_.now = now;
     lane_.wall = clock.time;
     if (clock.stepped != clock_stepped_) note_clock_step(clock.stepped - std::exchange(clock_stepped_, clock.stepped));
+}
+
+// Its partners may have missed it, and their refusals may still be on the way.
+void Lane::doubt_leads() {
+    for (Membership* membership : memberships_) {
+        if (membership->primary) membership->replica.doubt_lead();
+    }
 }
 
 void Lane::note_clock_step(Duration step) {
@@ -72,13 +81,18 @@ void Lane::sweep() {
         return state == Replica::State::opening || (state == Replica::State::live && each->replica.lags());
     };
     lane_.is_loading = lane_.downloads != 0 || std::ranges::any_of(memberships_, is_catching_up);
-    lane_.headroom.judge(find_late_nodes(memberships_, lane_.figures.nodes.size(), lane_.tuning.lag_of_many),
-                         lane_.now);
+    const std::vector<bool> late = find_late_nodes(memberships_, lane_.figures.nodes.size(), lane_.tuning.lag_of_many);
+    lane_.headroom.judge(late, lane_.now);
+    const auto pushes_back = [](const Membership* each) { return each->primary && each->primary->pushes_back(); };
+    if (lane_.peers.is_strained() || std::ranges::count(late, true) > 0 ||
+        std::ranges::any_of(memberships_, pushes_back))
+        lane_.pressed_until = lane_.now + pressure_lingers;
     for (Membership* membership : memberships_) {
         membership->sweep();
         membership->replica.mark_for_replays();
         if (membership->primary) touch(membership->replica.shard());
     }
+    pace_waking(lane_, memberships_);
     if (beat_ == Duration{}) ship_batches();
     lane_.store.read_at_leisure(!was_unsettled_ && std::ranges::none_of(memberships_, &Membership::awaits_its_disk));
     lane_.store.set_urgency_of_saves(urgency_of_saves(lane_, memberships_));
@@ -102,6 +116,7 @@ void Lane::tend_roles() {
 }
 
 void Lane::end_turn(Entries entries) {
+    lane_.peers.look_at_partners(lane_.now);
     if (lane_.now >= sweep_at_) sweep();
     if (lane_.has_births) births_.tend(memberships_);
     if (lane_.has_loading) pace_loading(lane_, memberships_);
@@ -354,6 +369,7 @@ void Lane::start_fetches() {
             if (next == nullptr || each->plan().complete_count() < next->plan().complete_count()) next = each;
         }
         if (next == nullptr || !lane_.has_room_for_snapshot_of(next->replica.shard())) return;
+        if (lane_.is_pressed() && lane_.downloads > 0 && !lane_.awaits_copies_of(next->replica.shard())) return;
         next->start_fetching();
     }
 }

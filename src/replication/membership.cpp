@@ -158,6 +158,7 @@ void Membership::on(BoxId /*from*/, const peer::Refusal& refusal) {
         was_refused_ = primary != nullptr;
     } else if (primary && refusal.refused == primary->term() && !(claim_ && claim_->term() >= refusal.term)) {
         TANDEM_RARE("a primary is refused");
+        replica.doubt_lead();
         was_refused_ = true;
     }
 }
@@ -188,16 +189,25 @@ void Membership::wake_if_named() {
     } else if (replica.state() == Replica::State::live) {
         executed_while_resting_.clear();
         replica.wake();
-    } else if (!replica.has_state() || lane_.now >= wake_at_) {
+    } else if (!replica.has_state() || (lane_.now >= wake_at_ && !awaits_turn_to_wake())) {
         replica.wake();
     }
 }
 
+bool Membership::awaits_turn_to_wake() const {
+    return replica.state() == Replica::State::logging && lane_.now >= wake_at_ && is_to_execute(lane_.self.box) &&
+           has_two_live_copies() && !lane_.map->is_being_born(replica.shard());
+}
+
 // Nobody waits for a spare that the map has moved up, as long as two members that were executing still do.
-bool Membership::awaits_its_disk() const {
+bool Membership::has_two_live_copies() const {
     const auto still_executes = [&](BoxId box) { return is_to_execute(box) && !lane_.peers.misses(box, lane_.now); };
+    return std::ranges::count_if(executed_while_resting_, still_executes) >= 2;
+}
+
+bool Membership::awaits_its_disk() const {
     const bool is_reading = replica.state() == Replica::State::reading || replica.state() == Replica::State::opening;
-    return claim_ || (is_reading && (primary || std::ranges::count_if(executed_while_resting_, still_executes) < 2));
+    return claim_ || (is_reading && (primary || !has_two_live_copies()));
 }
 
 bool Membership::tend_role() {
@@ -258,11 +268,12 @@ void Membership::tend_primary() {
         return;
     }
     const Duration settle = voter_.backoff() * lane_.tuning.settle;
-    const auto successor = due_successor(lane_, replica, primary->replicator(), settle, primary->starved_for());
+    const bool is_short = primary->starved_for() >= settle || lane_.peers.is_strained();
+    const auto successor = due_successor(lane_, replica, primary->replicator(), settle, is_short);
     if (successor && !new_epoch_) {
         TANDEM_RARE("a primary hands over");
         lane_.hand_home_at = lane_.now + hand_home_gap;
-        if (primary->starved_for() >= settle) lane_.headroom.on_shed(replica.node(), lane_.now);
+        if (is_short) lane_.headroom.on_shed(replica.node(), lane_.now);
         resign(successor);
     }
 }

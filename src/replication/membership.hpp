@@ -46,6 +46,9 @@ public:
     // A copy without state fetches a snapshot, when the lane gives it its turn.
     [[nodiscard]] bool awaits_turn_to_fetch() const;
     void start_fetching();
+    // Likewise a spare that the map has moved up wakes, if the shard has two other live copies.
+    [[nodiscard]] bool awaits_turn_to_wake() const;
+    [[nodiscard]] bool has_two_live_copies() const;
     [[nodiscard]] bool awaits_its_disk() const;
     // How long its node has owed the results of some entry.
     [[nodiscard]] Duration node_lag() const;

@@ -42,7 +42,7 @@ void OwnLinks::sweep() {
     for (const Endpoint partner : lane_.peers.partners()) {
         if (!lane_.map->boxes[partner.box].serves()) continue;
         Link& link = links_[partner.box];
-        if (lane_.peers.is_late(partner.box, now, lane_.tuning.heartbeat) && lane_.ports.is_losing_packets(partner)) {
+        if (lane_.peers.loses_packets_to(partner.box)) {
             link.loses_until = now + loss_remembered;
             if (lane_.peers.is_late(partner.box, now, stall_of_a_bad_link)) link.bad_at = now;
         }

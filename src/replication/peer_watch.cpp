@@ -18,6 +18,13 @@ constexpr Duration quiet_ping_interval = 5s;  // Keeps the link open, so that a 
 constexpr int lateness_fade = 128;            // By this fraction in each sweep, so that it halves in two seconds.
 constexpr Duration stall_memory = 4s;
 constexpr Duration greatest_distance = 100ms;
+constexpr Duration longest_stall_waited_out = 300ms;  // A longer one costs clients more than a take-over does.
+constexpr Duration longest_queue = 500ms;
+constexpr int delay_for_each_stall = 3;  // A link that moves may be so many times later than one that stands.
+constexpr Duration straining_delay = 50ms;
+constexpr Duration strain_memory = 2s;
+constexpr Duration strain_that_counts = 500ms;
+constexpr Duration most_strain = 750ms;  // It fades before a hand-over is due, so that one long pause causes none.
 
 }  // namespace
 
@@ -33,10 +40,21 @@ void PeerWatch::follow(const Map& map, std::vector<Endpoint> partners, Instant n
     relays_need_heartbeats_ = map.protocol < protocol_of_0_6;
     peers_.resize(std::max(peers_.size(), map.boxes.size() * lanes_));
     watch(partners_, std::move(partners), &Peer::is_partner, now);
-    for (const Endpoint endpoint : partners_)
-        of(endpoint).is_in_another_zone = map.boxes[endpoint.box].zone != map.boxes[self_.box].zone;
+    follow_zones(map);
     // A primary waits to hear that its members have this map.
     for (const Endpoint endpoint : partners_) of(endpoint).sent_at = of(endpoint).heartbeat_at = {};
+}
+
+void PeerWatch::follow_zones(const Map& map) {
+    for (Zone& zone : zones_) zone.partners = 0;
+    for (const Endpoint endpoint : partners_) {
+        const std::string& name = map.boxes[endpoint.box].zone;
+        Peer& peer = of(endpoint);
+        peer.is_in_another_zone = name != map.boxes[self_.box].zone;
+        peer.zone = static_cast<std::size_t>(std::ranges::find(zones_, name, &Zone::name) - zones_.begin());
+        if (peer.zone == zones_.size()) zones_.push_back({.name = name, .patience = tuning_.least_patience});
+        ++zones_[peer.zone].partners;
+    }
 }
 
 void PeerWatch::watch_relays(std::vector<Endpoint> relays, Instant now) {
@@ -52,7 +70,7 @@ void PeerWatch::watch(std::vector<Endpoint>& list, std::vector<Endpoint> fresh, 
         peer.sent_at = peer.heartbeat_at = {};
         peer.gap = time_to_connect;
         peer.told_gap = gap_to(peer, now);
-        peer.stalled_lately = {};
+        peer.stalled_lately = peer.absence = peer.queue = {};
         peer.owes = false;
     }
     for (const Endpoint endpoint : std::exchange(list, std::move(fresh))) of(endpoint).*is_listed = false;
@@ -62,6 +80,7 @@ void PeerWatch::watch(std::vector<Endpoint>& list, std::vector<Endpoint> fresh, 
 }
 
 void PeerWatch::excuse(Duration own_stall, Instant now) {
+    if (own_stall > tuning_.least_patience && !partners_.empty()) strain_ = std::min(strain_ + own_stall, most_strain);
     for (Peer& peer : peers_) {
         for (Instant* time : {&peer.heard_at, &peer.echoed, &peer.asked_at}) *time = std::min(now, *time + own_stall);
         if (peer.is_partner && ports_.answered_ping(peer.endpoint.box) < peer.unanswered_since)
@@ -111,8 +130,9 @@ void PeerWatch::take_echo(Peer& peer, Instant echo, Instant now) {
         // An echo waits for a heartbeat at each end. What it takes beyond that is the link's delay.
         const Duration waits =
             2 * std::max(peer.gap, tuning_.heartbeat) + 2 * std::max(peer.told_gap, tuning_.heartbeat);
-        if (is_news)
-            peer.lateness = std::clamp((now - echo - waits) / 2, peer.lateness, 2 * peer.lateness + tuning_.heartbeat);
+        if (!is_news) return;
+        peer.lateness = std::clamp((now - echo - waits) / 2, peer.lateness, 2 * peer.lateness + tuning_.heartbeat);
+        peer.queue = std::clamp(now - echo - echo_waits(peer), Duration{}, longest_queue);
     } else if (!peer.is_relay) {
         peer.owes = peer.owes && echo < peer.asked_at - stranger_interval / 2;
     } else if (echo < peer.carried_at) {
@@ -195,17 +215,26 @@ std::vector<Endpoint> PeerWatch::owed_a_packet(Instant now) {
     return owed;
 }
 
+Duration PeerWatch::echo_waits(const Peer& peer) const {
+    return 2 * tuning_.heartbeat + peer.gap + peer.told_gap + peer.distance();
+}
+
 Instant PeerWatch::deadline(const Peer& peer, Duration patience) const {
-    const Duration echo_waits = 2 * tuning_.heartbeat + peer.gap + peer.told_gap + peer.distance();
     if (!peer.is_only_a_relay())
-        return std::min(peer.heard_at + peer.gap + patience, peer.echoed + echo_waits + 2 * patience);
+        return std::min(peer.heard_at + peer.gap + patience, peer.echoed + echo_waits(peer) + 2 * patience);
     if (!peer.owes) return Instant::max();
     return std::min(std::max(peer.heard_at, peer.asked_at) + peer.gap + patience,
-                    peer.asked_at + echo_waits + 2 * patience);
+                    peer.asked_at + echo_waits(peer) + 2 * patience);
+}
+
+// A partner whose echoes keep coming is not deaf, though they wait in a full link.
+Instant PeerWatch::suspected_at(const Peer& peer, Duration patience) const {
+    return std::min(peer.heard_at + peer.gap + patience, peer.echoed + peer.queue + echo_waits(peer) + 2 * patience);
 }
 
 Instant PeerWatch::next_ping(const Peer& peer) const {
-    return std::clamp(deadline(peer, patience_ / 4), peer.pinged_at + tuning_.heartbeat,
+    const Duration late = std::min(patience_ / 4, tuning_.least_patience);
+    return std::clamp(suspected_at(peer, late), peer.pinged_at + tuning_.heartbeat,
                       peer.pinged_at + quiet_ping_interval);
 }
 
@@ -216,9 +245,9 @@ void PeerWatch::ping_if_due(Peer& peer, Instant now) {
 }
 
 Instant PeerWatch::missed_at(const Peer& peer, Duration patience) const {
-    const Instant even_if_alive = deadline(peer, patience) + patience_with_a_live_box;
+    const Instant even_if_alive = suspected_at(peer, patience) + patience_with_a_live_box;
     if (ports_.answered_ping(peer.endpoint.box) >= peer.unanswered_since) return even_if_alive;
-    return std::clamp(peer.unanswered_since + patience * 3 / 4, deadline(peer, patience), even_if_alive);
+    return std::clamp(peer.unanswered_since + patience * 3 / 4, suspected_at(peer, patience), even_if_alive);
 }
 
 Instant PeerWatch::next_due(Instant now) const {
@@ -228,15 +257,79 @@ Instant PeerWatch::next_due(Instant now) const {
         due = std::min(due, packet_due(peer));
         if (!peer.is_partner) continue;
         due = std::min(due, next_ping(peer));
-        if (const Instant missed = missed_at(peer, patience_); missed > now) due = std::min(due, missed);
+        for (const Duration patience : {std::max(patience_, peer.patience), zones_[peer.zone].patience}) {
+            if (const Instant missed = missed_at(peer, patience); missed > now) due = std::min(due, missed);
+        }
     }
     return due;
+}
+
+// Scaled as in `missed_at`, since the first ping leaves only once a packet is late.
+Duration PeerWatch::unanswered_for(const Peer& peer, Instant now) const {
+    if (ports_.answered_ping(peer.endpoint.box) >= peer.unanswered_since) return {};
+    return (now - peer.unanswered_since) * 4 / 3;
+}
+
+// About the greatest patience with which it would be missed.
+Duration PeerWatch::absence_of(const Peer& peer, Instant now) const {
+    const Duration late = now - suspected_at(peer, {});
+    if (late <= Duration{}) return {};
+    return std::min(std::max(now - peer.heard_at - peer.gap, late / 2), unanswered_for(peer, now));
+}
+
+// Follows a stall from turn to turn. Once it is over, returns its length if that is one to learn from.
+std::optional<Duration> PeerWatch::ended_stall(Duration& longest, Duration current) const {
+    longest = std::max(longest, current);
+    if (current > Duration{}) return std::nullopt;
+    const Duration length = std::exchange(longest, Duration{});
+    if (length < tuning_.least_patience || length > longest_stall_waited_out) return std::nullopt;
+    return length;
+}
+
+void PeerWatch::look_at_partners(Instant now) {
+    for (const Endpoint endpoint : partners_) {
+        Peer& peer = of(endpoint);
+        if (const auto length = ended_stall(peer.absence, absence_of(peer, now))) {
+            peer.absences.note(*length, now);
+            absences_.note(*length, now);
+        }
+    }
+    if (zones_.size() > 1) look_at_zones(now);
+}
+
+void PeerWatch::look_at_zones(Instant now) {
+    for (Zone& zone : zones_) zone.silence = zone.partners > 1 ? Duration::max() : Duration{};
+    bool hears_any = false;
+    for (const Endpoint endpoint : partners_) {
+        const Peer& peer = of(endpoint);
+        const Duration silence = now - peer.heard_at - peer.gap;
+        Duration& of_zone = zones_[peer.zone].silence;
+        of_zone = silence <= Duration{} ? Duration{} : std::min({of_zone, silence, unanswered_for(peer, now)});
+        hears_any = hears_any || silence < tuning_.least_patience;
+    }
+    for (Zone& zone : zones_) {
+        if (!hears_any) zone.silence = {};
+        if (const auto length = ended_stall(zone.longest_silence, zone.silence)) zone.silences.note(*length, now);
+    }
+}
+
+// Boxes stall one by one, so a zone's silence is evidence that one box's is not.
+Duration PeerWatch::patience_with(BoxId box) const {
+    const Peer& peer = of(box);
+    const Duration patience = std::max(patience_, peer.patience);
+    if (!peer.is_partner) return patience;
+    const Zone& zone = zones_[peer.zone];
+    return zone.silence >= zone.patience ? std::min(patience, zone.patience) : patience;
+}
+
+bool PeerWatch::is_strained() const {
+    return strain_ > strain_that_counts;
 }
 
 bool PeerWatch::misses(BoxId box, Instant now, Duration patience) const {
     if (box == self_.box) return false;
     const Peer& peer = of(box);
-    return !peer.is_partner || (now >= deadline(peer, patience) && now >= missed_at(peer, patience));
+    return !peer.is_partner || (now >= suspected_at(peer, patience) && now >= missed_at(peer, patience));
 }
 
 bool PeerWatch::is_late(BoxId box, Instant now, Duration patience) const {
@@ -247,33 +340,62 @@ bool PeerWatch::misses_any(Instant now) const {
     return std::ranges::any_of(partners_, [&](Endpoint partner) { return misses(partner.box, now); });
 }
 
-// The middle partner decides, so that a sick one earns no patience and a noisy fleet does.
 void PeerWatch::sweep(const Map& map, Instant now) {
-    std::vector<Duration> latenesses;
     has_stalled_link_ = false;
     for (Peer& peer : peers_) {
         peer.lateness -= peer.lateness / lateness_fade;
+        const Duration delay = delay_of(peer, now);
+        peer.loses_packets = delay >= tuning_.heartbeat && ports_.is_losing_packets(peer.endpoint);
         peer.stalled_lately -= peer.stalled_lately * tuning_.sweep_interval.count() / stall_memory.count();
-        if (stall_of(peer, now) > LaneReport::worth_reporting) peer.stalled_lately += tuning_.sweep_interval;
+        if (peer.loses_packets && delay > LaneReport::worth_reporting) peer.stalled_lately += tuning_.sweep_interval;
         const bool serves = map.boxes[peer.endpoint.box].serves();
         peer.owes = peer.owes && serves;
         if (!serves || !map.boxes[self_.box].serves()) peer.stalled_lately = {};
         has_stalled_link_ = has_stalled_link_ || peer.stalled_lately > LaneReport::worth_reporting;
         if (peer.owes && !peer.is_watched()) overdue_.push_back(peer.endpoint);
-        if (peer.is_partner) latenesses.push_back(peer.lateness);
     }
-    if (latenesses.empty()) return;
+    weigh_patience(now);
+    weigh_strain(map, now);
+}
+
+// For lanes that are late while their boxes answer, the middle partner decides, so that a sick one earns no patience.
+void PeerWatch::weigh_patience(Instant now) {
+    if (partners_.empty()) return;
+    std::vector<Duration> latenesses;
+    for (const Endpoint endpoint : partners_) {
+        Peer& peer = of(endpoint);
+        latenesses.push_back(peer.lateness);
+        peer.patience = 2 * std::max(peer.absences.longest(now), absences_.longest(now));
+    }
     const auto middle = latenesses.begin() + (std::ssize(latenesses) - 1) / 2;
     std::ranges::nth_element(latenesses, middle);
     patience_ = std::clamp(2 * *middle, tuning_.least_patience, longest_patience);
+    for (Zone& zone : zones_)
+        zone.patience = std::max({tuning_.least_patience, patience_ / 4, 2 * zone.silences.longest(now)});
 }
 
-Duration PeerWatch::stall_of(const Peer& peer, Instant now) const {
+void PeerWatch::weigh_strain(const Map& map, Instant now) {
+    strain_ -= strain_ * tuning_.sweep_interval.count() / strain_memory.count();
+    const auto late = std::ranges::count_if(partners_, [&](Endpoint partner) {
+        return map.boxes[partner.box].serves() && delay_of(of(partner), now) > straining_delay;
+    });
+    // A lost zone has up to half of the partners.
+    if (3 * late > 2 * std::ssize(partners_)) strain_ = std::min(strain_ + tuning_.sweep_interval, most_strain);
+}
+
+Duration PeerWatch::delay_of(const Peer& peer, Instant now) const {
     if (peer.is_watched()) return now - deadline(peer, {});
     return peer.owes ? now - peer.asked_at : Duration{};
 }
 
-// Stalls add up, or a link that passes a heartbeat now and then, and nothing else, would never be reported.
+// A link that is only full goes on bringing packets, and loses none for long. Taking a box down would fill it further.
+Duration PeerWatch::stall_of(const Peer& peer, Instant now) const {
+    const Duration delay = delay_of(peer, now);
+    if (peer.loses_packets) return delay;
+    return std::max(std::min(delay, now - peer.heard_at), delay / delay_for_each_stall);
+}
+
+// Losses add up, or a link that passes a heartbeat now and then, and nothing else, would never be reported.
 // Between stalls a link is reported as briefly as can be, which takes no box down but shows which has most such links.
 void PeerWatch::add_to(LaneReport& report, Instant now) const {
     for (const Peer& peer : peers_) {

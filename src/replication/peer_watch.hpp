@@ -3,6 +3,8 @@
 //
 // - Partners share a shard with it, and get heartbeats all the time. One that is late is missed soon if its box does
 //   not answer a ping either, and otherwise only after long, since taking shards from a busy lane adds to the work.
+//   Where boxes have lately stalled and gone on, that takes longer, unless a whole zone is silent
+//   (journal/suspecting.md).
 // - Relays are asked for an echo whenever they are given frames to carry, and are late only while they owe one. So a
 //   relay that is not used costs next to nothing.
 // - Any other lane is asked now and then with its traffic, as nothing else would show a cut between just those two.
@@ -11,6 +13,7 @@
 #include <vector>
 
 #include "cluster/lane_report.hpp"
+#include "cluster/liveness/stall_memory.hpp"
 #include "cluster/map/map.hpp"
 #include "replication/frames.hpp"
 #include "replication/ports.hpp"
@@ -48,13 +51,21 @@ public:
     // When one will next be owed, or a partner be missed.
     [[nodiscard]] Instant next_due(Instant now) const;
 
+    // In each turn, once its packets are taken.
+    void look_at_partners(Instant now);
     // Whether that partner has been late by `patience`, or deaf for longer.
     [[nodiscard]] bool misses(BoxId box, Instant now, Duration patience) const;
-    [[nodiscard]] bool misses(BoxId box, Instant now) const { return misses(box, now, patience_); }
+    [[nodiscard]] bool misses(BoxId box, Instant now) const { return misses(box, now, patience_with(box)); }
     [[nodiscard]] bool misses_any(Instant now) const;
     // Of a partner or a relay, whether or not its box answers pings.
     [[nodiscard]] bool is_late(BoxId box, Instant now, Duration patience) const;
+    // Whether its link is late, and this box's kernel has timed out on it. As of the last sweep.
+    [[nodiscard]] bool loses_packets_to(BoxId box) const { return of(box).loses_packets; }
+    // What the lateness of most partners calls for.
     [[nodiscard]] Duration patience() const { return patience_; }
+    [[nodiscard]] Duration patience_with(BoxId box) const;
+    // This lane, or most of its links, have been late for a good part of the last second. Others see one late partner.
+    [[nodiscard]] bool is_strained() const;
     [[nodiscard]] std::uint64_t map_version_of(BoxId box) const { return of(box).map_version; }
 
     // Now and then. It learns how late partners tend to be, and forgives what boxes that do not serve owe.
@@ -76,14 +87,20 @@ private:
         Duration gap{};       // As it has announced.
         Duration told_gap{};  // As this lane has announced to it.
         Instant their_stamp;
-        Instant echoed;  // The latest of this lane's stamps that it has echoed.
+        Instant echoed;    // The latest of this lane's stamps that it has echoed.
+        Duration queue{};  // How long that echo had waited in the links.
         Instant asked_at;
         Instant carried_at;                  // A relay owes nothing once it has echoed this stamp.
         Instant answer_at = Instant::max();  // When a relay must have its own question answered.
         Instant pinged_at;
         Instant unanswered_since;   // The earliest ping that may be unanswered.
         Duration lateness{};        // The worst of late, fading.
-        Duration stalled_lately{};  // The sum of its stalls, fading.
+        Duration stalled_lately{};  // The sum of its stalls with lost packets, fading.
+        bool loses_packets = false;
+        Duration absence{};  // The longest that it has been since it was last prompt.
+        StallMemory absences{StallMemory::of_one_box};
+        Duration patience{};  // That the absences of late call for.
+        std::size_t zone = 0;
         std::uint64_t map_version = 0;
         bool is_in_another_zone = false;
         std::optional<Duration> quickest_echo;
@@ -91,6 +108,16 @@ private:
         [[nodiscard]] Duration distance() const { return quickest_echo.value_or(Duration{}); }
         [[nodiscard]] bool is_watched() const { return is_partner || is_relay; }
         [[nodiscard]] bool is_only_a_relay() const { return is_relay && !is_partner; }
+    };
+
+    // The partners in one zone.
+    struct Zone {
+        std::string name;
+        std::size_t partners = 0;
+        Duration silence{};  // Of them all, while this lane hears another zone.
+        Duration longest_silence{};
+        StallMemory silences{StallMemory::of_one_box};
+        Duration patience{};
     };
 
     Peer& of(Endpoint endpoint);
@@ -101,8 +128,18 @@ private:
     [[nodiscard]] Duration gap_to(const Peer& peer, Instant now) const;
     [[nodiscard]] Duration relay_gap() const;
     [[nodiscard]] Instant packet_due(const Peer& peer) const;
+    [[nodiscard]] Duration echo_waits(const Peer& peer) const;
     [[nodiscard]] Instant deadline(const Peer& peer, Duration patience) const;
+    [[nodiscard]] Instant suspected_at(const Peer& peer, Duration patience) const;
     [[nodiscard]] Instant missed_at(const Peer& peer, Duration patience) const;
+    [[nodiscard]] Duration unanswered_for(const Peer& peer, Instant now) const;
+    [[nodiscard]] Duration absence_of(const Peer& peer, Instant now) const;
+    [[nodiscard]] std::optional<Duration> ended_stall(Duration& longest, Duration current) const;
+    void follow_zones(const Map& map);
+    void look_at_zones(Instant now);
+    void weigh_patience(Instant now);
+    void weigh_strain(const Map& map, Instant now);
+    [[nodiscard]] Duration delay_of(const Peer& peer, Instant now) const;
     [[nodiscard]] Duration stall_of(const Peer& peer, Instant now) const;
     [[nodiscard]] Instant next_ping(const Peer& peer) const;
     void ping_if_due(Peer& peer, Instant now);
@@ -117,6 +154,9 @@ private:
     std::vector<Endpoint> relays_;
     std::vector<Endpoint> watched_;  // Both of those.
     std::vector<Endpoint> overdue_;  // Other lanes that owe an echo.
+    std::vector<Zone> zones_;
+    StallMemory absences_{StallMemory::of_any_box};
+    Duration strain_{};
     Instant worked_at_;
     bool has_stalled_link_ = false;       // Now or lately.
     bool relays_need_heartbeats_ = true;  // Before protocol 9, a relay expects them whether or not it is used.

@@ -32,6 +32,7 @@ struct Tuning {
     Duration checkpoint_patience{500'000};  // A spare asks again for a snapshot after this long, which then doubles.
     Duration commit_patience{400'000};      // A shard that lacks a member asks for one if a commit takes this long.
     Duration wake_after{500'000};           // A spare begins to execute this long after the map has moved it up.
+    Duration repair_yields_for{5'000'000};  // A repair that no client waits for is put off this long on a busy lane.
     Duration spare_batch{50'000};           // How long the spares' entries may wait, while no member is late.
     Duration call_on_spare{3'000};          // Off the beat, a spare is sent an entry whose commit takes this long.
 
@@ -49,6 +50,7 @@ struct Tuning {
     std::size_t load_bytes = 512U << 10U;      // Of a log that is being loaded, how much is copied in one turn.
     std::size_t cores = 1024;                  // That the lane and its nodes can use.
     std::size_t unreplayed_bytes = 64U << 20U;  // Read from the disk, at which a lane's other copies wait to read.
+    std::size_t waking_bytes = 16U << 20U;      // Of snapshots and logs, for the spares that wake together.
     std::size_t snapshot_room = 128U << 20U;    // With so many bytes of snapshots in memory, a lane begins no other.
     std::size_t replays_at_once = 2;            // Nodes of one lane that replay a piece at a time.
     std::size_t least_compact_bytes = 4096;     // A shorter entry is left to LZ4. Frames need an eighth as many.

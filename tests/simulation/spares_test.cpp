@@ -113,6 +113,29 @@ TEST(Spares, OneReplacesADeadMemberAndRestsAgainWhenThatReturns) {
     }
 }
 
+// In the three seconds after the deaths.
+std::uint64_t wakes_after(const std::vector<BoxId>& victims, Duration per_turn_of_nodes) {
+    Options options = with_spares(2, with_boxes(5));
+    options.lane_tuning.waking_bytes = 1;
+    Story story(options, busy);
+    Cluster& cluster = story.cluster;
+    story.promise_no_pause();
+    story.workload.start();
+    cluster.run_for(2s);
+    for (const BoxId box : box_ids(5)) cluster.host(box)->slow_nodes_down(per_turn_of_nodes);
+    for (const BoxId box : victims) cluster.power_off(box);
+    cluster.run_for(3s);
+    return cluster.loads(work::LoadCause::woken);
+}
+
+TEST(Spares, WakeOnlyWhenTheirBoxesHaveRoomUnlessAShardHasOneLiveCopy) {
+    const ExpectRarePath rare_path("a spare waits for its turn to wake");
+    const std::uint64_t with_room = wakes_after({0}, {});
+    EXPECT_GE(with_room, 10);
+    EXPECT_LT(wakes_after({0}, 300ms), with_room / 2);
+    EXPECT_GT(wakes_after({0, 1}, 300ms), with_room / 2);
+}
+
 TEST(Spares, NoneSavesAStateThatOnlyOneMemberHas) {
     const ExpectRarePath rare_path("two members disagree at a checkpoint");
     int disagreements = 0;
@@ -139,10 +162,19 @@ TEST(Spares, NoneSavesAStateThatOnlyOneMemberHas) {
     EXPECT_GT(disagreements, 0);
 }
 
+TEST(Spares, NoneWakesBecauseItsCheckpointsAreLate) {
+    Options options = one_shard();
+    options.lane_tuning.checkpoint_patience = 20ms;
+    Office office(options);
+    for (const std::size_t backup : {1, 2}) office.cluster.host(office.member(backup))->slow_nodes_down(2s);
+    office.visit("teller/1", 400);
+    EXPECT_EQ(office.cluster.loads(work::LoadCause::woken), 0);
+}
+
 TEST(Spares, OneThatGetsNoCheckpointTakesItsOwnSnapshot) {
     const ExpectRarePath rare_path("a spare executes to take its own snapshot");
     Options options = one_shard();
-    options.lane_tuning.checkpoint_patience = 20ms;
+    options.lane_tuning.checkpoint_patience = 1ms;
     Office office(options);
     // Neither backup's node gets to a checkpoint, and the primary's word alone is not enough.
     for (const std::size_t backup : {1, 2}) office.cluster.host(office.member(backup))->slow_nodes_down(2s);

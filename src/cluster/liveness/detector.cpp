@@ -3,19 +3,18 @@
 namespace tandem {
 namespace {
 
-constexpr int noise_fade = 128;  // By this fraction for each heartbeat, so that it halves in a few seconds.
-constexpr int lateness_factor = 3;
+constexpr int stalls_waited_for = 3;
 constexpr int echoes_missed = 4;
-
-Duration faded(Duration length) {
-    return length - length / noise_fade;
-}
 
 }  // namespace
 
-// One long gap may be an outage. Only lateness that comes again and again earns much patience.
-void Detector::learn_lateness(Duration& known, Duration seen) const {
-    known = std::clamp(seen, known, 2 * known + tuning_.heartbeat);
+Duration Detector::longest_silence(Duration stall) const {
+    return std::max(tuning_.silence, std::min(tuning_.heartbeat + stalls_waited_for * stall, tuning_.out_of_touch));
+}
+
+// Learning from one would only slow the detection of the next.
+bool Detector::is_outage(Duration stall, Instant now) const {
+    return tuning_.heartbeat + stall >= longest_silence(stalls_.longest(now)) * 3 / 2;
 }
 
 Detector::Link& Detector::link_to(BoxId box) {
@@ -23,9 +22,16 @@ Detector::Link& Detector::link_to(BoxId box) {
     return links_[box];
 }
 
+void Detector::learn_from_gap(BoxId neighbour, Instant now) {
+    Link& link = link_to(neighbour);
+    const Duration stall = now - link.heard - tuning_.heartbeat;
+    if (link.broke || is_outage(stall, now)) return;
+    link.stalls.note(stall, now);
+    stalls_.note(stall, now);
+}
+
 std::optional<Instant> Detector::on_heartbeat(BoxId from, const agent_frame::Heartbeat& heartbeat, Instant now) {
     Link& link = link_to(from);
-    learn_noise(link, now - link.heard);
     link.their_sent = heartbeat.sent;
     link.received = link.heard = now;
     link.broke = false;
@@ -40,33 +46,12 @@ std::optional<Instant> Detector::on_heartbeat(BoxId from, const agent_frame::Hea
     return sent + std::clamp(held, Duration::zero(), std::min(now - sent, tuning_.heartbeat));
 }
 
-// A much longer gap was an outage. Learning from it would only slow the detection of the next.
-void Detector::learn_noise(Link& link, Duration gap) const {
-    link.noise = faded(link.noise);
-    learn_lateness(link.lateness, gap - tuning_.heartbeat);
-    if (gap < tuning_.silence * 3 / 2) link.noise = std::max(link.noise, gap);
-}
-
 void Detector::excuse(Duration own_stall, Instant now) {
-    learn_lateness(own_lateness_, own_stall);
+    if (!is_outage(own_stall, now)) stalls_.note(own_stall, now);
     for (Link& link : links_) {
         if (link.heard != long_ago) link.heard = std::min(now, link.heard + own_stall);
         if (link.echoed != long_ago) link.echoed = std::min(now, link.echoed + own_stall);
     }
-}
-
-void Detector::weigh_lateness(const std::vector<BoxId>& neighbours) {
-    own_lateness_ = faded(own_lateness_);
-    std::vector<Duration> of_links;
-    for (const BoxId box : neighbours) {
-        Link& link = link_to(box);
-        link.lateness = faded(link.lateness);
-        of_links.push_back(link.lateness);
-    }
-    std::ranges::sort(of_links, std::greater<>{});
-    const Duration of_sound_link = of_links.size() > faulty_at_once ? of_links[faulty_at_once] : Duration{};
-    const Duration lateness = std::max(own_lateness_, of_sound_link);
-    common_limit_ = std::min(tuning_.heartbeat + lateness_factor * lateness, tuning_.out_of_touch);
 }
 
 std::optional<agent_frame::Echo> Detector::echo_for(BoxId box, Instant now) {
@@ -75,13 +60,13 @@ std::optional<agent_frame::Echo> Detector::echo_for(BoxId box, Instant now) {
     return agent_frame::Echo{link.their_sent, now - link.received};
 }
 
-Instant Detector::deadline(BoxId box) {
+Instant Detector::deadline(BoxId box, Instant now) {
     const Link& link = link_to(box);
     if (link.broke) return long_ago;
     if (link.echoed == long_ago) return far_ahead;
     // An echo waits for the other box's next heartbeat, and a delay in either direction holds it up.
     const Instant heard = std::min(link.heard, link.echoed + 2 * tuning_.heartbeat);
-    return heard + std::max({tuning_.silence, link.noise * 4 / 3, common_limit_});
+    return heard + longest_silence(std::max(link.stalls.longest(now), stalls_.longest(now)));
 }
 
 bool Detector::is_late(BoxId box, Instant now) {

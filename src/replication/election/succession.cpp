@@ -44,7 +44,7 @@ std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& repl
 }
 
 std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
-                                   Duration settle, Duration starved_for) {
+                                   Duration settle, bool is_short) {
     if (!replicator.term_has_committed() || replica.fault()) return std::nullopt;
     if (replica.state() == Replica::State::reading || replica.awaits_half() || lane.shuns_the_lead())
         return best_successor(lane, replica, replicator);
@@ -66,7 +66,7 @@ std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& repli
         });
     }
     if (lane.now < lane.hand_home_at) return std::nullopt;
-    const bool sheds = starved_for >= settle && lane.headroom.may_shed(lane.now);
+    const bool sheds = is_short && lane.headroom.may_shed(lane.now);
     return best_of(lane, replica, replicator, [&](const Follower& follower) {
         return (sheds || follower.box == lane.plan_of(replica.shard()).home) && !follower.differs &&
                lane.now - follower.steady_since >= settle;

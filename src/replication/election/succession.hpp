@@ -13,9 +13,10 @@ std::pair<bool, std::uint64_t> rank_as_successor(const Map& map, ShardId shard, 
 std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator);
 
 // Empty if the primary does best to go on. It yields if its node is being loaded or lags, if its box is to stop
-// leading, or if the shard's home box has kept up for `settle`. If it has been starved of processor time for that long,
-// it yields to any backup that has had room meanwhile. So it does if its disk is stuck, or its node is silent.
+// leading, or if the shard's home box has kept up for `settle`. If it is short of processor time or of room on its
+// links, it yields to any backup that has had room for that long. So it does if its disk is stuck, or its node is
+// silent.
 std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
-                                   Duration settle, Duration starved_for);
+                                   Duration settle, bool is_short);
 
 }  // namespace tandem

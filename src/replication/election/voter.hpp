@@ -38,7 +38,9 @@ public:
     [[nodiscard]] int backoff() const;
 
 private:
-    [[nodiscard]] Duration patience() const { return backoff() * lane_.peers.patience(); }
+    [[nodiscard]] Duration patience() const {
+        return backoff() * lane_.peers.patience_with(leader_.value_or(lane_.self.box));
+    }
     [[nodiscard]] bool misses_primary(Duration patience) const;
     [[nodiscard]] int recent_changes() const;
 

@@ -79,12 +79,12 @@ void Admission::on_logged(Endpoint from, const peer::Request& input, LogIndex en
 }
 
 // The allowance changes by what each entry's inputs took, so it doubles or halves at most once in a round trip.
-void Admission::on_executed(LogIndex through) {
+void Admission::on_executed(LogIndex through, Instant held_until) {
     const Tuning& tuning = lane_.tuning;
     for (; !unrun_.empty() && unrun_.front().entry <= through; unrun_.pop_front()) {
         const auto [entry, at, inputs] = unrun_.front();
         for (std::size_t place = 0; place < lines_.size(); ++place) lines_[place].unrun -= inputs[place];
-        if (lane_.now - at > tuning.input_lag) {
+        if (lane_.now - std::max(at, held_until) > tuning.input_lag) {
             if (at > slowed_at_) slow_down();
         } else if (is_holding() || allowance_ < tuning.first_inputs) {
             // What these inputs cause reaches other nodes only some commits later, so a quick rise would overshoot.

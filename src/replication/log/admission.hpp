@@ -42,7 +42,8 @@ public:
     void admit(const std::function<Door()>& door, const Take& take);
 
     void on_logged(Endpoint from, const peer::Request& input, LogIndex entry, bool holds_acknowledgements);
-    void on_executed(LogIndex through);
+    // The node may have been given none of these entries before `held_until`.
+    void on_executed(LogIndex through, Instant held_until = {});
     // Grants credit. Messages that wait for the node count as its being late.
     void sweep(bool holds_acknowledgements, bool do_messages_wait);
     // For how long work has been waiting here because the node is short of processor time.

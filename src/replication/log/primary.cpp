@@ -58,6 +58,7 @@ void Primary::resign(const peer::Resign& resign) {
     release();
     log_transcripts();
     replicator_->ship();
+    if (resign.successor) replicator_->ship_rest_to(*resign.successor);
     for (const Replicator::Follower& follower : replicator_->followers()) lane_.send(follower.box, resign);
 }
 
@@ -168,7 +169,7 @@ void Primary::ship() {
     if (service() == nullptr) log_draft();
     replicator_->ship();
     if (lead_generation_ < replica_.load_generation() && replica_.state() == Replica::State::live &&
-        !replica_.awaits_half() && !replica_.transcripts().is_in_doubt()) {
+        replica_.fed() >= replica_.log().last() && !replica_.awaits_half() && !replica_.transcripts().is_in_doubt()) {
         service_.reset();
         lead_generation_ = ++lane_.last_generation;
         led_from_ = replica_.log().last();
@@ -276,7 +277,7 @@ void Primary::on(const from_node::Executed& executed) {
     if (serving == nullptr || executed.generation != lead_generation_) return;
     serving->gate.hold(executed.index, executed.outputs);
     serving->window.on_executed(executed.index, lane_.now);
-    serving->admission.on_executed(executed.index);
+    serving->admission.on_executed(executed.index, replica_.lead_proved_at());
     tick_alarm_.on_executed(executed.index);
     note_long_transcripts(*serving, executed.transcripts);
     take_deferred_messages(*serving);

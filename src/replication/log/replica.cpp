@@ -130,6 +130,7 @@ void Replica::cut_after(LogIndex index) {
 }
 
 void Replica::commit_through(LogIndex index) {
+    if (is_lead_in_doubt()) lead_proved_at_ = lane_.now;
     log_.commit_through(index);
     transcripts_.commit_through(index);
     settle_transcripts();
@@ -202,6 +203,7 @@ void Replica::trim(LogIndex unwanted_through) {
 
 void Replica::execute_ahead(bool ahead) {
     ahead_ = ahead;
+    lead_proved_by_ = {};
     if (ahead && awaits_turn_to_read()) begin_reading();
     // A new primary is about to commit these. If they are cut after all, so is what it ran, and it is loaded again.
     if (ahead) std::ranges::for_each(parks_.uncommitted(), [&](Parks::Pending& pending) { give_to_node(pending); });
@@ -210,13 +212,19 @@ void Replica::execute_ahead(bool ahead) {
 }
 
 bool Replica::run_draft(const Entry& entry) {
-    if (state_ != State::live || fed_ != log_.last() || lag() > lane_.tuning.wait_for_node) return false;
+    if (state_ != State::live || fed_ != log_.last() || lag() > lane_.tuning.wait_for_node || is_lead_in_doubt())
+        return false;
     lane_.scratch.clear();
     wire::put(lane_.scratch, entry);
     lane_.order(node_, to_node::Execute{lane_.scratch.view()});
     fed_ = entry.position.index;
     transcripts_.on_fed_without_transcript(fed_);  // Another primary may be the one to log it.
     return true;
+}
+
+LogIndex Replica::runnable() const {
+    if (!ahead_) return std::min(log_.committed(), replayable_);
+    return is_lead_in_doubt() ? log_.committed() : log_.last();
 }
 
 void Replica::feed() {
@@ -227,9 +235,9 @@ void Replica::feed() {
         return reload(work::LoadCause::late_node);
     }
     if (is_stopped) return;
-    due_ = std::max(due_, ahead_ ? log_.last() : std::min(log_.committed(), replayable_));
+    due_ = std::max(due_, runnable());
     if (awaits_half()) due_ = std::min(due_, lineage_.birth()->at - 1);
-    // A primary's node gets all at once, since the orders that follow must find it at the log's end.
+    // A primary's node gets all at once, since it can be told to lead only at the log's end.
     is_replaying_ =
         is_replaying_ && !ahead_ && (stored_ || log_.between(fed_, log_.last()).size() > lane_.tuning.load_bytes);
     if (!is_replaying_) give_due();

@@ -107,11 +107,18 @@ public:
     // Whether its node has the state, or will be given it as soon as the copy has one. At first the map decides.
     [[nodiscard]] bool executes() const { return executes_; }
     void wake();
+    // From then until its node has caught up.
+    [[nodiscard]] bool is_waking() const { return woken_at_.has_value(); }
+    [[nodiscard]] std::size_t bytes_to_load() const { return saved_.base_bytes() + bytes_to_read_; }
     // It only logs from here on. That is put off while it is being loaded, has a doubt open, or owes a snapshot.
     void rest();
 
     // The node. A primary executes ahead of the commit point; a backup never does.
     void execute_ahead(bool ahead);
+    // Another member may have taken over. Whatever the node ran of a tail that is then cut would cost a load, so it
+    // runs only committed entries until one that is logged from now on has shown that the lead stands.
+    void doubt_lead() { lead_proved_by_ = log_.last() + 1; }
+    [[nodiscard]] Instant lead_proved_at() const { return lead_proved_at_; }
     // Gives the node the entry that is to be appended next, which may gain a preface meanwhile. False if the node is
     // behind, and so would not answer soon.
     bool run_draft(const Entry& entry);
@@ -229,6 +236,8 @@ private:
     // `stored` is the entries that lie between the snapshot and the log.
     void load(Position position, const BinPtr& snapshot, std::span<const ByteView> stored = {});
     void settle_transcripts();
+    [[nodiscard]] bool is_lead_in_doubt() const { return log_.committed() < lead_proved_by_; }
+    [[nodiscard]] LogIndex runnable() const;
     void feed();
     void give_due(std::size_t most_bytes = std::numeric_limits<std::size_t>::max());
     // The node needs nothing from the log up to here.
@@ -279,6 +288,8 @@ private:
     bool executes_ = lane_.map->protocol < protocol_of_0_6 || lane_.map->executes(shard_, lane_.self.box);
     std::optional<LogIndex> woken_at_;  // The commit point then, until the node has caught up.
     bool ahead_ = false;
+    LogIndex lead_proved_by_{};
+    Instant lead_proved_at_;
     Generation load_generation_ = 0;
     LogIndex loaded_at_{};
     LogIndex replayable_{};

@@ -176,6 +176,19 @@ void Replicator::ship_through(Follower& follower, LogIndex last) {
         return TANDEM_RARE("entries wait for a congested link");
     for (; through < last && has_room(); through = through + 1)
         lane_.link_paces[follower.box].on_given(log.between(through, through + 1).size());
+    send_entries(follower, through);
+}
+
+void Replicator::ship_rest_to(BoxId successor) {
+    const Log& log = replica_.log();
+    const auto follower = std::ranges::find(followers_, successor, &Follower::box);
+    if (follower == followers_.end() || follower->sent < log.base().index || follower->sent >= log.last()) return;
+    TANDEM_RARE("a successor is sent the rest of the log");
+    send_entries(*follower, log.last());
+}
+
+void Replicator::send_entries(Follower& follower, LogIndex through) {
+    const Log& log = replica_.log();
     if (follower.window_start == follower.sent) follower.waiting_since = lane_.now;
     lane_.send(follower.box, peer::Append{replica_.shard(), term_, log.committed(), kept(), hold_back(follower),
                                           log.between(follower.sent, through)});
@@ -286,7 +299,11 @@ bool Replicator::wants_another_member() const {
     const Map& map = *lane_.map;
     if (followers_.size() + 1 >= map.members_per_shard() || map.protocol < protocol_of_0_6) return false;
     if (lane_.lacks_disk_room_for(replica_.shard())) return true;
-    if (stuck_since_ > lane_.now - lane_.tuning.commit_patience) return false;
+    // Where boxes often stall and go on, a copy would only lengthen their stalls.
+    Duration patience{};
+    for (const Follower& follower : followers_) patience = std::max(patience, lane_.peers.patience_with(follower.box));
+    const Duration least = lane_.tuning.commit_patience;
+    if (stuck_since_ > lane_.now - std::clamp(4 * patience, least, 4 * least)) return false;
     const Log& log = replica_.log();
     const auto has_it = [&](const Follower& follower) { return follower.held > log.committed(); };
     return log.durable() > log.committed() || std::ranges::any_of(followers_, has_it);

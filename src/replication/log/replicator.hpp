@@ -66,6 +66,8 @@ public:
 
     void ship();
     void ship_batches();
+    // However full the link is. A successor that lacked any entry would cut it, and this copy would be loaded again.
+    void ship_rest_to(BoxId successor);
     // If that entry is not committed yet, sends it to a spare, which can then stand in for the member that is late.
     void call_on_spare(LogIndex entry);
     void on(BoxId from, const peer::Ack& ack);
@@ -80,6 +82,7 @@ private:
     Follower* heed(BoxId from, Term term, LogIndex held, bool unbroken);
     void ship(Follower& follower);
     void ship_through(Follower& follower, LogIndex last);
+    void send_entries(Follower& follower, LogIndex through);
     // The spare that is called on first. Null if four members get every entry anyway.
     Follower* understudy();
     void rewind(Follower& follower, const peer::Status& status);

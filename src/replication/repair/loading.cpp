@@ -30,6 +30,25 @@ void pace_reading(LaneContext& lane, std::span<Membership* const> memberships) {
 
 }  // namespace
 
+void pace_waking(LaneContext& lane, std::span<Membership* const> memberships) {
+    if (std::ranges::none_of(memberships, &Membership::awaits_turn_to_wake)) {
+        lane.spares_yield_since = lane.now;
+        return;
+    }
+    const bool is_busy = lane.is_pressed() ||
+                         std::ranges::any_of(memberships, [](Membership* each) { return each->replica.is_waking(); });
+    if (is_busy && lane.now - lane.spares_yield_since < lane.tuning.repair_yields_for)
+        return TANDEM_RARE("a spare waits for its turn to wake");
+    lane.spares_yield_since = lane.now;
+    std::size_t bytes = 0;
+    for (Membership* each : memberships) {
+        if (bytes >= lane.tuning.waking_bytes) return;
+        if (!each->awaits_turn_to_wake()) continue;
+        bytes += each->replica.bytes_to_load();
+        each->replica.wake();
+    }
+}
+
 void pace_loading(LaneContext& lane, std::span<Membership* const> memberships) {
     lane.has_loading = std::ranges::any_of(memberships, [](Membership* each) { return each->replica.open_piece(); });
     pace_reading(lane, memberships);
@@ -37,7 +56,9 @@ void pace_loading(LaneContext& lane, std::span<Membership* const> memberships) {
     std::vector<Replica*> waiting;
     for (Membership* each : memberships) {
         Replica& replica = each->replica;
-        if (replica.awaits_piece()) waiting.push_back(&replica);
+        const bool yields = lane.is_pressed() && replica.is_waking() && each->has_two_live_copies() &&
+                            replica.last_piece_at() + longest_piece > lane.now;
+        if (replica.awaits_piece() && !yields) waiting.push_back(&replica);
         if (replica.is_node_busy() && replica.last_piece_at() + longest_piece > lane.now) ++running;
     }
     std::ranges::stable_sort(waiting, {}, &Replica::last_piece_at);

@@ -8,6 +8,9 @@
 
 namespace tandem {
 
+// In each sweep. Spares that no client waits for wake a few at a time, so that each is soon of use.
+void pace_waking(LaneContext& lane, std::span<Membership* const> memberships);
+
 // One turn's worth.
 void pace_loading(LaneContext& lane, std::span<Membership* const> memberships);
 

@@ -8,7 +8,9 @@ namespace tandem {
 namespace {
 
 constexpr unsigned tries_for_an_increment = 2;
-constexpr unsigned most_tries = 5;
+constexpr unsigned most_doublings = 4;
+constexpr unsigned tries_of_every_pair = 5;
+constexpr unsigned most_tries = 30;  // Minutes, in which the journal cannot be trimmed.
 constexpr std::size_t most_unmatched = 4;
 constexpr std::size_t most_awaited = 3;
 constexpr std::chrono::seconds between_wakes{5};
@@ -32,22 +34,36 @@ void Checkpoints::sweep() {
     if (download_) return download_->retry_if_overdue();
     save_if_committed();
     if (!replica_.saved().wanted() || !only_logs()) {
-        tries_ = 0;
-        ask_at_ = {};
+        start_afresh();
         return replica_.take_wanted_snapshot();
     }
-    if (tries_ > 1 && tries_ < most_tries && lane_.now >= lane_.wake_for_snapshot_at &&
-        holds_up_a_repair(*lane_.map, replica_.shard())) {
-        tries_ = most_tries;
-        ask_at_ = {};
+    if (fetched_) return;
+    if (!must_take_its_own() || lane_.now < lane_.wake_for_snapshot_at) {
+        const ShardId shard = replica_.shard();
+        const bool yields = lane_.is_pressed() && !lane_.awaits_copies_of(shard) &&
+                            lane_.now - content_at_ < lane_.tuning.repair_yields_for;
+        if (!yields && lane_.now >= ask_at_ && lane_.has_room_for_snapshot_of(shard)) ask();
+        return;
     }
-    if (fetched_ || lane_.now < ask_at_ || !lane_.has_room_for_snapshot_of(replica_.shard())) return;
-    // Under overload every checkpoint is late, and waking all the spares at once would make that much worse.
-    if (tries_ >= most_tries && lane_.now < lane_.wake_for_snapshot_at) tries_ = most_tries - 1;
-    if (tries_ < most_tries) return ask();
     lane_.wake_for_snapshot_at = lane_.now + between_wakes;
     TANDEM_RARE("a spare executes to take its own snapshot");
     replica_.wake();
+}
+
+void Checkpoints::start_afresh() {
+    tries_ = 0;
+    have_members_differed_ = false;
+    ask_at_ = {};
+    content_at_ = lane_.now;
+}
+
+// Checkpoints that are merely late come of overload, which a replay would make worse.
+bool Checkpoints::must_take_its_own() const {
+    if (tries_ > 1 && holds_up_a_repair(*lane_.map, replica_.shard())) return true;
+    if (lane_.now < ask_at_ || !lane_.has_room_for_snapshot_of(replica_.shard())) return false;
+    // An erasure, which wants a whole snapshot, must end even if no two members can take one.
+    const bool may_never_come = have_members_differed_ || replica_.saved().wanted()->is_whole;
+    return tries_ >= (may_never_come ? tries_of_every_pair : most_tries);
 }
 
 // A lane's spares take turns. Checkpoints that come all at once find no room, here or with their takers, and are
@@ -58,7 +74,7 @@ void Checkpoints::ask() {
                   [&](const auto& each) { return lane_.now - each.second >= lane_.tuning.checkpoint_patience; });
     if (awaited.size() >= most_awaited) return;
     awaited[replica_.shard()] = lane_.now;
-    ask_at_ = lane_.now + lane_.tuning.checkpoint_patience * (1U << tries_);
+    ask_at_ = lane_.now + lane_.tuning.checkpoint_patience * (1U << std::min(tries_, most_doublings));
     const auto pair = static_cast<std::uint8_t>(tries_ - std::min(tries_, tries_for_an_increment));
     if (term_) lane_.send(box_of(*term_), peer::AskForCheckpoint{replica_.shard(), *term_, snapshot_to_extend(), pair});
     ++tries_;
@@ -92,7 +108,9 @@ void Checkpoints::note_disagreement(const Report& one, const Report& other) {
     if (one.taken.extends != Position{} || other.taken.extends != Position{}) {
         tries_ = std::max(tries_, tries_for_an_increment);
         ask_at_ = {};
-    } else if (!std::exchange(has_alerted_, true)) {
+    } else {
+        have_members_differed_ = true;
+        if (std::exchange(has_alerted_, true)) return;
         lane_.alert(fmt::format("the copies of shard {} on {} and {} have different states after the same entries",
                                 replica_.shard(), lane_.map->boxes[one.from].name, lane_.map->boxes[other.from].name));
     }
@@ -148,8 +166,7 @@ void Checkpoints::save_if_committed() {
         expected_increment_bytes_ = snapshot.state->view().size();
     }
     replica_.save_agreed(snapshot);
-    tries_ = 0;
-    ask_at_ = {};
+    start_afresh();
 }
 
 }  // namespace tandem

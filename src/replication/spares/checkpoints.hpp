@@ -2,7 +2,8 @@
 // a snapshot at the same entry, and each tells the spares its digest. A spare fetches one only if the two agree, so
 // what one copy alone has wrong never replaces a log. Two spares fetch from different members, so the same holds for
 // bytes that are damaged after the digest.
-// If that fails for long, whatever the cause, the spare executes its own log until it has saved a snapshot of its own.
+// If the members disagree, or no checkpoint has come for minutes, the spare executes its own log until it has saved a
+// snapshot of its own.
 #pragma once
 
 #include "replication/repair/transfer.hpp"
@@ -28,6 +29,8 @@ private:
     [[nodiscard]] bool only_logs() const { return replica_.state() == Replica::State::logging; }
     [[nodiscard]] bool can_use(Position position, Position extends) const;
     [[nodiscard]] Position snapshot_to_extend() const;
+    [[nodiscard]] bool must_take_its_own() const;
+    void start_afresh();
     void ask();
     void decline(const Report& report);
     void note_disagreement(const Report& one, const Report& other);
@@ -37,7 +40,9 @@ private:
     Replica& replica_;
     std::optional<Term> term_;
     unsigned tries_ = 0;  // Since the last save.
+    bool have_members_differed_ = false;
     Instant ask_at_;
+    Instant content_at_;  // When it last wanted no snapshot.
     bool has_alerted_ = false;
     std::vector<Report> unmatched_;  // The first report of each of the latest few checkpoints.
     std::optional<Download> download_;

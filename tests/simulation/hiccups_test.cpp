@@ -1,0 +1,160 @@
+// Boxes that stand still for a moment, or whose links are full. They are sound, so these tests count what that costs in
+// loads, take-overs and boxes taken down.
+#include "base/box_ids.hpp"
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr BoxId boxes_in_three_sites = 9;
+
+Options three_near_sites(std::uint64_t seed = 1) {
+    Options options = with_spares(2, with_boxes(boxes_in_three_sites, seed));
+    options.zones = 3;
+    options.zone_distances = {2500us, 2500us, 2500us};
+    return options;
+}
+
+enum class Stalled : std::uint8_t { box, links };
+
+void hiccup(Cluster& cluster, Stalled what, Duration length) {
+    Random& random = cluster.world().random();
+    const auto box = static_cast<BoxId>(random.below(cluster.box_count()));
+    if (what == Stalled::box) {
+        cluster.pause(box, length);
+    } else {
+        cluster.network().hold_until(box, cluster.world().now() + length);
+    }
+    cluster.run_for(random.between(500ms, 900ms));
+}
+
+std::size_t shards_led_by(Cluster& cluster, const std::function<bool(BoxId)>& is_meant) {
+    const auto is_led = [&](const ShardPlan& plan) { return is_meant(plan.primary().value()); };
+    return static_cast<std::size_t>(std::ranges::count_if(cluster.map().shards, is_led));
+}
+
+// Until some other box has won a claim for the story's cell.
+Duration time_to_replace_primary(Story& story, const std::vector<BoxId>& victims) {
+    Cluster& cluster = story.cluster;
+    const Instant began = cluster.world().now();
+    for (const BoxId box : victims) cluster.power_off(box);
+    while (!cluster.primary_of(story.cell) && cluster.world().now() < began + 5s) cluster.run_for(1ms);
+    return cluster.world().now() - began;
+}
+
+// The first cannot be told from a death.
+TEST(Hiccups, AfterTheFirstCostNoTakeOverAndNoLoad) {
+    for (const Stalled what : {Stalled::box, Stalled::links}) {
+        Story story(three_near_sites(), {.cells = 100, .gap = 15ms});
+        Cluster& cluster = story.cluster;
+        story.workload.start();
+        cluster.run_for(1s);
+        hiccup(cluster, what, 120ms);
+        cluster.run_for(3s);
+        const std::uint64_t loads = cluster.loads();
+        const std::uint64_t replaced = cluster.primaries_replaced();
+        for (int round = 0; round < 12; ++round)
+            hiccup(cluster, what, cluster.world().random().between(30ms, round < 6 ? 120ms : 150ms));
+        EXPECT_EQ(cluster.loads(), loads);
+        EXPECT_EQ(cluster.primaries_replaced(), replaced);
+        EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+    }
+}
+
+TEST(Hiccups, ThatGrowLongerThanACalmClustersSilenceTakeNoBoxDown) {
+    Story story(three_near_sites(), {.cells = 100, .gap = 15ms});
+    story.workload.start();
+    story.cluster.run_for(1s);
+    for (Duration length = 100ms; length <= 400ms; length += 30ms) hiccup(story.cluster, Stalled::box, length);
+    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+}
+
+TEST(Hiccups, DoNotDelayTheTakeOverFromASilentSite) {
+    Story story(three_near_sites(), {.cells = 100, .gap = 5ms});
+    story.workload.start();
+    story.cluster.run_for(1s);
+    for (int round = 0; round < 4; ++round) hiccup(story.cluster, Stalled::box, 120ms);
+    const BoxId primary = story.member(0);
+    const auto site = static_cast<BoxId>(primary % 3);
+    EXPECT_LT(time_to_replace_primary(story, {site, static_cast<BoxId>(site + 3), static_cast<BoxId>(site + 6)}), 80ms);
+}
+
+TEST(Hiccups, AreForgottenAndADeathIsThenNoticedAsQuicklyAsEver) {
+    Story story(with_spares(2, with_boxes(5)), busy);
+    for (int round = 0; round < 4; ++round) hiccup(story.cluster, Stalled::box, 150ms);
+    story.cluster.run_for(2min);
+    story.workload.start();
+    story.cluster.run_for(1s);
+    EXPECT_LT(time_to_replace_primary(story, {story.member(0)}), 60ms);
+}
+
+// Its own gateway gives it an input before it has heard of its successor.
+TEST(DeposedPrimary, RunsNothingOnWakingAndKeepsItsState) {
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+        Options options = three_near_sites(seed);
+        options.shards = 1;
+        Story story(options);
+        Cluster& cluster = story.cluster;
+        const BoxId primary = story.member(0);
+        Client& client = story.client_at(primary);
+        story.workload.send(client, story.cell);
+        cluster.run_for(200ms);
+        const std::uint64_t loads = cluster.loads();
+        cluster.pause(primary, 130ms);
+        cluster.network().hold_until(primary, cluster.world().now() + 140ms);
+        story.workload.send(client, story.cell);
+        cluster.run_for(120ms);
+        ASSERT_NE(story.member(0), primary);
+        cluster.run_for(3s);
+        EXPECT_EQ(cluster.loads(), loads) << "seed " << seed;
+    }
+}
+
+TEST(DeposedPrimary, ThatHandsOverAmidABurstKeepsItsState) {
+    const ExpectRarePath rare_path("a successor is sent the rest of the log");
+    Options options = with_spares(2, with_boxes(5));
+    options.shards = 1;
+    options.link_bytes_per_second = 10'000'000;
+    options.lane_tuning.entry_bytes = 1;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    const BoxId primary = story.member(0);
+    Client& client = story.client_at(primary);
+    Start start{.ballast = std::string(50'000, ' ')};
+    for (int input = 0; input < 30; ++input) {
+        for (char& letter : start.ballast) letter = static_cast<char>(cluster.world().random().below(128));
+        client.send("cell/large", encode_message(start));
+    }
+    cluster.run_for(10ms);
+    ASSERT_EQ(cluster.change(change::DrainBox{cluster.map().boxes[primary].name}), std::nullopt);
+    EXPECT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
+    cluster.run_for(1s);
+    EXPECT_NE(story.member(0), primary);
+    EXPECT_EQ(cluster.loads(work::LoadCause::log_cut), 0);
+}
+
+TEST(FullLinks, RelieveTheirBoxOfItsPrimariesAndDoNotTakeItDown) {
+    Story story(three_near_sites(), {.cells = 100, .gap = 15ms});
+    Cluster& cluster = story.cluster;
+    constexpr BoxId full = 4;
+    const auto is_full = [](BoxId box) { return box == full; };
+    story.workload.start();
+    cluster.run_for(1s);
+    ASSERT_GT(shards_led_by(cluster, is_full), 0);
+    const std::uint64_t loads = cluster.loads();
+    for (Duration queue = 2ms; queue <= 200ms; queue += 2ms) {
+        cluster.network().set_weather(full, {.delay = queue});
+        cluster.run_for(50ms);
+    }
+    cluster.run_for(5s);
+    EXPECT_EQ(shards_led_by(cluster, is_full), 0);
+    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+    EXPECT_EQ(cluster.loads(), loads);
+    cluster.network().heal_all();
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }, 10s));
+}
+
+}  // namespace
+}  // namespace tandem::sim
