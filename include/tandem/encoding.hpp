@@ -23,7 +23,7 @@ namespace tandem::detail {
 
 static_assert(std::endian::native == std::endian::little);
 
-inline char* room(abi::Output& out, std::size_t count) {
+[[gnu::always_inline]] inline char* room(abi::Output& out, std::size_t count) {
     if (static_cast<std::size_t>(out.end - out.at) < count) [[unlikely]] {
         out.grow(&out, count);
     }
@@ -37,7 +37,7 @@ inline char* room(abi::Output& out, std::size_t count) {
     out.at = at + count;
 }
 
-inline void put_varint(abi::Output& out, std::uint64_t value) {
+[[gnu::always_inline]] inline void put_varint(abi::Output& out, std::uint64_t value) {
     out.at = write_varint(room(out, longest_varint), value);
 }
 
@@ -51,8 +51,35 @@ constexpr std::int64_t unzigzag(std::uint64_t value) {
 template <class T>
 concept NumberBlock = Number<typename T::value_type> && std::contiguous_iterator<typename T::iterator>;
 
+// A number, or a struct of a few. Its fields are written and read with no call between them, since a call costs more
+// than most numbers do. Nothing else is flattened: a handler that uses a large library would take minutes to compile.
+template <class T>
+constexpr bool is_few_numbers() {
+    constexpr std::size_t largest = 128;
+    if constexpr (Adapted<T> || sizeof(T) > largest) {
+        return false;
+    } else if constexpr (kind_of<T> == Kind::structure) {
+        bool are_numbers = true;
+        for_each_part<T>(
+            [&]<class Part>(std::string_view /*name*/, Tag<Part>) { are_numbers &= is_few_numbers<Part>(); });
+        return are_numbers;
+    } else {
+        return Number<T> || std::is_same_v<T, bool>;
+    }
+}
+
 template <class T>
 void put(abi::Output& out, const T& value);
+
+template <class T>
+void put_fields(abi::Output& out, const T& value) {
+    for_each_field<T>([&](const auto& field) { detail::put(out, value.*field.member); });
+}
+
+template <class T>
+[[gnu::flatten]] void put_few_numbers(abi::Output& out, const T& value) {
+    put_fields(out, value);
+}
 
 template <class T>
 void put_item(abi::Output& out, const T& item) {
@@ -102,7 +129,8 @@ void put(abi::Output& out, const T& value) {
     } else if constexpr (kind == Kind::structure) {
         // No value is empty, so a count can never exceed the bytes that follow it.
         if constexpr (std::is_empty_v<T>) detail::put(out, false);
-        for_each_field<T>([&](const auto& field) { detail::put(out, value.*field.member); });
+        if constexpr (is_few_numbers<T>()) return put_few_numbers(out, value);
+        put_fields(out, value);
     } else {
         if constexpr (kind != Kind::array) put_varint(out, value.size());
         put_items(out, value);
@@ -284,6 +312,18 @@ void get(Input& in, T& value) {
     }
 }
 
+template <class T>
+bool decode_whole(std::string_view bytes, T& value) {
+    Input in(bytes);
+    detail::get(in, value);
+    return in.ok() && in.left() == 0;
+}
+
+template <class T>
+[[gnu::flatten]] bool decode_few_numbers(std::string_view bytes, T& value) {
+    return decode_whole(bytes, value);
+}
+
 // An output that allocates only once it outgrows a typical message.
 class Scratch : public abi::Output {
 public:
@@ -335,9 +375,8 @@ std::string encode_value(const T& value) {
 // False unless the bytes are exactly one T.
 template <class T>
 [[nodiscard]] bool decode_value(std::string_view bytes, T& value) {
-    detail::Input in(bytes);
-    detail::get(in, value);
-    return in.ok() && in.left() == 0;
+    if constexpr (detail::is_few_numbers<T>()) return detail::decode_few_numbers(bytes, value);
+    return detail::decode_whole(bytes, value);
 }
 
 // A message is its type's fingerprint and then its value.
