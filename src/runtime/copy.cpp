@@ -152,8 +152,7 @@ void Copy::prefetch_head() const {
     const void* const tables = &state_.tallies;
     prefetch_bytes(this, static_cast<const char*>(tables) - reinterpret_cast<const char*>(this));
     prefetch_bytes(&state_.taken);
-    prefetch_bytes(&state_.processes);
-    state_.processes.prefetch_changes();
+    state_.processes.prefetch_head();
 }
 
 void Copy::report_as_primary(Buffer& out) {

@@ -51,7 +51,6 @@ public:
     std::size_t receive(ByteView frames, Buffer& out) {
         begin_round();
         prefetch_bytes(this, sizeof *this);
-        workspace_.worklist.on_waking();
         if (records().has_any_on_disk()) prefetch_from_disk(frames);
         if (slots_.size() > 1) prefetch_short_entries(frames);
         const ByteView rest =

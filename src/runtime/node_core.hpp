@@ -54,6 +54,7 @@ struct NodeOptions {
     // The processor time that handlers have used, which may rise in coarse steps. Without it none ever overruns.
     const std::atomic<Duration>* handler_time = nullptr;
     std::function<void(work::Task)> on_task = [](work::Task /*untimed*/) {};  // Before each piece of work.
+    bool checks_indexes = false;  // For tests, since it takes longer than the entries do. See state/index_check.hpp.
 };
 
 class NodeCore {

@@ -14,8 +14,11 @@ struct Family {
     // The parent is shard 0, loaded from that snapshot.
     Family(ByteView snapshot, Position position, WallTime time, const ColdOptions& cold = {})
         : now(time),
-          workspace(NodeOptions{
-              .shard_count = shard_count, .first_module = first_version, .modules = test_module, .cold = cold}) {
+          workspace(NodeOptions{.shard_count = shard_count,
+                                .first_module = first_version,
+                                .modules = test_module,
+                                .cold = cold,
+                                .checks_indexes = true}) {
         parent.position = position;
         runtime::load_snapshot(parent, snapshot, workspace);
         child.id = child_id;

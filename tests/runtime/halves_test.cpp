@@ -16,7 +16,7 @@ std::map<std::string, std::string> contents_of(ShardState& shard) {
     shard.processes.peek_at_each([&](const runtime::Process& process) {
         runtime::write_body(process, 0, out);
         if (process.instance) wire::put(out, process.instance.type().module);
-        add(process.name);
+        add(std::string(process.name()));
     });
     for (std::size_t place = 0; place < shard.processes.size(); ++place)
         EXPECT_EQ(shard.processes.find_to_read(std::string(shard.processes.name_at(place)))->place, place);
@@ -30,7 +30,7 @@ std::map<std::string, std::string> contents_of(ShardState& shard) {
     shard.consumers->by_name.at("c").backlog.read({}, runtime::limits::mib, out);
     add("backlog");
     for (const runtime::Process* due : shard.timers.take_due(runtime::TimerKey::last_at(WallTime::max())))
-        contents["timers"] += due->name;
+        contents["timers"] += due->name();
     return contents;
 }
 

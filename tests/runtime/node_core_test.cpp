@@ -181,7 +181,7 @@ TEST_F(Node, AFaultWithholdsItsEntrysOutputsAndStopsTheShard) {
     EXPECT_EQ(faulted.generation, 7);
     const std::string message = encode_message(Script{{{fail}}});
     const runtime::Event failing{runtime::Cause::input, {}, message, {}, 2};
-    EXPECT_EQ(faulted.step, first_step_of(2, runtime::subject_of({.name = name_on(0)}, failing)));
+    EXPECT_EQ(faulted.step, first_step_of(2, runtime::subject_of(*runtime::Process::named(name_on(0)), failing)));
 }
 
 TEST_F(Node, AProcessWhoseConstructorFailedParksWithoutAState) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <ranges>
 
 #include "base/os/cpu_clock.hpp"
 
@@ -47,6 +48,16 @@ TEST(ProcessTable, FindsFewNamesByTheirPrefixWithoutAWalkOnceItIsOftenAsked) {
     std::ranges::sort(found);
     EXPECT_EQ(found, (std::vector<std::string_view>{"w/123457", "w/123457x"}));
     EXPECT_TRUE(table.names_under("w/123456").empty());
+}
+
+TEST(ProcessTable, KeepsANameOfAnyLength) {
+    ProcessTable table;
+    for (const std::size_t length : {0, 1, 15, 16, 254, 255, 256, 70'000}) {
+        const std::string name(length, 'x');
+        EXPECT_EQ(table.find_or_add(name).name(), name);
+        EXPECT_EQ(table.find(name)->place, table.size() - 1);
+    }
+    table.check_indexes();
 }
 
 TEST(Directory, AgreesWithAListThroughGrowthAndRemovals) {
@@ -98,6 +109,8 @@ TEST(LeastTree, AgreesWithAMap) {
             if (number <= bound) low[at] = number;
         }
         ASSERT_EQ(found, low);
+        ASSERT_TRUE(std::ranges::equal(tree.places_up_to(bound), std::views::keys(low)));
+        ASSERT_EQ(tree.places_up_to(bound, 3).size(), std::min<std::size_t>(low.size(), 3));
         ASSERT_EQ(tree.least(), least);
         ASSERT_EQ(tree.count(), expected.size());
     }

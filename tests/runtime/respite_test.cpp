@@ -22,7 +22,7 @@ protected:
             const runtime::Event input{.message = message, .producer = producer_id("p"), .seq = 1};
             model.child.position.index = shard.position.index + 1 + static_cast<std::uint64_t>(nth);
             const runtime::Turn turn{model.child, model.workspace};
-            const Step step = turn.next_step(runtime::subject_of({.name = name_on(0, nth)}, input));
+            const Step step = turn.next_step(runtime::subject_of(*runtime::Process::named(name_on(0, nth)), input));
             shard.parks.push_back({step, "used 1" + std::string(over_cpu_limit)});
         }
         rig.restart(0);

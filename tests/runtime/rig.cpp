@@ -111,6 +111,7 @@ std::string loaded_and_saved(ShardId shard, ByteView snapshot) {
 Rig::Rig(ModuleHash first_module, Protocol protocol) : protocol_(protocol) {
     NodeOptions options{shard_count, first_module, test_module, handler_clock, &shelf_};
     options.handler_time = &handler_time();
+    options.checks_indexes = true;
     primary_ = std::make_unique<NodeCore>(options);
     options.spill = {spill_file, 0, 1000};  // Unlike the other node's, since that must not make them differ.
     options.cold = {cold_file, 0, 64};      // Every process that can is on disk between any two entries.

@@ -1,6 +1,7 @@
 #include "module/schema/nesting.hpp"
 
 #include <map>
+#include <set>
 
 #include "module/schema/walk.hpp"
 
@@ -17,7 +18,23 @@ bool leads_to_a_cycle(const Schema& schema, TypeId id, std::map<TypeId, bool>& i
     return place->second = false;
 }
 
+// A type may occur many times within another, so `seen` has those that have passed. Any cycle leads through a list.
+bool has_few_blocks(const Schema& schema, TypeId id, bool is_in_list, std::set<std::pair<TypeId, bool>>& seen) {
+    if (!seen.emplace(id, is_in_list).second) return true;
+    const Type& type = schema.type(id);
+    if (type.kind == Kind::set || type.kind == Kind::map) return false;
+    if (is_in_list && (type.kind == Kind::list || type.kind == Kind::text)) return false;
+    return std::ranges::all_of(type.parts, [&](const description::Part& part) {
+        return has_few_blocks(schema, part.type, is_in_list || type.kind == Kind::list, seen);
+    });
+}
+
 }  // namespace
+
+bool has_few_blocks(const Schema& schema, TypeId type) {
+    std::set<std::pair<TypeId, bool>> seen;
+    return has_few_blocks(schema, type, /*is_in_list=*/false, seen);
+}
 
 bool has_recursive_message(const Schema& schema) {
     std::map<TypeId, bool> is_open;

@@ -9,7 +9,7 @@ namespace {
 // What it had accepted or begun before it was resumed keeps its turn.
 bool has_unfinished_events(const ShardState& shard, const Process& process) {
     return process.is_working_off_inputs() || process.ties->mail.front().cause == Cause::timer ||
-           find_earlier_run(shard, process.name) != nullptr;
+           find_earlier_run(shard, process.name()) != nullptr;
 }
 
 }  // namespace
@@ -44,7 +44,7 @@ const Waiter* find_waiter(const Process& process, wire::Fixed64 id) {
 
 void add_waiter(ShardState& shard, Process& process, wire::Fixed64 id) {
     constexpr std::size_t most_waiters = 256;
-    shard.waited_at.insert(process.name);
+    shard.waited_at.emplace(process.name());
     std::vector<Waiter>& waiters = process.ties->waiters;
     if (waiters.size() == most_waiters && waiters.front().broadcasts_ahead == 0) waiters.erase(waiters.begin());
     if (waiters.size() == most_waiters || !process.instance) return;
@@ -54,7 +54,7 @@ void add_waiter(ShardState& shard, Process& process, wire::Fixed64 id) {
 
 bool must_timer_wait(Turn& turn, Process& process) {
     const Waiter* const waiter = find_waiter(process, {});
-    if (waiter != nullptr && process.timers->earliest().value_or(TimerKey{}).due <= waiter->since)
+    if (waiter != nullptr && process.timers.earliest().value_or(TimerKey{}).due <= waiter->since)
         return waiter->broadcasts_ahead != 0;
     forget_waiter(*process.ties, {});
     move_broadcasts_forward(turn, process);

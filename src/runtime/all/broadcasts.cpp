@@ -73,7 +73,7 @@ void hand_as_mail(Turn& turn, Pending& broadcast, std::size_t place) {
 void catch_up(Turn& turn, ByteView to, const Pending* later, decltype(hand_to)& hand = hand_to) {
     for (Pending& broadcast : turn.shard.broadcasts->pending) {
         if (&broadcast == later) return;
-        if (!to.starts_with(broadcast.prefix)) continue;
+        if (!has_prefix(to, broadcast.prefix)) continue;
         if (const auto place = broadcast.receivers.find(to, broadcast.passed)) hand(turn, broadcast, *place);
     }
 }
@@ -81,7 +81,7 @@ void catch_up(Turn& turn, ByteView to, const Pending* later, decltype(hand_to)& 
 // It counts by the names alone, since who has had a broadcast depends on handlers (execute/run.hpp).
 void catch_up_within_allowance(Turn& turn, ByteView process, std::uint32_t EarlyBroadcasts::*count) {
     EarlyBroadcasts& early = turn.shard.early_broadcasts;
-    const auto is_for_it = [&](const Pending& each) { return !is_small(each) && process.starts_with(each.prefix); };
+    const auto is_for_it = [&](const Pending& each) { return !is_small(each) && has_prefix(process, each.prefix); };
     const auto runs = std::ranges::count_if(turn.shard.broadcasts->pending, is_for_it);
     const bool has_room = runs == 0 || early.*count < std::max(early.allowed, limits::least_early_broadcasts);
     if (has_room) early.*count += runs;
@@ -157,10 +157,10 @@ void finish_all_but(Turn& turn, std::size_t latest) {
 
 void send_broadcast(Turn& turn, Process& author, ByteView prefix, ByteView message) {
     const WallTime now = turn.shard.now;
-    send_letter(turn, author, letter::Broadcast{author.name, author.name, {}, prefix, message, now});
+    send_letter(turn, author, letter::Broadcast{author.name(), author.name(), {}, prefix, message, now});
     for (ShardId shard = 0; shard < turn.layout().size(); ++shard) {
         const auto points = letter::Points::of(turn.layout().range_of(shard));
-        send_letter(turn, author, letter::Broadcast{{}, author.name, points, prefix, message, now});
+        send_letter(turn, author, letter::Broadcast{{}, author.name(), points, prefix, message, now});
     }
 }
 

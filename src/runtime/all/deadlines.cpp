@@ -13,7 +13,7 @@ const HeldGroup* find_held(const ShardState& shard, std::string_view group) {
 
 }  // namespace
 
-void Deadlines::set(const std::string& process, std::optional<WallTime> time) {
+void Deadlines::set(std::string_view process, std::optional<WallTime> time) {
     if (const auto known = by_name_.find(process); known != by_name_.end()) {
         if (known->second == time) return;
         in_order_.erase({known->second, known->first});
@@ -51,16 +51,16 @@ WallTime delivered_before(const ShardState& shard, std::string_view group) {
 // While mail waits the deadline stays one, because an ordinary timer may overtake the mail of a slow process.
 void tend_deadlines(ShardState& shard, Process& process) {
     if (!process.is_behind()) {
-        process.timers->follow_clock_steps(shard.clock_stepped);
-        process.timers->release_deadlines(delivered_before(shard, group_of(process.name)));
+        process.timers.follow_clock_steps(shard.clock_stepped);
+        process.timers.release_deadlines(delivered_before(shard, group_of(process.name())));
         shard.timers.enqueue(process);
     }
     index_deadlines(shard, process);
 }
 
 void index_deadlines(ShardState& shard, const Process& process) {
-    const WallTime released = delivered_before(shard, group_of(process.name));
-    ensure(shard.roll_call).deadlines.set(process.name, process.timers->deadline_after(released));
+    const WallTime released = delivered_before(shard, group_of(process.name()));
+    ensure(shard.roll_call).deadlines.set(process.name(), process.timers.deadline_after(released));
 }
 
 void index_held_deadlines(ShardState& shard) {
@@ -74,7 +74,7 @@ void index_held_deadlines(ShardState& shard) {
 }
 
 void forget_deadlines(ShardState& shard, const Process& process) {
-    if (shard.roll_call) shard.roll_call->deadlines.set(process.name, std::nullopt);
+    if (shard.roll_call) shard.roll_call->deadlines.set(process.name(), std::nullopt);
 }
 
 void release_deadlines(ShardState& shard) {
@@ -82,7 +82,7 @@ void release_deadlines(ShardState& shard) {
     for (const std::string& name : roll_call.deadlines.due_by(roll_call.logged.delivered_before)) {
         shard.roll_call->deadlines.set(name, std::nullopt);
         Process* const process = shard.processes.find(name);
-        if (process != nullptr && process->timers) tend_deadlines(shard, *process);
+        if (process != nullptr && !process->timers.empty()) tend_deadlines(shard, *process);
     }
 }
 

@@ -26,7 +26,7 @@ struct HeldGroup {
 class Deadlines {
 public:
     // An empty time removes the process.
-    void set(const std::string& process, std::optional<WallTime> time);
+    void set(std::string_view process, std::optional<WallTime> time);
     // For a split: takes out the processes in that range.
     Deadlines take(Range range);
     [[nodiscard]] bool empty() const { return by_name_.empty(); }
@@ -35,7 +35,7 @@ public:
     [[nodiscard]] std::vector<std::string> due_by(WallTime time) const;
 
 private:
-    std::map<std::string, WallTime> by_name_;
+    std::map<std::string, WallTime, std::less<>> by_name_;
     std::set<std::pair<WallTime, std::string_view>> in_order_;  // The names are those of `by_name_`.
 };
 

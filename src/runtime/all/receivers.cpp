@@ -1,8 +1,11 @@
 #include "runtime/all/receivers.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 #include <numeric>
+#include <ranges>
+#include <span>
 
 #include "base/check.hpp"
 
@@ -30,8 +33,25 @@ Receivers::Receivers(const std::vector<Receiver>& in_any_order) : items_(in_any_
 void Receivers::sort_turn(std::size_t turn) const {
     if (is_sorted_[turn]) return;
     is_sorted_[turn] = true;
-    std::ranges::sort(items_.begin() + starts_[turn], items_.begin() + starts_[turn + 1], {},
-                      [this](const Item& item) { return name_of(item); });
+    const std::span<Item> items(items_.begin() + starts_[turn], items_.begin() + starts_[turn + 1]);
+    if (items.size() < 2) return;
+    // The eight bytes after what all names share settle nearly every comparison.
+    std::string_view shared = name_of(items[0]);
+    for (const Item& item : items) {
+        const auto end = std::ranges::mismatch(shared, name_of(item)).in1;
+        shared = {shared.begin(), end};
+    }
+    std::vector<std::pair<std::uint64_t, Item>> keyed;
+    keyed.reserve(items.size());
+    for (const Item& item : items) {
+        std::array<char, sizeof(std::uint64_t)> next{};
+        name_of(item).copy(next.data(), next.size(), shared.size());
+        keyed.emplace_back(__builtin_bswap64(std::bit_cast<std::uint64_t>(next)), item);
+    }
+    std::ranges::sort(keyed, [this](const auto& one, const auto& other) {
+        return one.first != other.first ? one.first < other.first : name_of(one.second) < name_of(other.second);
+    });
+    std::ranges::copy(std::views::values(keyed), items.begin());
 }
 
 void Receivers::sort_turn_of(std::size_t place) const {

@@ -39,7 +39,7 @@ std::vector<HeldGroup> find_held_groups(ShardState& shard, WallTime others_befor
     std::map<std::string_view, WallTime> held;
     for_each_author(shard, [&](const Process& author) {
         const Ties& ties = *author.ties;
-        const std::string_view group = group_of(author.name);
+        const std::string_view group = group_of(author.name());
         const WallTime before = std::max(just_before(ties.unsent_age.all_since), delivered_before(shard, group));
         if (ties.unsent.size() == ties.unsent_leaving || before >= others_before) return;
         WallTime& least = held.try_emplace(group, before).first->second;

@@ -122,7 +122,7 @@ void note_read(Turn& turn, Consumer& consumer, const request::ReadBacklog& read)
 }
 
 bool wants(const ShardState& shard, const ConsumerSpec& spec, const Process& process, ByteView message) {
-    if (!process.name.starts_with(spec.prefix)) return false;
+    if (!process.name().starts_with(spec.prefix)) return false;
     if (spec.types.empty()) return true;
     const Program& program = process.instance ? *process.instance.type().program : *shard.program;
     const schema::Message* const type = program.schema().find_message(schema::fingerprint_in(message));
@@ -217,7 +217,7 @@ void let_go(Turn& turn, Consumer& consumer) {
 }
 
 void hold_for_room(Consumer& consumer, Process& process, std::uint64_t quotas) {
-    consumer.held.insert(process.name);
+    consumer.held.emplace(process.name());
     const Signal signal{.hops = 1, .halt = quotas > 1 ? Signal::Halt::all : Signal::Halt::nobody};
     ensure(process.ties).holds.set(hold_of(consumer), signal);
 }
@@ -248,8 +248,8 @@ bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteV
         if (!wants(shard, consumer.spec, process, message)) continue;
         consumer.latest = std::max(consumer.latest + 1, stamp_at(consumer, shard.now));
         consumer.backlog.append(block_site(turn),
-                                {wire::Fixed64{consumer.latest}, process.name, number, message, shard.id_offset});
-        note_record_for_prompts(shard, consumer, process.name);
+                                {wire::Fixed64{consumer.latest}, process.name(), number, message, shard.id_offset});
+        note_record_for_prompts(shard, consumer, process.name());
         has_laggard |= lags(consumer);
         if (!consumer.life.streams.empty() && fullness(turn, consumer) != 0) drop_acknowledged(turn, consumer);
         if (const std::uint64_t quotas = fullness(turn, consumer); quotas != 0) {

@@ -196,20 +196,20 @@ void Image::write_state(const Process& process, Buffer& out) {
     state_.clear_after_burst();
     process.save_state(state_);
     scanned_bytes_ += state_.size();
-    if (contents_.fields.empty()) return put_item(out, item::State{process.name, type.module, state_.view()});
+    if (contents_.fields.empty()) return put_item(out, item::State{process.name(), type.module, state_.view()});
     Buffer json;
     std::ignore = fields_to_json(type.program->schema(), type.description->state, state_.view(), contents_.fields, json,
                                  &shard_.program->schema());
-    put_item(out, item::Fields{process.name, json.view()});
+    put_item(out, item::Fields{process.name(), json.view()});
 }
 
 void Image::write_scanned(const Process& process, Buffer& out) {
-    if (process.instance && process.name.starts_with(contents_.prefix)) write_state(process, out);
+    if (process.instance && process.name().starts_with(contents_.prefix)) write_state(process, out);
     if (!process.ties || !contents_.has_letters()) return;
     process.ties->mail.for_each([&](const Event& mail) {
-        if (mail.is_from_process()) write_mail({mail.sender, process.name, opened(mail.message)}, out);
+        if (mail.is_from_process()) write_mail({mail.sender, process.name(), opened(mail.message)}, out);
         // It was acknowledged while the process was parked.
-        if (mail.cause == Cause::input) write_mail({{}, process.name, mail.message}, out);
+        if (mail.cause == Cause::input) write_mail({{}, process.name(), mail.message}, out);
     });
     process.ties->unsent.for_each([&](const Unsent& unsent) { write_letters(unsent.frame, out); });
 }

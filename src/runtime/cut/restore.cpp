@@ -195,9 +195,9 @@ private:
         }
         process.producers.postpone(hold_.postponement);
         if (!process.producers.erased_numberings().empty()) seen_in_restore(shard_).erased_producer = true;
-        if (process.timers) {
-            process.timers->follow_clock_steps(shard_.restored_clock_stepped);
-            process.timers->rebase_clock_steps(shard_.clock_stepped);
+        if (!process.timers.empty()) {
+            process.timers.follow_clock_steps(shard_.restored_clock_stepped);
+            process.timers.rebase_clock_steps(shard_.clock_stepped);
         }
         if (!process.ties) return;
         // The old cluster's back pressure came from its outboxes, which this one does not have.

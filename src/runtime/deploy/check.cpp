@@ -55,19 +55,19 @@ public:
         if (!problem && process.instance && !is_sure_to_convert(process)) {
             Instance converted;
             problem = convert_state(turn_, process, program_, loss_, converted, slice);
-            work_ += work::of_converting(program_.weigh_state(process.name, process.audited_size));
+            work_ += work::of_converting(program_.weigh_state(process.name(), process.audited_size));
             if (slice != nullptr) work_ += slice->work;
             if (slice != nullptr && slice->is_unfinished) return work_;
         }
         if (!problem && process.output) problem = check_output(process);
-        if (process.timers) {
-            process.timers->for_each([&](ByteView waiting) { message("a timer of", process.name, waiting); });
+        if (!process.timers.empty()) {
+            process.timers.for_each([&](ByteView waiting) { message("a timer of", process.name(), waiting); });
         }
         if (!process.ties) return work_;
         process.ties->mail.for_each([&](const Event& mail) {
-            if (!mail.is_note()) message("the mail of", process.name, mail.message);
+            if (!mail.is_note()) message("the mail of", process.name(), mail.message);
         });
-        if (!process.ties->watching.empty()) message("a watch of", process.name, exited_message({}));
+        if (!process.ties->watching.empty()) message("a watch of", process.name(), exited_message({}));
         return work_;
     }
 
@@ -118,9 +118,9 @@ private:
     }
 
     schema::Problem check_output(const Process& process) {
-        const ProcessType* const running = turn_.shard.type_of(process.name);
+        const ProcessType* const running = turn_.shard.type_of(process.name());
         if (running == nullptr || !process.output->log.has_records_since({})) return std::nullopt;
-        const ProcessType* const type = program_.type_of(process.name);
+        const ProcessType* const type = program_.type_of(process.name());
         const Retention kept = type == nullptr ? Retention{} : type->retention;
         if (kept.age >= running->retention.age && kept.records >= running->retention.records) return std::nullopt;
         const std::string drop = running->name + ".output";
@@ -128,7 +128,7 @@ private:
         return fmt::format(
             "{} has records, and the module keeps less of its output. Keep as much, or allow the loss "
             "with --drop {}",
-            process.name, drop);
+            process.name(), drop);
     }
 
     // A module need not mend what would park its process under the running one as well.

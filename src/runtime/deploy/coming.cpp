@@ -95,7 +95,7 @@ BeforeDeploy admit_before_deploy(Turn& turn, const Process& process) {
     for (ComingDeploy& deploy : turn.shard.coming_deploys) {
         if (!may_not_fit(turn, process, deploy)) continue;
         const Program& next = turn.workspace.programs.get(deploy.module);
-        if (!can_afford_trial(deploy, next.weigh_state(process.name, process.audited_size), turn.shard.now))
+        if (!can_afford_trial(deploy, next.weigh_state(process.name(), process.audited_size), turn.shard.now))
             return BeforeDeploy::waits;
         verdict = BeforeDeploy::runs_on_trial;
     }

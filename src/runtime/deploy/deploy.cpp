@@ -31,7 +31,7 @@ std::int64_t upgrade_at(Turn& turn, std::size_t place) {
     ShardState& shard = turn.shard;
     const bool rested = shard.processes.rests(place);
     Process& process = shard.processes.at(place);
-    const std::int64_t done = work::of_converting(shard.program->weigh_state(process.name, process.audited_size));
+    const std::int64_t done = work::of_converting(shard.program->weigh_state(process.name(), process.audited_size));
     upgrade_or_park(turn, process);
     if (rested) shard.residency.rest_if_idle(place, turn.workspace.records);
     return done;
@@ -86,10 +86,10 @@ bool convert_more_states(Turn& turn) {
 
 schema::Problem convert_state(Turn& turn, const Process& process, const Program& program, const AllowedLoss& loss,
                               Instance& converted, RehearsalSlice* slice) {
-    const ProcessType* const type = program.type_of(process.name);
-    if (type == nullptr) return fmt::format("{} is running, and the module does not have its type", process.name);
-    if (const event::Park* const park = turn.take_park({process.name})) return park->reason;
-    const RunningStep step(turn, process.name, "its upgrade");
+    const ProcessType* const type = program.type_of(process.name());
+    if (type == nullptr) return fmt::format("{} is running, and the module does not have its type", process.name());
+    if (const event::Park* const park = turn.take_park({process.name()})) return park->reason;
+    const RunningStep step(turn, process.name(), "its upgrade");
     Buffer state;
     process.save_state(state);
     // Saving had the time of the largest state, which would let a hook that loops hold the node for half a minute.
@@ -103,7 +103,7 @@ schema::Problem convert_state(Turn& turn, const Process& process, const Program&
     const schema::Problem problem = is_same ? converted.load({type, state.view()})
                                             : converted.migrate(*type, state.view(), process.instance.type(), rules);
     if (!problem) return std::nullopt;
-    return fmt::format("the module cannot read the state of {}: {}", process.name, *problem);
+    return fmt::format("the module cannot read the state of {}: {}", process.name(), *problem);
 }
 
 schema::Problem prepare_module(Turn& turn, const request::Prepare& prepare) {

@@ -63,6 +63,8 @@ Program::Program(ModuleHash hash, const ModuleSource& source, Chores& chores)
         type.module = hash;
         type.chores = &chores;
         type.may_fail_to_load = schema().may_fail_to_load(process);
+        // Each snapshot loads such a state on trial, unless it rests.
+        type.is_compact = !type.may_fail_to_load && schema::has_few_blocks(schema(), process.state);
         type.is_vetted_slowly = std::ranges::any_of(schema().remarks(), [&](const description::Part& remark) {
             return remark.type == process.state && remark.name == description::remark::always_vetted &&
                    remark.initial == slow_vetting;

@@ -44,9 +44,11 @@ struct ProcessType {
     const schema::Rules* rules = nullptr;
     ModuleHash module{};
     Chores* chores = nullptr;
-    mutable std::uint64_t objects = 0;  // Of this node. They keep the code loaded.
+    mutable std::uint64_t objects = 0;       // Of this node. They keep the code loaded.
+    mutable std::uint32_t vector_words = 0;  // A bit for each word at which the Worklist has found a vector.
     bool may_fail_to_load = false;
     bool is_vetted_slowly = false;
+    bool is_compact = false;  // Its object takes little more memory than its saved state. Never affects execution.
 
     [[nodiscard]] Chore destroying() const { return {Chore::Kind::destroying, module, name}; }
     [[nodiscard]] Chore loading() const { return {Chore::Kind::loading, module, name}; }

@@ -37,7 +37,7 @@ Rehearsal::Rehearsal(Turn& turn, const Process& process, const ProcessType& next
       next_(next),
       slice_(slice),
       budget_(budget_beside(state_bytes)),
-      seed_(hash64(process.name, static_cast<std::uint64_t>(earlier_.module))) {}
+      seed_(hash64(process.name(), static_cast<std::uint64_t>(earlier_.module))) {}
 
 bool Rehearsal::admit(std::uint64_t place, ByteView saved) {
     if (slice_ != nullptr && (slice_->is_unfinished || place >= slice_->left)) return false;

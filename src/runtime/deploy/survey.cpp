@@ -60,7 +60,7 @@ std::int64_t try_further(ShardState& shard, const Survey& survey, const Process&
                          const TryProcess& try_process) {
     const auto this_visit = [&] {
         Buffer which;
-        wire::put(which, survey.began, survey.binding, ByteView(process.name));
+        wire::put(which, survey.began, survey.binding, ByteView(process.name()));
         return wire::Fixed64{hash64(which.view())};
     };
     RehearsalSlice slice;

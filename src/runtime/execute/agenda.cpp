@@ -50,12 +50,12 @@ void run_due_timers(Turn& turn, std::optional<TimerKey> last) {
     Buffer& names = turn.workspace.due_names;
     names.clear();
     for (const Process* const process : turn.shard.timers.take_due(std::min(last.value_or(all_due), all_due))) {
-        if (has_broadcast_to_handle(*process)) turn.shard.waited_at.insert(process->name);
+        if (has_broadcast_to_handle(*process)) turn.shard.waited_at.emplace(process->name());
         // Whether one that cannot fire is still queued is in no snapshot, so it must not count. `reconsider` puts it
         // back.
         if (process->pressed || process->is_behind()) continue;
-        const TimerKey key = process->timers->earliest().value_or(all_due);
-        wire::put(names, line::PlaceInTick{key.due.time_since_epoch().count(), key.id, process->name});
+        const TimerKey key = process->timers.earliest().value_or(all_due);
+        wire::put(names, line::PlaceInTick{key.due.time_since_epoch().count(), key.id, process->name()});
     }
     TickPart part(turn, TickWork::timers);
     bool has_ended = false;
@@ -137,7 +137,7 @@ void Planner::learn(const TimedBacklog& timed) {
 }
 
 std::uint32_t Planner::steps_for(const Process& process) const {
-    const auto known = steps_.find(process.name);
+    const auto known = steps_.find(process.name());
     const std::uint32_t timed = known == steps_.end() ? limits::steps_per_event : known->second;
     if (!process.is_behind()) return timed;
     // A paced process may have slices to make up.

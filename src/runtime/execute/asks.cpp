@@ -12,10 +12,10 @@ abi::Asker Call::defer() {
     if (event_.cause != Cause::input) return {};
     digest("defer");
     if (Buffer& reply = turn_.workspace.reply; reply.empty()) {
-        reply.append(seal(Notice{Notice::Kind::awaited, process_.name, event_.producer, ticket(),
+        reply.append(seal(Notice{Notice::Kind::awaited, process_.name(), event_.producer, ticket(),
                                  shard_.now + limits::deferred_reply_wait}));
     }
-    return {to_abi(process_.name), true, static_cast<std::uint64_t>(event_.producer), ticket()};
+    return {to_abi(process_.name()), true, static_cast<std::uint64_t>(event_.producer), ticket()};
 }
 
 std::uint64_t Call::ticket() const {
@@ -25,7 +25,7 @@ std::uint64_t Call::ticket() const {
 abi::Refusal Call::reply_to(const abi::Asker& asker, ByteView message) {
     const ByteView name = from_abi(asker.process);
     if (!asker.is_client) return reply_to_process(name, asker.number, message);
-    if (name != process_.name) return refuse("only the process that a client asked can reply to it");
+    if (name != process_.name()) return refuse("only the process that a client asked can reply to it");
     const ProducerId producer{asker.producer};
     if (event_.cause == Cause::input && event_.producer == producer && ticket() == asker.number) {
         return reply(message);

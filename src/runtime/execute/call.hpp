@@ -29,7 +29,7 @@ inline std::uint64_t next_random(std::uint64_t& state) {
 
 inline void cancel_timer(ShardState& shard, Process& process, std::uint64_t id) {
     const bool had_deadlines = process.has_deadlines();
-    if (process.timers) process.timers->cancel(id);
+    process.timers.cancel(id);
     if (had_deadlines) index_deadlines(shard, process);
 }
 
@@ -99,9 +99,9 @@ public:
                 prefix.substr(0, 2 * limits::key_bytes)));
         }
         if (type->find_accepted(message) == nullptr) return refuse_unaccepted("broadcast to", prefix, *type, message);
-        if (cannot_omit_send(process_.name)) return rerun_is_unsafe;  // It is for the sender's own group too.
+        if (cannot_omit_send(process_.name())) return rerun_is_unsafe;  // It is for the sender's own group too.
         handled_.effect_bytes +=
-            turn_.layout().size() * weight_of(letter::Broadcast{{}, process_.name, {}, prefix, message});
+            turn_.layout().size() * weight_of(letter::Broadcast{{}, process_.name(), {}, prefix, message});
         if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
         digest(prefix);
         perform<&Call::do_broadcast>(prefix, message);
@@ -148,7 +148,7 @@ public:
     [[gnu::always_inline]] abi::Refusal schedule(Duration delay, ByteView message, ByteView kept, std::uint64_t& id) {
         const ProcessType& type = process_.instance.type();
         if (type.find_accepted(message) == nullptr) {
-            return refuse_unaccepted("set a timer for", process_.name, type, message);
+            return refuse_unaccepted("set a timer for", process_.name(), type, message);
         }
         if (turn_.rerun != nullptr && turn_.rerun->outlasted(delay)) [[unlikely]]
             return rerun_is_unsafe;
@@ -229,7 +229,7 @@ private:
             return;
         if (later_) [[unlikely]]
             watch_before_sending(to);
-        send_letter(turn_, process_, letter::Message{to, process_.name, message});
+        send_letter(turn_, process_, letter::Message{to, process_.name(), message});
         if (process_.pressed && feeds_congestion(turn_, process_, to)) handled_.fed_congestion = true;
         observe(Effect::sent, to, message);
     }
@@ -267,15 +267,15 @@ private:
     }
 
     void do_schedule(TimerKey key, ByteView message) {
-        ensure(process_.timers).follow_clock_steps(shard_.clock_stepped);
-        process_.timers->add(key, message);
-        shard_.timers.enqueue(process_);
+        process_.timers.follow_clock_steps(shard_.clock_stepped);
+        process_.timers.add(key, message);
+        shard_.timers.enqueue(process_, key);
         observe(Effect::scheduled, key.due - shard_.now, message);
     }
 
     void do_set_deadline(TimerKey key, ByteView message) {
-        ensure(process_.timers).follow_clock_steps(shard_.clock_stepped);
-        process_.timers->add_deadline(key, message);
+        process_.timers.follow_clock_steps(shard_.clock_stepped);
+        process_.timers.add_deadline(key, message);
         tend_deadlines(shard_, process_);
         observe(Effect::scheduled, key.due - shard_.now, message);
     }
@@ -287,8 +287,8 @@ private:
     // Only as the event found them, so that it makes no difference whether effects are held.
     void look_at_timers() {
         if (std::exchange(has_seen_timers_, true)) return;
-        timer_count_ = process_.timers ? process_.timers->size() : 0;
-        if (timer_count_ != 0) last_timer_ = process_.timers->last_id();
+        timer_count_ = process_.timers.size();
+        if (timer_count_ != 0) last_timer_ = process_.timers.last_id();
     }
 
     // The same for every call within one step, and no other step's.
@@ -303,12 +303,12 @@ private:
         if (stream_) return *stream_;
         const std::array<std::uint64_t, 4> place{shard_.random, static_cast<std::uint64_t>(shard_.position.index),
                                                  turn_.ordinal, process_.events};
-        return stream_.emplace(hash64(process_.name, hash64({reinterpret_cast<const char*>(&place), sizeof place})));
+        return stream_.emplace(hash64(process_.name(), hash64({reinterpret_cast<const char*>(&place), sizeof place})));
     }
 
     // Letters within a group are in no log, so their receivers have been set back with their sender.
     [[nodiscard]] bool cannot_omit_send(ByteView to) const {
-        return turn_.rerun != nullptr && (!turn_.rerun->is_delivered || stays_in_group(to, process_.name));
+        return turn_.rerun != nullptr && (!turn_.rerun->is_delivered || stays_in_group(to, process_.name()));
     }
 
     [[gnu::always_inline]] abi::Refusal admit_send(ByteView to, ByteView message) {

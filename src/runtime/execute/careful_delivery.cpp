@@ -39,19 +39,20 @@ bool may_be_ahead_of_switch(const Turn& turn, const Event& event) {
         note_earlier_run(turn.shard, process);
         reason += event_has_run;
     }
-    turn.workspace.loops.note_park(process.name, schema::fingerprint_in(opened(event.message)), reason, turn.shard.now);
+    turn.workspace.loops.note_park(process.name(), schema::fingerprint_in(opened(event.message)), reason,
+                                   turn.shard.now);
     park(turn, process, Parked::Why::event, std::move(reason));
     keep_mail(turn, process, event, MailEnd::front);
     raise_caution(turn.shard, *process.ties);
     if (!has_run && may_be_ahead_of_switch(turn, event)) make_wait(turn, process, a_switch);
     // So that a process which parks on some copies only is the one that is found to differ.
-    turn.shard.digests.record(hash64("parked"), process.name, schema::fingerprint_in(opened(event.message)),
+    turn.shard.digests.record(hash64("parked"), process, schema::fingerprint_in(opened(event.message)),
                               turn.shard.position.index);
-    turn.shard.digests.keep_name(process.name);
+    turn.shard.digests.keep_name(process);
 }
 
 [[gnu::cold]] void park_as_logged(Turn& turn, Process& process, const Event& event, const event::Park& park) {
-    turn.shard.respite.on_failure(park, process.name, event.message, turn.shard.now);
+    turn.shard.respite.on_failure(park, process.name(), event.message, turn.shard.now);
     park_on(turn, process, event, park.reason);
 }
 
@@ -78,17 +79,17 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
 
 // Starting is a step of its own, so a process whose first event fails parks with a state that can be shown.
 [[gnu::noinline]] bool start(Turn& turn, Process& process, const Event& event) {
-    const ProcessType* const type = turn.shard.type_of(process.name);
+    const ProcessType* const type = turn.shard.type_of(process.name());
     if (type == nullptr) {  // The sender ran another version.
-        park_on(turn, process, event, explain_bad_name(turn.shard.program, process.name));
+        park_on(turn, process, event, explain_bad_name(turn.shard.program, process.name()));
         return false;
     }
     if (!may_start(turn, process, *type, event)) return false;
-    if (const event::Park* const park = turn.take_park({process.name})) {
+    if (const event::Park* const park = turn.take_park({process.name()})) {
         park_as_logged(turn, process, event, *park);
         return false;
     }
-    const RunningStep step(turn, process.name, "starting");
+    const RunningStep step(turn, process.name(), "starting");
     if (const schema::Problem problem = process.instance.start(*type)) {
         if (turn.workspace.transcriber.has_run_well()) step.fail("threw: " + *problem);
         park_on(turn, process, event, step.explain("threw: " + *problem));  // There is nothing to undo.
@@ -102,7 +103,7 @@ bool may_start(Turn& turn, Process& process, const ProcessType& type, const Even
 // An event that the log shows to have run well must do so again, and only a transcript can show that.
 Duration cpu_limit_for(const Turn& turn, const Process& process, const Event& event) {
     if (turn.transcript) return usual_cpu_limit;
-    return turn.workspace.loops.cpu_limit(process.name, schema::fingerprint_in(event.message), turn.shard.now);
+    return turn.workspace.loops.cpu_limit(process.name(), schema::fingerprint_in(event.message), turn.shard.now);
 }
 
 Handled run_timed_if_due(Turn& turn, Process& process, const Event& event, std::string_view message_type,
@@ -125,7 +126,7 @@ bool calls_for_caution(Turn& turn, const Process& process, const Event& event) {
     Caution& caution = turn.shard.caution;
     return caution.is_raised(turn.shard.now) &&
            caution.admit(process, schema::fingerprint_in(event.message), turn.shard.now) &&
-           !type.chores->distrusts(type.saving(process.name));
+           !type.chores->distrusts(type.saving(process.name()));
 }
 
 // Whether the latest deploy may discard this message, for which the process has no use any more.
@@ -169,7 +170,7 @@ bool run_accepted(Turn& turn, Process& process, const Event& original, const Eve
         process.save_state(turn.workspace.state);
     }
     if (const auto failure = turn.workspace.transcriber.logged_failure()) [[unlikely]] {
-        turn.take_step({process.name});
+        turn.take_step({process.name()});
         park_on(turn, process, original, std::string(failure->reason));
         return true;
     }
@@ -181,7 +182,7 @@ bool run_accepted(Turn& turn, Process& process, const Event& original, const Eve
     if (handled.undone) [[unlikely]] {
         // The event's sends may have left, so one copy must not undo it by itself.
         if (turn.workspace.transcriber.has_run_well())
-            throw Fault(turn.workspace.activity.step, process.name, turn.workspace.refusal);
+            throw Fault(turn.workspace.activity.step, process.name(), turn.workspace.refusal);
         park_on(turn, process, original, std::move(turn.workspace.refusal));
         return true;
     }
@@ -241,7 +242,7 @@ std::optional<std::string> accepted_version(Turn& turn, Process& process, const 
     } else if (envelope->kind == Kind::timeout) {
         occasion.ending = {.kind = abi::Ending::Kind::timeout};
     } else if (envelope->kind == Kind::reply) {
-        const ByteView timer = process.timers ? process.timers->message_of(envelope->ask) : ByteView{};
+        const ByteView timer = process.timers.message_of(envelope->ask);
         if (const std::optional<Envelope> ask = envelope_in(timer, Kind::timeout)) {
             purpose = accepted_version(turn, process, original, ask->message);
             if (!purpose && process.is_parked()) return true;

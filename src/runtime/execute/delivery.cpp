@@ -28,7 +28,7 @@ void run_kept(Turn& turn, Process& process, const Event& event) {
     turn.rerun = nullptr;
     turn.workspace.reply.clear();
     const bool has_failed = process.is_parked() && process.ties->parked->why == Parked::Why::event;
-    if (!has_failed) forget_earlier_run(turn.shard, process.name);
+    if (!has_failed) forget_earlier_run(turn.shard, process.name());
 }
 
 // Runs an input ahead of whatever mail the process has.
@@ -87,7 +87,7 @@ bool will_keep(Turn& turn, Process& process, Cause cause) {
 }
 
 void fire_earliest_timer(Turn& turn, Process& process) {
-    TimerSet& timers = *process.timers;
+    TimerSet& timers = process.timers;
     const TimerKey key = timers.earliest().value_or(TimerKey{});
     const std::string message = timers.take(key);
     const std::optional<Envelope> repeat = envelope_in(message, Envelope::Kind::repeat);
@@ -96,7 +96,7 @@ void fire_earliest_timer(Turn& turn, Process& process) {
         timers.add({key.due + ((turn.shard.now - key.due) / repeat->time + 1) * repeat->time, key.id}, message);
         timers.skip_ids_to(last_id);
     }
-    run_kept(turn, process, {Cause::timer, process.name, event_of_timer(message)});
+    run_kept(turn, process, {Cause::timer, process.name(), event_of_timer(message)});
     if (!process.instance) end_overtaken_watches(turn, process);
     turn.shard.timers.enqueue(process);
 }
@@ -104,7 +104,7 @@ void fire_earliest_timer(Turn& turn, Process& process) {
 void handle_first_mail(Turn& turn, Process& process) {
     Mail mail = take_mail(process);
     turn.workspace.reply.clear();
-    if (const EarlierRun* const earlier = find_earlier_run(turn.shard, process.name)) [[unlikely]] {
+    if (const EarlierRun* const earlier = find_earlier_run(turn.shard, process.name())) [[unlikely]] {
         rebuild_state(turn, process, mail.view(), *earlier);
     } else if (admit_mail(turn, process, mail)) {
         run_kept(turn, process, mail.view());
@@ -135,11 +135,11 @@ void end_process(Turn& turn, Process& process) {
 }
 
 void forget_instance(Turn& turn, Process& process) {
-    turn.shard.digests.keep_name(process.name);
+    turn.shard.digests.keep_name(process);
     turn.shard.timers.remove(process);
     forget_deadlines(turn.shard, process);
-    forget_earlier_run(turn.shard, process.name);
-    process.timers.reset();
+    forget_earlier_run(turn.shard, process.name());
+    process.timers = {};
     turn.shard.has_expiring |= process.output != nullptr || process.has_log();
     process.events = 0;
     process.rate = {};

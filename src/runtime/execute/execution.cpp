@@ -15,6 +15,7 @@
 #include "runtime/outside/positions.hpp"
 #include "runtime/snapshot/audit.hpp"
 #include "runtime/snapshot/loadability.hpp"
+#include "runtime/state/index_check.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -198,6 +199,7 @@ void execute(Turn& turn, Entry entry) {
     close_entry(turn);
     shard.residency.tend(turn.workspace.records);
     turn.workspace.spill.write_unwritten();
+    if (turn.workspace.checks_indexes) check_indexes(shard);
 }
 
 }  // namespace tandem::runtime

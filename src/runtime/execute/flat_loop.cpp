@@ -38,7 +38,7 @@ using Item = Worklist::Item;
 // Only a process with ties can have work waiting. Asking `awaiting_tick` would cost far more.
 [[gnu::always_inline]] inline bool may_have_backlog(const ShardState& shard, const Item& item) {
     if (shard.awaiting_tick.empty()) return false;
-    const Process* const process = shard.processes.awake_in(item.slot, item.to);
+    const Process* const process = shard.processes.awake_at(item.place, item.to);
     return process == nullptr || process->ties;
 }
 
@@ -52,11 +52,11 @@ bool run_letters_and_requests(Turn& turn, wire::Reader& events) {
     ShardState& shard = turn.shard;
     Worklist& worklist = turn.workspace.worklist;
     const std::size_t unread = events.rest().size();
-    const std::span<Item> items = worklist.read_stretch(events, shard.taken);
+    const std::span<Item> items = worklist.read_stretch(events, shard);
     if (!items.empty()) worklist.begin_fetching(shard, unread);
     for (Item& item : items) {
-        worklist.fetch_ahead_of(&item, shard.processes);
-        turn.addressee_slot = item.slot;
+        worklist.fetch_ahead_of(&item, shard);
+        turn.addressee_place = item.place;
         if (item.kind == Item::Kind::message) [[likely]] {
             const letter::Message letter{item.to, item.from, item.body};
             begin_letters_run(turn, letter);

@@ -132,7 +132,7 @@ void fail_for_throwing(Workspace& workspace, const RunningStep& step) {
 void try_saving_if_distrusted(const Process& process) {
     if (!process.instance) return;
     const ProcessType& type = process.instance.type();
-    if (!type.chores->distrusts(type.saving(process.name))) return;
+    if (!type.chores->distrusts(type.saving(process.name()))) return;
     Buffer state;
     type.chores->activity.is_trying_to_save = true;
     process.save_state(state);

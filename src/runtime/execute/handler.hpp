@@ -32,7 +32,7 @@ void try_saving_if_distrusted(const Process& process);
         workspace.observer->before_event(process, event);
     Handled handled;  // Always the result, so that it is not copied: the copy would wait for each field's store.
     Call call(turn, process, event, handled, is_saved);
-    abi::Context context{&node_calls, &call, to_abi(process.name), to_abi(event.sending_process()),
+    abi::Context context{&node_calls, &call, to_abi(process.name()), to_abi(event.sending_process()),
                          turn.shard.now.time_since_epoch().count()};
     if (const Occasion* const occasion = workspace.occasion) [[unlikely]] {
         if (occasion->ending) context.ending = &*occasion->ending;

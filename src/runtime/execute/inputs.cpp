@@ -71,7 +71,7 @@ public:
           input_(input),
           notes_(notes),
           line_(shard_, client.gateway, input.process, notes.in_batch),
-          process_(shard_.processes.find(input.process, turn.addressee_slot)),
+          process_(shard_.processes.find(input.process, turn.addressee_place)),
           key_(notes.key == KeyId{} ? KeyId{input.producer} : notes.key),
           digest_(notes.digest != 0 ? notes.digest : digest_from(hash64(input.message))) {}
 
@@ -174,7 +174,7 @@ private:
     void count_if_held_back(Ties& ties) {
         if (!ties.limits_inputs() || ties.parked) return;
         ++ties.inputs_since_tick;
-        if (ties.needs_tick_at_once()) shard_.awaiting_tick.insert(process_->name);
+        if (ties.needs_tick_at_once()) shard_.awaiting_tick.emplace(process_->name());
     }
 
     // No new input joins them, so the wait ends however many messages the process gets.

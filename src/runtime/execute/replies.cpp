@@ -58,7 +58,7 @@ ByteView kept_reply(const ShardState& shard, ByteView name, const Process* proce
 }
 
 bool is_awaited(const ShardState& shard, const Process& process, Claim claim) {
-    const std::optional<Notice> notice = notice_in(kept_reply(shard, process.name, &process, claim), Kind::awaited);
+    const std::optional<Notice> notice = notice_in(kept_reply(shard, process.name(), &process, claim), Kind::awaited);
     return notice && notice->seq == claim.ticket;
 }
 
@@ -75,8 +75,8 @@ void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t
     }
     if (seq == 0) {
         // An input that has run before can be in the mail again (reruns.hpp), and its first reply stands.
-        const bool stands = !turn.shard.keys.reply(process.name, producer).empty();
-        if (!stands) turn.shard.keys.set_reply(process.name, producer, reply);
+        const bool stands = !turn.shard.keys.reply(process.name(), producer).empty();
+        if (!stands) turn.shard.keys.set_reply(process.name(), producer, reply);
         return;
     }
     process.producers.keep_reply(producer, seq, reply, turn.shard.served());
@@ -99,7 +99,7 @@ void keep_deferred_reply(Turn& turn, Process& process, Claim claim, ByteView rep
     if (process.ties) process.ties->claims.erase(claim);
     const std::string replied = seal(Notice{Kind::replied, reply, {}, is_bare_number(claim.ticket) ? 0 : claim.ticket});
     const std::uint64_t seq = seq_of(&process, claim);
-    if (seq == 0) return turn.shard.keys.set_reply(process.name, claim.producer, replied);
+    if (seq == 0) return turn.shard.keys.set_reply(process.name(), claim.producer, replied);
     process.producers.replace_reply(claim.producer, seq, replied, turn.shard.served());
 }
 
@@ -155,10 +155,11 @@ void turn_down(Turn& turn, Process& receiver, const Event& event, std::string_vi
     // Returning one that was itself returned could go on for ever.
     const std::uint32_t fingerprint = schema::fingerprint_in(opened(event.message));
     if (!event.is_from_process() || fingerprint == fingerprint_of<Undelivered>) return;
-    const std::string undelivered = encode_message(Undelivered{
-        receiver.name, name_of_message(turn.shard, turn.workspace.programs, fingerprint), std::string(why)});
+    const std::string undelivered = encode_message(
+        Undelivered{std::string(receiver.name()), name_of_message(turn.shard, turn.workspace.programs, fingerprint),
+                    std::string(why)});
     const std::string sealed = seal(Envelope{Envelope::Kind::returned, undelivered});
-    send_letter(turn, receiver, letter::Message{event.sender, receiver.name, sealed});
+    send_letter(turn, receiver, letter::Message{event.sender, receiver.name(), sealed});
 }
 
 }  // namespace tandem::runtime

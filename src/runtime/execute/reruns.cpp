@@ -13,8 +13,8 @@ const EarlierRun* find_earlier_run(const ShardState& shard, std::string_view pro
 }
 
 void note_earlier_run(ShardState& shard, const Process& process) {
-    forget_earlier_run(shard, process.name);
-    shard.earlier_runs.push_back({.process = process.name,
+    forget_earlier_run(shard, process.name());
+    shard.earlier_runs.push_back({.process = std::string(process.name()),
                                   .entry = shard.position.index,
                                   .began = shard.now,
                                   .sends = shard.outbox.closing_number()});
@@ -36,7 +36,7 @@ void update_earlier_runs(ShardState& shard, const event::Park& park) {
     for (EarlierRun& run : shard.earlier_runs) {
         const Process* const process = shard.processes.find_to_read(run.process);
         if (run.ended || run.entry != park.step.index || process == nullptr || !process->is_parked()) continue;
-        const std::optional<TimerKey> timer = process->timers ? process->timers->earliest() : std::nullopt;
+        const std::optional<TimerKey> timer = process->timers.earliest();
         run.ended = shard.now;
         std::uint64_t events = 0;
         process->ties->mail.for_each([&](const Event& mail) { events += mail.is_note() ? 0 : 1; });

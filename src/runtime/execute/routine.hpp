@@ -13,7 +13,7 @@ namespace tandem::runtime {
 // For an event that has run.
 [[gnu::always_inline]] inline void account(Turn& turn, Process& process, const Event& event, const Handled& handled) {
     ShardState& shard = turn.shard;
-    shard.digests.record(handled.digest, process.name, schema::fingerprint_in(event.message), shard.position.index);
+    shard.digests.record(handled.digest, process, schema::fingerprint_in(event.message), shard.position.index);
     shard.last_active = process.place + 1;
     Tally& tally = shard.tallies[process.tally];
     tally.inputs += event.cause == Cause::input ? 1 : 0;
@@ -78,7 +78,7 @@ namespace tandem::runtime {
 [[gnu::always_inline]] inline Process& receiver_of(Turn& turn, const letter::Message& letter) {
     if (turn.shard.prepared != nullptr) [[unlikely]]
         switch_if_sender_has(turn, letter);
-    Process* const likely = turn.shard.processes.find_in(turn.addressee_slot, letter.to);
+    Process* const likely = turn.shard.processes.find_at(turn.addressee_place, letter.to);
     return likely != nullptr ? *likely : turn.shard.processes.find_or_add(letter.to);
 }
 

@@ -29,7 +29,7 @@ bool send_unsent(Turn& turn, Process& process) {
 bool handle_mail(Turn& turn, Process& process, bool in_tick) {
     if (turn.budget <= 0 || !process.ties || process.ties->mail.empty() || process.is_parked()) return false;
     if (process.ties->on_trial && !in_tick) return false;
-    if (std::ranges::count(turn.held_back, process.name) != 0) return false;
+    if (std::ranges::count(turn.held_back, process.name()) != 0) return false;
     if (process.ties->has_used_slice() && !process.ties->try_next_slice(turn.shard.now, in_tick)) return false;
     --turn.budget;
     handle_first_mail(turn, process);
@@ -38,7 +38,7 @@ bool handle_mail(Turn& turn, Process& process, bool in_tick) {
 
 // A process whose mail never runs out would otherwise get no timer at all.
 bool has_starved_timer(const ShardState& shard, const Process& process) {
-    const std::optional<TimerKey> earliest = process.timers ? process.timers->earliest() : std::nullopt;
+    const std::optional<TimerKey> earliest = process.timers.earliest();
     if (!earliest || earliest->due > shard.now - limits::timer_overtakes_mail_after || process.pressed ||
         process.is_parked() || !process.ties || !process.ties->is_held_back())
         return false;
@@ -49,7 +49,7 @@ bool has_starved_timer(const ShardState& shard, const Process& process) {
 
 bool fire_timer(Turn& turn, Process& process) {
     const WallTime now = turn.shard.now;
-    if (process.timers) process.timers->follow_clock_steps(turn.shard.clock_stepped);
+    if (!process.timers.empty()) process.timers.follow_clock_steps(turn.shard.clock_stepped);
     if (turn.budget <= 0 || !(process.has_timer_to_fire(now) || has_starved_timer(turn.shard, process))) return false;
     if (turn.shard.holds_timers()) return false;
     if (has_broadcast_to_handle(process) && must_timer_wait(turn, process)) return false;
@@ -99,7 +99,7 @@ void drop_messages_to_itself(Turn& turn, Process& author) {
     std::exchange(ties.unsent, {}).for_each([&](const Unsent& unsent) {
         const letter::Any letter = unsent.letter();
         if (const auto* message = std::get_if<letter::Message>(&letter);
-            message != nullptr && message->to == author.name) {
+            message != nullptr && message->to == author.name()) {
             ties.debt.bytes -= static_cast<std::int64_t>(weight_of(*message));
         } else {
             ties.unsent.push_back(turn.workspace.spill, unsent);
@@ -120,7 +120,7 @@ void run_broadcasts_in_mail(Turn& turn, const request::Input& input) {
     if (behind == nullptr || !has_broadcast_to_handle(*behind) || behind->pressed || turn.shard.hold) return;
     const wire::Fixed64 id = waiter_id_of(input);
     if (find_waiter(*behind, id) != nullptr) {
-        turn.shard.waited_at.insert(behind->name);  // It is in no snapshot.
+        turn.shard.waited_at.emplace(behind->name());  // It is in no snapshot.
         return;
     }
     // There was no time for them when they became mail, or when an earlier input came.
@@ -146,7 +146,7 @@ void run_timers(Turn& turn, std::string_view process) {
         const bool fired = fire_timer(turn, found);
         if (!found.pressed && !found.is_behind()) turn.shard.timers.enqueue(found);  // Otherwise `reconsider` will.
         if (!found.has_timer_to_fire(turn.shard.now)) return false;
-        if (!fired) turn.shard.awaiting_tick.insert(found.name);
+        if (!fired) turn.shard.awaiting_tick.emplace(found.name());
         return fired;
     });
 }

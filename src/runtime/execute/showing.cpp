@@ -6,7 +6,7 @@ namespace {
 // The rate tells apart two lives that have had as many events.
 wire::Fixed64 version_of(const Process& process) {
     Buffer counts;
-    wire::put(counts, process.name, process.events, process.instance.type().module);
+    wire::put(counts, process.name(), process.events, process.instance.type().module);
     process.rate.save(counts);
     return wire::Fixed64{hash64(counts.view())};
 }
@@ -41,8 +41,8 @@ void settle_shown_state(Turn& turn, std::string_view process) {
         return;
     shown.add(version, logged == nullptr ? own.size() : logged->state.size(), shard.now);
     // Of its own state, or taking the logged one would hide the handler's fault.
-    shard.digests.record(hash64(own.view()), found->name, 0, shard.position.index);
-    shard.digests.keep_name(found->name);
+    shard.digests.record(hash64(own.view()), *found, 0, shard.position.index);
+    shard.digests.keep_name(*found);
     // One who watches a replay wants to see what the handlers do, which may have been mended.
     if (logged != nullptr && logged->state != own.view() && turn.workspace.observer == nullptr)
         adopt(shard, process, logged->state);

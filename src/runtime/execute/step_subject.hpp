@@ -19,9 +19,9 @@ struct StepSubject {
                               : process.events;
     // Inputs overtake mail, so the count does not settle that. A message that no log has may differ in every run,
     // though, and then no Park would ever fit.
-    if (process.ties && event.cause == Cause::message && !stays_in_group(event.sender, process.name)) [[unlikely]]
+    if (process.ties && event.cause == Cause::message && !stays_in_group(event.sender, process.name())) [[unlikely]]
         which = hash64(event.message, hash64(event.sender, which));
-    return {process.name, hash64(process.name) + which + schema::fingerprint_in(event.message)};
+    return {process.name(), hash64(process.name()) + which + schema::fingerprint_in(event.message)};
 }
 
 }  // namespace tandem::runtime

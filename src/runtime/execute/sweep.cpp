@@ -23,7 +23,7 @@ void expire_ended_output(ShardState& shard, const Process& ended, const Retentio
     if (!process.output->subscribers.empty() || log.latest() > LastRecords::highest) {
         log.drop_records();
     } else {
-        shard.last_records.add(process.name, log.runs());
+        shard.last_records.add(process.name(), log.runs());
         process.output.reset();
         shard.has_expiring = true;  // The next sweep deals with whatever is left.
         shard.processes.tidy(process);
@@ -59,7 +59,7 @@ void expire(ShardState& shard, const Process& process) {
     }
     if (process.has_log() && !process.is_alive()) return expire_ended_log(shard, process);
     if (!process.output) return;
-    const Retention retention = shard.retention_of(process.name);
+    const Retention retention = shard.retention_of(process.name());
     if (process.output->log.has_expired(shard.served(), retention)) {
         shard.processes.at(process.place).output->log.trim(shard.served(), retention);
     }
@@ -77,6 +77,7 @@ void sweep_process(Turn& turn, std::size_t place) {
     ShardState& shard = turn.shard;
     ProcessTable& processes = shard.processes;
     if (!forget_expired_producers(shard, place)) return;
+    if (processes.is_settled(place)) return;
     if (processes.rests(place) && !may_have_expired(shard, place)) {
         shard.has_expiring |= !processes.sweep_mark_at(place).is_never();
         return;

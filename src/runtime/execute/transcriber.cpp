@@ -24,7 +24,7 @@ ByteView adopt_lines(Turn& turn, Process& process, ByteView lines, bool has_fail
     const wire::Overloaded adopt{
         [&](const line::Record& record) {
             TANDEM_RARE("a copy adopts a record that it has not made");
-            publisher.publish(turn.shard.type_of(process.name), record.message);
+            publisher.publish(turn.shard.type_of(process.name()), record.message);
             turn.shard.has_expiring = true;  // The process may not be running here.
         },
         [&](const line::DeferredReply& later) { keep_deferred_reply(turn, process, later.claim, later.message); },
@@ -186,14 +186,14 @@ void Transcriber::name_addressee(Turn& turn) {
 }
 
 void Transcriber::write_heading(const Turn& turn, const Process& process) {
-    if (process.name == addressee_) return wire::put_frame<line::Any>(written_, line::AtAddressee{place_});
-    wire::put_frame<line::Any>(written_, line::Heading{turn.logged_runs, place_, process.name});
+    if (process.name() == addressee_) return wire::put_frame<line::Any>(written_, line::AtAddressee{place_});
+    wire::put_frame<line::Any>(written_, line::Heading{turn.logged_runs, place_, process.name()});
 }
 
 // The parts before it go first, because a consumer's ids follow from the order of all the shard's records.
 void Transcriber::find_lines(Turn& turn, const Process& process) {
     const auto found = std::ranges::lower_bound(by_place_, std::pair(place_, next_));
-    if (found == by_place_.end() || found->first != place_ || script_[found->second].heading.process != process.name)
+    if (found == by_place_.end() || found->first != place_ || script_[found->second].heading.process != process.name())
         return;
     while (next_ < found->second) adopt_next(turn);
     lines_ = script_[next_++].lines;
@@ -212,7 +212,7 @@ void Transcriber::charge_for_time(Turn& turn, Process& process, Cause cause) {
         went_by_clock_ = true;
         return limit_slow_inputs(turn, process, *per_tick);
     }
-    if (!overruns_.charge(process.name, turn.shard.now)) return;
+    if (!overruns_.charge(process.name(), turn.shard.now)) return;
     pass(turn, process, line::Overran{});
     went_by_clock_ = true;
     hold_back(turn, process);

@@ -37,8 +37,8 @@ struct Turn {
     const EarlierRun* rerun = nullptr;   // Set while an event runs only to rebuild its state.
     std::uint32_t steps = 0;             // Taken so far in this entry.
     std::uint32_t logged_runs = 0;
-    std::uint32_t ordinal = 0;       // Of the next step. Beside `steps`, GCC would load both at once, and stall.
-    std::size_t addressee_slot = 0;  // A guess at where the logged run's addressee is in the index.
+    std::uint32_t ordinal = 0;        // Of the next step. Beside `steps`, GCC would load both at once, and stall.
+    std::size_t addressee_place = 0;  // A guess at that of the logged run's addressee.
     std::int64_t budget = 0;  // How many more timers, pieces of mail and letters within the group this run may handle.
     std::size_t allowance = ~std::size_t{0};  // How many more bytes it may send through the log.
     std::size_t allowance_per_byte = 1;

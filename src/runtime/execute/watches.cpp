@@ -14,8 +14,8 @@ namespace {
 using Life = letter::Watch::Life;
 
 void tell_watcher(Turn& turn, Process& ended, std::string_view watcher, std::uint64_t watch) {
-    turn.shard.endings.note_told(ended.name, watcher);
-    send_letter(turn, ended, letter::Exited{watcher, ended.name, watch});
+    turn.shard.endings.note_told(ended.name(), watcher);
+    send_letter(turn, ended, letter::Exited{watcher, ended.name(), watch});
 }
 
 bool is_watching(const Process& watcher, std::string_view watched, std::uint64_t id) {
@@ -32,19 +32,19 @@ void begin_watch(Turn& turn, Process& watcher, std::string_view watched, std::ui
     if (is_new) watch->second = {fresh_id, fresh_id};
     watcher.ties->told_of.erase(watch->first);
     const std::uint64_t id = ++watch->second.latest;
-    send_letter(turn, watcher, letter::Watch{watched, watcher.name, id, starts_it ? Life::coming : Life::latest});
+    send_letter(turn, watcher, letter::Watch{watched, watcher.name(), id, starts_it ? Life::coming : Life::latest});
 }
 
 void end_watches(Turn& turn, Process& process) {
-    turn.shard.endings.note_ended(process.name);
+    turn.shard.endings.note_ended(process.name());
     if (!process.ties) return;
     for (const auto& [watcher, id] : std::exchange(process.ties->watchers, {}))
         tell_watcher(turn, process, watcher, id);
     for (const auto& [watched, ids] : std::exchange(process.ties->watching, {})) {
-        send_letter(turn, process, letter::Watch{watched, process.name, 0, Life::none});
+        send_letter(turn, process, letter::Watch{watched, process.name(), 0, Life::none});
     }
     for (const auto& [watched, sweeps] : std::exchange(process.ties->told_of, {}))
-        send_letter(turn, process, letter::Watch{watched, process.name, 0, Life::none});
+        send_letter(turn, process, letter::Watch{watched, process.name(), 0, Life::none});
 }
 
 void end_overtaken_watches(Turn& turn, Process& process) {
@@ -54,7 +54,7 @@ void end_overtaken_watches(Turn& turn, Process& process) {
     remove_mail_if(turn, process, [&](const Event& mail) {
         const bool is_told = mail.cause == Cause::watch && wire::Reader(mail.message).get<Life>() == Life::latest &&
                              !senders_ahead.contains(mail.sender) &&
-                             turn.shard.endings.is_news(process.name, std::string(mail.sender));
+                             turn.shard.endings.is_news(process.name(), std::string(mail.sender));
         if (is_told) tell_watcher(turn, process, mail.sender, mail.seq);
         if (mail.cause == Cause::message) senders_ahead.emplace(mail.sender);
         return is_told;
@@ -86,9 +86,9 @@ void apply_watch(Turn& turn, Process& process, const Event& note) {
     const auto life = wire::Reader(note.message).get<Life>();
     if (life == Life::none) {
         watchers.erase(watcher);
-        turn.shard.endings.forget_told(process.name, watcher);  // The news, if any, came too late.
+        turn.shard.endings.forget_told(process.name(), watcher);  // The news, if any, came too late.
     } else if (life == Life::latest && !process.is_running() && !watchers.contains(watcher) &&
-               turn.shard.endings.is_news(process.name, watcher)) {
+               turn.shard.endings.is_news(process.name(), watcher)) {
         TANDEM_RARE("a watch on a process that has just ended");
         tell_watcher(turn, process, watcher, note.seq);
         reconsider(turn, process);

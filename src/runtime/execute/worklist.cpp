@@ -21,30 +21,33 @@ void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
 
 }  // namespace
 
-[[gnu::always_inline]] inline Worklist::Item& Worklist::add(Item::Kind kind, ByteView to, ByteView body) {
-    if (count_ + slot_lead >= items_.size()) [[unlikely]]
-        items_.resize(2 * (count_ + slot_lead));
+[[gnu::always_inline]] inline Worklist::Item& Worklist::add(const ProcessTable& processes, Item::Kind kind, ByteView to,
+                                                            ByteView body) {
+    if (count_ + home_lead >= items_.size()) [[unlikely]]
+        items_.resize(2 * (count_ + home_lead));
     Item& item = items_[count_++];
     item.kind = kind;
     item.to = by_halves(to);
     item.body = by_halves(body);
     item.hash = hash64(to);
+    processes.prefetch_slot(item.hash);
     return item;
 }
 
 // Whether all were messages.
-[[gnu::always_inline]] inline bool Worklist::read_letters(ByteView letters) {
+[[gnu::always_inline]] inline bool Worklist::read_letters(const ProcessTable& processes, ByteView letters) {
     bool are_messages = true;
     for (wire::Reader reader(letters); !reader.done();) {
         if (begins_with<letter::Any, letter::Message>(reader.rest())) [[likely]] {
             const letter::Message message = read_message(reader);
-            if (reader.ok()) add(Item::Kind::message, message.to, message.message).from = by_halves(message.from);
+            if (reader.ok())
+                add(processes, Item::Kind::message, message.to, message.message).from = by_halves(message.from);
             continue;
         }
         const ByteView rest = reader.rest();
         const ByteView frame = rest.substr(0, size_of_first_letter(rest));
         if (frame.empty()) break;
-        add(Item::Kind::other_letter, addressee_of(frame), frame);
+        add(processes, Item::Kind::other_letter, addressee_of(frame), frame);
         reader.bytes(frame.size());
         are_messages = false;
     }
@@ -52,7 +55,8 @@ void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
 }
 
 template <class NoteParcel>
-[[gnu::always_inline]] inline void Worklist::read(wire::Reader& events, NoteParcel note_parcel) {
+[[gnu::always_inline]] inline void Worklist::read(wire::Reader& events, const ProcessTable& processes,
+                                                  NoteParcel note_parcel) {
     constexpr std::size_t longest_stretch = 512;  // The list stays in the cache.
     count_ = 0;
     wire::Reader reader = events;
@@ -62,12 +66,12 @@ template <class NoteParcel>
             const auto parcel = reader.get<event::Message>();
             if (!reader.ok()) break;
             note_parcel(parcel);
-            goes_on = read_letters(Parcel::open(parcel.payload).letters);
+            goes_on = read_letters(processes, Parcel::open(parcel.payload).letters);
         } else if (begins_with<event::Any, event::Request>(reader.rest())) {
             reader.bytes(1);
             const auto request = reader.get<event::Request>();
             if (!reader.ok()) break;
-            Item& item = add(Item::Kind::request, addressee_of(request.payload), request.payload);
+            Item& item = add(processes, Item::Kind::request, addressee_of(request.payload), request.payload);
             item.origin = request.origin;
             item.request = request.id;
             goes_on = begins_with<request::Any, request::Input>(request.payload);
@@ -78,62 +82,49 @@ template <class NoteParcel>
     events = reader;
 }
 
-[[gnu::flatten]] std::span<Worklist::Item> Worklist::read_stretch(wire::Reader& events, Taken& taken) {
+[[gnu::flatten]] std::span<Worklist::Item> Worklist::read_stretch(wire::Reader& events, ShardState& shard) {
     constexpr std::size_t most_kept = 65'536;
     if (items_.size() > most_kept) items_ = {};
-    read(events, [&](const event::Message& parcel) { taken.note(parcel.from, parcel.number); });
+    read(events, shard.processes, [&](const event::Message& parcel) { shard.taken.note(parcel.from, parcel.number); });
     return std::span(items_).first(count_);
 }
 
 // All at once, so that the stretch waits for the disk only once.
-void Worklist::fetch_those_at_rest(const ProcessTable& processes) {
-    const std::span<const Item> items = std::span(items_).first(count_);
-    for (const Item& item : items) processes.awake().prefetch_slot(item.hash);
-    hashes_.clear();
-    for (const Item& item : items) {
-        if (!processes.awake().may_have(item.hash)) hashes_.push_back(item.hash);
-    }
-    processes.prefetch_all(hashes_);
+void Worklist::fetch_those_on_disk(const ProcessTable& processes) {
+    const std::span<Item> items = std::span(items_).first(count_);
+    for (Item& item : items) item.place = processes.prefetch_home(item.hash);
+    for (const Item& item : items) processes.prefetch(item.place);
 }
 
 void Worklist::begin_fetching(const ShardState& shard, std::size_t event_bytes) {
     const ProcessTable& processes = shard.processes;
-    if (processes.any_rests()) fetch_those_at_rest(processes);
+    if (processes.any_is_on_disk()) fetch_those_on_disk(processes);
     const auto first = [&](std::size_t count) { return std::span(items_).first(std::min(count, count_)); };
-    for (const Item& item : first(slot_lead)) processes.awake().prefetch_slot(item.hash);
     prefetch_ends(shard, event_bytes);
-    for (Item& item : first(record_lead)) item.slot = processes.awake().prefetch_process(item.hash);
-    for (const Item& item : first(state_lead)) prefetch_parts(processes.awake().in(item.slot));
+    for (Item& item : first(home_lead)) item.place = processes.prefetch_home(item.hash);
+    for (const Item& item : first(record_lead)) processes.prefetch(item.place);
+    for (const Item& item : first(state_lead)) processes.prefetch_state(item.place);
     // Whatever lies beyond the end is fetched too, so make that something which is needed anyway.
-    for (Item& beyond : std::span(items_).subspan(count_, slot_lead)) {
+    for (Item& beyond : std::span(items_).subspan(count_, home_lead)) {
         beyond.hash = items_.front().hash;
-        beyond.slot = items_.front().slot;
+        beyond.place = items_.front().place;
     }
 }
 
-// Takes any two words of the state that could be the ends of a short std::vector for that. A wrong guess does no harm.
-void Worklist::prefetch_short_vectors(const ProcessTable& processes, std::size_t slot) {
-    constexpr std::uintptr_t longest = 1024;
-    constexpr std::uintptr_t lowest_address = std::uintptr_t{1} << 40U;
-    warm_[slot % warm_.size()] = true;
-    const Process* const process = processes.awake().in(slot);
-    if (process == nullptr || process->instance.object() == nullptr) return;
-    const auto* const state = static_cast<const char*>(process->instance.object());
-    const std::size_t size = std::min(process->instance.type().code.size, state_lines * cache_line);
+void Worklist::search_for_vectors(const Instance& instance) {
+    states_seen_ = 0;
+    const ProcessType& type = instance.type();
+    const auto* const state = static_cast<const char*>(instance.object());
+    const std::size_t size = std::min(type.code.size, ProcessTable::state_lines * cache_line);
     for (std::size_t at = 0; at + sizeof(std::vector<char>) <= size; at += sizeof(void*)) {
-        const auto begin = word_at<std::uintptr_t>(state + at);
-        const std::uintptr_t bytes = word_at<std::uintptr_t>(state + at + sizeof(void*)) - begin;
-        if (bytes - 1 < longest && begin >= lowest_address) prefetch_bytes(std::bit_cast<const void*>(begin), bytes);
+        if (!short_vector_at(state + at).empty()) type.vector_words |= 1U << (at / sizeof(void*));
     }
 }
 
 void Worklist::fetch_slots(const ShardState& shard, ByteView events) {
     wire::Reader reader(events);
-    read(reader, [](const event::Message& /*parcel*/) {});
-    for (const Item& item : std::span(items_).first(count_)) {
-        shard.processes.awake().prefetch_slot(item.hash);
-        targets_.push_back({&shard.processes, item.hash});
-    }
+    read(reader, shard.processes, [](const event::Message& /*parcel*/) {});
+    for (const Item& item : std::span(items_).first(count_)) targets_.push_back({&shard.processes, item.hash});
     prefetch_bytes(shard.taken.end());
     prefetch_ends(shard, events.size());
 }
@@ -141,15 +132,16 @@ void Worklist::fetch_slots(const ShardState& shard, ByteView events) {
 void Worklist::fetch_from_disk(const ShardState& shard, ByteView events) {
     for (wire::Reader reader(events); !reader.done() && reader.ok();) {
         const std::size_t unread = reader.rest().size();
-        read(reader, [](const event::Message& /*parcel*/) {});
-        fetch_those_at_rest(shard.processes);
+        read(reader, shard.processes, [](const event::Message& /*parcel*/) {});
+        fetch_those_on_disk(shard.processes);
         if (reader.rest().size() == unread) wire::read_frame<event::Any>(reader, [](const auto& /*other*/) {});
     }
 }
 
 void Worklist::fetch_states() {
-    for (Target& target : targets_) target.slot = target.table->awake().prefetch_process(target.hash);
-    for (const Target& target : targets_) prefetch_parts(target.table->awake().in(target.slot));
+    for (Target& target : targets_) target.place = target.table->prefetch_home(target.hash);
+    for (const Target& target : targets_) target.table->prefetch(target.place);
+    for (const Target& target : targets_) target.table->prefetch_state(target.place);
     targets_.clear();
 }
 

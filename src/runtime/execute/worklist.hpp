@@ -1,10 +1,9 @@
 // An entry's letters and requests, decoded once, so that each can run while the memory of later ones is on its way.
 //
-// A node wakes to cold caches, and an event is then a chain of misses: index, record, state, and what the state points
-// to. While one event runs, each of those is being fetched for a later one. Fetching changes nothing.
+// A node wakes to cold caches, and an event is then a chain of misses: index, home, record, state, and what the state
+// points to. While one event runs, each of those is being fetched for a later one. Fetching changes nothing.
 #pragma once
 
-#include <bitset>
 #include <span>
 #include <vector>
 
@@ -22,26 +21,29 @@ public:
         ByteView from;
         ByteView body;  // A message, the whole frame of another letter, or a request's payload.
         std::uint64_t hash = 0;
-        std::size_t slot = 0;  // Where `to` is likely to be in the index. Not the record, which an event may free.
+        std::size_t place = 0;  // Where `to` is likely to be. Not the record, which an event may free.
         std::uint64_t request = 0;
         Endpoint origin;
         Kind kind = Kind::message;
     };
 
-    void on_waking() { warm_.reset(); }
-
-    // Reads the events up to one that is no parcel or request, and notes the parcels in `taken`. Only messages and
+    // Reads the events up to one that is no parcel or request, and notes the parcels as taken. Only messages and
     // inputs cannot tell that later parcels have been noted, so it also stops after anything else.
-    std::span<Item> read_stretch(wire::Reader& events, Taken& taken);
+    std::span<Item> read_stretch(wire::Reader& events, ShardState& shard);
 
     // Before a stretch runs, and before each of its items.
     void begin_fetching(const ShardState& shard, std::size_t event_bytes);
-    [[gnu::always_inline]] void fetch_ahead_of(Item* item, const ProcessTable& processes) {
-        processes.awake().prefetch_slot(item[slot_lead].hash);
-        item[record_lead].slot = processes.awake().prefetch_process(item[record_lead].hash);
-        prefetch_parts(processes.awake().in(item[state_lead].slot));
-        const std::size_t slot = item[vectors_lead].slot;
-        if (!warm_[slot % warm_.size()]) prefetch_short_vectors(processes, slot);
+    [[gnu::always_inline]] void fetch_ahead_of(Item* item, const ShardState& shard) {
+        // A store to a cold line holds up all later ones, and the processor foresees these too late.
+        constexpr std::uintptr_t ahead = 4 * cache_line;
+        for (const void* const end : {shard.digests.end(), shard.outbox.end(), shard.recent_inputs.end()})
+            prefetch_line(reinterpret_cast<std::uintptr_t>(end) + ahead);
+        const ProcessTable& processes = shard.processes;
+        item[home_lead].place = processes.prefetch_home(item[home_lead].hash);
+        processes.prefetch(item[record_lead].place);
+        processes.prefetch_state(item[state_lead].place);
+        if (const Process* const process = processes.awake_at(item[vectors_lead].place))
+            prefetch_short_vectors(process->instance);
     }
 
     // An entry of a few events is over before anything that it asks for could arrive. So the entries that a node wakes
@@ -53,38 +55,50 @@ public:
 
 private:
     // How many items ahead each link is asked for.
-    static constexpr std::size_t slot_lead = 16;
-    static constexpr std::size_t record_lead = 8;
-    static constexpr std::size_t state_lead = 4;
+    static constexpr std::size_t home_lead = 14;
+    static constexpr std::size_t record_lead = 9;
+    static constexpr std::size_t state_lead = 5;
     static constexpr std::size_t vectors_lead = 2;
-    static constexpr std::size_t state_lines = 4;
 
     struct Target {
         const ProcessTable* table = nullptr;
         std::uint64_t hash = 0;
-        std::size_t slot = 0;
+        std::size_t place = 0;
     };
 
-    // A fixed number of lines, since a loop as long as the state would be mispredicted whenever the type changes.
-    [[gnu::always_inline]] static void prefetch_parts(const Process* process) {
-        if (process == nullptr) return;
-        prefetch_lines<state_lines>(process->instance.object());
-        prefetch_lines<1>(process->name.data());
-        prefetch_lines<2>(process->timers ? static_cast<const void*>(process->timers.get()) : process);
+    // Takes any two words of the state that could be the ends of a short std::vector for that. A wrong guess does no
+    // harm. Most states are tried only where others of their type have had one.
+    [[gnu::always_inline]] void prefetch_short_vectors(const Instance& instance) {
+        constexpr std::uint32_t one_searched_in = 61;  // A prime, so that it keeps in step with no pattern of types.
+        const auto* const state = static_cast<const char*>(instance.object());
+        if (state == nullptr) return;
+        if (++states_seen_ == one_searched_in) [[unlikely]]
+            search_for_vectors(instance);
+        for (std::uint32_t words = instance.type().vector_words; words != 0; words &= words - 1) {
+            const ByteView items = short_vector_at(state + sizeof(void*) * std::countr_zero(words));
+            prefetch_bytes(items.data(), items.size());
+        }
     }
-    void fetch_those_at_rest(const ProcessTable& processes);
-    void prefetch_short_vectors(const ProcessTable& processes, std::size_t slot);
+    [[gnu::always_inline]] static ByteView short_vector_at(const char* words) {
+        constexpr std::uintptr_t longest = 1024;
+        constexpr std::uintptr_t lowest_address = std::uintptr_t{1} << 40U;
+        const auto begin = word_at<std::uintptr_t>(words);
+        const std::uintptr_t bytes = word_at<std::uintptr_t>(words + sizeof(void*)) - begin;
+        return bytes - 1 < longest && begin >= lowest_address ? ByteView(reinterpret_cast<const char*>(begin), bytes)
+                                                              : ByteView();
+    }
+    void search_for_vectors(const Instance& instance);
+    void fetch_those_on_disk(const ProcessTable& processes);
 
     template <class NoteParcel>
-    void read(wire::Reader& events, NoteParcel note_parcel);
-    bool read_letters(ByteView letters);
-    Item& add(Item::Kind kind, ByteView to, ByteView body);
+    void read(wire::Reader& events, const ProcessTable& processes, NoteParcel note_parcel);
+    bool read_letters(const ProcessTable& processes, ByteView letters);
+    Item& add(const ProcessTable& processes, Item::Kind kind, ByteView to, ByteView body);
 
-    std::vector<Item> items_;  // At least `slot_lead` more than `count_`, so that looking ahead needs no check.
+    std::vector<Item> items_;  // At least `home_lead` more than `count_`, so that looking ahead needs no check.
     std::size_t count_ = 0;
     std::vector<Target> targets_;
-    std::vector<std::uint64_t> hashes_;
-    std::bitset<4096> warm_;  // By slot: the states that have been searched for vectors since the node woke.
+    std::uint32_t states_seen_ = 0;
 };
 
 }  // namespace tandem::runtime

@@ -35,6 +35,7 @@ struct Workspace {
           spill(options.spill),
           records(options.cold) {
         activity.unspilled_bytes = &spill.unwritten_bytes();
+        checks_indexes = options.checks_indexes;
     }
 
     Layout first_layout;
@@ -57,6 +58,7 @@ struct Workspace {
     std::string notice;            // On its way to a client.
     std::size_t leaked_bytes = 0;  // By crashes that were undone, as their saved states measure it.
     bool has_freed_much = false;
+    bool checks_indexes = false;
     WallTime wary_of_ticks_until;  // See tick_part.hpp.
     ModuleHash first_module;
     Programs programs;

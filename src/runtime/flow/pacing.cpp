@@ -12,7 +12,7 @@ std::optional<Pace> Stopwatch::stop(const Process& process, Instant started) {
     const std::uint32_t current = process.has_slow_inputs() ? 1 : logged;
     if (!is_suspect(process)) {
         if (took < slow_event && current == 0) return std::nullopt;
-        suspect_ = process.name;
+        suspect_ = process.name();
         timed_ = 0;
         total_ = longest_ = {};
     }
@@ -23,10 +23,11 @@ std::optional<Pace> Stopwatch::stop(const Process& process, Instant started) {
     suspect_.clear();
     const Duration usual = (total_ - longest_) / (enough - 1);  // The node may have lost the CPU during one.
     if (usual < slow_event)
-        return current != 0 && usual < slow_event / 2 ? std::optional(Pace{process.name, 0}) : std::nullopt;
+        return current != 0 && usual < slow_event / 2 ? std::optional(Pace{std::string(process.name()), 0})
+                                                      : std::nullopt;
     const auto slice = static_cast<std::uint32_t>(std::max<std::int64_t>(limits::slice_time / usual, 1));
     if (slice <= 2 * current && current <= 2 * slice) return std::nullopt;
-    return Pace{process.name, slice};
+    return Pace{std::string(process.name()), slice};
 }
 
 }  // namespace tandem::runtime

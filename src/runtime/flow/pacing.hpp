@@ -55,7 +55,7 @@ private:
     static constexpr std::uint32_t sample_interval = 32;
 
     [[nodiscard]] bool is_suspect(const Process& process) const {
-        return !suspect_.empty() && process.name == suspect_;
+        return !suspect_.empty() && process.name() == suspect_;
     }
 
     Clock clock_;

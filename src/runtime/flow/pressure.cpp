@@ -65,13 +65,13 @@ std::optional<std::string> broken_quota(const Ties& ties) {
 
 void set_parked(Turn& turn, Process& process, Parked::Why why, std::string reason) {
     ensure(process.ties).parked = Parked{why, std::move(reason), turn.shard.now};
-    turn.shard.parked.insert(process.name);
+    turn.shard.parked.emplace(process.name());
     if (turn.workspace.observer != nullptr) turn.workspace.observer->on_parked(process);
 }
 
 void clear_parked(Turn& turn, Process& process) {
     process.ties->parked.reset();
-    turn.shard.parked.erase(process.name);
+    turn.shard.parked.erase(std::string(process.name()));
 }
 
 void enforce_quotas(Turn& turn, Process& process) {
@@ -124,7 +124,7 @@ void hold_back(Turn& turn, Process& process) {
     ties.slice = ties.slice_used = 0;
     ties.on_trial = true;
     turn.budget = 0;
-    turn.held_back.push_back(process.name);
+    turn.held_back.emplace_back(process.name());
     reconsider(turn, process);
 }
 
@@ -194,10 +194,10 @@ void reconsider(Turn& turn, Process& process) {
     process.pressed = is_congested(ties) || !ties.holds.empty() || awaits_disk_room;
     if (const Signal signal = signal_of(ties, awaits_disk_room); signal != ties.signal) {
         ties.signal = signal;
-        for (const std::string& feeder : ties.feeders) turn.post(letter::Pressure{feeder, process.name, signal});
+        for (const std::string& feeder : ties.feeders) turn.post(letter::Pressure{feeder, process.name(), signal});
         if (signal.hops == 0) ties.feeders.clear();
     }
-    if (ties.has_backlog()) turn.shard.awaiting_tick.insert(process.name);
+    if (ties.has_backlog()) turn.shard.awaiting_tick.emplace(process.name());
     if (process.has_deadlines()) tend_deadlines(turn.shard, process);
     if (!process.pressed && !process.is_behind()) turn.shard.timers.enqueue(process);
 }
@@ -213,7 +213,7 @@ void press_feeder(Turn& turn, Process& process, std::string_view sender) {
     if (ties.signal.hops == 0 || ties.feeders.contains(sender)) return;
     TANDEM_RARE("pressure passed upstream");
     ties.feeders.emplace(sender);
-    turn.post(letter::Pressure{sender, process.name, ties.signal});
+    turn.post(letter::Pressure{sender, process.name(), ties.signal});
 }
 
 void on_pressure(Turn& turn, const letter::Pressure& letter) {
@@ -231,7 +231,7 @@ void query_holds(Turn& turn, Process& process) {
     ties.holds_queried = shard.now;
     for (const auto& [receiver, hold] : ties.holds) {
         if (receiver.starts_with(consumer_hold) || shard.outbox.lags(turn.shard_of(receiver))) continue;
-        turn.post(letter::HoldQuery{receiver, process.name});
+        turn.post(letter::HoldQuery{receiver, process.name()});
     }
 }
 

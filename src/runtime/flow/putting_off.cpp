@@ -18,7 +18,7 @@ bool lacks_disk_room_for(ShardState& shard, const Event& event) {
 bool must_put_off(Turn& turn, const Process& process, const Event& event) {
     if (turn.rerun != nullptr) return false;  // The event has had its effects.
     const bool has_reason =
-        lacks_disk_room_for(turn.shard, event) || turn.shard.respite.covers(process.name, event.message);
+        lacks_disk_room_for(turn.shard, event) || turn.shard.respite.covers(process.name(), event.message);
     return has_reason && turn.workspace.transcriber.puts_off(turn, process, {.has_run = false}, /*own=*/true);
 }
 

@@ -38,7 +38,7 @@ std::optional<NameType> name_type_in(Programs& programs, const NameForm& form) {
 CallKey key_of_name(Turn& turn, const Process& asker, ByteView to, ByteView request, schema::FieldValue name) {
     const schema::Schema& schema = asker.instance.type().program->schema();
     const schema::Message& present = *schema.find_message(schema::fingerprint_in(request));
-    if (type_of_call_name(schema, present) != name.type) return key_from(asker.name, to, name.bytes);
+    if (type_of_call_name(schema, present) != name.type) return key_from(asker.name(), to, name.bytes);
     NameType type{&schema, name.type};
     std::string bytes(name.bytes);
     std::vector<NameType> too_narrow;
@@ -56,7 +56,7 @@ CallKey key_of_name(Turn& turn, const Process& asker, ByteView to, ByteView requ
     // The same bytes may be another name in an older type, as when a new enumerator takes the number of an old one.
     const auto lookalikes = static_cast<std::uint64_t>(
         std::ranges::count_if(too_narrow, [&](NameType earlier) { return name_as(type, earlier, bytes).has_value(); }));
-    return lookalikes == 0 ? key_from(asker.name, to, bytes) : key_from(asker.name, to, bytes, lookalikes);
+    return lookalikes == 0 ? key_from(asker.name(), to, bytes) : key_from(asker.name(), to, bytes, lookalikes);
 }
 
 }  // namespace
@@ -83,7 +83,7 @@ CallKey next_key(Turn& turn, Process& asker, std::string_view salted, TimerKey t
     }
     // Until the shard has its salt, the timer's random id keeps the key apart from those of other clusters.
     const std::uint64_t stand_in = salted == call_queue_prefix ? timer.id : 0;
-    return key_from(salted, stand_in, asker.name, count, to, request);
+    return key_from(salted, stand_in, asker.name(), count, to, request);
 }
 
 bool counts_calls_to(std::string_view service, ProducerId producer) {

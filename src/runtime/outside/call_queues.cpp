@@ -70,8 +70,8 @@ void append_call(Turn& turn, Consumer& queue, ByteView asker, std::uint64_t ask,
 
 // Empty unless the call is open.
 std::optional<Envelope> open_ask(const Process* asker, std::uint64_t ask) {
-    if (asker == nullptr || !asker->timers) return std::nullopt;
-    const std::optional<Envelope> timer = envelope_in(asker->timers->message_of(ask), Envelope::Kind::timeout);
+    if (asker == nullptr || asker->timers.empty()) return std::nullopt;
+    const std::optional<Envelope> timer = envelope_in(asker->timers.message_of(ask), Envelope::Kind::timeout);
     return timer && timer->ask == open_call_mark ? timer : std::nullopt;
 }
 
@@ -80,9 +80,8 @@ std::optional<ServiceCall> open_call_in(ShardState& shard, const KeptRecord& rec
     if (!call) return std::nullopt;
     const Process* const asker = shard.processes.find_to_read(record.process);
     // A step of the clocks may have put the ask's timeout off since.
-    const bool is_open =
-        open_ask(asker, record.number) &&
-        shard.now < std::max(call->deadline, asker->timers->due_of(record.number, shard.clock_stepped));
+    const bool is_open = open_ask(asker, record.number) &&
+                         shard.now < std::max(call->deadline, asker->timers.due_of(record.number, shard.clock_stepped));
     return is_open ? call : std::nullopt;
 }
 
@@ -244,7 +243,7 @@ bool queue_call(Turn& turn, Process& asker, TimerKey timer, ByteView to, ByteVie
         turn.answer(fresh.life.streams.front().reader, answer::CallsWait{service_of(to), turn.shard.id});
     if (const auto& salt = turn.shard.call_keys.salt) give_salt(fresh, *salt);
     const ServiceCall call{next_key(turn, asker, fresh.spec.prefix, timer, to, request), to, request, timer.due};
-    append_call(turn, fresh, asker.name, timer.id, wire::encode(call));
+    append_call(turn, fresh, asker.name(), timer.id, wire::encode(call));
     const std::uint64_t quotas = queues.quotas_filled(turn);
     if (quotas != 0) hold_for_room(fresh, asker, quotas);
     return quotas != 0;
@@ -296,7 +295,7 @@ void serve_calls(Turn& turn, Subscriber client, const request::AnswerCall& outco
     append_call(turn, answered, outcome.process, outcome.ask, {});
     const std::string letter = letter_for(turn, *type, outcome, ask ? ask->message : ByteView());
     // The timer stays until the letter is handled, which may be later, and after a refusal it may stay until it fires.
-    if (ask) asker->timers->replace(outcome.ask, seal(Envelope{Envelope::Kind::timeout, ask->message}));
+    if (ask) asker->timers.replace(outcome.ask, seal(Envelope{Envelope::Kind::timeout, ask->message}));
     // As for a timer's event, nothing can be sent back to the sender, and it cannot be pressed.
     deliver(turn, *asker, {Cause::timer, outcome.to, letter});
     shard.processes.tidy(*asker);

@@ -199,7 +199,7 @@ bool has_lately_erased_any(const ShardState& shard) {
 void kill_process(Turn& turn, Process& process) {
     // After a failure that came only on a replay, the mail begins with inputs that had been applied.
     std::uint64_t inputs = process.ties ? process.ties->inputs_in_mail : 0;
-    const std::uint64_t dropped = turn.workspace.transcriber.settle_kill(process.name, inputs);
+    const std::uint64_t dropped = turn.workspace.transcriber.settle_kill(process.name(), inputs);
     apply_all_notes(turn, process);
     turn.shard.killed_bytes += std::max<std::uint64_t>(process.audited_size, process.instance.last_saved_size());
     end_process(turn, process);

@@ -44,7 +44,7 @@ public:
     static bool is_outdated(const Process& process) {
         const Instance& instance = process.instance;
         return instance.has_run_since_saved() &&
-               !instance.type().chores->distrusts(instance.type().saving(process.name));
+               !instance.type().chores->distrusts(instance.type().saving(process.name()));
     }
 
     void weigh(const Process& process) {
@@ -73,7 +73,7 @@ void weigh_changed_states(const ShardState& shard, std::string_view prefix) {
     std::vector<const Process*> too_large;
     for (std::size_t step = 0; step < count; ++step) {
         const Process* const process = shard.processes.awake_at((start + step) % count);
-        if (process == nullptr || !process->name.starts_with(prefix) || !StateScale::is_outdated(*process)) continue;
+        if (process == nullptr || !process->name().starts_with(prefix) || !StateScale::is_outdated(*process)) continue;
         if (process->instance.last_saved_size() >= bytes_weighed_to_sort) too_large.push_back(process);
         scale.weigh(*process);
     }
@@ -86,16 +86,16 @@ ProcessSummary measure(const Turn& turn, const Process& process, const CpuSample
     const std::uint64_t state_bytes = process.instance.last_saved_size();
     return {.events = process.events,
             .events_per_second = process.rate.per_second(turn.shard.now),
-            .cpu_per_second = cpu.of(process.name),
+            .cpu_per_second = cpu.of(process.name()),
             .memory_bytes = state_bytes + (process.ties ? process.ties->mail_bytes : 0),
             .mail = process.ties ? process.ties->mail.size() : 0};
 }
 
 ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail, const CpuSamples::Shares& cpu) {
     ProcessSummary summary = measure(turn, process, cpu);
-    summary.name = process.name;
-    summary.records = process.output ? process.latest_record() : turn.shard.last_records.find(process.name);
-    summary.timers = process.timers ? process.timers->size() : 0;
+    summary.name = process.name();
+    summary.records = process.output ? process.latest_record() : turn.shard.last_records.find(process.name());
+    summary.timers = process.timers.size();
     summary.pressed = process.pressed || process.awaits_deploy();
     if (const Ties* const ties = process.ties.get(); ties != nullptr && ties->parked && !process.awaits_deploy()) {
         summary.parked = describe_parking(turn, *ties, *ties->parked, detail);
@@ -127,7 +127,7 @@ ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail
     const CpuSamples* const samples = turn.workspace.activity.cpu_samples;
     StateScale(bytes_weighed_to_show).weigh(process);
     ProcessSummary summary = summarize(turn, process, detail, {});
-    if (samples != nullptr) summary.cpu_per_second = samples->share_of(process.name, steady_now());
+    if (samples != nullptr) summary.cpu_per_second = samples->share_of(process.name(), steady_now());
     return summary;
 }
 

@@ -17,10 +17,9 @@ wire::Fixed64 hash_of_event(Event event) {
 
 // The note has the event's hash in place of a producer, and the time of the skip in place of a number.
 std::optional<TimerKey> find_skipped_timer(const Process& process, const Event& note) {
-    if (!process.timers) return std::nullopt;
-    return process.timers->find_if([&](ByteView message) {
+    return process.timers.find_if([&](ByteView message) {
         const std::optional<Envelope> dated = envelope_in(message, Envelope::Kind::dated);
-        return hash_of_event({Cause::timer, process.name, dated ? dated->message : message}) == note.producer;
+        return hash_of_event({Cause::timer, process.name(), dated ? dated->message : message}) == note.producer;
     });
 }
 
@@ -29,7 +28,7 @@ std::uint64_t as_number(WallTime time) {
 }
 
 LogIndex entry_of_earlier_run(const ShardState& shard, const Process& process) {
-    const EarlierRun* const earlier = find_earlier_run(shard, process.name);
+    const EarlierRun* const earlier = find_earlier_run(shard, process.name());
     return earlier == nullptr ? LogIndex{} : earlier->entry;
 }
 

@@ -37,7 +37,7 @@ answer::Numbers find_numbers(ShardState& shard, const request::FindNumbers& quer
     ProcessTable& processes = shard.processes;
     const auto add = [&](const Process& process) {
         const std::uint64_t seq = process.producers.numbering(query.producer).seq;
-        if (seq != 0 && process.name > query.after) page.numbers.push_back({process.name, seq + 1});
+        if (seq != 0 && process.name() > query.after) page.numbers.push_back({std::string(process.name()), seq + 1});
     };
     if (!query.is_prefix) {
         if (const Process* const process = processes.find(query.process)) add(*process);

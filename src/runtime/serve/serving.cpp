@@ -266,7 +266,7 @@ private:
         if (!parked) return "the process is not parked";
         if (parked->ends_by_itself()) return parked->reason;
         if (auto outcome = replay_resume_of_later_event(turn_, process)) return std::move(*outcome);
-        const EarlierRun* const earlier = find_earlier_run(shard_, process.name);
+        const EarlierRun* const earlier = find_earlier_run(shard_, process.name());
         if (failed == FailedEvent::run_once && earlier != nullptr && (!earlier->ended || earlier->went_further))
             return rerun_is_unsafe;
         if (process.instance) {
@@ -277,7 +277,7 @@ private:
         const bool has_failed_event = parked->why == Parked::Why::event || earlier != nullptr;
         log_resume(turn_, process, failed == FailedEvent::skip && has_failed_event);
         if (failed == FailedEvent::skip && earlier != nullptr) forget_skips_of_unset_timers(turn_, process);
-        if (failed != FailedEvent::run_once) forget_earlier_run(shard_, process.name);
+        if (failed != FailedEvent::run_once) forget_earlier_run(shard_, process.name());
         tell_fate(turn_.workspace.observer, process, Observer::Fate::resumed);
         if (failed == FailedEvent::skip && has_failed_event) skip_failed_event(turn_, process);
         unpark(turn_, process);

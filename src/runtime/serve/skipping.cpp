@@ -25,7 +25,7 @@ bool hears_of_skip(Turn& turn, const Process& process, const Event& event) {
 
 void tell_of_skip(Turn& turn, Process& process, ByteView message) {
     const std::string word = seal(Envelope{Envelope::Kind::reply, opened(message)});
-    keep_mail(turn, process, {Cause::timer, process.name, word}, MailEnd::front);
+    keep_mail(turn, process, {Cause::timer, process.name(), word}, MailEnd::front);
 }
 
 }  // namespace
@@ -40,8 +40,8 @@ void skip_failed_event(Turn& turn, Process& process) {
 }
 
 void skip_timer(Turn& turn, Process& process, TimerKey timer) {
-    const std::string message = process.timers->take(timer);
-    if (hears_of_skip(turn, process, {Cause::timer, process.name, message})) tell_of_skip(turn, process, message);
+    const std::string message = process.timers.take(timer);
+    if (hears_of_skip(turn, process, {Cause::timer, process.name(), message})) tell_of_skip(turn, process, message);
 }
 
 }  // namespace tandem::runtime

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/state/process.hpp"
+
 namespace tandem::runtime {
 namespace {
 
@@ -19,8 +21,8 @@ Digests::Event Digests::event_at(std::uint64_t event) const {
     return word_at<Event>(trail_.view().end() - (count_ - event) * sizeof(Event));
 }
 
-void Digests::keep_name(const std::string& process) {
-    if (!trail_.empty()) kept_names_.push_back({count_, &process, process});
+void Digests::keep_name(const Process& process) {
+    if (!trail_.empty()) kept_names_.push_back({count_, &process, std::string(process.name())});
 }
 
 // Undoes `record`, so that the trail need not hold the digests, which a backup that agrees never looks at.
@@ -93,7 +95,7 @@ Mismatch Digests::mismatch_at(std::uint64_t event, bool exact) const {
     const auto kept = std::ranges::find_if(
         kept_names_, [&](const KeptName& name) { return name.events_before > event && name.address == found.process; });
     const std::uint32_t entries_ago = static_cast<std::uint32_t>(latest_index_) - found.index;
-    return {exact, kept == kept_names_.end() ? *found.process : kept->name, found.fingerprint,
+    return {exact, kept == kept_names_.end() ? std::string(found.process->name()) : kept->name, found.fingerprint,
             latest_index_ - entries_ago};
 }
 

@@ -13,6 +13,8 @@
 
 namespace tandem::runtime {
 
+struct Process;
+
 struct Mismatch {
     bool exact = false;  // If not, the difference is at this event or one shortly before it.
     std::string process;
@@ -30,7 +32,7 @@ struct Finding {
 class Digests {
 public:
     // `process` is not copied, so it must stay where it is until `keep_name` has been called for it.
-    [[gnu::always_inline]] void record(std::uint64_t digest, const std::string& process, std::uint32_t fingerprint,
+    [[gnu::always_inline]] void record(std::uint64_t digest, const Process& process, std::uint32_t fingerprint,
                                        LogIndex index) {
         // One-to-one in the old total, so a difference can only be undone by another one.
         total_ = (std::rotl(total_, rotation) ^ digest) * factor;
@@ -42,7 +44,7 @@ public:
         trail_.grow(sizeof(Event));
     }
     // For a process that has ended, whose record may go before its events have been checked.
-    void keep_name(const std::string& process);
+    void keep_name(const Process& process);
     // Leaves it as if it had just been loaded. The total still proves a difference in the events so far.
     void forget_events() { forget(trail_.size() / sizeof(Event)); }
 
@@ -72,13 +74,13 @@ public:
 private:
     struct Event {
         std::uint64_t total = 0;  // With this event.
-        const std::string* process = nullptr;
+        const Process* process = nullptr;
         std::uint32_t fingerprint = 0;
         std::uint32_t index = 0;  // Its lowest bytes.
     };
     struct KeptName {
         std::uint64_t events_before = 0;
-        const std::string* address = nullptr;
+        const Process* address = nullptr;
         std::string name;
     };
 

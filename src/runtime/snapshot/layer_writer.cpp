@@ -17,7 +17,7 @@ void LayerWriter::add(Write&& write) {
     digest_ += hash64(piece.view().substr(start));
 }
 
-LayerWriter::LayerWriter(const ShardState& shard, Buffer tables, Changes contents, std::vector<BlockPtr> blocks,
+LayerWriter::LayerWriter(ShardState& shard, Buffer tables, Changes contents, std::vector<BlockPtr> blocks,
                          BinNumber bin, std::size_t piece_bytes)
     : shard_(shard),
       modules_(shard.ran),
@@ -52,6 +52,7 @@ void LayerWriter::save_process(std::size_t place) {
     } else {
         add([&](Buffer& out) { save_record(shard_.processes, place, modules_, out); });
     }
+    shard_.processes.note_saved(place);
 }
 
 // A few are fetched at once. Many are saved first, a run at a time.

@@ -18,7 +18,7 @@ public:
 
     // `tables` are the shard's as they are now. The shard must outlive the writer.
     // `blocks` are those of its backlogs that the layer is to have.
-    LayerWriter(const ShardState& shard, Buffer tables, Changes contents, std::vector<BlockPtr> blocks, BinNumber bin,
+    LayerWriter(ShardState& shard, Buffer tables, Changes contents, std::vector<BlockPtr> blocks, BinNumber bin,
                 std::size_t piece_bytes);
 
     // These two leave out what has been saved already, or is not part of the layer.
@@ -43,7 +43,7 @@ private:
     void save_piece();
     void shelve_piece(NodeShelf& shelf);
 
-    const ShardState& shard_;
+    ShardState& shard_;
     const std::vector<ModuleHash> modules_;
     const std::size_t piece_bytes_;
     const bool tries_loading_;

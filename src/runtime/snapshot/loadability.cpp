@@ -12,10 +12,10 @@ bool needs_trial_load(const Process& process) {
 }
 
 schema::Problem load_in_step(Turn& turn, const Process& process, ByteView state) {
-    if (const event::Park* const park = turn.take_park({process.name})) return park->reason;
+    if (const event::Park* const park = turn.take_park({process.name()})) return park->reason;
     Instance trial;  // It outlasts the step, because a destructor that fails is no reason to park.
     trial.stand_for({&process.instance.type(), state});
-    const RunningStep step(turn, process.name, "being loaded");
+    const RunningStep step(turn, process.name(), "being loaded");
     return trial.load_kept();
 }
 

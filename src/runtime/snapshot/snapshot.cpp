@@ -44,8 +44,8 @@ void enrol(ShardState& shard, Process& process) {
     }
     const Ties* const ties = process.ties.get();
     if (ties == nullptr) return;
-    if (ties->parked) shard.parked.insert(process.name);
-    if (ties->has_backlog()) shard.awaiting_tick.insert(process.name);
+    if (ties->parked) shard.parked.emplace(process.name());
+    if (ties->has_backlog()) shard.awaiting_tick.emplace(process.name());
 }
 
 void save_head(ShardState& shard, Buffer& out) {
@@ -147,6 +147,14 @@ std::vector<Layer> open_snapshot(ByteView snapshot) {
         fmt::format("the snapshot is of format {}, and this version reads format {}", format, snapshot_format));
 }
 
+// A later record, and the slot in the index for a nearer one.
+void prefetch_for_records(std::span<const std::pair<ByteView, const Layer*>> next, const ProcessTable& processes) {
+    constexpr std::size_t lead = 4;
+    if (next.size() <= 2 * lead) return;
+    prefetch_lines<4>(next[2 * lead].first.data());
+    processes.prefetch_slot(hash64(wire::Reader(next[lead].first).get<ByteView>()));
+}
+
 }  // namespace
 
 void load_process(ShardState& shard, wire::Reader& in, std::span<const ModuleHash> modules, Workspace& workspace) {
@@ -154,7 +162,7 @@ void load_process(ShardState& shard, wire::Reader& in, std::span<const ModuleHas
     if (process.instance) return in.fail();
     const auto type_in = [&](std::uint32_t module) -> const ProcessType* {
         if (module >= modules.size() || std::ranges::count(shard.ran, modules[module]) == 0) return nullptr;
-        return workspace.programs.get(modules[module]).type_of(process.name);
+        return workspace.programs.get(modules[module]).type_of(process.name());
     };
     read_body(process, in, std::cref(type_in), &workspace.spill);
     enrol(shard, process);
@@ -165,7 +173,7 @@ void load_process(ShardState& shard, wire::Reader& in, std::span<const ModuleHas
 void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable) {
     wire::put(out, RecordKind::process, process.place);
     put_in_place(out, [&] {
-        wire::put(out, process.name);
+        wire::put(out, process.name());
         write_body(process, number_among(modules, process.instance ? &process.instance.type() : nullptr), out,
                    is_loadable);
     });
@@ -241,6 +249,7 @@ bool SnapshotLoader::load_piece(std::size_t bytes) {
     if (layers_.empty()) load_up_to_processes();
     for (std::size_t loaded = 0; next_record_ < records_.size() && tables_.ok(); ++next_record_) {
         if (loaded >= bytes) return false;
+        prefetch_for_records(std::span(records_).subspan(next_record_), shard_.processes);
         const auto& [record, layer] = records_[next_record_];
         wire::Reader in(record);
         load_process(shard_, in, layer->head.modules, workspace_);
@@ -258,6 +267,7 @@ void SnapshotLoader::load_up_to_processes() {
     const std::uint64_t count = tables_.varint();
     tables_.read(checksum_);
     records_ = newest_records(layers_, RecordKind::process, 0, count);
+    shard_.processes.reserve(records_.size());
 }
 
 void SnapshotLoader::load_after_processes() {

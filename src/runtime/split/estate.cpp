@@ -93,7 +93,7 @@ void forget_process(ShardState& shard, const std::string& name) {
     }
     Process* const process = shard.processes.find(name);
     if (process == nullptr) return;
-    shard.digests.keep_name(process->name);
+    shard.digests.keep_name(*process);
     shard.timers.remove(*process);
     forget_deadlines(shard, *process);
     forget_earlier_run(shard, name);

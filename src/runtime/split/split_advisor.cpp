@@ -13,18 +13,18 @@ constexpr Duration interval_for_each_process = 20us;  // So that reviews take un
 
 std::uint64_t bytes_at(const ProcessTable& processes, std::size_t place) {
     constexpr std::uint64_t beside_the_state = 128;
-    const Process* const process = processes.awake_at(place);
-    if (process == nullptr) return std::max<std::uint64_t>(processes.record_size_at(place), beside_the_state);
-    return beside_the_state + process->audited_size;
+    if (processes.is_unsettled(place)) return beside_the_state + processes.awake_at(place)->audited_size;
+    if (processes.rests(place)) return std::max<std::uint64_t>(processes.record_size_at(place), beside_the_state);
+    return beside_the_state + processes.settled_bytes_at(place);
 }
 
 struct Weights {
-    // Of many processes at rest, a sample stands for all.
+    // Of many processes that are settled or at rest, a sample stands for all.
     Weights(const ProcessTable& processes, const auto& weigh) {
         constexpr std::size_t sample = 8192;
-        const std::size_t one_in = 1 + (processes.size() - processes.awake().size()) / sample;
+        const std::size_t one_in = 1 + (processes.size() - processes.unsettled_count()) / sample;
         for (std::size_t place = 0; place < processes.size(); ++place) {
-            const std::size_t times = processes.rests(place) ? one_in : 1;
+            const std::size_t times = processes.is_unsettled(place) ? 1 : one_in;
             if (times != 1 && hash64({}, place) % times != 0) continue;
             const std::uint64_t weight = times * weigh(processes, place);
             largest = std::max(largest, of_groups[point_of(processes.name_at(place))] += weight);
@@ -68,8 +68,7 @@ std::optional<Point> cut_for_size(const ProcessTable& processes, std::uint64_t l
 // Nothing is gained if one group has most of the work.
 std::optional<Point> cut_for_work(const ShardState& shard) {
     const Weights events(shard.processes, [&](const ProcessTable& processes, std::size_t place) -> std::uint64_t {
-        const Process* const process = processes.awake_at(place);
-        return process == nullptr ? 0 : process->rate.per_second(shard.now);
+        return processes.is_unsettled(place) ? processes.awake_at(place)->rate.per_second(shard.now) : 0;
     });
     const auto [point, above] = events.cut_off(events.total / 4 + 1);
     return above != 0 && above <= events.total * 3 / 4 ? std::optional(point) : std::nullopt;

@@ -8,40 +8,15 @@
 #include "base/hash.hpp"
 
 namespace tandem::runtime {
-namespace {
-
-// A length is the sum of its bytes, of which all but the last have this value.
-constexpr std::uint8_t length_goes_on = 255;
-
-}  // namespace
-
-std::string_view Directory::name_at(std::size_t place) const {
-    const char* at = &text_[starts_[place]];
-    std::size_t length = 0;
-    for (std::uint8_t part = length_goes_on; part == length_goes_on; length += part)
-        part = static_cast<std::uint8_t>(*at++);
-    return {at, length};
-}
-
-template <class Matches>
-std::optional<std::size_t> Directory::probe(std::uint64_t hash, Matches&& matches) const {
-    for (std::size_t at = hash & mask(); slots_[at] != 0; at = (at + 1) & mask()) {
-        const std::size_t place = (slots_[at] & mask()) - 1;
-        if ((slots_[at] ^ static_cast<std::uint32_t>(hash)) <= mask() && matches(place)) return place;
-    }
-    return std::nullopt;
-}
 
 std::optional<std::size_t> Directory::find(std::string_view name, std::uint64_t hash) const {
-    return probe(hash, [&](std::size_t place) { return name_at(place) == name; });
+    const std::size_t found = probe(hash, [&](std::size_t place) { return name_at(place) == name; });
+    return found == nowhere ? std::nullopt : std::optional(found);
 }
 
 std::optional<std::size_t> Directory::find_by_hash(std::uint64_t hash) const {
-    return probe(hash, [&](std::size_t place) { return hash64(name_at(place)) == hash; });
-}
-
-std::optional<std::size_t> Directory::guess(std::uint64_t hash) const {
-    return probe(hash, [](std::size_t /*place*/) { return true; });
+    const std::size_t found = probe(hash, [&](std::size_t place) { return hash64(name_at(place)) == hash; });
+    return found == nowhere ? std::nullopt : std::optional(found);
 }
 
 void Directory::toggle_in_checksum(std::size_t place) {
@@ -70,9 +45,14 @@ void Directory::index(std::size_t place, std::uint64_t hash) {
     slots_[at] = (static_cast<std::uint32_t>(hash) & ~mask()) | static_cast<std::uint32_t>(place + 1);
 }
 
-void Directory::index_all() {
+void Directory::reserve(std::size_t count) {
+    starts_.reserve(count);
+    index_all(std::max(count, size()));
+}
+
+void Directory::index_all(std::size_t expected) {
     std::size_t count = fewest_slots;
-    while (4 * size() > 3 * count) count *= 2;
+    while (4 * expected > 3 * count) count *= 2;
     slots_ = std::vector<std::uint32_t>(count);
     std::array<std::uint64_t, 32> hashes{};  // Their slots are fetched together.
     for (std::size_t first = 0; first < size(); first += hashes.size()) {

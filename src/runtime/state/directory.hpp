@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -21,20 +22,38 @@ void make_room_in(std::vector<Item>& list, std::size_t more = 1) {
 class Directory {
 public:
     [[nodiscard]] std::size_t size() const { return starts_.size(); }
+    static constexpr std::size_t nowhere = std::numeric_limits<std::uint32_t>::max();
+
     // Valid until the directory changes.
-    [[nodiscard]] std::string_view name_at(std::size_t place) const;
+    [[nodiscard]] std::string_view name_at(std::size_t place) const {
+        const char* at = &text_[starts_[place]];
+        std::size_t length = 0;
+        for (std::uint8_t part = length_goes_on; part == length_goes_on; length += part)
+            part = static_cast<std::uint8_t>(*at++);
+        return {at, length};
+    }
     // Of which name is at which place.
     [[nodiscard]] std::uint64_t checksum() const { return checksum_; }
     [[nodiscard]] std::size_t bytes() const {
         return text_.capacity() + sizeof(std::uint32_t) * (starts_.capacity() + slots_.capacity());
     }
 
-    // `hash` is the name's hash64.
+    // `hash` is the name's hash64. The first is for a caller that has a nearer copy of the name at a place.
+    [[nodiscard, gnu::always_inline]] std::size_t probe(std::uint64_t hash, const auto& is_at) const {
+        const std::uint32_t mask = this->mask();
+        for (std::size_t at = hash & mask; slots_[at] != 0; at = (at + 1) & mask) {
+            const std::size_t place = (slots_[at] & mask) - 1;
+            if ((slots_[at] ^ static_cast<std::uint32_t>(hash)) <= mask && is_at(place)) return place;
+        }
+        return nowhere;
+    }
     [[nodiscard]] std::optional<std::size_t> find(std::string_view name, std::uint64_t hash) const;
     [[nodiscard]] std::optional<std::size_t> find_by_hash(std::uint64_t hash) const;
-    // The steps of a search, for prefetching. The second may be wrong.
+    // The steps of a search, for prefetching. The second may be wrong, or `nowhere`.
     void prefetch_slot(std::uint64_t hash) const { prefetch_lines<1>(&slots_[hash & mask()]); }
-    [[nodiscard]] std::optional<std::size_t> guess(std::uint64_t hash) const;
+    [[nodiscard, gnu::always_inline]] std::size_t guess(std::uint64_t hash) const {
+        return probe(hash, [](std::size_t /*place*/) { return true; });
+    }
     void prefetch_start(std::size_t place) const { prefetch_lines<1>(&starts_[place]); }
     void prefetch_name(std::size_t place) const { prefetch_lines<1>(&text_[starts_[place]]); }
 
@@ -44,15 +63,18 @@ public:
     void remove(std::size_t place);
     // For many names at once. None can be found until `index_all` has been called.
     void add_unindexed(std::string_view name);
-    void index_all();
+    void index_all() { index_all(size()); }
+    // For so many names in all.
+    void reserve(std::size_t count);
 
 private:
     static constexpr std::size_t fewest_slots = 16;
+    // A length is the sum of its bytes, of which all but the last have this value.
+    static constexpr std::uint8_t length_goes_on = 255;
 
     [[nodiscard]] std::uint32_t mask() const { return static_cast<std::uint32_t>(slots_.size() - 1); }
-    template <class Matches>
-    std::optional<std::size_t> probe(std::uint64_t hash, Matches&& matches) const;
     void index(std::size_t place, std::uint64_t hash);
+    void index_all(std::size_t expected);
     void unindex(std::size_t place);
     void toggle_in_checksum(std::size_t place);
 

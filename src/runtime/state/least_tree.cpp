@@ -1,21 +1,50 @@
 #include "runtime/state/least_tree.hpp"
 
-#include <span>
+#include <bit>
 #include <utility>
+
+#include "base/prefetch.hpp"
 
 namespace tandem::runtime {
 
 std::uint64_t LeastTree::least_in(std::size_t level, std::size_t group) const {
-    std::uint64_t least = none;
-    for (const std::uint64_t number : std::span(levels_[level]).subspan(group * fan).first<fan>())
-        least = std::min(least, number);
+    const std::uint64_t* const numbers = &levels_[level][group * fan];
+    std::uint64_t least = numbers[0];
+#pragma GCC unroll 16
+    for (std::size_t at = 1; at < fan; ++at) least = std::min(least, numbers[at]);
     return least;
+}
+
+std::vector<std::uint32_t> LeastTree::places_up_to(std::uint64_t bound, std::size_t most) const {
+    bound = std::min(bound, none - 1);
+    if (least_ > bound) return {};
+    std::vector<std::uint32_t> groups{0};
+    std::vector<std::uint32_t> found;
+    for (std::size_t level = levels_.size(); level-- > 0; groups.swap(found)) {
+        constexpr std::size_t lead = 8;
+        const std::uint64_t* const numbers = levels_[level].data();
+        const auto fetch = [&](std::size_t nth) {
+            if (nth < groups.size()) prefetch_bytes(numbers + groups[nth] * fan, fan * sizeof *numbers);
+        };
+        for (std::size_t nth = 0; nth < lead; ++nth) fetch(nth);
+        found.clear();
+        for (std::size_t nth = 0; nth < groups.size() && found.size() < most; ++nth) {
+            fetch(nth + lead);
+            const std::size_t first = groups[nth] * fan;
+            std::uint32_t low = 0;  // As bits, since a branch for each would be mispredicted.
+#pragma GCC unroll 16
+            for (std::size_t at = 0; at < fan; ++at) low |= (numbers[first + at] <= bound ? 1U : 0U) << at;
+            for (; low != 0 && found.size() < most; low &= low - 1)
+                found.push_back(static_cast<std::uint32_t>(first + std::countr_zero(low)));
+        }
+    }
+    return groups;
 }
 
 void LeastTree::grow_past(std::size_t place) {
     const auto whole_groups = [](std::size_t count) { return (count + fan - 1) / fan * fan; };
     levels_.resize(1);
-    const std::size_t size = whole_groups(place + 1 + place / 8);
+    const std::size_t size = whole_groups(place < expected_places_ ? expected_places_ : place + 1 + place / 8);
     levels_[0].reserve(size);
     levels_[0].resize(size, none);
     for (std::size_t level = 0; levels_[level].size() > fan; ++level) {

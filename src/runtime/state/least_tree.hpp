@@ -21,7 +21,12 @@ public:
     }
     [[nodiscard]] std::size_t bytes() const { return sizeof(std::uint64_t) * (places() + places() / (fan - 1)); }
     void set(std::size_t place, std::uint64_t number);
+    // For when the first number is set.
+    void reserve(std::size_t places) { expected_places_ = places; }
 
+    // The places whose numbers are no higher than `bound`, in order, or else `most` of them. It goes level by level, so
+    // that it waits for memory only a few times.
+    [[nodiscard]] std::vector<std::uint32_t> places_up_to(std::uint64_t bound, std::size_t most = SIZE_MAX) const;
     // Calls `visit(place, number)` for each number up to `bound`, which it may lower meanwhile.
     void for_each_up_to(const std::uint64_t& bound, const auto& visit) const {
         if (count_ != 0 && least_ <= bound) descend(levels_.size() - 1, 0, bound, visit);
@@ -45,6 +50,7 @@ private:
 
     std::uint64_t least_ = none;
     std::size_t count_ = 0;
+    std::size_t expected_places_ = 0;
     // The first has the numbers, and each further one the least of each group of the one before. All are whole groups,
     // and the last is one.
     std::vector<std::vector<std::uint64_t>> levels_;

@@ -167,6 +167,11 @@ std::size_t weight_of(const Letter& letter) {
     return weight;
 }
 
+// As `starts_with`, without its call into the C library.
+[[gnu::always_inline]] inline bool has_prefix(std::string_view name, std::string_view prefix) {
+    return name.size() >= prefix.size() && same_bytes({name.data(), prefix.size()}, prefix);
+}
+
 // Quicker than a search, for a name of the usual length. Every byte from '{' up gets its top bit set.
 [[gnu::always_inline]] inline bool may_have_braces(std::string_view name) {
     if (name.size() < sizeof(std::uint64_t) || name.size() > 2 * sizeof(std::uint64_t)) return true;

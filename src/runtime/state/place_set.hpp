@@ -5,6 +5,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 namespace tandem::runtime {
 
@@ -30,16 +31,21 @@ public:
         return std::nullopt;
     }
 
-    void insert(std::size_t place) {
+    // This and `erase` return whether they changed anything.
+    bool insert(std::size_t place) {
         if (place / word_bits >= words_.size()) words_.resize(place / word_bits + 1);
-        words_[place / word_bits] |= bit_of(place);
+        Word& word = words_[place / word_bits];
+        return (std::exchange(word, word | bit_of(place)) & bit_of(place)) == 0;
+    }
+    bool erase(std::size_t place) {
+        if (!contains(place)) return false;
+        words_[place / word_bits] &= ~bit_of(place);
+        return true;
     }
     void insert_all(const PlaceSet& other) {
         if (other.words_.size() > words_.size()) words_.resize(other.words_.size());
         for (std::size_t word = 0; word < other.words_.size(); ++word) words_[word] |= other.words_[word];
     }
-    // It must be in the set.
-    void erase(std::size_t place) { words_[place / word_bits] &= ~bit_of(place); }
 
 private:
     using Word = std::uint64_t;

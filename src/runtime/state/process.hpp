@@ -1,5 +1,6 @@
 // All that a shard keeps under one process's name. The record outlives an exit for as long as any part of it matters,
-// and what most processes never need hangs off pointers, so that ten million small ones stay small.
+// and what most processes never need hangs off pointers, so that ten million small ones stay small. A process runs
+// where its record lies, and its name follows that in the same block (journal/flat-records.md).
 #pragma once
 
 #include <memory>
@@ -63,11 +64,17 @@ private:
 };
 
 struct Process {
-    std::string name;
+    static std::unique_ptr<Process> named(std::string_view name);
+    static void* operator new(std::size_t bytes) = delete;
+    static void operator delete(void* block) { ::operator delete(block); }
+    Process(const Process&) = delete;
+    Process& operator=(const Process&) = delete;
+    ~Process() = default;
+
     Instance instance;
-    std::unique_ptr<TimerSet> timers;
     std::unique_ptr<Ties> ties;
     std::unique_ptr<Output> output;
+    TimerSet timers;
     Producers producers;
     std::uint64_t events = 0;  // Since it last started.
     Rate rate;
@@ -78,7 +85,17 @@ struct Process {
     bool pressed : 1 = false;        // Takes no inputs and no timers.
     bool cannot_rest : 1 = false;    // Spares saving its state again only to find that. Never affects execution.
 
-    void save_state(Buffer& out) const { instance.save(name, out); }
+    [[nodiscard, gnu::always_inline]] std::string_view name() const {
+        const char* const behind = reinterpret_cast<const char*>(this + 1);
+        const auto length = static_cast<std::uint8_t>(*behind);
+        if (length == long_name) [[unlikely]]
+            return {behind + 1 + sizeof(std::size_t), word_at<std::size_t>(behind + 1)};
+        return {behind + 1, length};
+    }
+    void save_state(Buffer& out) const { instance.save(name(), out); }
+
+    // It is running, and has nothing but its record, its state and its timers. So nothing of it can expire.
+    [[nodiscard]] bool is_plain() const { return instance && !ties && !output && producers.bytes() == 0; }
 
     [[nodiscard]] bool is_parked() const { return ties && ties->parked; }
     [[nodiscard]] bool awaits_deploy() const {
@@ -96,19 +113,24 @@ struct Process {
     // It has been resumed, and has not yet run all the inputs that it took while it was parked.
     [[nodiscard]] bool is_working_off_inputs() const { return ties && ties->inputs_in_mail != 0 && !ties->parked; }
     [[nodiscard]] bool has_timer_to_fire(WallTime now) const {
-        const std::optional<TimerKey> earliest = timers ? timers->earliest() : std::nullopt;
+        const std::optional<TimerKey> earliest = timers.earliest();
         return earliest && earliest->due <= now && !pressed && !is_behind();
     }
     [[nodiscard]] bool has_slow_inputs() const { return ties && ties->slow_inputs != 0; }
     [[nodiscard]] bool has_holds() const { return ties && !ties->holds.empty(); }
     [[nodiscard]] bool has_log() const { return ties && !ties->log.lines.empty(); }
-    [[nodiscard]] bool has_deadlines() const { return timers && timers->has_deadlines(); }
+    [[nodiscard]] bool has_deadlines() const { return timers.has_deadlines(); }
     [[nodiscard]] bool is_running() const { return instance || is_parked(); }
     // To a client, one whose first event has been put off has yet to start.
     [[nodiscard]] bool is_shown() const { return instance || (is_parked() && !awaits_deploy()); }
     // It is running, or has ended with mail left over, which may start it again.
     [[nodiscard]] bool is_alive() const { return instance || is_behind(); }
     [[nodiscard]] RecordNumber latest_record() const { return output ? output->log.latest() : 0; }
+
+private:
+    static constexpr std::uint8_t long_name = 255;  // In place of a name's length, which then follows.
+
+    Process() = default;
 };
 
 // The part behind the pointer, made if there is none.

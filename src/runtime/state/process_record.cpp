@@ -163,7 +163,7 @@ void load_ties(Process& process, wire::Reader& in, Spill* spill) {
 
 enum class SavedTimers : std::uint8_t { none, plain, after_steps };
 
-void save_life(const Process& process, Buffer& out, bool* is_loadable) {
+[[gnu::flatten]] void save_life(const Process& process, Buffer& out, bool* is_loadable) {
     wire::put(out, Life{process.events, process.audited_size, process.audit_shift});
     process.rate.save(out);
     put_in_place(out, [&] {
@@ -171,13 +171,12 @@ void save_life(const Process& process, Buffer& out, bool* is_loadable) {
         process.save_state(out);
         if (is_loadable != nullptr) *is_loadable = process.instance.can_be_replaced_by(out.view().substr(start));
     });
-    const bool has_timers = process.timers && process.timers->size() != 0;
-    if (!has_timers) return wire::put(out, SavedTimers::none);
-    const Duration stepped = process.timers->clock_stepped();
+    if (process.timers.empty()) return wire::put(out, SavedTimers::none);
+    const Duration stepped = process.timers.clock_stepped();
     stepped == Duration{} ? wire::put(out, SavedTimers::plain) : wire::put(out, SavedTimers::after_steps, stepped);
-    process.timers->save(out);
-    process.timers->save_deadlines(out);
-    wire::put(out, process.timers->last_id());
+    process.timers.save(out);
+    process.timers.save_deadlines(out);
+    wire::put(out, process.timers.last_id());
 }
 
 void load_life(Process& process, wire::Reader& in, const TypeInModule& type_in) {
@@ -186,11 +185,10 @@ void load_life(Process& process, wire::Reader& in, const TypeInModule& type_in) 
     process.rate.load(in);
     const auto state = in.get<ByteView>();
     if (const auto timers = in.get<SavedTimers>(); timers != SavedTimers::none) {
-        if (timers == SavedTimers::after_steps)
-            ensure(process.timers).rebase_clock_steps(credible_steps(in.get<Duration>()));
-        ensure(process.timers).load(in);
-        process.timers->load_deadlines(in);
-        process.timers->skip_ids_to(in.varint());
+        if (timers == SavedTimers::after_steps) process.timers.rebase_clock_steps(credible_steps(in.get<Duration>()));
+        process.timers.load(in);
+        process.timers.load_deadlines(in);
+        process.timers.skip_ids_to(in.varint());
     }
     constexpr std::uint8_t event_count_bits = 64;
     if (!in.ok() || life.audit_shift >= event_count_bits) return in.fail();

@@ -1,7 +1,8 @@
 #include "runtime/state/process_table.hpp"
 
-#include <boost/container/static_vector.hpp>
 #include <numeric>
+
+#include "base/check.hpp"
 
 namespace tandem::runtime {
 
@@ -9,21 +10,34 @@ ProcessTable::~ProcessTable() {
     for (const Home home : homes_) home.rests() ? records_.release(home.packed().address) : delete home.process();
 }
 
+void ProcessTable::begin_round() {
+    if (++round_ != 0) return;
+    for (Home& home : homes_) home.noted_in = 0;
+    round_ = 1;
+}
+
 PlaceSet ProcessTable::take_changes() {
-    if (changes_before_cut_) changes_.insert_all(*std::exchange(changes_before_cut_, nullptr));
+    begin_round();
     return std::exchange(changes_, {});
 }
 
 void ProcessTable::watch_for_cut(ChangeWatcher* watcher) {
     cut_watcher_ = watcher;
-    if (watcher != nullptr) ensure(changes_before_cut_).insert_all(std::exchange(changes_, {}));
+    if (watcher != nullptr) begin_round();
 }
 
 void ProcessTable::note_first_change(std::size_t place) {
-    const bool is_first = !changes_before_cut_ || !changes_before_cut_->contains(place);
-    if (watcher_ != nullptr && is_first) watcher_->before_process_changes(place);
+    if (watcher_ != nullptr && !changes_.contains(place)) watcher_->before_process_changes(place);
     if (cut_watcher_ != nullptr) cut_watcher_->before_process_changes(place);
     changes_.insert(place);
+    homes_[place].noted_in = round_;
+    if (!rests(place)) unsettle(place);
+}
+
+std::size_t ProcessTable::place_of(std::string_view name) const {
+    return names_.probe(hash64(name), [&](std::size_t place) {
+        return same_bytes(rests(place) ? name_at(place) : homes_[place].process()->name(), name);
+    });
 }
 
 std::string_view ProcessTable::name_with_hash(std::uint64_t hash) const {
@@ -40,7 +54,7 @@ std::vector<std::string_view> ProcessTable::names_under(std::string_view prefix)
         std::erase_if(found, [&](std::string_view name) { return !names_.find(name, hash64(name)); });
     } else {
         for (std::size_t place = 0; place < size(); ++place) {
-            if (name_at(place).starts_with(prefix)) found.push_back(name_at(place));
+            if (has_prefix(name_at(place), prefix)) found.push_back(name_at(place));
         }
     }
     if (size() >= many_names && found.size() < size() / 8) ++narrow_searches_;
@@ -58,8 +72,9 @@ const ProcessType* ProcessTable::type_at(std::size_t place) const {
     return instance ? &instance.type() : nullptr;
 }
 
-Process& ProcessTable::settle_awake(std::unique_ptr<Process> process) {
-    awake_.insert(*process);
+Process& ProcessTable::house_awake(std::unique_ptr<Process> process) {
+    ++awake_count_;
+    unsettle(process->place);
     woken_.push_back({process->place, process->rate});
     homes_[process->place] = {process.get(), 0};
     return *process.release();
@@ -68,16 +83,22 @@ Process& ProcessTable::settle_awake(std::unique_ptr<Process> process) {
 void ProcessTable::free_awake(std::size_t place) {
     const std::unique_ptr<Process> process(homes_[place].process());
     awake_bytes_ -= homes_[place].awake_bytes();
-    awake_.erase(*process);
+    --awake_count_;
+    forget_unsettled(place);
+}
+
+void ProcessTable::reserve(std::size_t count) {
+    homes_.reserve(count);
+    names_.reserve(count);
+    timer_ranks_.reserve(count);
 }
 
 Process& ProcessTable::add(std::string_view name) {
-    auto fresh = std::make_unique<Process>();
-    fresh->name = name;
+    std::unique_ptr<Process> fresh = Process::named(name);
     fresh->place = static_cast<std::uint32_t>(size());
-    names_.add(fresh->name);
+    names_.add(fresh->name());
     if (in_order_) [[unlikely]] {
-        in_order_->add(fresh->name);
+        in_order_->add(fresh->name());
         if (in_order_->is_outgrown()) {
             in_order_.reset();
             narrow_searches_ = 0;
@@ -85,40 +106,34 @@ Process& ProcessTable::add(std::string_view name) {
     }
     make_room_in(homes_);
     homes_.emplace_back(nullptr, 0);
-    Process& process = settle_awake(std::move(fresh));
+    Process& process = house_awake(std::move(fresh));
     note_change(process.place);
     return process;
 }
 
-Process* ProcessTable::wake_by_name(std::string_view name, std::uint64_t hash) {
-    const std::optional<std::size_t> place = any_rests() ? names_.find(name, hash) : std::nullopt;
-    return place ? &wake(*place) : nullptr;
-}
-
-void ProcessTable::unpack(std::size_t place, Process& process, Buffer& body) const {
-    process.name = name_at(place);
-    process.place = static_cast<std::uint32_t>(place);
-    records_.unpack(homes_[place].packed(), process, body);
+std::unique_ptr<Process> ProcessTable::unpack(std::size_t place, Buffer& body) const {
+    std::unique_ptr<Process> process = Process::named(name_at(place));
+    process->place = static_cast<std::uint32_t>(place);
+    records_.unpack(homes_[place].packed(), *process, body);
+    return process;
 }
 
 void ProcessTable::peek_at_pinned(std::string_view name, RestingRecords::Packed packed,
                                   const std::function<void(const Process&)>& look) const {
     Buffer body;
-    Process process;
-    process.name = name;
-    records_.unpack(packed, process, body);
-    look(process);
+    const std::unique_ptr<Process> process = Process::named(name);
+    records_.unpack(packed, *process, body);
+    look(*process);
 }
 
 // It calls no user code: the state is loaded by the process's next step, where a failure can park it.
 Process& ProcessTable::wake(std::size_t place) {
-    auto process = std::make_unique<Process>();
-    unpack(place, *process, body_);
+    std::unique_ptr<Process> process = unpack(place, body_);
     process->instance.keep_borrowed_bytes();
     if (body_.capacity() > 64 * limits::kib) body_ = Buffer();
-    if (process->timers) process->timers->queued_rank = timer_ranks_.at(place);
+    process->timers.queued_rank = timer_ranks_.at(place);
     records_.release(homes_[place].packed().address);
-    return settle_awake(std::move(process));
+    return house_awake(std::move(process));
 }
 
 void ProcessTable::write_record(std::size_t place, std::uint32_t module, Buffer& out) const {
@@ -127,35 +142,26 @@ void ProcessTable::write_record(std::size_t place, std::uint32_t module, Buffer&
     write_body(*homes_[place].process(), module, out);
 }
 
-void ProcessTable::prefetch(std::size_t place) const {
-    if (rests(place)) records_.store()->prefetch(homes_[place].packed().address);
+void ProcessTable::prefetch_resting(std::size_t place) const {
+    records_.store()->prefetch(homes_[place].packed().address);
+    names_.prefetch_start(place);
+    prefetch_lines<1>(timer_ranks_.address_of(place));
 }
 
 void ProcessTable::prefetch(std::string_view name) const {
-    if (!any_is_on_disk()) return;
-    if (const std::optional<std::size_t> place = names_.guess(hash64(name))) prefetch(*place);
+    if (any_is_on_disk()) prefetch(names_.guess(hash64(name)));
 }
 
 // Each step is a miss of the processor's cache, so it is taken for a batch at a time.
 void ProcessTable::prefetch_all(std::span<const std::uint64_t> hashes) const {
-    constexpr std::size_t batch_size = 32;
+    std::array<std::size_t, 32> places{};
     while (!hashes.empty()) {
-        const auto batch = hashes.first(std::min(batch_size, hashes.size()));
+        const auto batch = hashes.first(std::min(places.size(), hashes.size()));
         hashes = hashes.subspan(batch.size());
-        boost::container::static_vector<std::size_t, batch_size> places;
-        for (const std::uint64_t hash : batch) names_.prefetch_slot(hash);
-        for (const std::uint64_t hash : batch) {
-            const std::optional<std::size_t> place = names_.guess(hash);
-            if (!place) continue;
-            places.push_back(*place);
-            prefetch_lines<1>(&homes_[*place]);
-            names_.prefetch_start(*place);
-            prefetch_lines<1>(timer_ranks_.address_of(*place));
-        }
-        for (const std::size_t place : places) {
-            names_.prefetch_name(place);
-            prefetch(place);
-        }
+        for (const std::uint64_t hash : batch) prefetch_slot(hash);
+        std::ranges::transform(batch, places.begin(), [this](std::uint64_t hash) { return prefetch_home(hash); });
+        for (const std::size_t place : std::span(places).first(batch.size())) prefetch(place);
+        for (const std::size_t place : std::span(places).first(batch.size())) prefetch_state(place);
     }
 }
 
@@ -194,15 +200,17 @@ void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_mo
     other.records_.share(records_);
     const std::vector<Home> homes = std::exchange(homes_, {});
     const Directory names = std::exchange(names_, {});
+    const PlaceSet unsettled = unsettled_;
     const LeastTree ranks = std::exchange(timer_ranks_, {});
     in_order_.reset();
-    awake_ = {};
-    awake_bytes_ = 0;
+    unsettled_ = {};
+    awake_count_ = unsettled_count_ = awake_bytes_ = 0;
     woken_.clear();
     for (std::size_t place = 0; place < homes.size(); ++place) {
         if (place + look_ahead < homes.size() && !homes[place + look_ahead].rests())
-            prefetch_lines<sizeof(Process) / cache_line + 1>(homes[place + look_ahead].process());
-        const Home home = homes[place];
+            prefetch_lines<record_lines>(homes[place + look_ahead].process());
+        Home home = homes[place];
+        home.noted_in = 0;
         const std::string_view name = names.name_at(place);
         const bool moves = range.contains(point_of(name));
         ProcessTable& table = moves ? other : *this;
@@ -218,7 +226,8 @@ void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_mo
         }
         Process& process = *home.process();
         process.place = new_place;
-        table.awake_.insert(process);
+        ++table.awake_count_;
+        if (unsettled.contains(place)) table.unsettle(new_place);
         table.awake_bytes_ += home.awake_bytes();
         if (moves) on_moved(process.instance ? std::optional(process.tally) : std::nullopt, &process);
     }
@@ -228,7 +237,12 @@ void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_mo
 
 void ProcessTable::swap_records(ProcessTable& other) {
     homes_.swap(other.homes_);
-    std::swap(awake_, other.awake_);
+    round_ = other.round_ = std::max(round_, other.round_);
+    begin_round();
+    other.begin_round();
+    std::swap(unsettled_, other.unsettled_);
+    std::swap(unsettled_count_, other.unsettled_count_);
+    std::swap(awake_count_, other.awake_count_);
     woken_.swap(other.woken_);
     std::swap(timer_ranks_, other.timer_ranks_);
     std::swap(names_, other.names_);
@@ -250,8 +264,33 @@ void ProcessTable::tidy_rare(Process& process) {
     timer_ranks_.set(last, LeastTree::none);
     homes_[place] = homes_[last];
     homes_.pop_back();
-    if (place != last && !rests(place)) homes_[place].process()->place = static_cast<std::uint32_t>(place);
+    forget_unsettled(last);
+    if (place != last && !rests(place)) {
+        homes_[place].process()->place = static_cast<std::uint32_t>(place);
+        unsettle(place);
+    }
     if (4 * homes_.size() + limits::kib < homes_.capacity()) homes_.shrink_to_fit();
+}
+
+void ProcessTable::check_indexes() const {
+    std::size_t awake = 0;
+    std::size_t unsettled = 0;
+    std::uint64_t bytes = 0;
+    for (std::size_t place = 0; place < size(); ++place) {
+        TANDEM_CHECK(place_of(name_at(place)) == place);
+        const bool is_noted = homes_[place].noted_in == round_;
+        TANDEM_CHECK(changes_.contains(place) || !is_noted);
+        const Process* const process = awake_at(place);
+        if (process == nullptr) continue;
+        ++awake;
+        unsettled += is_unsettled(place) ? 1 : 0;
+        bytes += homes_[place].awake_bytes();
+        TANDEM_CHECK(process->place == place && process->name() == name_at(place));
+        TANDEM_CHECK(process->timers.queued_rank == timer_ranks_.at(place));
+        TANDEM_CHECK(is_unsettled(place) || (process->is_plain() && !is_noted));
+    }
+    TANDEM_CHECK(names_.size() == size() && awake == awake_count_ && bytes == awake_bytes_);
+    TANDEM_CHECK(unsettled == unsettled_count_ && !unsettled_.first_from(size()));
 }
 
 }  // namespace tandem::runtime

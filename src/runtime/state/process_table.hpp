@@ -1,5 +1,6 @@
 // A shard's processes, by name and by place. Each is *awake*, as objects, or *at rest*, as a record in memory or on
-// disk. Which it is never shows in what executing a log yields, and residency.hpp decides it.
+// disk. One that is awake may be *settled*: it is plain and quiet, so periodic walks need not read it. None of this
+// ever shows in what executing a log yields, and residency.hpp decides it.
 #pragma once
 
 #include <bit>
@@ -7,7 +8,6 @@
 #include <vector>
 
 #include "base/layout.hpp"
-#include "runtime/state/awake_index.hpp"
 #include "runtime/state/change_watcher.hpp"
 #include "runtime/state/directory.hpp"
 #include "runtime/state/least_tree.hpp"
@@ -30,9 +30,8 @@ public:
 
     // These wake a process that rests. The first two are for a caller that changes nothing which a snapshot saves.
     [[nodiscard]] Process* find_to_read(std::string_view name) {
-        const std::uint64_t hash = hash64(name);
-        Process* const process = awake_.find(name, hash);
-        return process != nullptr ? process : wake_by_name(name, hash);
+        const std::size_t place = place_of(name);
+        return place == Directory::nowhere ? nullptr : &at_to_read(place);
     }
     Process& at_to_read(std::size_t place) { return rests(place) ? wake(place) : *homes_[place].process(); }
     [[nodiscard]] Process* find(std::string_view name) {
@@ -40,15 +39,14 @@ public:
         if (process != nullptr) note_change(process->place);
         return process;
     }
-    // With a guess at its slot, which usually spares the search. The first is null if the guess is wrong.
-    [[nodiscard, gnu::always_inline]] Process* find_in(std::size_t slot, std::string_view name) {
-        if (awake_in(slot, name) == nullptr) return nullptr;
-        Process* const process = awake_.in(slot);
-        note_change(process->place);
-        return process;
+    // With a guess at its place, which usually spares the search. The first is null if the guess is wrong, or it rests.
+    [[nodiscard, gnu::always_inline]] Process* find_at(std::size_t likely_place, std::string_view name) {
+        if (awake_at(likely_place, name) == nullptr) return nullptr;
+        note_change(likely_place);
+        return homes_[likely_place].process();
     }
-    [[nodiscard]] Process* find(std::string_view name, std::size_t likely_slot) {
-        Process* const process = find_in(likely_slot, name);
+    [[nodiscard, gnu::always_inline]] Process* find(std::string_view name, std::size_t likely_place) {
+        Process* const process = find_at(likely_place, name);
         return process != nullptr ? process : find(name);
     }
     Process& find_or_add(std::string_view name) {
@@ -68,7 +66,7 @@ public:
 
     // These wake nobody, and read no record.
     [[nodiscard]] std::size_t size() const { return homes_.size(); }
-    [[nodiscard]] bool any_rests() const { return awake_.size() != homes_.size(); }
+    [[nodiscard]] bool any_rests() const { return awake_count_ != homes_.size(); }
     // Of which name is at which place.
     [[nodiscard]] std::uint64_t checksum() const { return names_.checksum(); }
     // Valid until a process comes or goes.
@@ -83,23 +81,39 @@ public:
         return names_.find_by_hash(hash);
     }
     [[nodiscard]] bool rests(std::size_t place) const { return homes_[place].rests(); }
-    // Null if it rests.
-    [[nodiscard]] const Process* awake_at(std::size_t place) const {
-        return rests(place) ? nullptr : homes_[place].process();
+    [[nodiscard]] bool is_settled(std::size_t place) const { return !unsettled_.contains(place) && !rests(place); }
+    // The rest are settled, or at rest.
+    [[nodiscard]] bool is_unsettled(std::size_t place) const { return unsettled_.contains(place); }
+    [[nodiscard]] std::size_t unsettled_count() const { return unsettled_count_; }
+    // Null if it rests, or the place is beyond the last.
+    [[nodiscard, gnu::always_inline]] const Process* awake_at(std::size_t place) const {
+        return place >= size() || rests(place) ? nullptr : homes_[place].process();
+    }
+    // And null if the process there has another name.
+    [[nodiscard, gnu::always_inline]] const Process* awake_at(std::size_t place, std::string_view name) const {
+        const Process* const process = awake_at(place);
+        return process != nullptr && same_bytes(process->name(), name) ? process : nullptr;
     }
     // Such a process never rests.
     [[nodiscard]] bool awaits_deploy(std::string_view name) const {
-        const Process* const process = awake_.find(name, hash64(name));
+        const Process* const process = awake_at(place_of(name));
         return process != nullptr && process->awaits_deploy();
     }
     // Null unless it has a state.
     [[nodiscard]] const ProcessType* type_at(std::size_t place) const;
     // False only if `is_wanted(producer)` is known to hold for none of its producers.
     [[nodiscard]] bool may_have_producer(std::size_t place, const auto& is_wanted) const {
-        if (!rests(place)) return true;
+        if (const Process* const process = awake_at(place)) {
+            bool has_it = false;
+            process->producers.for_each(
+                [&](ProducerId producer, std::size_t /*bytes*/) { has_it = has_it || is_wanted(producer); });
+            return has_it;
+        }
         const Habit& habit = habit_at(place);
         return habit.has_other_producers || (habit.only_producer && is_wanted(*habit.only_producer));
     }
+    // For one that is settled: about what its state takes when it is saved.
+    [[nodiscard]] std::size_t settled_bytes_at(std::size_t place) const { return homes_[place].awake_bytes(); }
     // These four are for one that rests.
     [[nodiscard]] RestingRecords::Packed packed_at(std::size_t place) const { return homes_[place].packed(); }
     [[nodiscard]] const Habit& habit_at(std::size_t place) const {
@@ -116,9 +130,7 @@ public:
     void peek(std::size_t place, Look&& look) const {
         if (!rests(place)) return static_cast<void>(look(std::as_const(*homes_[place].process())));
         Buffer body;
-        Process process;
-        unpack(place, process, body);
-        look(std::as_const(process));
+        look(std::as_const(*unpack(place, body)));
     }
     // The same for a record that was this table's when it was pinned in the store.
     void peek_at_pinned(std::string_view name, RestingRecords::Packed packed,
@@ -139,9 +151,7 @@ public:
         }
     }
     // Whether peeking at all that rest takes only a few milliseconds.
-    [[nodiscard]] bool can_read_all_at_once() const {
-        return size() - awake_.size() <= (any_is_on_disk() ? 512 : 8192);
-    }
+    [[nodiscard]] bool can_read_all_at_once() const { return size() - awake_count_ <= (any_is_on_disk() ? 512 : 8192); }
     // Appends the process's record, with that number for its module.
     void write_record(std::size_t place, std::uint32_t module, Buffer& out) const;
 
@@ -150,28 +160,48 @@ public:
     [[nodiscard]] bool is_on_disk(std::size_t place) const {
         return rests(place) && records_.store()->is_on_disk(homes_[place].packed().address);
     }
-    void prefetch(std::size_t place) const;
+    // For one that is awake, this fetches its record into the processor's cache. The place may be beyond the last.
+    [[gnu::always_inline]] void prefetch(std::size_t place) const {
+        if (place >= size()) return;
+        rests(place) ? prefetch_resting(place) : prefetch_lines<record_lines>(homes_[place].process());
+    }
     void prefetch(std::string_view name) const;
     // By the hash64 of their names, which may be those of processes that are awake, or of none.
     void prefetch_all(std::span<const std::uint64_t> hashes) const;
+    // Once the record has arrived: a fixed number of lines, since a loop as long as the state would be mispredicted
+    // whenever the type changes.
+    static constexpr std::size_t state_lines = 3;
+    [[gnu::always_inline]] void prefetch_state(std::size_t place) const {
+        if (const Process* const process = awake_at(place)) prefetch_lines<state_lines>(process->instance.object());
+    }
     // Or it takes them in the order in which they lie, if any order will do.
     void sort_as_stored(std::vector<std::uint32_t>& places) const;
     // Takes the last of such a list, and starts to fetch the runs of those that follow.
     std::size_t take_as_stored(std::vector<std::uint32_t>& places) const;
 
-    // The same for the memory of processes that are awake.
-    [[nodiscard]] const AwakeIndex& awake() const { return awake_; }
-    [[nodiscard, gnu::always_inline]] const Process* awake_in(std::size_t slot, std::string_view name) const {
-        const Process* const process = awake_.in(slot);
-        return process != nullptr && same_bytes(process->name, name) ? process : nullptr;
+    // The steps of a lookup, so that many can wait for memory at once. `prefetch` is the third. The second returns a
+    // place, which may be the wrong one, or become so, or lie beyond the last.
+    void prefetch_slot(std::uint64_t hash) const { names_.prefetch_slot(hash); }
+    [[nodiscard, gnu::always_inline]] std::size_t prefetch_home(std::uint64_t hash) const {
+        const std::size_t place = names_.guess(hash);
+        prefetch_line(reinterpret_cast<std::uintptr_t>(homes_.data()) + place * sizeof(Home));
+        return place;
     }
 
     void watch_changes(ChangeWatcher* watcher) { watcher_ = watcher; }
-    void prefetch_changes() const { prefetch_bytes(&changes_, sizeof changes_); }
+    void prefetch_head() const { prefetch_lines<2>(this); }
     // The places whose process has changed, come or gone since the last call.
     PlaceSet take_changes();
     // From now on this one too hears of the next change at each place, and perhaps of later ones.
     void watch_for_cut(ChangeWatcher* watcher);
+
+    // Call once it has been saved, since only that shows how large a state has grown.
+    void note_saved(std::size_t place) {
+        if (is_settled(place) && awake_at(place)->instance.last_saved_size() > settled_bytes_at(place) + 64)
+            unsettle(place);
+    }
+    // For so many processes in all, which are about to be added.
+    void reserve(std::size_t count);
 
     // For a split. Neither of these tells a snapshot's watcher, so no snapshot that has begun can be finished or
     // extended. The first moves the processes in that range to an empty table, where they keep their order, their
@@ -180,50 +210,47 @@ public:
     using OnMoved = std::function<void(std::optional<std::uint16_t> tally, const Process* awake)>;
     void divide(Range range, ProcessTable& other, const OnMoved& on_moved);
     void swap_records(ProcessTable& other);
-    [[nodiscard]] bool holds(const Process& process) const {
-        return process.place < size() && awake_at(process.place) == &process;
-    }
+    [[nodiscard]] bool holds(const Process& process) const { return awake_at(process.place) == &process; }
+
+    // For tests. It stops the program unless all that is derived from the processes agrees with them.
+    void check_indexes() const;
 
 private:
     friend class Residency;
     friend class TimerQueue;
 
-    // Where a process is, in 12 bytes.
-    class [[gnu::packed, gnu::aligned(4)]] Home {
-    public:
-        Home(Process * process, std::uint32_t bytes) : bits_(std::bit_cast<std::uint64_t>(process)), note_(bytes) {}
-        Home(RestingRecords::Packed packed, SweepMark mark)
-            : bits_(std::bit_cast<std::uint64_t>(packed.address)),
-              note_(std::bit_cast<std::uint32_t>(Note{packed.habit, mark})) {}
+    static constexpr std::size_t record_lines = 4;
 
-        [[nodiscard]] bool rests() const {
-            return packed().address.is_set != 0;
-        }
-        [[nodiscard]] Process* process() const {
-            return std::bit_cast<Process*>(std::uint64_t{bits_});
-        }
-        // The memory that it was last counted to take.
-        [[nodiscard]] std::uint32_t awake_bytes() const {
-            return note_;
-        }
+    // Where a process is, in 16 bytes.
+    class Home {
+    public:
+        Home(Process* process, std::uint32_t bytes) : note_(bytes), bits_(std::bit_cast<std::uint64_t>(process)) {}
+        Home(RestingRecords::Packed packed, SweepMark mark)
+            : note_(std::bit_cast<std::uint32_t>(Note{packed.habit, mark})),
+              bits_(std::bit_cast<std::uint64_t>(packed.address)) {}
+
+        [[nodiscard]] bool rests() const { return packed().address.is_set != 0; }
+        [[nodiscard]] Process* process() const { return std::bit_cast<Process*>(bits_); }
+        // The memory that it was last counted to take, beyond what every process does.
+        [[nodiscard]] std::uint32_t awake_bytes() const { return note_; }
         [[nodiscard]] RestingRecords::Packed packed() const {
-            return {std::bit_cast<RecordStore::Address>(std::uint64_t{bits_}), note().habit};
+            return {std::bit_cast<RecordStore::Address>(bits_), note().habit};
         }
-        [[nodiscard]] SweepMark sweep_mark() const {
-            return note().mark;
-        }
+        [[nodiscard]] SweepMark sweep_mark() const { return note().mark; }
+        void set_awake_bytes(std::uint32_t bytes) { note_ = bytes; }
+
+        // If it is the table's `round_`, a further change needs no notice: the watchers know, and it is not settled.
+        std::uint32_t noted_in = 0;
 
     private:
         struct Note {
             HabitNumber habit;
             SweepMark mark;
         };
-        [[nodiscard]] Note note() const {
-            return std::bit_cast<Note>(std::uint32_t{note_});
-        }
+        [[nodiscard]] Note note() const { return std::bit_cast<Note>(note_); }
 
-        std::uint64_t bits_;
         std::uint32_t note_;
+        std::uint64_t bits_;
     };
 
     // A process that has been woken or added, and its rate until then.
@@ -233,30 +260,37 @@ private:
     };
 
     void note_change(std::size_t place) {
-        if (!changes_.contains(place)) [[unlikely]]
+        if (homes_[place].noted_in != round_) [[unlikely]]
             note_first_change(place);
     }
     void note_first_change(std::size_t place);
+    void begin_round();
+    void unsettle(std::size_t place) { unsettled_count_ += unsettled_.insert(place) ? 1 : 0; }
+    void forget_unsettled(std::size_t place) { unsettled_count_ -= unsettled_.erase(place) ? 1 : 0; }
+    // Directory::nowhere if there is no such process.
+    [[nodiscard]] std::size_t place_of(std::string_view name) const;
+    void prefetch_resting(std::size_t place) const;
     Process& add(std::string_view name);
-    Process* wake_by_name(std::string_view name, std::uint64_t hash);
     Process& wake(std::size_t place);
-    void unpack(std::size_t place, Process& process, Buffer& body) const;
-    Process& settle_awake(std::unique_ptr<Process> process);
+    std::unique_ptr<Process> unpack(std::size_t place, Buffer& body) const;
+    Process& house_awake(std::unique_ptr<Process> process);
     void free_awake(std::size_t place);
     void tidy_rare(Process& process);
 
     std::vector<Home> homes_;  // By place. Each owns its process.
-    AwakeIndex awake_;
+    Directory names_;
+    std::uint32_t round_ = 1;  // Of noting changes. Never zero.
     PlaceSet changes_;
+    PlaceSet unsettled_;  // Of those that are awake.
+    std::size_t unsettled_count_ = 0;
+    std::size_t awake_count_ = 0;
     std::vector<Woken> woken_;  // Since the Residency last looked.
     LeastTree timer_ranks_;     // The TimerQueue's. They lie here because they move with their processes.
-    Directory names_;
     RestingRecords records_;
     std::uint64_t awake_bytes_ = 0;
     Buffer body_;
     ChangeWatcher* watcher_ = nullptr;
     ChangeWatcher* cut_watcher_ = nullptr;
-    std::unique_ptr<PlaceSet> changes_before_cut_;  // Moved out of `changes_`, so that they are noted again.
     std::unique_ptr<NamesInOrder> in_order_;
     std::uint64_t narrow_searches_ = 0;  // Since `forget_idle_index`, or since the index was outgrown.
 };

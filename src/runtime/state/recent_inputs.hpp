@@ -36,6 +36,9 @@ public:
         return high_half <= digest_mask && high_half != digest >> half_bits;
     }
 
+    // Where the next will be written, for prefetching.
+    [[nodiscard]] const void* end() const { return items_.data() + items_.size(); }
+
     void save(Buffer& out) const {
         wire::put(out, ByteView(reinterpret_cast<const char*>(items_.data()), items_.size() * sizeof items_[0]));
     }

@@ -27,7 +27,7 @@ bool is_out_of_memory(const RecordStore& store) {
 // What resting and waking would copy.
 std::size_t contents_of(const Process& process) {
     constexpr std::size_t each_further = 128;
-    const std::size_t timers = process.timers ? process.timers->size() : 0;
+    const std::size_t timers = process.timers.size();
     const Ties* const ties = process.ties.get();
     const std::size_t tied = ties == nullptr ? 0
                                              : ties->watchers.size() + ties->watching.size() + ties->log.lines.size() +
@@ -35,17 +35,32 @@ std::size_t contents_of(const Process& process) {
                                                    ties->claims.size();
     return process.instance.last_saved_size() + (process.output ? process.output->log.bytes() : 0) +
            process.producers.bytes() + (ties == nullptr ? 0 : std::min(ties->mail_bytes, most_mail)) +
-           each_further * (timers - std::min(timers, TimerSet::held_inline) + tied);
+           each_further * (timers - std::min(timers, TimerSet::slots) + tied);
 }
 
+// The record, a usual name, what a usual object takes beyond its saved size, and the allocator's words.
+constexpr std::size_t bytes_of_each_awake = sizeof(Process) + 128;
+
+// Beyond that.
 std::uint32_t memory_of(const Process& process) {
-    constexpr std::size_t beside_each_block = 16;
-    std::size_t bytes = sizeof(Process) + 4 * beside_each_block + contents_of(process);
-    if (process.instance) bytes += std::min(process.instance.type().code.size, limits::kib / 4);
-    if (process.timers) bytes += sizeof(TimerSet) + beside_each_block;
+    std::size_t bytes = contents_of(process) + process.timers.own_annex_bytes();
     if (process.output) bytes += sizeof(Output) + limits::kib / 4;
     if (process.ties) bytes += sizeof(Ties);
     return static_cast<std::uint32_t>(std::min<std::size_t>(bytes, std::numeric_limits<std::uint32_t>::max()));
+}
+
+// Its waking is quick.
+bool is_small(const Process& process) {
+    constexpr std::size_t small_state = 512;
+    return process.instance.last_saved_size() < small_state && contents_of(process) < 2 * small_state;
+}
+
+// Resting would save less than half of its memory, and it is likely to run again. One that has only been given its
+// state, as millions are by an import, may never do so.
+bool is_better_awake(const Process& process) {
+    const std::size_t timers = process.timers.size();
+    return process.is_plain() && process.instance.type().is_compact && timers <= TimerSet::slots &&
+           (timers != 0 || process.events > 1);
 }
 
 // Other tables point to the rest, or count on finding them awake.
@@ -56,18 +71,16 @@ bool can_rest(const Process& process) {
     if (!process.instance) return process.output || process.ties || !process.producers.empty();
     const ProcessType& type = process.instance.type();
     // Each rest would leak, or stop the node again.
-    return !type.chores->distrusts(type.destroying()) && !type.chores->distrusts(type.saving(process.name));
+    return !type.chores->distrusts(type.destroying()) && !type.chores->distrusts(type.saving(process.name()));
 }
 
 }  // namespace
 
 bool Residency::should_rest(const Process& process, bool is_quiet, const RecordStore& store) const {
     constexpr std::size_t fewest_worth_it = 64;
-    constexpr std::size_t small_state = 512;
     if (is_out_of_memory(store) || (is_quiet && is_short_of_memory(store)))
         return contents_of(process) < RestingRecords::largest_record;
-    return is_quiet && shard_.processes.size() >= fewest_worth_it && process.instance.last_saved_size() < small_state &&
-           contents_of(process) < 2 * small_state;
+    return is_quiet && !is_better_awake(process) && shard_.processes.size() >= fewest_worth_it && is_small(process);
 }
 
 bool Residency::rest(Process& process, RecordStore& store) {
@@ -79,22 +92,32 @@ bool Residency::rest(Process& process, RecordStore& store) {
     const SweepMark mark(shard_.next_expiry_of(process), shard_.served());
     // One that is pressed or parked fires no timer, and `reconsider` puts it back.
     process.pressed || process.is_parked() ? shard_.timers.remove(process) : shard_.timers.enqueue_exactly(process);
-    shard_.digests.keep_name(process.name);
+    shard_.digests.keep_name(process);
     table.free_awake(place);
     table.homes_[place] = {*packed, mark};
     return true;
 }
 
-// Puts a process that is awake to rest, or else counts its memory afresh.
-bool Residency::settle(std::size_t place, bool is_quiet, RecordStore& store) {
+void Residency::keep_awake(Process& process, bool may_settle) {
+    constexpr std::size_t largest_settled = 16 * limits::kib;  // A sample of those that are settled stands for all.
     ProcessTable& table = shard_.processes;
-    Process& process = *table.homes_[place].process();
-    const bool rests = should_rest(process, is_quiet, store) && can_rest(process) && rest(process, store);
-    if (!rests) {
-        table.awake_bytes_ -= table.homes_[place].awake_bytes();
-        table.homes_[place] = {&process, memory_of(process)};
-        table.awake_bytes_ += table.homes_[place].awake_bytes();
-    }
+    if (may_settle) process.timers.share_annex(annexes_);
+    ProcessTable::Home& home = table.homes_[process.place];
+    const std::uint32_t bytes = memory_of(process);
+    table.awake_bytes_ += std::uint64_t{bytes} - home.awake_bytes();
+    home.set_awake_bytes(bytes);
+    if (!may_settle || !process.is_plain() || bytes > largest_settled) return;
+    table.forget_unsettled(process.place);
+    home.noted_in = 0;
+}
+
+// For one that is awake. True if it now rests.
+bool Residency::choose_form(std::size_t place, bool is_quiet, RecordStore& store) {
+    Process& process = *shard_.processes.homes_[place].process();
+    const bool is_wanted = should_rest(process, is_quiet, store);
+    const bool rests = is_wanted && can_rest(process) && rest(process, store);
+    // A shard that grows will want the others to rest.
+    if (!rests) keep_awake(process, is_quiet && !is_wanted && (is_better_awake(process) || !is_small(process)));
     recount(store);
     return rests;
 }
@@ -102,7 +125,8 @@ bool Residency::settle(std::size_t place, bool is_quiet, RecordStore& store) {
 void Residency::recount(RecordStore& store) {
     ProcessTable& table = shard_.processes;
     const std::size_t homes = table.homes_.capacity() * sizeof(ProcessTable::Home);
-    table.records_.recount(store, table.awake_bytes_, table.names_.bytes() + homes + table.timer_ranks_.bytes());
+    table.records_.recount(store, table.awake_bytes_ + bytes_of_each_awake * table.awake_count_,
+                           table.names_.bytes() + homes + table.timer_ranks_.bytes());
 }
 
 bool Residency::rest_if_idle(std::size_t place, RecordStore& store) {
@@ -111,7 +135,7 @@ bool Residency::rest_if_idle(std::size_t place, RecordStore& store) {
     if (place >= table.size()) return false;
     const Process* const process = table.awake_at(place);
     return process == nullptr ||
-           settle(place, process->events <= 1 || process->rate.quiet_for(shard_.now) >= quiet_while, store);
+           choose_form(place, process->events <= 1 || process->rate.quiet_for(shard_.now) >= quiet_while, store);
 }
 
 void Residency::tend(RecordStore& store) {
@@ -124,13 +148,14 @@ void Residency::tend(RecordStore& store) {
     std::size_t rested_bytes = 0;
     for (const auto& [place, rate] : table.woken_) {
         if (place >= table.size() || table.rests(place)) continue;
-        if (settle(place, rate.quiet_for(shard_.now) >= quiet_while, store))
+        if (choose_form(place, rate.quiet_for(shard_.now) >= quiet_while, store))
             rested_bytes += table.record_size_at(place);
     }
     table.woken_.clear();
     if (table.woken_.capacity() > 16 * limits::kib) table.woken_.shrink_to_fit();
     if (is_time_to_look || is_out_of_memory(store)) look_at_awake(store, shard_.now);
 
+    if (is_time_to_look) shard_.timers.put_right_soon_after(shard_.now);
     if (is_time_to_look && table.any_is_on_disk()) shard_.timers.prefetch_until(shard_.now + 3 * between_looks);
 
     // Runs also empty when a shard that shared them since a split has left the node.
@@ -153,27 +178,44 @@ void Residency::give_up_memory(RecordStore& store, WallTime now) {
     if (now - looked_at_ >= 1s) look_at_awake(store, now);
 }
 
+void Residency::unsettle_all() {
+    ProcessTable& table = shard_.processes;
+    for (std::size_t place = 0; table.unsettled_count_ != table.awake_count_; ++place) {
+        if (!table.rests(place)) table.unsettle(place);
+    }
+}
+
 void Residency::look_at_awake(RecordStore& store, WallTime now) {
     const Duration lap = is_out_of_memory(store) ? 100ms : 4s;
-    constexpr std::size_t fewest_slots = 16;
-    constexpr std::size_t most_slots = 16 * limits::kib;
+    constexpr std::size_t fewest = 8;
+    constexpr std::size_t most = 8192;
     constexpr std::size_t most_bytes = limits::mib;  // About two milliseconds of work.
     const ProcessTable& table = shard_.processes;
+    if (is_short_of_memory(store)) unsettle_all();
     const Duration passed = std::clamp(now - std::exchange(looked_at_, now), Duration{}, lap);
-    const std::size_t slots = table.awake().slots();
-    const std::size_t share = fewest_slots + slots * passed.count() / lap.count();
+    const std::size_t count = table.unsettled_count();
     const std::chrono::seconds enough = is_short_of_memory(store) ? quiet_while : quiet_while_after_work;
     std::size_t rested_bytes = 0;
-    for (std::size_t left = std::min(share, most_slots); left != 0 && rested_bytes < most_bytes;) {
-        const Process* const process = table.awake().in(next_slot_);
-        const std::size_t place = process == nullptr ? 0 : process->place;
-        // Another may take the slot of one that rests.
-        if (process != nullptr && settle(place, process->rate.quiet_for(now) >= enough, store)) {
-            rested_bytes += table.record_size_at(place) + limits::kib / 4;
-        } else {
-            prefetch_lines<3>(table.awake().in(++next_slot_ + 16));
-            --left;
+    std::array<std::size_t, 16> places{};  // Their memory is fetched together.
+    std::size_t left = std::min({count, most, fewest + count * passed.count() / lap.count()});
+    while (left != 0 && rested_bytes < most_bytes) {
+        std::size_t found = 0;
+        while (found < std::min(left, places.size())) {
+            const std::optional<std::size_t> place = table.unsettled_.first_from(next_place_);
+            next_place_ = place ? *place + 1 : 0;
+            if (!place) break;
+            prefetch_lines<1>(&table.homes_[places[found++] = *place]);
         }
+        left -= found;
+        for (const std::size_t place : std::span(places).first(found)) table.prefetch(place);
+        for (const std::size_t place : std::span(places).first(found)) {
+            const Process& process = *table.awake_at(place);
+            // To settle too soon costs little.
+            const bool may_rest = is_short_of_memory(store) || !is_better_awake(process);
+            if (choose_form(place, process.rate.quiet_for(now) >= (may_rest ? enough : quiet_while), store))
+                rested_bytes += table.record_size_at(place) + limits::kib / 4;
+        }
+        left = std::min(left, table.unsettled_count());
     }
     recount(store);
 }

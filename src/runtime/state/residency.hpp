@@ -1,9 +1,9 @@
 // Chooses which of a shard's processes rest, and moves the records of those that do out of runs that have emptied. All
 // of this depends on timing and on the node's memory, and none of it affects execution.
 //
-// A process that wakes after a quiet while rests again at the end of that entry, when it is still in the processor's
-// cache. One that wakes again soon stays awake until it falls quiet. Only small processes gain by resting in memory, so
-// the others stay awake until the node is short of it.
+// A process stays awake until the node is short of memory, so that a storm costs no waking and no fresh memory. The
+// exception is a small one that takes several times as much awake, or that has only been started. If that wakes after a
+// quiet while, it rests again at the end of the entry, while it is in the processor's cache.
 #pragma once
 
 #include "runtime/state/process_table.hpp"
@@ -36,7 +36,9 @@ private:
     enum class Purge : std::uint8_t { none, moving, wiping };
 
     [[nodiscard]] bool should_rest(const Process& process, bool is_quiet, const RecordStore& store) const;
-    bool settle(std::size_t place, bool is_quiet, RecordStore& store);
+    bool choose_form(std::size_t place, bool is_quiet, RecordStore& store);
+    void keep_awake(Process& process, bool may_settle);
+    void unsettle_all();
     bool rest(Process& process, RecordStore& store);
     void look_at_awake(RecordStore& store, WallTime now);
     void recount(RecordStore& store);
@@ -47,7 +49,8 @@ private:
     WallTime tended_at_;
     WallTime run_closed_at_;
     WallTime looked_at_;
-    std::size_t next_slot_ = 0;           // In the index of those that are awake.
+    std::size_t next_place_ = 0;  // Of the lap through those that are unsettled.
+    TimerSet::Annexes annexes_;
     std::vector<std::uint32_t> to_move_;  // Places. A removal may have given one to another process.
     WallTime moves_planned_at_;
     bool has_erased_ = false;

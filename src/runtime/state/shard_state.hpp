@@ -168,7 +168,7 @@ struct ShardState {
     [[nodiscard]] bool awaits_sweep() const { return has_expiring || !keys.empty() || !endings.empty(); }
     Output& output_of(Process& process) const {
         if (!process.output) [[unlikely]]
-            ensure(process.output).log = OutputLog(last_records.runs_of(process.name));
+            ensure(process.output).log = OutputLog(last_records.runs_of(process.name()));
         return *process.output;
     }
     // Null if the running module has no such type.
@@ -185,7 +185,7 @@ struct ShardState {
         if (process.ties && process.ties->awaits_sweep()) return {};
         const WallTime of_replies = process.producers.next_expiry();
         if (!process.output) return of_replies;
-        return std::min(of_replies, process.output->log.next_expiry(retention_of(process.name), !process.instance));
+        return std::min(of_replies, process.output->log.next_expiry(retention_of(process.name()), !process.instance));
     }
 };
 

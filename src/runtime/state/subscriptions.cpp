@@ -90,7 +90,7 @@ void Subscriptions::append_reminders(Buffer& outputs) const {
 void Subscriptions::save(Buffer& out) const {
     std::vector<SavedSubscription> saved;
     for (const auto& [gateway, lease] : leases_) {
-        for (const auto& [id, process] : lease.by_id) saved.push_back({{gateway, id}, process->name, lease.renewed});
+        for (const auto& [id, process] : lease.by_id) saved.push_back({{gateway, id}, process->name(), lease.renewed});
     }
     wire::put(out, saved);
 }

@@ -5,9 +5,7 @@
 namespace tandem::runtime {
 namespace {
 
-// A rank has the time in microseconds, up to the year 2255, and then the highest bits of an id. Those are random, so a
-// Tick can take a share of the timers that are due at one instant.
-constexpr unsigned id_bits_in_rank = 11;
+constexpr unsigned id_bits_in_rank = TimerQueue::id_bits_in_rank;
 constexpr unsigned other_id_bits = 52 - id_bits_in_rank;
 constexpr std::uint64_t highest_id_part = (std::uint64_t{1} << id_bits_in_rank) - 1;
 constexpr std::int64_t latest_ranked_time = (std::int64_t{1} << (64 - id_bits_in_rank)) - 2;
@@ -42,59 +40,78 @@ WallTime TimerQueue::next_due() const {
     return least == LeastTree::none ? WallTime::max() : time_of_rank(least);
 }
 
+bool TimerQueue::comes_up_in_time(const Process& process) {
+    return process.timers.queued_rank <= earliest_rank_of(process.timers);
+}
+
 void TimerQueue::set_rank(Process& process, std::uint64_t rank) {
-    if (std::exchange(process.timers->queued_rank, rank) != rank) processes_.timer_ranks_.set(process.place, rank);
+    if (std::exchange(process.timers.queued_rank, rank) != rank) processes_.timer_ranks_.set(process.place, rank);
 }
 
 void TimerQueue::enqueue(Process& process) {
-    if (!process.timers) return;
-    const std::uint64_t rank = earliest_rank_of(*process.timers);
-    if (rank >= process.timers->queued_rank) return;
+    const std::uint64_t rank = earliest_rank_of(process.timers);
+    if (rank >= process.timers.queued_rank) return;
     set_rank(process, rank);
     ++insertions_;
 }
 
 void TimerQueue::enqueue_exactly(Process& process) {
-    if (process.timers) set_rank(process, earliest_rank_of(*process.timers));
+    set_rank(process, earliest_rank_of(process.timers));
 }
 
 void TimerQueue::remove(Process& process) {
-    if (process.timers) set_rank(process, LeastTree::none);
+    set_rank(process, LeastTree::none);
+}
+
+void TimerQueue::visit_fetched(std::span<const std::uint32_t> places, const auto& visit) const {
+    constexpr std::size_t lead = 8;
+    for (std::size_t nth = 0; nth < places.size() + 2 * lead; ++nth) {
+        if (nth < places.size()) {
+            prefetch_lines<1>(&processes_.homes_[places[nth]]);
+            prefetch_lines<1>(processes_.timer_ranks_.address_of(places[nth]));
+        }
+        if (nth - lead < places.size() && !processes_.is_on_disk(places[nth - lead]))
+            processes_.prefetch(places[nth - lead]);
+        if (nth >= 2 * lead) visit(places[nth - 2 * lead]);
+    }
+}
+
+void TimerQueue::put_right_soon_after(WallTime now) {
+    using namespace std::chrono_literals;
+    constexpr std::size_t most = 4096;  // Under a millisecond. More than that are probably a storm of true ranks.
+    constexpr std::size_t fewest_worth_it = 64;
+    if (now + 200ms < put_right_until_ || processes_.timer_ranks_.count() < fewest_worth_it) return;
+    put_right_until_ = now + 600ms;
+    const std::uint64_t bound = rank_of(TimerKey::last_at(put_right_until_));
+    visit_fetched(processes_.timer_ranks_.places_up_to(bound, most), [&](std::size_t place) {
+        if (processes_.rests(place)) return;
+        Process& process = processes_.at_to_read(place);
+        set_rank(process, std::max(process.timers.queued_rank, earliest_rank_of(process.timers)));
+    });
 }
 
 std::vector<Process*> TimerQueue::take_due(TimerKey last) {
-    std::vector<std::size_t> places;
-    processes_.timer_ranks_.for_each_up_to(rank_of(last), [&](std::size_t place, std::uint64_t /*rank*/) {
-        prefetch_lines<1>(&processes_.homes_[place]);
-        processes_.names_.prefetch_start(place);
-        places.push_back(place);
-    });
-    for (const std::size_t place : places) {
-        const Process* const awake = processes_.awake_at(place);
-        awake != nullptr ? prefetch_lines<2>(awake) : processes_.prefetch(place);
-        if (awake == nullptr) processes_.names_.prefetch_name(place);
+    const std::vector<std::uint32_t> places = processes_.timer_ranks_.places_up_to(rank_of(last));
+    if (processes_.any_is_on_disk()) {
+        for (const std::size_t place : places) processes_.prefetch(place);
     }
-    for (const std::size_t place : places) {
-        const Process* const awake = processes_.awake_at(place);
-        awake != nullptr ? prefetch_lines<2>(awake->timers.get())
-                         : processes_.awake().prefetch_slot(hash64(processes_.name_at(place)));
-    }
-
     std::vector<std::pair<TimerKey, Process*>> due;
     due.reserve(places.size());
-    for (const std::size_t place : places) {
+    visit_fetched(places, [&](std::size_t place) {
         Process& process = processes_.at_to_read(place);
-        if (const std::optional<TimerKey> earliest = process.timers->earliest(); earliest && *earliest <= last) {
+        if (const std::optional<TimerKey> earliest = process.timers.earliest(); earliest && *earliest <= last) {
             remove(process);
             due.emplace_back(*earliest, &process);
+            processes_.prefetch_slot(hash64(process.name()));
+            processes_.prefetch_state(place);
         } else {
             enqueue_exactly(process);
             ++insertions_;
         }
-    }
+    });
     // A restore can bring two timers of 0.4.0 together whose keys were unique only within their shards.
     std::ranges::sort(due, [](const auto& one, const auto& other) {
-        return one.first != other.first ? one.first < other.first : one.second->name < other.second->name;
+        return one.first != other.first ? one.first < other.first : one.second->name() < other.second->name();
     });
     const auto processes = std::views::values(due);
     return {processes.begin(), processes.end()};
@@ -113,8 +130,9 @@ void TimerQueue::prefetch_until(WallTime time) {
 std::optional<TimerKey> TimerQueue::cut(std::size_t most, WallTime horizon) const {
     const LeastTree& ranks = processes_.timer_ranks_;
     if (ranks.count() <= most) return std::nullopt;
-    std::vector<std::uint64_t> lowest;
     std::uint64_t bound = rank_of(TimerKey::last_at(horizon));
+    if (ranks.places_up_to(bound, most + 1).size() <= most) return TimerKey::last_at(horizon);
+    std::vector<std::uint64_t> lowest;
     // Leaves one more than may go through, whose rank becomes the bound.
     const auto keep_the_lowest = [&] {
         std::ranges::nth_element(lowest, lowest.begin() + static_cast<std::ptrdiff_t>(most));
@@ -125,7 +143,6 @@ std::optional<TimerKey> TimerQueue::cut(std::size_t most, WallTime horizon) cons
         lowest.push_back(rank);
         if (lowest.size() > 2 * most + 1) keep_the_lowest();
     });
-    if (lowest.size() <= most) return TimerKey::last_at(horizon);
     keep_the_lowest();
     const auto room_in_rank = static_cast<std::size_t>(std::ranges::count(lowest, bound)) - 1;
     return room_in_rank == 0 ? last_key_of_rank(bound - 1) : cut_within(bound, room_in_rank);
@@ -140,7 +157,7 @@ TimerKey TimerQueue::cut_within(std::uint64_t rank, std::size_t most) const {
     std::vector<TimerKey> keys;
     for (const std::size_t place : places) {
         processes_.peek(place,
-                        [&](const Process& process) { keys.push_back(process.timers->earliest().value_or(last)); });
+                        [&](const Process& process) { keys.push_back(process.timers.earliest().value_or(last)); });
     }
     std::ranges::sort(keys);
     return std::min(keys[most - 1], last);

@@ -13,6 +13,10 @@ public:
 
     // Makes sure that the process comes up no later than its earliest timer.
     void enqueue(Process& process);
+    // The same, for one that has just been given that timer.
+    [[gnu::always_inline]] void enqueue(Process& process, TimerKey added) {
+        if (!surely_ranks_above(added, process.timers.queued_rank)) enqueue(process);
+    }
     // And no earlier, for one that is about to rest.
     void enqueue_exactly(Process& process);
     void remove(Process& process);
@@ -22,13 +26,27 @@ public:
     // A `last` that lets at most that many processes through. Empty if the queue has no more. To be quick, it may
     // leave out timers that are due after `horizon`.
     [[nodiscard]] std::optional<TimerKey> cut(std::size_t most, WallTime horizon) const;
+    // Call often. Puts right the ranks that would soon come up, of processes that are awake. A watchdog's is nearly
+    // always too low, and many cost far less at once than one by one, each in a Tick.
+    void put_right_soon_after(WallTime now);
     // Starts to read the processes whose timers are due by then, unless they are very many.
     void prefetch_until(WallTime time);
     [[nodiscard]] std::uint64_t insertions() const { return insertions_; }
+    [[nodiscard]] static bool comes_up_in_time(const Process& process);
     // No timer is due before this.
     [[nodiscard]] WallTime next_due() const;
 
+    // A rank has the time in microseconds, up to the year 2255, and then the highest bits of an id. Those are random,
+    // so a Tick can take a share of the timers that are due at one instant.
+    static constexpr unsigned id_bits_in_rank = 11;
+
 private:
+    static bool surely_ranks_above(TimerKey key, std::uint64_t rank) {
+        return rank != LeastTree::none &&
+               key.due.time_since_epoch().count() > static_cast<std::int64_t>(rank >> id_bits_in_rank);
+    }
+    // Calls `visit(place)` for each, while the memory of later ones is on its way.
+    void visit_fetched(std::span<const std::uint32_t> places, const auto& visit) const;
     // The same among those that share one rank, which are more than that.
     [[nodiscard]] TimerKey cut_within(std::uint64_t rank, std::size_t most) const;
     void set_rank(Process& process, std::uint64_t rank);
@@ -36,6 +54,7 @@ private:
     ProcessTable& processes_;
     std::uint64_t insertions_ = 0;
     std::uint64_t prefetched_rank_ = 0;
+    WallTime put_right_until_;
 };
 
 }  // namespace tandem::runtime

@@ -1,5 +1,6 @@
 #include "runtime/state/timers.hpp"
 
+#include "base/check.hpp"
 #include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
@@ -10,7 +11,7 @@ struct SavedTimer {
     ByteView message;
 };
 
-// Without the list that a plain decoding would allocate, since every waking process comes here.
+// Without the list that a plain decoding would allocate, since every process that is loaded comes here.
 void read_saved_timers(wire::Reader& in, const auto& take) {
     for (auto left = in.varint(); left != 0; --left) {
         const auto timer = in.get<SavedTimer>();
@@ -21,65 +22,127 @@ void read_saved_timers(wire::Reader& in, const auto& take) {
 
 }  // namespace
 
-void TimerSet::add(TimerKey key, ByteView message) {
-    last_id_ = key.id;
-    if (const std::optional<std::size_t> free = inline_place_of(0)) {
-        keys_[*free] = key;
-        messages_[*free] = message;
+TimerSet::Annex& TimerSet::own_annex() {
+    if (annex_ && annex_->use_count() == 1) return *annex_;
+    boost::intrusive_ptr<Annex> own(new Annex);
+    if (annex_) {
+        TANDEM_CHECK(annex_->third.id == 0 && !annex_->more);
+        own->clock_stepped = annex_->clock_stepped;
+        std::copy_n(annex_->messages.begin(), keys_.size(), own->messages.begin());
+    }
+    annex_ = std::move(own);
+    return *annex_;
+}
+
+TimerSet::More& TimerSet::own_more() {
+    Annex& annex = own_annex();
+    if (!annex.more) annex.more = std::make_unique<More>();
+    return *annex.more;
+}
+
+bool TimerSet::could_use(const Annex& other) const {
+    const auto fits = [&](std::size_t slot) {
+        return keys_[slot].id == 0 || same_bytes(annex_->messages[slot], other.messages[slot]);
+    };
+    return other.clock_stepped == annex_->clock_stepped && fits(0) && fits(1);
+}
+
+void TimerSet::share_annex(Annexes& annexes) {
+    constexpr std::size_t longest_shared = 64;  // The list keeps an annex after its last set has gone.
+    if (empty()) annex_.reset();
+    if (!annex_ || annex_->use_count() != 1) return;
+    if (annex_->more && annex_->more->due_by_id.empty()) annex_->more.reset();
+    if (annex_->more || annex_->third.id != 0) return;
+    for (const boost::intrusive_ptr<Annex>& known : annexes.known_) {
+        if (!known || !could_use(*known)) continue;
+        annex_ = known;
         return;
     }
-    if (!more_) more_ = std::make_unique<More>();
-    more_->messages.emplace(key, message);
-    more_->due_by_id.emplace(key.id, key.due);
+    const auto is_long = [](const std::string& message) { return message.capacity() > longest_shared; };
+    if (std::ranges::any_of(annex_->messages, is_long)) return;
+    const auto users = [](const boost::intrusive_ptr<Annex>& known) { return known ? known->use_count() : 0; };
+    *std::ranges::min_element(annexes.known_, {}, users) = annex_;
 }
 
-void TimerSet::cancel(std::uint64_t id) {
-    if (const std::optional<std::size_t> place = inline_place_of(id)) {
-        keys_[*place].id = 0;
-    } else if (more_) {
-        if (const auto found = more_->due_by_id.find(id); found != more_->due_by_id.end()) take({found->second, id});
+std::optional<std::size_t> TimerSet::slot_of(std::uint64_t id) const {
+    for (std::size_t slot = 0; annex_ && slot < slots; ++slot) {
+        if (key_in(slot).id == id) return slot;
+    }
+    return std::nullopt;
+}
+
+std::size_t TimerSet::sort_slots(std::array<std::uint8_t, slots>& sorted) const {
+    std::size_t taken = 0;
+    for (std::size_t slot = 0; slot < slots; ++slot) {
+        if (key_in(slot).id == 0) continue;
+        std::size_t at = taken++;
+        for (; at != 0 && key_in(slot) < key_in(sorted[at - 1]); --at) sorted[at] = sorted[at - 1];
+        sorted[at] = static_cast<std::uint8_t>(slot);
+    }
+    return taken;
+}
+
+void TimerSet::add_with_other_message(TimerKey key, ByteView message) {
+    Annex& annex = own_annex();
+    if (const std::optional<std::size_t> free = slot_of(0)) {
+        key_in(*free) = key;
+        annex.messages[*free] = message;
+        return;
+    }
+    More& more = own_more();
+    more.messages.emplace(key, message);
+    more.due_by_id.emplace(key.id, key.due);
+}
+
+void TimerSet::cancel_in_annex(std::uint64_t id) {
+    if (!annex_ || id == 0) return;
+    if (annex_->third.id == id) {
+        annex_->third.id = 0;
+    } else if (const More* const further = more()) {
+        if (const auto found = further->due_by_id.find(id); found != further->due_by_id.end())
+            take({found->second, id});
     }
 }
 
-std::optional<TimerKey> TimerSet::earliest() const {
-    std::optional<TimerKey> first;
-    if (more_ && !more_->messages.empty()) first = more_->messages.begin()->first;
-    for (const TimerKey& key : keys_) {
-        if (key.id != 0 && (!first || key < *first)) first = key;
-    }
-    return first;
+const TimerKey* TimerSet::first_of_more() const {
+    return more()->messages.empty() ? nullptr : &more()->messages.begin()->first;
 }
 
 ByteView TimerSet::message_of(std::uint64_t id) const {
-    if (const std::optional<std::size_t> place = inline_place_of(id); place && id != 0) return messages_[*place];
-    if (!more_) return {};
-    const auto found = more_->due_by_id.find(id);
-    if (found == more_->due_by_id.end()) return {};
+    if (const std::optional<std::size_t> slot = slot_of(id); slot && id != 0) return annex_->messages[*slot];
+    const More* const further = more();
+    if (further == nullptr) return {};
+    const auto found = further->due_by_id.find(id);
+    if (found == further->due_by_id.end()) return {};
     const TimerKey key{found->second, id};
-    return (more_->deadlines.contains(key) ? more_->deadlines : more_->messages).at(key);
+    return (further->deadlines.contains(key) ? further->deadlines : further->messages).at(key);
 }
 
 void TimerSet::replace(std::uint64_t id, std::string message) {
-    const std::optional<std::size_t> place = inline_place_of(id);
-    (place ? messages_[*place] : more_->messages.at({more_->due_by_id.at(id), id})) = std::move(message);
+    Annex& annex = own_annex();
+    const std::optional<std::size_t> slot = slot_of(id);
+    (slot ? annex.messages[*slot] : annex.more->messages.at({annex.more->due_by_id.at(id), id})) = std::move(message);
 }
 
 std::string TimerSet::take(TimerKey key) {
-    if (const std::optional<std::size_t> place = inline_place_of(key.id)) {
-        keys_[*place].id = 0;
-        return std::move(messages_[*place]);
+    if (const std::optional<std::size_t> slot = slot_of(key.id)) {
+        key_in(*slot).id = 0;
+        if (annex_->use_count() != 1) return annex_->messages[*slot];
+        return std::exchange(annex_->messages[*slot], {});
     }
-    more_->due_by_id.erase(key.id);
-    auto timer = more_->messages.extract(key);
-    return std::move((timer.empty() ? more_->deadlines.extract(key) : std::move(timer)).mapped());
+    More& further = *more();
+    further.due_by_id.erase(key.id);
+    auto timer = further.messages.extract(key);
+    return std::move((timer.empty() ? further.deadlines.extract(key) : std::move(timer)).mapped());
 }
 
 WallTime TimerSet::due_of(std::uint64_t id, Duration stepped) const {
-    const std::optional<std::size_t> place = inline_place_of(id);
-    return (place ? keys_[*place].due : more_->due_by_id.at(id)) + (stepped - clock_stepped_);
+    const std::optional<std::size_t> slot = slot_of(id);
+    return (slot ? key_in(*slot).due : more()->due_by_id.at(id)) + (stepped - clock_stepped());
 }
 
-void TimerSet::put_off_delays(Duration by) {
+void TimerSet::put_off_delays_to(Duration stepped) {
+    const Duration by = stepped - std::exchange(own_annex().clock_stepped, stepped);
     std::vector<TimerKey> delays;
     in_order([&](TimerKey key, ByteView message) {
         if (!envelope_in(message, Envelope::Kind::dated)) delays.push_back(key);
@@ -91,36 +154,38 @@ void TimerSet::put_off_delays(Duration by) {
 
 void TimerSet::add_deadline(TimerKey key, ByteView message) {
     last_id_ = key.id;
-    if (!more_) more_ = std::make_unique<More>();
-    more_->deadlines.emplace(key, message);
-    more_->due_by_id.emplace(key.id, key.due);
+    More& further = own_more();
+    further.deadlines.emplace(key, message);
+    further.due_by_id.emplace(key.id, key.due);
 }
 
 std::optional<WallTime> TimerSet::deadline_after(WallTime time) const {
-    if (!more_) return std::nullopt;
-    const auto found = more_->deadlines.upper_bound(TimerKey::last_at(time));
-    return found == more_->deadlines.end() ? std::nullopt : std::optional(found->first.due);
+    if (more() == nullptr) return std::nullopt;
+    const auto found = more()->deadlines.upper_bound(TimerKey::last_at(time));
+    return found == more()->deadlines.end() ? std::nullopt : std::optional(found->first.due);
 }
 
 void TimerSet::release_deadlines(WallTime through) {
-    while (has_deadlines() && more_->deadlines.begin()->first.due <= through)
-        more_->messages.insert(more_->deadlines.extract(more_->deadlines.begin()));
+    while (has_deadlines() && more()->deadlines.begin()->first.due <= through)
+        more()->messages.insert(more()->deadlines.extract(more()->deadlines.begin()));
 }
 
 void TimerSet::save_deadlines(Buffer& out) const {
-    wire::put(out, more_ ? more_->deadlines.size() : 0);
-    if (!more_) return;
-    for (const auto& [key, message] : more_->deadlines) wire::put(out, SavedTimer{key, message});
+    wire::put(out, more() == nullptr ? 0 : more()->deadlines.size());
+    if (more() == nullptr) return;
+    for (const auto& [key, message] : more()->deadlines) wire::put(out, SavedTimer{key, message});
 }
 
 void TimerSet::load_deadlines(wire::Reader& in) {
     read_saved_timers(in, [this](TimerKey key, ByteView message) { add_deadline(key, message); });
     // If two had one id, `save` would write a wrong count.
-    if (more_ && more_->due_by_id.size() != more_->messages.size() + more_->deadlines.size()) in.fail();
+    const More* const further = more();
+    if (further != nullptr && further->due_by_id.size() != further->messages.size() + further->deadlines.size())
+        in.fail();
 }
 
 void TimerSet::save(Buffer& out) const {
-    wire::put(out, size() - (more_ ? more_->deadlines.size() : 0));
+    wire::put(out, size() - (more() == nullptr ? 0 : more()->deadlines.size()));
     in_order([&](TimerKey key, ByteView message) { wire::put(out, SavedTimer{key, message}); });
 }
 

@@ -66,7 +66,7 @@ void Narrator::begin() {
 }
 
 bool Narrator::attends_to(const runtime::Process& process) {
-    if (process.name != options_.process) return false;
+    if (process.name() != options_.process) return false;
     if (known_until_ && std::exchange(is_certain_, false)) {
         const auto entry = static_cast<std::uint64_t>(shard_.position.index);
         const std::string time = time_text(shard_.now);
@@ -74,7 +74,7 @@ bool Narrator::attends_to(const runtime::Process& process) {
             fmt::format(R"("time":"{}","entry":{})", time, entry));
         options_.warn(
             fmt::format("nothing here shows that the log from entry {} on was committed. Another box of {} may know",
-                        entry, process.name));
+                        entry, process.name()));
     }
     return is_telling_;
 }
@@ -122,7 +122,7 @@ void Narrator::read_transcript() {
 }
 
 void Narrator::before_event(const runtime::Process& process, const runtime::Event& event) {
-    runs_ += process.name == options_.process ? 1 : 0;
+    runs_ += process.name() == options_.process ? 1 : 0;
     if (!attends_to(process)) return;
     cause_ = event.cause;
     read_transcript();
@@ -135,7 +135,7 @@ void Narrator::before_event(const runtime::Process& process, const runtime::Even
     const bool has_caller = event.cause == runtime::Cause::input && program_ != nullptr &&
                             is_worth_showing(event.sender, program_->schema().reads_caller());
     const bool has_sender =
-        event.is_from_process() || (event.cause == runtime::Cause::timer && event.sender != process.name);
+        event.is_from_process() || (event.cause == runtime::Cause::timer && event.sender != process.name());
     const std::string from =
         has_caller || has_sender ? fmt::format(" {} {}", has_caller ? "by" : "from", event.sender) : "";
     ++events_;

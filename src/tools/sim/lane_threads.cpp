@@ -31,7 +31,10 @@ NodeOptions node_options(const Options& options, BoxId box, NodeShelf& shelf) {
                      {},
                      options.snapshots,
                      options.splits};
+    // Beside the cold boxes some have room for a few processes, which so keep changing their forms.
+    if (options.cold_boxes != 0 && box % 2 == 1) node.cold = {.memory_bytes = 4096, .run_bytes = 256};
     if ((options.cold_boxes >> (box % 8U) & 1U) != 0) node.cold = {.memory_bytes = 0, .run_bytes = 256};
+    node.checks_indexes = true;
     node.handler_time = options.handler_time;
     return node;
 }

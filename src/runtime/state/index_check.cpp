@@ -1,0 +1,31 @@
+#include "runtime/state/index_check.hpp"
+
+#include "base/check.hpp"
+
+namespace tandem::runtime {
+
+void check_indexes(const ShardState& shard) {
+    constexpr std::size_t processes_for_each_entry = 32;
+    const ProcessTable& processes = shard.processes;
+    const std::size_t one_in = 1 + processes.size() / processes_for_each_entry;
+    if (static_cast<std::uint64_t>(shard.position.index) % one_in != 0) return;
+    processes.check_indexes();
+
+    std::vector<std::uint64_t> running(shard.tallies.size());
+    std::size_t parked = 0;
+    for (std::size_t place = 0; place < processes.size(); ++place) {
+        const Process* const process = processes.awake_at(place);
+        if (processes.type_at(place) != nullptr)
+            ++running.at(process != nullptr ? process->tally : processes.habit_at(place).tally);
+        if (process != nullptr ? process->is_parked() : processes.habit_at(place).is_parked) {
+            TANDEM_CHECK(shard.parked.contains(processes.name_at(place)));
+            ++parked;
+        }
+        if (process != nullptr && !process->pressed && !process->is_behind())
+            TANDEM_CHECK(TimerQueue::comes_up_in_time(*process));
+    }
+    TANDEM_CHECK(parked == shard.parked.size());
+    TANDEM_CHECK(std::ranges::equal(running, shard.tallies, {}, {}, &Tally::processes));
+}
+
+}  // namespace tandem::runtime
