@@ -57,6 +57,9 @@ const std::vector<Row> rows{
     {"GET /v1/producers/*", "rsmbx", "/v1/producers/victim?process=tally/victim"},
     {"GET /v1/producers/*/position", "rspambx"},
     {"PUT /v1/producers/*/position", "spamb", "", R"({"from":0,"to":1})"},
+    {"PUT /v1/producers/*/refusals", ""},
+    {"GET /v1/producers/*/refusals", "spamb"},
+    {"POST /v1/producers/*/refusals/ack", "spamb", "", R"({"through":"none"})"},
     {"GET /v1/tables/*", readers},
     {"GET /v1/services", readers},
     {"GET /v1/schema", everybody},
@@ -119,6 +122,7 @@ protected:
         tokens[session] = insist({"POST", "/v1/session?bearer=true"}).json().at("token").as_string();
         EXPECT_TRUE(as_victim("PUT", "/v1/consumers/victim", R"({"prefix":"tally/victim"})").ok());
         EXPECT_TRUE(as_victim("PUT", position, R"({"from":0,"to":5})").ok());
+        EXPECT_TRUE(as_victim("PUT", "/v1/producers/victim/refusals").ok());
         EXPECT_TRUE(victim_adds(1).ok());
         victims_session = as_victim("POST", "/v1/session?bearer=true").json();
     }

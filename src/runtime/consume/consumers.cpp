@@ -7,6 +7,7 @@
 #include "base/rare.hpp"
 #include "runtime/consume/parts.hpp"
 #include "runtime/consume/prompts.hpp"
+#include "runtime/consume/refusal_queues.hpp"
 #include "runtime/consume/sifting.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/limits.hpp"
@@ -223,8 +224,8 @@ void hold_for_room(Consumer& consumer, Process& process, std::uint64_t quotas) {
 }
 
 bool has_readers(const ShardState& shard) {
-    return shard.consumers && !std::ranges::all_of(shard.consumers->by_name,
-                                                   [](const auto& named) { return named.second.is_call_queue(); });
+    return shard.consumers &&
+           !std::ranges::all_of(shard.consumers->by_name, [](const auto& named) { return named.second.is_hidden(); });
 }
 
 Consumer* find_consumer(ShardState& shard, std::string_view name) {
@@ -245,6 +246,7 @@ bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteV
         return consumer.spec.is_transient && consumer.backlog.bytes() > transient_backlog_bytes;
     };
     for (auto& [name, consumer] : shard.consumers->by_name) {
+        if (name.starts_with(refusal_queue_name)) break;  // There may be thousands, and they come last.
         if (!wants(shard, consumer.spec, process, message)) continue;
         consumer.latest = std::max(consumer.latest + 1, stamp_at(consumer, shard.now));
         consumer.backlog.append(block_site(turn),
@@ -263,7 +265,8 @@ bool keep_for_consumers(Turn& turn, Process& process, RecordNumber number, ByteV
 }
 
 bool has_full_backlog_for(const Turn& turn, std::string_view process) {
-    return std::ranges::any_of(turn.shard.consumers->by_name, [&](const auto& named) {
+    const auto& by_name = turn.shard.consumers->by_name;
+    return std::any_of(by_name.begin(), by_name.lower_bound(refusal_queue_name), [&](const auto& named) {
         return process.starts_with(named.second.spec.prefix) && fullness(turn, named.second) != 0 &&
                !is_record_awaited(turn.shard, named.second, process);
     });
@@ -298,11 +301,12 @@ std::unique_ptr<Consumers> share_consumers(const ShardState& shard) {
 void serve_consumer(Turn& turn, Subscriber client, const request::PutConsumer& put) {
     ShardState& shard = turn.shard;
     const ConsumerSpec& spec = put.spec;
+    if (spec.name.starts_with(refusal_queue_name)) return serve_refusal_queue(turn, client, put);
     Consumer* consumer = find_consumer(shard, spec.name);
     if (consumer == nullptr) {
         auto& by_name = ensure(shard.consumers).by_name;
         const auto is_alike = [&](const auto& named) {
-            return named.second.spec.is_transient == spec.is_transient && !named.second.is_call_queue();
+            return named.second.spec.is_transient == spec.is_transient && !named.second.is_hidden();
         };
         if (std::cmp_greater_equal(std::ranges::count_if(by_name, is_alike), most_consumers)) {
             return turn.answer(client, answer::Refused{fmt::format("a cluster may have {} {}", most_consumers,
@@ -445,7 +449,7 @@ std::vector<BacklogSummary> summarize_backlogs(const ShardState& shard, const Wo
     std::vector<BacklogSummary> summaries;
     if (!shard.consumers) return summaries;
     for (const auto& [name, consumer] : shard.consumers->by_name) {
-        if (consumer.spec.is_transient || consumer.is_call_queue()) continue;
+        if (consumer.spec.is_transient || consumer.is_hidden()) continue;
         const Backlog::Measure backlog = consumer.backlog.measure_after(consumer.life.acknowledged);
         BacklogSummary& summary =
             summaries.emplace_back(consumer.spec, backlog.records, backlog.bytes,

@@ -46,6 +46,8 @@ struct Consumer {
     ConsumerLife life;
 
     [[nodiscard]] bool is_call_queue() const { return spec.name.starts_with(call_queue_name); }
+    // A queue of calls or of refusals (refusal_queues.hpp).
+    [[nodiscard]] bool is_hidden() const { return spec.prefix.starts_with(call_queue_prefix); }
 };
 
 struct Consumers {

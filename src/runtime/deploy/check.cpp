@@ -227,7 +227,7 @@ std::optional<std::string> record_lost_to(const ConsumerSpec& spec, const Progra
 schema::Problem check_consumers(const ShardState& shard, const Program& program, schema::Drops drops) {
     if (!shard.consumers) return std::nullopt;
     for (const auto& [name, consumer] : shard.consumers->by_name) {
-        if (consumer.is_call_queue()) continue;
+        if (consumer.is_hidden()) continue;
         if (const std::optional<std::string> type = record_lost_to(consumer.spec, *shard.program, program, drops)) {
             return fmt::format(
                 "the consumer {0} keeps {1}, and the module has no message of that name. Keep the name, or "

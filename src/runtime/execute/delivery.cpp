@@ -111,7 +111,7 @@ void handle_first_mail(Turn& turn, Process& process) {
     }
     // The client was told "saved" when its input was kept. A repeat can now get the reply as well.
     const ByteView reply = turn.workspace.reply.view();
-    if (mail.cause == Cause::input && !reply.empty()) keep_reply(turn, process, mail.producer, mail.seq, reply);
+    if (mail.cause == Cause::input && !reply.empty()) keep_reply(turn, process, mail.view(), reply);
     apply_first_notes(turn, process);
     reconsider(turn, process);
 }

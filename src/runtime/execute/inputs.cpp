@@ -7,6 +7,7 @@
 #include "protocol/notice.hpp"
 #include "protocol/sender_limits.hpp"
 #include "runtime/all/broadcast_mail.hpp"
+#include "runtime/consume/refusal_queues.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/batch_line.hpp"
@@ -117,6 +118,7 @@ private:
         }
         if (process_ != nullptr && process_->has_holds()) query_holds(turn_, *process_);
         if (is_overloaded() || has_inputs_ahead() || must_await_switch(shard_, input_)) return answer::Busy{};
+        if (shard_.consumers && has_full_refusal_queue(turn_, input_.producer)) return answer::Busy{};
         if (!is_ready_for(shard_, process_, input_.message)) {
             if (shard_.consumers && would_feed_full_backlog()) return answer::Busy{};
             if (schema::Problem problem = check_input(turn_, input_)) return refusal(std::move(*problem));
@@ -406,8 +408,7 @@ private:
         } else {
             use_up_number();
         }
-        if (input_.seq == 0 ? is_sealed(reply) : !reply.empty())
-            keep_reply(turn_, *process_, key_.low, input_.seq, reply);
+        if (input_.seq == 0 ? is_sealed(reply) : !reply.empty()) keep_reply(turn_, *process_, as_event(), reply);
         // An input that waits in the mail gets its reply later.
         if ((!reply.empty() || process_->is_behind()) && input_.seq != 0)
             process_->producers.note_replied_to(input_.producer, notes_.caller);

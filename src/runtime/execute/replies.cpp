@@ -3,6 +3,7 @@
 #include <tandem/asking.hpp>
 #include <tandem/encoding.hpp>
 
+#include "runtime/consume/refusal_queues.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/state/envelope.hpp"
@@ -66,9 +67,7 @@ bool owes(const Process& process, Claim claim) {
     return is_bare_number(claim.ticket) || (process.ties && process.ties->claims.contains(claim));
 }
 
-}  // namespace
-
-void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply) {
+void keep_for_repeats(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply) {
     if (const std::optional<Notice> notice = notice_in(reply, Kind::awaited)) [[unlikely]] {
         if (process.instance && !is_bare_number(notice->seq))
             ensure(process.ties).claims.insert({producer, notice->seq});
@@ -83,10 +82,19 @@ void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t
     turn.shard.has_expiring = true;
 }
 
+}  // namespace
+
+void keep_reply(Turn& turn, Process& process, const Event& input, ByteView reply) {
+    if (const std::optional<Notice> notice = notice_in(reply, Kind::refused)) [[unlikely]]
+        queue_refusal(turn, process, input, QueuedRefusal::Cause::handler, notice->text);
+    keep_for_repeats(turn, process, input.producer, input.seq, reply);
+}
+
 void note_dropped(Turn& turn, Process& process, const Event& mail) {
     if (mail.cause != Cause::input) return;
-    keep_reply(turn, process, mail.producer, mail.seq,
-               seal(Notice{Kind::refused, "the input waited at a parked process, and an operator dropped it"}));
+    constexpr ByteView reason = "the input waited at a parked process, and an operator dropped it";
+    queue_refusal(turn, process, mail, QueuedRefusal::Cause::dropped, reason);
+    keep_for_repeats(turn, process, mail.producer, mail.seq, seal(Notice{Kind::refused, reason}));
 }
 
 std::uint64_t make_ticket(std::uint64_t seq, std::uint64_t random) {

@@ -5,8 +5,9 @@
 
 namespace tandem::runtime {
 
-// Lets a repeat of an input that has been taken get this reply. `producer` and `seq` are as in its Event.
-void keep_reply(Turn& turn, Process& process, ProducerId producer, std::uint64_t seq, ByteView reply);
+// Lets a repeat of an input that has been taken get this reply, and queues a refusal if its producer has asked for
+// that.
+void keep_reply(Turn& turn, Process& process, const Event& input, ByteView reply);
 // For mail that an operator drops, so that a repeat of an input is not told that it was applied.
 void note_dropped(Turn& turn, Process& process, const Event& mail);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/notice.hpp"
+#include "runtime/consume/refusal_queues.hpp"
 #include "runtime/cut/restore.hpp"
 #include "runtime/deploy/check.hpp"
 #include "runtime/deploy/coming.hpp"
@@ -74,6 +75,7 @@ public:
             return refuse(fmt::format("that producer counts the calls to {}, whose keys would repeat", service));
         delete_producer(turn_, forget.producer);
         forget_positions(shard_, forget.producer);
+        drop_refusal_queue(shard_, forget.producer);
         answer(answer::Done{});
     }
 
