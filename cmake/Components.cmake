@@ -39,9 +39,10 @@ set(TANDEM_KNOWN_BUG SKIP_RETURN_CODE 1)
 #   UNITS FILTER  These cases start no cluster.
 #   HEAVY FILTER  These churn through memory or the disk, which all clusters share, so a build runs one at a time.
 #   ALONE FILTER  These need the whole machine.
+#   TOGETHER SUITE...  The cases of each of these suites are one test, since they share something that is slow to start.
 # In any program, TIMED FILTER names cases that have a limit on time, and so run with the clusters, on a quiet machine.
 function(tandem_test name)
-    cmake_parse_arguments(PARSE_ARGV 1 test "" "CORES;UNITS;HEAVY;ALONE;TIMED" "")
+    cmake_parse_arguments(PARSE_ARGV 1 test "" "CORES;UNITS;HEAVY;ALONE;TIMED" "TOGETHER")
     file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
     tandem_group_sources(sources)
     add_executable(${name}_test ${sources})
@@ -59,8 +60,14 @@ function(tandem_test name)
         set(properties ${TANDEM_CLUSTER_TEST} PROCESSORS ${test_CORES})
     endif()
     set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+    set(together)
+    foreach(suite IN LISTS test_TOGETHER)
+        add_test(NAME ${name}.${suite} COMMAND ${name}_test --gtest_filter=${suite}.*)
+        set_tests_properties(${name}.${suite} PROPERTIES ${properties})
+        string(APPEND together ${suite}.*:)
+    endforeach()
     gtest_discover_tests(${name}_test ${discovery}
-                         TEST_FILTER "*-KnownBug*:DISABLED_*:${test_ALONE}:${test_HEAVY}:${test_UNITS}:${test_TIMED}"
+                         TEST_FILTER "*-KnownBug*:DISABLED_*:${together}${test_ALONE}:${test_HEAVY}:${test_UNITS}:${test_TIMED}"
                          PROPERTIES ${properties})
     if(NOT TANDEM_SANITIZE)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER KnownBug* PROPERTIES ${properties} ${TANDEM_KNOWN_BUG})

@@ -84,4 +84,4 @@ It was at first logged only if the gateway knew of a module that reads it. But t
 | Always log the name | 7 bytes for each input |
 | **Always log it, with a note of one byte for `admin`** | Chosen. Its cost in time was not measured |
 
-**On an idle machine** of 32 cores at a129a7a, one run of `kafka_benchmark 3000000 4` took 1.75 million records a second in and 1.69 million out, against the mock cluster. The lower rates above were those of a busy machine.
+That was all run against librdkafka's mock cluster. [The library and the broker](kafka-library-and-broker.md), [fencing](kafka-fencing.md), [the same log](kafka-same-log.md) and [kept refusals](kafka-kept-refusals.md) say what Apache's broker then showed.

@@ -154,8 +154,7 @@ ConsumerPart checked_part(std::string consumer, const std::optional<std::string>
     const std::uint64_t count = parse_count(text, "part");
     if (place >= count || count > most_parts) throw Refusal(expected);
     std::string scope = fmt::format("{} {}/{}", consumer, place, count);
-    return {std::move(consumer), Range{all_points.to * place / count, all_points.to * (place + 1) / count},
-            std::move(scope)};
+    return {std::move(consumer), stream_id::points_of_part(place, count), std::move(scope)};
 }
 
 void append_id(std::string_view consumer, Bookmark bookmark, Buffer& out) {

@@ -2,9 +2,10 @@ if(NOT TARGET tandem_kafka)
     return()
 endif()
 
-add_library(tandem_mock_kafka STATIC mock_kafka.cpp)
-target_include_directories(tandem_mock_kafka PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(tandem_mock_kafka PUBLIC tandem_kafka)
+add_library(tandem_test_kafka STATIC broker.cpp test_kafka.cpp)
+target_include_directories(tandem_test_kafka PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(tandem_test_kafka PUBLIC tandem_kafka tandem_support)
+tandem_give_strings(tandem_test_kafka KAFKA_JARS="${PROJECT_SOURCE_DIR}/downloads/kafka")
 
 # The same code under another hash, for a deploy.
 tandem_add_module(later_plant later_plant.cpp)
@@ -16,13 +17,14 @@ tandem_add_module(doors doors.cpp)
 tandem_add_module(doors_with_callers doors.cpp)
 target_compile_definitions(doors_with_callers PRIVATE READS_CALLER)
 
-tandem_test(kafka tandem_test_cluster tandem_mock_kafka tandem_http_service tandem_s3_server CORES 4)
+tandem_test(kafka tandem_test_cluster tandem_test_kafka tandem_http_service tandem_s3_server CORES 4
+            TOGETHER KafkaIn KafkaLog KafkaLostTail KafkaWrites KafkaWriters KafkaRefusals KafkaLateRefusals)
 tandem_give_strings(kafka_test PLANT="$<TARGET_FILE:plant>" LATER_PLANT="$<TARGET_FILE:later_plant>")
 tandem_give_strings(kafka_test DOORS="$<TARGET_FILE:doors>" DOORS_WITH_CALLERS="$<TARGET_FILE:doors_with_callers>")
 tandem_give_strings(kafka_test SHOPS="$<TARGET_FILE:shops>" SHOPS_WITH_TIPS="$<TARGET_FILE:shops_with_tips>")
 add_dependencies(kafka_test product later_plant shops shops_with_tips doors doors_with_callers)
 
 add_executable(kafka_benchmark EXCLUDE_FROM_ALL benchmark.cpp)
-target_link_libraries(kafka_benchmark PRIVATE tandem_test_cluster tandem_mock_kafka)
+target_link_libraries(kafka_benchmark PRIVATE tandem_test_cluster tandem_test_kafka)
 tandem_give_strings(kafka_benchmark PLANT="$<TARGET_FILE:plant>")
 add_dependencies(kafka_benchmark plant)

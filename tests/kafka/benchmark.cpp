@@ -22,7 +22,7 @@ void report_rate(const char* what, std::int64_t goal, const std::function<std::i
 }
 
 void measure(std::int64_t count, int parts) {
-    const MockKafka kafka({{"in", partitions}, {"out", partitions}});
+    const RealKafka kafka({{"in", partitions}, {"out", partitions}});
     TestCluster cluster({.module = PLANT, .nodes = 2, .shards = 40});
     std::ignore = cluster.tandem({"consumer", "set", "orders", "--prefix", "home/"});
     std::vector<KafkaRecord> records;

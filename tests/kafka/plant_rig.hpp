@@ -6,7 +6,7 @@
 
 #include <csignal>
 
-#include "kafka/mock_kafka.hpp"
+#include "kafka/test_kafka.hpp"
 #include "support/test_cluster.hpp"
 
 namespace tandem::support {
@@ -28,12 +28,26 @@ inline std::uint64_t position_of(TestCluster& cluster, const std::string& produc
     return cluster.client().get("/v1/producers/" + producer + "/position").at("position").to_number<std::uint64_t>();
 }
 
-inline std::unique_ptr<Program> start_bridge(const TestCluster& cluster, const MockKafka& kafka,
-                                             std::vector<std::string> words) {
-    words.insert(words.begin(),
-                 {cluster.command(), "--cluster", cluster.folder().path() / "cluster.json", "bridge", "kafka"});
-    words.insert(words.end(), {"--brokers", kafka.brokers()});
+// The words have the test's own names for topics.
+inline std::unique_ptr<Program> start_bridge(const std::string& command, const std::string& cluster_file,
+                                             const TestKafka& kafka, std::vector<std::string> words) {
+    std::string group;
+    for (std::size_t place = 1; place < words.size(); ++place) {
+        const std::string& flag = words[place - 1];
+        if (flag == "--topic" || flag == "--refused-to") words[place] = kafka.name(words[place]);
+        if (flag == "--name") group = kafka.name(words[place]);
+    }
+    // Or it would wait for the killed bridges of earlier cases to leave the group.
+    if (!group.empty() && std::ranges::count(words, "--config") == 0)
+        words.insert(words.end(), {"--config", kafka.file_with("group.id=" + group)});
+    if (std::ranges::count(words, "--brokers") == 0) words.insert(words.end(), {"--brokers", kafka.brokers()});
+    words.insert(words.begin(), {command, "--cluster", cluster_file, "bridge", "kafka"});
     return std::make_unique<Program>(words);
+}
+
+inline std::unique_ptr<Program> start_bridge(const TestCluster& cluster, const TestKafka& kafka,
+                                             std::vector<std::string> words) {
+    return start_bridge(cluster.command(), cluster.folder().cluster_file(), kafka, std::move(words));
 }
 
 inline void stop(Program& bridge) {
@@ -42,10 +56,17 @@ inline void stop(Program& bridge) {
     ASSERT_EQ(outcome.status, 0) << outcome;
 }
 
-inline std::unique_ptr<Program> bridge_readings(const TestCluster& cluster, const MockKafka& kafka,
+inline std::unique_ptr<Program> bridge_readings(const TestCluster& cluster, const TestKafka& kafka,
                                                 std::vector<std::string> more = {}) {
     more.insert(more.begin(), {"in", "--topic", "readings", "--to", "home/$key", "--message", "Reading"});
     return start_bridge(cluster, kafka, more);
+}
+
+// Returns what it has logged.
+inline std::string expect_failure(Program& bridge) {
+    const Outcome outcome = bridge.finish();
+    EXPECT_EQ(outcome.status, 1) << outcome;
+    return outcome.err;
 }
 
 inline KafkaRecord reading(const std::string& home, std::int64_t watt_hours) {

@@ -1,5 +1,5 @@
-// The example power plant, built and run from an installation outside the checkout. It takes readings from librdkafka's
-// mock cluster, pays through a service that fails, and is followed into a bucket of a real server.
+// The example power plant, built and run from an installation outside the checkout. It takes readings from Kafka,
+// pays through a service that fails, and is followed into a bucket of a real server.
 #include <csignal>
 #include <fstream>
 #include <random>
@@ -66,14 +66,14 @@ TEST_F(InstalledPlant, HasExactTotalsThroughKillsASplitADeployAndARestore) {
     ASSERT_NO_FATAL_FAILURE(install_and_build());
     constexpr std::int64_t homes = 200;
     constexpr std::int64_t step = 100;  // Watt-hours, so every tenth reading is paid for.
-    const MockKafka kafka({{"readings", 4}, {"books", 3}});
+    const RealKafka kafka({{"readings", 4}, {"books", 3}});
     FlakyMarket market;
     const std::string backup = "s3://plant/grid";
 
     // Readings flow all the time, so that every fault and the backup's cut fall among them.
     std::atomic<std::int64_t> rounds = 0;
     std::jthread meters([&](const std::stop_token& stop) {
-        kafka::Writer writer(kafka::read_settings(kafka.brokers(), {}), "readings");
+        kafka::Writer writer(kafka.settings(), kafka.name("readings"));
         while (!stop.stop_requested() || rounds % 10 != 0) {
             ++rounds;
             for (std::int64_t home = 0; home < homes; ++home) {

@@ -42,6 +42,8 @@ public:
 
     // The number of the last record that has been passed, once it is known.
     [[nodiscard]] std::optional<std::uint64_t> position() const { return position_; }
+    // From which it would resume. A consumer's stream gives one as it opens.
+    [[nodiscard]] const std::string& last_id() const { return last_id_; }
     [[nodiscard]] std::uint64_t openings() const { return openings_; }  // How often a box has begun the stream.
     // Why the last box was left. Empty again once a box is heard.
     [[nodiscard]] const std::string& trouble() const { return trouble_; }

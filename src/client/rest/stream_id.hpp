@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <string_view>
 
+#include "base/layout.hpp"
+
 namespace tandem::rest::stream_id {
 
 inline constexpr std::size_t stamp_digits = 16;
@@ -25,10 +27,16 @@ inline std::string_view place_in(std::string_view id) {
     return id.substr(0, place_digits);
 }
 
-// A restore changes this, and so does a recovery that makes a new cluster. Empty for an id with no issuer.
-inline std::string_view cluster_in(std::string_view id) {
-    if (id.size() < digits_before_issuer + cluster_digits) return {};
-    return id.substr(digits_before_issuer, cluster_digits);
+// The cluster, and which of its consumers of that name. A restore changes this, and so does a recovery that makes a new
+// cluster. Empty for an id with no issuer.
+inline std::string_view consumer_in(std::string_view id) {
+    if (id.size() != all_digits) return {};
+    return id.substr(digits_before_issuer, cluster_digits + birth_digits);
+}
+
+// Of the processes whose records the part PLACE/COUNT has.
+inline Range points_of_part(std::uint64_t place, std::uint64_t count) {
+    return {all_points.to * place / count, all_points.to * (place + 1) / count};
 }
 
 }  // namespace tandem::rest::stream_id

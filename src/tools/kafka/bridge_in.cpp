@@ -10,6 +10,7 @@
 #include "tools/kafka/batches.hpp"
 #include "tools/kafka/bridges.hpp"
 #include "tools/kafka/partition_feeder.hpp"
+#include "tools/kafka/same_log.hpp"
 
 namespace tandem::kafka {
 namespace {
@@ -18,7 +19,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration position_interval = 1s;  // Storing it costs a commit on every shard.
 constexpr int poll_ms = 100;
-constexpr int query_ms = 2000;
+constexpr Duration topic_check_interval = 5s;  // While no record comes.
 constexpr Duration time_to_finish_a_batch = 5s;
 
 // Otherwise a typing mistake would send the whole topic to that for bad records.
@@ -36,9 +37,13 @@ class GroupMember {
 public:
     GroupMember(const InOptions& options, RefusedTopic& refused) : options_(options), refused_(refused) {
         // A full queue stops librdkafka's fetching for a whole second, so its limit is in bytes alone.
-        const Settings usual{{"group.id", options.name},        {"session.timeout.ms", "6000"},
-                             {"heartbeat.interval.ms", "1000"}, {"queued.min.messages", "10000000"},
-                             {"fetch.wait.max.ms", "100"},      {"check.crcs", "true"}};
+        const Settings usual{{"group.id", options.name},
+                             {"session.timeout.ms", "6000"},
+                             {"heartbeat.interval.ms", "1000"},
+                             {"queued.min.messages", "10000000"},
+                             {"fetch.wait.max.ms", "100"},
+                             {"check.crcs", "true"},
+                             {"topic.metadata.refresh.interval.ms", "10000"}};
         const Settings required{{"auto.offset.reset", "error"}, {"enable.auto.offset.store", "false"}};
         Config config = make_config(usual, options.settings, required);
         // A reader must know when it has caught up, whatever the file of settings says.
@@ -62,9 +67,13 @@ public:
 
     // Throws the first failure of any partition.
     void run() {
-        while (!is_interrupted() && !has_ended_) {
-            if (const Record news{rd_kafka_consumer_poll(handle_.get(), poll_ms)}) check_news(*news);
-        }
+        PatientClient client(options_.cluster, 0, [this] { return is_interrupted() || has_ended_; });
+        guarded([&] {
+            while (!is_interrupted() && !has_ended_) {
+                same_topic_.check(topic_check_interval, client);
+                if (const Record news{rd_kafka_consumer_poll(handle_.get(), poll_ms)}) check_news(*news);
+            }
+        });
         const std::lock_guard lock(mutex_);
         if (failure_) std::rethrow_exception(failure_);
     }
@@ -73,8 +82,8 @@ private:
     struct Reader {
         std::int32_t partition = 0;
         Queue queue;
-        Landmark landmark;
         bool has_caught_up = false;
+        std::int64_t end = 0;  // Where it last found the partition's end, unless a record has come since.
         std::jthread thread;
     };
 
@@ -84,8 +93,9 @@ private:
         const std::span partitions(list->elems, static_cast<std::size_t>(list->cnt));
         const bool is_given = event == RD_KAFKA_RESP_ERR__ASSIGN_PARTITIONS;
         self.guarded([&] { is_given ? self.start_readers(partitions) : self.stop_readers(partitions); });
-        if (is_given && self.has_ended_) list->cnt = 0;  // Some may have no offset.
-        if (std::string_view(rd_kafka_rebalance_protocol(handle)) != "COOPERATIVE") {
+        if (is_given && self.has_ended_) list->cnt = 0;                    // Some may have no offset.
+        const char* const protocol = rd_kafka_rebalance_protocol(handle);  // Null once it is leaving the group.
+        if (protocol == nullptr || std::string_view(protocol) != "COOPERATIVE") {
             rd_kafka_assign(handle, is_given ? list : nullptr);
         } else if (auto* error =
                        (is_given ? rd_kafka_incremental_assign : rd_kafka_incremental_unassign)(handle, list)) {
@@ -130,33 +140,19 @@ private:
         return news.err == RD_KAFKA_RESP_ERR__FATAL ? rd_kafka_fatal_error(handle_.get(), nullptr, 0) : news.err;
     }
 
-    void ask_until_answered(const PatientClient& client, const std::function<rd_kafka_resp_err_t()>& ask) const {
-        for (rd_kafka_resp_err_t code{}; (code = ask()) != RD_KAFKA_RESP_ERR_NO_ERROR; client.pause(200ms)) {
-            const KafkaError error(code, fmt::format("cannot look up {}: {}", options_.topic, rd_kafka_err2str(code)));
-            if (error.lasts()) throw KafkaError(error);
-        }
-    }
-
-    [[nodiscard]] Offsets offsets_of(std::int32_t partition, const PatientClient& client) const {
-        Offsets offsets;
-        ask_until_answered(client, [&] {
-            return rd_kafka_query_watermark_offsets(handle_.get(), options_.topic.c_str(), partition, &offsets.oldest,
-                                                    &offsets.end, query_ms);
-        });
-        return offsets;
-    }
-
     [[nodiscard]] std::vector<Offsets> offsets_of_all(const PatientClient& client) const {
-        const Topic topic(rd_kafka_topic_new(handle_.get(), options_.topic.c_str(), nullptr));
-        int count = 0;
-        ask_until_answered(client, [&] { return count_partitions(handle_, topic, query_ms, count); });
+        const std::int32_t count = describe_topic(finder_.handle(), options_.topic, client).partitions;
         std::vector<Offsets> all;
-        while (std::ssize(all) < count) all.push_back(offsets_of(static_cast<std::int32_t>(all.size()), client));
+        while (std::ssize(all) < count)
+            all.push_back(finder_.offsets_of(static_cast<std::int32_t>(all.size()), client));
         return all;
     }
 
-    [[nodiscard]] std::int64_t first_offset(std::int32_t partition, std::uint64_t position, Offsets offsets) const {
-        const auto [oldest, end] = offsets;
+    [[nodiscard]] std::int64_t first_offset(std::int32_t partition, std::uint64_t position,
+                                            PatientClient& client) const {
+        SameLog same_log(options_, partition, finder_, client);
+        same_log.check();
+        const auto [oldest, end] = finder_.offsets_of(partition, client);
         const auto offset = static_cast<std::int64_t>(position);
         if (offset > end) {
             throw std::runtime_error(fmt::format(
@@ -165,6 +161,7 @@ private:
                 partition, options_.topic, offset, end));
         }
         if (offset >= oldest) return offset;
+        if (same_log.has_no_record_between(offset, oldest)) return oldest;
         accept_gap(fmt::format("Kafka no longer has the offsets {} to {} of partition {} of {}", offset, oldest - 1,
                                partition, options_.topic));
         return oldest;
@@ -190,20 +187,18 @@ private:
 
     void start_readers(std::span<rd_kafka_topic_partition_t> partitions) {
         const auto must_end = [this] { return is_interrupted() || has_ended_; };
-        if (PatientClient client(options_.cluster, 0, must_end); !partitions.empty())
+        if (PatientClient client(options_.cluster, 0, must_end); !partitions.empty()) {
+            same_topic_.check({}, client);
             begin_name(options_, client, [&] { return offsets_of_all(client); });
+        }
         for (rd_kafka_topic_partition_t& given : partitions) {
             // At its reader's box, since the boxes may be of two clusters after a recovery.
             PatientClient client(options_.cluster, static_cast<std::size_t>(given.partition), must_end);
             client.pause({});
             const PositionRead start = start_of(given.partition, client);
-            const Landmark landmark(options_, given.partition, finder_, client);
-            const Offsets offsets = offsets_of(given.partition, client);
-            given.offset =
-                landmark.offset_to_read_from(first_offset(given.partition, start.position, offsets), offsets.oldest);
+            given.offset = first_offset(given.partition, start.position, client);
             Reader& reader = readers_.emplace_back(
-                given.partition, Queue(rd_kafka_queue_get_partition(handle_.get(), given.topic, given.partition)),
-                landmark);
+                given.partition, Queue(rd_kafka_queue_get_partition(handle_.get(), given.topic, given.partition)));
             rd_kafka_queue_forward(reader.queue.get(), nullptr);
             reader.thread = std::jthread([this, &reader, start](const std::stop_token& stop) {
                 guarded([&] { read_partition(reader, start, stop); });
@@ -229,7 +224,9 @@ private:
             for (int wait_ms = poll_ms; records.size() < most_batch_lines; wait_ms = 0) {
                 Record record(rd_kafka_consume_queue(reader.queue.get(), wait_ms));
                 if (!record) break;
-                reader.has_caught_up |= record->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
+                const bool is_at_end = record->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
+                reader.has_caught_up |= is_at_end;
+                reader.end = is_at_end ? record->offset : 0;
                 record->err == RD_KAFKA_RESP_ERR_NO_ERROR ? records.push_back(std::move(record)) : check_news(*record);
             }
         });
@@ -238,29 +235,39 @@ private:
 
     // It ends between two batches, with its position stored, unless the cluster takes too long over that.
     void read_partition(Reader& reader, const PositionRead& start, const std::stop_token& stop) {
-        std::uint64_t position = start.position;
         const auto must_end = [&] { return stop.stop_requested() || is_interrupted() || has_ended_; };
         PatientClient client(options_.cluster, static_cast<std::size_t>(reader.partition),
                              after_grace(time_to_finish_a_batch, must_end));
         PartitionClaim claim(options_, reader.partition, start, client);
-        PartitionFeeder feeder(options_, reader.partition, start, client, refused_, finder_);
+        SameLog same_log(options_, reader.partition, finder_, client);
+        RefusalQueue queue(options_, reader.partition, start.history, client, refused_, finder_);
+        queue.open(/*may_lack_some=*/claim.was_left_open());
+        PartitionFeeder feeder(options_, reader.partition, start, client, refused_, queue);
+        std::uint64_t shown = 0;
         const auto store_position = [&] {
             feeder.store_position();
-            if (std::exchange(position, feeder.position()) != feeder.position()) show_position(reader, position);
+            if (reader.has_caught_up) queue.note_caught_up();
+            // Markers of transactions, and aborted records, may lie between the two.
+            const std::uint64_t passed = std::max(feeder.position(), static_cast<std::uint64_t>(reader.end));
+            if (passed <= shown) return;
+            if (passed > feeder.position()) same_log.note_no_record_before(reader.end);
+            show_position(reader, shown = passed);
         };
         for (Instant stored_at; !must_end();) {
-            std::vector<Record> records = take_records(reader);
-            reader.landmark.pass(records, client);
-            if (reader.landmark.is_due()) reader.landmark.store(client);
-            std::erase_if(records, [&](const Record& record) { return std::cmp_less(record->offset, position); });
-            feeder.feed(records);
+            const std::vector<Record> records = take_records(reader);
+            if (!records.empty()) same_topic_.check(SameTopic::shortest_remaking, client);
+            for (std::span left(records); !left.empty();) {
+                const std::span<const Record> sent = same_log.prepare_to_send(left, same_topic_.has_id());
+                feeder.feed(sent);
+                left = left.subspan(sent.size());
+            }
             if (steady_now() - stored_at < position_interval) continue;
             stored_at = steady_now();
             store_position();
         }
         store_position();
-        if (feeder.has_stored_all()) claim.give_up(reader.has_caught_up);
-        reader.landmark.store(client);
+        same_log.hand_over();
+        claim.give_up(reader.has_caught_up);
     }
 
     // For tools that watch a group's lag. The bridge never reads it.
@@ -277,6 +284,7 @@ private:
     std::mutex mutex_;
     std::exception_ptr failure_;
     RecordFinder finder_{options_.settings, options_.topic};
+    SameTopic same_topic_{options_, finder_};
     Handle handle_;
     std::list<Reader> readers_;
 };

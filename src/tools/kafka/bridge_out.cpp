@@ -1,89 +1,162 @@
-// Writes a consumer's records to a topic, and acknowledges each only once Kafka has it and all before it.
+// Writes a consumer's records to a topic in transactions, and acknowledges each only once it is committed. Kafka fences
+// every writer but the latest, and each goes on from the last commit, so a reader of committed records gets each once.
 #include <fmt/format.h>
 
 #include <array>
 #include <future>
+#include <random>
 
 #include "client/rest/output_reader.hpp"
 #include "module/schema/json_reader.hpp"
-#include "tools/kafka/bridges.hpp"
-#include "tools/kafka/other_writers.hpp"
-#include "tools/kafka/running.hpp"
+#include "tools/kafka/fenced_writer.hpp"
+#include "tools/kafka/progress.hpp"
 
 namespace tandem::kafka {
 namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration commit_interval = 100ms;           // The first records after a lull are committed at once.
 constexpr Duration acknowledgement_interval = 100ms;  // Each costs a commit on every shard.
+constexpr Duration note_renewal_interval = 1h;        // Kafka forgets the offsets of an idle group.
 constexpr Duration time_to_settle = 10s;
-constexpr std::uint64_t records_between_polls = 1024;
+constexpr Duration shortest_standing_by = 5s;
+constexpr Duration longest_standing_by = 1min;
 
 // Empty for a record that the cluster cannot write as JSON.
 std::string type_in(std::string_view json) {
     return json == "null" ? "" : std::string(schema::JsonReader(json, 1).string());
 }
 
+using Partitioner = decltype(&rd_kafka_msg_partitioner_murmur2);
+
+// A key is never empty, so each of the library's partitioners is as good as its "_random" twin.
+Partitioner partitioner_in(const Settings& settings) {
+    const auto given = settings.find("partitioner");
+    if (given == settings.end() || given->second.starts_with("murmur2")) return rd_kafka_msg_partitioner_murmur2;
+    if (given->second.starts_with("consistent")) return rd_kafka_msg_partitioner_consistent;
+    if (given->second.starts_with("fnv1a")) return rd_kafka_msg_partitioner_fnv1a;
+    throw std::runtime_error(fmt::format(
+        "the setting partitioner cannot be {}, or a process's records would lose their order", given->second));
+}
+
+rest::OutputReader read_from_acknowledgement(const OutOptions& options) {
+    return {starting_at(options.cluster, std::strtoul(options.part.c_str(), nullptr, 10)),
+            {.target = consumer_target(options, "output", options.part), .keeps_to_history = true}};
+}
+
+// Unless it may wait, it gives only an event that has already been received.
+std::optional<rest::Event> next_event(rest::OutputReader& reader, bool may_wait = true) {
+    const bool was_in_trouble = !reader.trouble().empty();
+    std::optional<rest::Event> event = reader.next(may_wait ? 5ms : 0ms);
+    if (!was_in_trouble && !reader.trouble().empty()) log("Waiting for the cluster: {}", reader.trouble());
+    return event;
+}
+
+std::string find_any_id(const OutOptions& options, PatientClient& client) {
+    rest::OutputReader reader = read_from_acknowledgement(options);
+    for (; reader.last_id().empty(); client.pause({})) next_event(reader);
+    return reader.last_id();
+}
+
+// Returns once a record has waited for so long and no bridge has written it.
+void stand_by(const OutOptions& options, Progress& progress, Duration patience, PatientClient& client) {
+    progress.read_notes();
+    for (std::string waiting; waiting.empty() || progress.is_written(waiting);) {
+        waiting.clear();
+        for (rest::OutputReader reader = read_from_acknowledgement(options); waiting.empty(); client.pause({})) {
+            const std::optional<rest::Event> event = next_event(reader);
+            if (event && event->name.empty() && !progress.is_written(event->whole_id)) waiting = event->whole_id;
+        }
+        // Two bridges that have fenced each other must not both come back at once.
+        const Duration jitter = std::random_device()() % 1000 * 1ms;
+        for (const Instant end = steady_now() + patience + jitter; steady_now() < end;) client.pause(100ms);
+        progress.read_notes();
+    }
+}
+
+// Kafka refuses a batch for its size as it does a record. So batches shrink until they fit, and a record that is larger
+// than a batch has a transaction to itself, so that it alone is left if it does not.
+struct Batching {
+    std::size_t most_bytes = 1'000'000;
+    std::size_t records_in_transaction = 0;
+};
+
+// One term as the writer, from fencing the earlier ones until it is stopped or Kafka fails it.
 class ConsumerWriter {
 public:
-    ConsumerWriter(const OutOptions& options, OtherWriters& others)
-        : options_(options),
-          others_(others),
-          path_("/v1/consumers/" + rest::percent_encode(options.consumer)),
-          query_(options.part.empty() ? "" : "part=" + rest::percent_encode(options.part) + "&") {}
+    ConsumerWriter(const OutOptions& options, Progress& progress, Batching& batching)
+        : options_(options), progress_(progress), batching_(batching) {}
 
-    // Throws KafkaError once it has acknowledged what Kafka has.
+    // Throws KafkaError, or Stopped if Kafka takes too long over the last commit.
     void run() {
-        PatientClient(options_.cluster, 0, is_interrupted).ask({.target = path_});
-        rest::OutputReader reader(starting_at(options_.cluster, std::strtoul(options_.part.c_str(), nullptr, 10)),
-                                  {.target = fmt::format("{}/output?{}", path_, query_), .keeps_to_history = true});
+        take_over();
+        rest::OutputReader reader = read_from_acknowledgement(options_);
         log("Writing the records of {} to {}.", options_.consumer, options_.topic);
-        for (std::string trouble; !must_end();) {
-            const std::optional<rest::Event> event = reader.next(10ms);
+        while (!is_interrupted()) {
+            const bool is_due = steady_now() >= committed_at_ + (has_news() ? commit_interval : note_renewal_interval);
+            const std::optional<rest::Event> event = next_event(reader, /*may_wait=*/!is_due);
+            if (event && !progress_.has_same_issuer(event->whole_id)) {
+                log("The consumer has been restored or made anew, so the bridge starts again.");
+                break;
+            }
             if (event) take(*event);
-            if (event && writer_.written() % records_between_polls != 0 && steady_now() < next_mark_) continue;
-            tend(0);
-            if (std::exchange(trouble, reader.trouble()).empty() && !trouble.empty())
-                log("Waiting for the cluster: {}", trouble);
+            if (!event && is_due) commit();
+            if (steady_now() >= next_acknowledgement_) acknowledge();
         }
-        // So that a bridge which is stopped in good order writes nothing twice.
-        for (const Instant limit = steady_now() + time_to_settle; steady_now() < limit && !is_settled();) {
-            next_mark_ = {};
-            tend(10);
-        }
-        if (const std::optional<KafkaError>& failure = writer_.failure()) throw KafkaError(*failure);
+        if (has_news()) commit();
+        if (acknowledging_.valid()) acknowledging_.get();
+        acknowledge();
+        if (acknowledging_.valid()) acknowledging_.get();
     }
 
 private:
-    struct Mark {
-        std::uint64_t written = 0;
-        std::string id;
-    };
+    [[nodiscard]] Settings with_batch_size() const {
+        Settings settings = options_.settings;
+        settings["batch.size"] = std::to_string(batching_.most_bytes);
+        return settings;
+    }
+
+    void take_over() {
+        // Of two bridges whose parts overlap, at least one then finds the other's group.
+        note_ = progress_.read_own_note();
+        commit();
+        progress_.read_notes([&](const std::string& name) {
+            const FencedWriter fence(options_.settings, options_.topic, name, kafka_waits_);
+        });
+        if (!progress_.has_notes()) {
+            log("Kafka has no note of how far this consumer is in {}. If a bridge has written records and did not "
+                "acknowledge them, they are written again.",
+                options_.topic);
+        }
+        const std::int32_t all = progress_.count_partitions();
+        const std::int32_t earlier = std::max(note_.partitions, progress_.most_partitions_in_notes());
+        note_.partitions = earlier == 0 || options_.uses_added_partitions ? all : std::min(all, earlier);
+        if (earlier != 0 && note_.partitions != earlier) commit();
+        if (note_.partitions == all) return;
+        log("{} has grown to {} partitions. The bridge keeps to the first {}, so that no record overtakes an earlier "
+            "one "
+            "of its process. Once the readers have caught up, start it with --use-added-partitions.",
+            options_.topic, all, note_.partitions);
+    }
 
     void take(const rest::Event& event) {
         if (event.name == "reset") return log("The cluster has been restored or recovered. Numbers may come again.");
-        if (!event.name.empty()) {
-            others_.expect_one();
-            return log("Another reader of {} has acknowledged some records.", options_.consumer);
-        }
-        OtherWriters::Verdict verdict{};
-        while ((verdict = others_.judge(event.whole_id, event.data)) == OtherWriters::Verdict::ask_again) {
-            if (must_end()) return;
-            tend(10);
-        }
-        if (verdict == OtherWriters::Verdict::unwritten && !write(event)) return;
+        if (!event.name.empty()) return log("Another reader of {} has acknowledged some records.", options_.consumer);
+        const bool is_large = event.data.size() + bytes_beside_data >= batching_.most_bytes;
+        if (is_large && has_news()) commit();
+        if (!progress_.is_written(event.whole_id)) write(event);
         latest_id_ = event.whole_id;
-        is_marked_ = false;
+        if (is_large) commit();
     }
 
-    // False if it must end first.
-    bool write(const rest::Event& event) {
+    void write(const rest::Event& event) {
         std::string_view body;
-        std::array<Header, 5> headers{{{number_header},
+        std::array<Header, 5> headers{{{"tandem-number"},
                                        {"tandem-plain-id"},
                                        {"tandem-type"},
-                                       {id_header, event.whole_id},
-                                       {source_header, source_}}};
+                                       {"tandem-id", event.whole_id},
+                                       {"tandem-source", source_}}};
         schema::JsonReader json(event.data, event.data.size());
         json.object([&](std::string_view key) {
             if (key == "process") return static_cast<void>(process_ = json.string());
@@ -96,64 +169,86 @@ private:
             const std::string_view value = json.skip();
             if (is_body) body = value;
         });
-        while (!writer_.write(process_, body, headers)) {
-            if (must_end()) return false;
-            tend(10);
-        }
-        return true;
+        ++batching_.records_in_transaction;
+        writer_.write(partitioner_(nullptr, process_.data(), process_.size(), note_.partitions, nullptr, nullptr),
+                      process_, body, headers);
     }
 
-    [[nodiscard]] bool must_end() const { return is_interrupted() || writer_.failure(); }
+    [[nodiscard]] bool has_news() const { return !latest_id_.empty(); }
 
-    [[nodiscard]] bool is_settled() const {
-        const bool has_confirmed_mark = !marks_.empty() && marks_.front().written <= writer_.confirmed();
-        return is_marked_ && writer_.is_idle() && !has_confirmed_mark && !acknowledging_.valid();
+    void commit() {
+        if (has_news()) note_.last_id = latest_id_;
+        writer_.commit(note_.text());
+        if (has_news()) unacknowledged_id_ = std::exchange(latest_id_, {});
+        batching_.records_in_transaction = 0;
+        committed_at_ = steady_now();
     }
 
-    void tend(int wait_ms) {
-        writer_.poll(wait_ms);
-        if (steady_now() >= next_mark_ && !std::exchange(is_marked_, true)) {
-            marks_.push_back({writer_.written(), latest_id_});
-            next_mark_ = steady_now() + acknowledgement_interval;
-        }
+    // In the background, and one at a time.
+    void acknowledge() {
         if (acknowledging_.valid() && acknowledging_.wait_for(0s) == std::future_status::ready) acknowledging_.get();
-        if (acknowledging_.valid()) return;
-        std::string id;
-        for (; !marks_.empty() && marks_.front().written <= writer_.confirmed(); marks_.pop_front())
-            id = std::move(marks_.front().id);
-        if (id.empty()) return;
-        acknowledging_ = std::async(std::launch::async, [this, id] {
-            client_.ask({"POST", fmt::format("{}/ack?{}", path_, query_), fmt::format(R"({{"id":"{}"}})", id)});
+        if (acknowledging_.valid() || unacknowledged_id_.empty()) return;
+        next_acknowledgement_ = steady_now() + acknowledgement_interval;
+        acknowledging_ = std::async(std::launch::async, [this, id = std::exchange(unacknowledged_id_, {})] {
+            acknowledger_.ask(acknowledgement(options_, options_.part, id));
         });
     }
 
+    static constexpr std::size_t bytes_beside_data = 400;  // At most, in a record's headers and framing.
+
     const OutOptions& options_;
-    OtherWriters& others_;
-    std::string path_;
-    std::string query_;
-    std::string source_ = source_of(options_);
-    Writer writer_{options_.settings, options_.topic};
-    PatientClient client_{options_.cluster, 0, after_grace(time_to_settle, is_interrupted)};
+    Progress& progress_;
+    Batching& batching_;
+    Partitioner partitioner_ = partitioner_in(options_.settings);
+    std::string source_ = options_.part.empty() ? options_.consumer : options_.consumer + " " + options_.part;
+    PatientClient kafka_waits_{options_.cluster, 0, after_grace(time_to_settle, is_interrupted)};
+    PatientClient acknowledger_{options_.cluster, 0, after_grace(time_to_settle, is_interrupted)};
+    FencedWriter writer_{with_batch_size(), options_.topic, progress_.own_name(), kafka_waits_};
+    Note note_;
     std::string process_;
     std::string type_;
-    std::string latest_id_;
-    bool is_marked_ = true;
-    Instant next_mark_;
-    std::deque<Mark> marks_;  // Ids to acknowledge, each once Kafka has so many records.
+    std::string latest_id_;  // Of the open transaction's last record.
+    std::string unacknowledged_id_;
+    Instant committed_at_;
+    Instant next_acknowledgement_;
     std::future<void> acknowledging_;
 };
 
 }  // namespace
 
 void bridge_out(const OutOptions& options) {
-    if (const auto given = options.settings.find("partitioner");
-        given != options.settings.end() && given->second == "random")
-        throw std::runtime_error(
-            "the setting partitioner cannot be random, or a process's records would lose their order");
-    OtherWriters others(options);
+    // A bad setting must stop it before it fences a bridge that works.
+    std::ignore = partitioner_in(options.settings);
+    if (options.settings.contains("transactional.id"))
+        throw std::runtime_error("the setting transactional.id is the bridge's own, or records could be lost");
+    std::ignore = Writer(options.settings, options.topic, "unused");
+
+    Batching batching;
+    if (const auto given = options.settings.find("batch.size"); given != options.settings.end())
+        batching.most_bytes = std::stoul(given->second);
+    PatientClient client(options.cluster, 0, is_interrupted);
+    client.ask({.target = "/v1/consumers/" + rest::percent_encode(options.consumer)});
+    Duration patience = shortest_standing_by;
+    bool is_fenced = false;
     start_again_after_passing_errors([&] {
-        others.start_again();
-        ConsumerWriter(options, others).run();
+        Progress progress(options, find_any_id(options, client), client);
+        std::ignore = progress.count_partitions();
+        if (is_fenced) stand_by(options, progress, patience, client);
+        if (std::exchange(is_fenced, false)) log("No other bridge writes these records, so this one takes over.");
+        const Instant began = steady_now();
+        batching.records_in_transaction = 0;
+        try {
+            ConsumerWriter(options, progress, batching).run();
+        } catch (const KafkaError& error) {
+            if (error.is_about_size() && batching.records_in_transaction > 1 && batching.most_bytes > 1)
+                return log("Kafka refuses a batch, so the next have up to {} bytes.", batching.most_bytes /= 2);
+            if (!error.is_fenced()) throw;
+            log("Another bridge has taken over, or a transaction has timed out, so this one stands by.");
+            is_fenced = true;
+            // If the other is only slow, each must give it longer.
+            const bool is_contested = steady_now() - began < patience;
+            patience = is_contested ? std::min(2 * patience, longest_standing_by) : shortest_standing_by;
+        }
     });
 }
 

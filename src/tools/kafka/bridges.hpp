@@ -25,6 +25,7 @@ struct OutOptions {
     std::string consumer;
     std::string part;  // Such as "0/4", or empty.
     std::string topic;
+    bool uses_added_partitions = false;
 };
 void bridge_out(const OutOptions& options);
 

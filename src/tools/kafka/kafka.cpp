@@ -3,15 +3,17 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <atomic>
 #include <boost/algorithm/string/trim.hpp>
 #include <sstream>
 #include <thread>
 
 #include "io/config/text_file.hpp"
-#include "tools/kafka/running.hpp"
 
 namespace tandem::kafka {
 namespace {
+
+using namespace std::chrono_literals;
 
 using ErrorText = std::array<char, 512>;
 
@@ -20,8 +22,17 @@ void log_from_library(const rd_kafka_t* /*handle*/, int /*level*/, const char* k
     if (std::string_view(kind) != "CONFWARN") log("Kafka: {}", text);
 }
 
+// A broker that restarts can fail a login too, so one failure is no reason to give up.
+constexpr Duration time_to_log_in = 15s;
+std::atomic<Instant> latest_failed_login;
+
+// The library has logged it already.
+void note_error(rd_kafka_t* /*handle*/, int code, const char* /*text*/, void* /*owner*/) {
+    if (code == RD_KAFKA_RESP_ERR__AUTHENTICATION) latest_failed_login = steady_now();
+}
+
 std::string setting_in(const Config& config, const std::string& name) {
-    std::array<char, 64> value{};
+    std::array<char, 512> value{};
     std::size_t size = value.size();
     rd_kafka_conf_get(config.get(), name.c_str(), value.data(), &size);
     return value.data();
@@ -60,6 +71,8 @@ Settings read_settings(const std::string& brokers, const std::filesystem::path& 
 Config make_config(const Settings& usual, const Settings& given, const Settings& required) {
     Config config(rd_kafka_conf_new());
     rd_kafka_conf_set_log_cb(config.get(), log_from_library);
+    rd_kafka_conf_set_error_cb(config.get(), note_error);
+    apply_settings(config, {{"socket.nagle.disable", "true"}});
     apply_settings(config, usual);
     apply_settings(config, required);
     Settings before;  // As librdkafka spells them. It has several names for some, and several words for a value.
@@ -84,17 +97,14 @@ Handle make_lone_reader(Settings usual, Settings given) {
     usual["fetch.wait.max.ms"] = "10";
     given["enable.auto.commit"] = given["auto.commit.enable"] = "false";
     given["enable.partition.eof"] = "true";
-    given["auto.offset.reset"] = "earliest";
+    given["auto.offset.reset"] = "error";
     return make_handle(RD_KAFKA_CONSUMER, make_config(usual, given, {}));
 }
 
-rd_kafka_resp_err_t count_partitions(const Handle& handle, const Topic& topic, int wait_ms, int& count) {
-    const rd_kafka_metadata_t* found = nullptr;
-    if (const rd_kafka_resp_err_t error = rd_kafka_metadata(handle.get(), 0, topic.get(), &found, wait_ms))
-        return error;
-    count = found->topic_cnt == 1 ? found->topics->partition_cnt : 0;
-    rd_kafka_metadata_destroy(found);
-    return count == 0 ? RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART : RD_KAFKA_RESP_ERR_NO_ERROR;
+Topic make_topic(const Handle& handle, const std::string& name) {
+    Topic topic(rd_kafka_topic_new(handle.get(), name.c_str(), nullptr));
+    if (!topic) throw std::runtime_error(fmt::format("{:?} cannot be the name of a topic", name));
+    return topic;
 }
 
 std::string_view key_of(const rd_kafka_message_t& record) {
@@ -107,6 +117,11 @@ std::string_view value_of(const rd_kafka_message_t& record) {
 
 bool KafkaError::is_about_size() const {
     return code == RD_KAFKA_RESP_ERR_MSG_SIZE_TOO_LARGE || code == RD_KAFKA_RESP_ERR_RECORD_LIST_TOO_LARGE;
+}
+
+bool KafkaError::is_fenced() const {
+    return code == RD_KAFKA_RESP_ERR__FENCED || code == RD_KAFKA_RESP_ERR_PRODUCER_FENCED ||
+           code == RD_KAFKA_RESP_ERR_INVALID_PRODUCER_EPOCH;
 }
 
 bool KafkaError::lasts() const {
@@ -122,6 +137,9 @@ bool KafkaError::lasts() const {
         case RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED:
         case RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED:
         case RD_KAFKA_RESP_ERR_CLUSTER_AUTHORIZATION_FAILED:
+        case RD_KAFKA_RESP_ERR_TRANSACTIONAL_ID_AUTHORIZATION_FAILED:
+        case RD_KAFKA_RESP_ERR_INVALID_TRANSACTION_TIMEOUT:
+        case RD_KAFKA_RESP_ERR_OFFSET_METADATA_TOO_LARGE:
         case RD_KAFKA_RESP_ERR__UNSUPPORTED_FEATURE:
         case RD_KAFKA_RESP_ERR_UNSUPPORTED_VERSION:
         case RD_KAFKA_RESP_ERR_UNSUPPORTED_FOR_MESSAGE_FORMAT:
@@ -144,33 +162,51 @@ void start_again_after_passing_errors(const std::function<void()>& work) {
         } catch (const KafkaError& error) {
             if (error.lasts()) throw;
             log("Starting again, since the bridge {}", error.what());
-            std::this_thread::sleep_for(std::chrono::milliseconds(500));
+            std::this_thread::sleep_for(500ms);
         }
     }
 }
 
-Writer::Writer(const Settings& given, const std::string& topic) : topic_name_(topic) {
+void ask_until_answered(const Handle& handle, std::string_view what, const PatientClient& client,
+                        const std::function<rd_kafka_resp_err_t()>& ask) {
+    const Instant began = steady_now();
+    rd_kafka_resp_err_t logged{};
+    for (rd_kafka_resp_err_t code{}; (code = ask()) != RD_KAFKA_RESP_ERR_NO_ERROR; client.pause(100ms)) {
+        rd_kafka_poll(handle.get(), 0);
+        if (latest_failed_login.load() > began + time_to_log_in) code = RD_KAFKA_RESP_ERR__AUTHENTICATION;
+        const KafkaError error(code, fmt::format("cannot {}: {}", what, rd_kafka_err2str(code)));
+        if (error.lasts()) throw KafkaError(error);
+        if (steady_now() - began > 3s && std::exchange(logged, code) != code)
+            log("Waiting for Kafka, since the bridge {}", error.what());
+    }
+}
+
+Writer::Writer(const Settings& given, const std::string& topic, const std::string& transactional_id)
+    : topic_name_(topic) {
     // The partitioner is that of Kafka's own clients, so that a key lands where they would put it.
     // Only the broker knows how large a record may be.
-    const Settings usual{{"partitioner", "murmur2_random"},
-                         {"linger.ms", "5"},
-                         {"compression.codec", "lz4"},
-                         {"message.max.bytes", "1000000000"}};
-    Config config = make_config(usual, given,
-                                {{"enable.idempotence", "true"},
-                                 {"enable.gapless.guarantee", "true"},
-                                 {"request.required.acks", "all"},
-                                 {"message.timeout.ms", "0"},
-                                 {"delivery.report.only.error", "false"}});
+    Settings usual{{"partitioner", "murmur2_random"},
+                   {"linger.ms", "5"},
+                   {"compression.codec", "lz4"},
+                   {"message.max.bytes", "1000000000"}};
+    Settings required{
+        {"enable.idempotence", "true"}, {"request.required.acks", "all"}, {"delivery.report.only.error", "false"}};
+    if (transactional_id.empty()) {
+        required.insert({{"enable.gapless.guarantee", "true"}, {"message.timeout.ms", "0"}});
+    } else {
+        required["transactional.id"] = transactional_id;
+        // A dead writer's open transaction holds up the topic's readers for so long, unless another starts.
+        usual["transaction.timeout.ms"] = "30000";
+    }
+    Config config = make_config(usual, given, required);
     rd_kafka_conf_set_opaque(config.get(), this);
     rd_kafka_conf_set_dr_msg_cb(config.get(), on_delivery);
     handle_ = make_handle(RD_KAFKA_PRODUCER, std::move(config));
-    topic_.reset(rd_kafka_topic_new(handle_.get(), topic.c_str(), nullptr));
-    if (!topic_) throw std::runtime_error(fmt::format("{:?} cannot be the name of a topic", topic));
+    topic_ = make_topic(handle_, topic);
 }
 
 bool Writer::write(std::string_view key, std::string_view value, std::span<const Header> headers,
-                   const rd_kafka_message_t* original) {
+                   const rd_kafka_message_t* original, std::int32_t partition) {
     if (failure_) return false;
     rd_kafka_headers_t* all = nullptr;
     const bool has_own = original != nullptr && rd_kafka_message_headers(original, &all) == RD_KAFKA_RESP_ERR_NO_ERROR;
@@ -178,7 +214,7 @@ bool Writer::write(std::string_view key, std::string_view value, std::span<const
     for (const auto& [name, text] : headers)
         rd_kafka_header_add(all, name, -1, text.data(), static_cast<ssize_t>(text.size()));
 
-    std::array<rd_kafka_vu_t, 6> parts{};
+    std::array<rd_kafka_vu_t, 7> parts{};
     // librdkafka copies the key and the value. NOLINTBEGIN(cppcoreguidelines-pro-type-const-cast)
     parts[0] = {RD_KAFKA_VTYPE_KEY, {.mem = {const_cast<char*>(key.data()), key.size()}}};
     parts[1] = {RD_KAFKA_VTYPE_VALUE, {.mem = {const_cast<char*>(value.data()), value.size()}}};
@@ -187,12 +223,12 @@ bool Writer::write(std::string_view key, std::string_view value, std::span<const
     parts[3] = {RD_KAFKA_VTYPE_RKT, {.rkt = topic_.get()}};
     parts[4] = {RD_KAFKA_VTYPE_HEADERS, {.headers = all}};
     parts[5] = {RD_KAFKA_VTYPE_OPAQUE, {.ptr = &is_confirmed_.emplace_back(false)}};
-    rd_kafka_error_t* const error = rd_kafka_produceva(handle_.get(), parts.data(), parts.size());
+    parts[6] = {RD_KAFKA_VTYPE_PARTITION, {.i32 = partition}};
+    const Error error(rd_kafka_produceva(handle_.get(), parts.data(), parts.size()));
     unanswered_ += error == nullptr ? 1 : 0;
     if (error == nullptr) return true;
 
-    const rd_kafka_resp_err_t code = rd_kafka_error_code(error);
-    rd_kafka_error_destroy(error);
+    const rd_kafka_resp_err_t code = rd_kafka_error_code(error.get());
     rd_kafka_headers_destroy(all);
     is_confirmed_.pop_back();
     if (code != RD_KAFKA_RESP_ERR__QUEUE_FULL) fail(key, code);
@@ -214,7 +250,8 @@ void Writer::on_delivery(rd_kafka_t* /*handle*/, const rd_kafka_message_t* recor
 void Writer::fail(std::string_view key, rd_kafka_resp_err_t error) {
     // These only follow from another record's failure, which may be reported after them.
     const auto is_echo = [](rd_kafka_resp_err_t code) {
-        return code == RD_KAFKA_RESP_ERR__FATAL || code == RD_KAFKA_RESP_ERR__PURGE_QUEUE;
+        return code == RD_KAFKA_RESP_ERR__FATAL || code == RD_KAFKA_RESP_ERR__PURGE_QUEUE ||
+               code == RD_KAFKA_RESP_ERR__STATE;
     };
     if (failure_ && (failure_->lasts() || is_echo(error))) return;
     std::array<char, 512> cause{};

@@ -13,6 +13,8 @@
 #include <stdexcept>
 #include <string>
 
+#include "tools/kafka/running.hpp"
+
 namespace tandem::kafka {
 
 template <auto Destroy>
@@ -20,6 +22,7 @@ struct Destroyer {
     void operator()(auto* object) const { Destroy(object); }
 };
 using Config = std::unique_ptr<rd_kafka_conf_t, Destroyer<rd_kafka_conf_destroy>>;
+using Error = std::unique_ptr<rd_kafka_error_t, Destroyer<rd_kafka_error_destroy>>;
 using Handle = std::unique_ptr<rd_kafka_t, Destroyer<rd_kafka_destroy>>;
 using Queue = std::unique_ptr<rd_kafka_queue_t, Destroyer<rd_kafka_queue_destroy>>;
 using Record = std::unique_ptr<rd_kafka_message_t, Destroyer<rd_kafka_message_destroy>>;
@@ -33,9 +36,9 @@ Settings read_settings(const std::string& brokers, const std::filesystem::path& 
 // The user's `given` settings override the `usual` ones. They are refused if they differ from the `required`.
 Config make_config(const Settings& usual, const Settings& given, const Settings& required);
 Handle make_handle(rd_kafka_type_t type, Config config);
-// Outside any group. It is told when it has reached a partition's end, and goes to the start if its offset is gone.
+// Outside any group. It is told when it has reached a partition's end, and when Kafka lacks its offset.
 Handle make_lone_reader(Settings usual, Settings given);
-rd_kafka_resp_err_t count_partitions(const Handle& handle, const Topic& topic, int wait_ms, int& count);
+Topic make_topic(const Handle& handle, const std::string& name);
 
 std::string_view key_of(const rd_kafka_message_t& record);
 std::string_view value_of(const rd_kafka_message_t& record);
@@ -45,6 +48,8 @@ struct KafkaError : std::runtime_error {
     KafkaError(rd_kafka_resp_err_t error, const std::string& text) : std::runtime_error(text), code(error) {}
 
     [[nodiscard]] bool is_about_size() const;
+    // Another writer has taken the transactional id, or the transaction has timed out.
+    [[nodiscard]] bool is_fenced() const;
     // Whether it is about a record, a right or a setting, and so would meet the next reader or writer too.
     [[nodiscard]] bool lasts() const;
 
@@ -55,6 +60,11 @@ struct KafkaError : std::runtime_error {
 // something else than a KafkaError that does not last.
 void start_again_after_passing_errors(const std::function<void()>& work);
 
+// Asks again through any outage, which it logs. `ask` must return within seconds. Throws a KafkaError that lasts, which
+// says that the bridge cannot do `what`, or what the client's `pause` does.
+void ask_until_answered(const Handle& handle, std::string_view what, const PatientClient& client,
+                        const std::function<rd_kafka_resp_err_t()>& ask);
+
 struct Header {
     const char* name;
     std::string_view value;
@@ -63,7 +73,8 @@ struct Header {
 // Writes to one topic, in order for each key, and waits through outages. For one thread at a time.
 class Writer {
 public:
-    Writer(const Settings& given, const std::string& topic);
+    // With a transactional id, it writes only within transactions, and gives up when one times out.
+    Writer(const Settings& given, const std::string& topic, const std::string& transactional_id = {});
     Writer(const Writer&) = delete;
     Writer& operator=(const Writer&) = delete;
     ~Writer() = default;
@@ -71,8 +82,10 @@ public:
     // False, with nothing written, if too many wait or it has failed: poll, and try again unless it has. It keeps the
     // headers of `original`, if any.
     [[nodiscard]] bool write(std::string_view key, std::string_view value, std::span<const Header> headers,
-                             const rd_kafka_message_t* original = nullptr);
+                             const rd_kafka_message_t* original = nullptr,
+                             std::int32_t partition = RD_KAFKA_PARTITION_UA);
     void poll(int wait_ms);
+    [[nodiscard]] const Handle& handle() const { return handle_; }
     // It writes nothing more after one. Until it is idle, a failure that lasts may replace one that does not.
     [[nodiscard]] const std::optional<KafkaError>& failure() const { return failure_; }
     // Kafka has answered for each record.

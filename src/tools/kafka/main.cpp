@@ -55,6 +55,8 @@ int run_bridge(int argc, char** argv) {
     from_kafka.add_flag("--accept-gap", in.accepts_gap, "Go on though Kafka has deleted records that were not read");
     to_kafka.add_option("--consumer", out.consumer, "As `tandem consumer set` has made it")->required();
     to_kafka.add_option("--part", out.part, "Such as 0/4, if four bridges share the consumer");
+    to_kafka.add_flag("--use-added-partitions", out.uses_added_partitions,
+                      "Move keys to the partitions that the topic has gained, once its readers have caught up");
     try {
         app.parse(argc, argv);
     } catch (const CLI::ParseError& error) {

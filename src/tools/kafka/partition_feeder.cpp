@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "module/schema/json.hpp"
 #include "module/schema/json_reader.hpp"
 #include "module/schema/utf8.hpp"
@@ -16,26 +14,12 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t largest_value = std::size_t{1} << 20U;
 constexpr Duration idle_check_interval = 10s;  // Each check costs a commit on every shard.
-constexpr Duration parked_check_interval = 1s;
-// Asking after all waiting records takes about 10 kB a second, and comes round long before a refusal is forgotten.
-constexpr Duration sweep_interval_per_byte = 100us;
-constexpr Duration longest_sweep_interval = 2min;
-constexpr const char* answer_is_forgotten = "perhaps: a handler has had it, and its answer is forgotten";
 
 std::string process_for(std::string_view pattern, const rd_kafka_message_t& record) {
-    constexpr std::string_view key = "$key";
-    constexpr std::string_view partition = "$partition";
-    std::string name;
-    for (std::size_t at = 0; (at = pattern.find('$')) != std::string_view::npos;) {
-        name += pattern.substr(0, at);
-        pattern.remove_prefix(at);
-        const bool is_key = pattern.starts_with(key);
-        if (is_key && record.key_len == 0) throw schema::JsonError("it has no key");
-        is_key ? name.append(key_of(record).substr(0, longest_key)) : name.append(std::to_string(record.partition));
-        pattern.remove_prefix(is_key ? key.size() : partition.size());
-    }
+    if (record.key_len == 0 && pattern.find("$key") != std::string_view::npos) throw schema::JsonError("it has no key");
+    std::string name = fill_pattern(pattern, key_of(record).substr(0, longest_key), record.partition);
     if (!schema::is_utf8(name)) throw schema::JsonError("its key is not UTF-8");
-    return name.append(pattern);
+    return name;
 }
 
 // It must be exactly one value, or it could add members to its line, or lines to the batch.
@@ -61,16 +45,13 @@ std::string detail_in(const boost::json::object& answer) {
 }  // namespace
 
 PartitionFeeder::PartitionFeeder(const InOptions& options, std::int32_t partition, const PositionRead& from,
-                                 PatientClient& client, RefusedTopic& refused, const RecordFinder& finder,
-                                 Duration refusals_last)
+                                 PatientClient& client, RefusedTopic& refused, RefusalQueue& queue)
     : options_(options),
       partition_(partition),
       producer_(producer_of(options, partition)),
       client_(client),
       refused_(refused),
-      finder_(finder),
-      refusals_last_(refusals_last),
-      copied_(producer_, client),
+      queue_(queue),
       timeline_(from.timeline),
       history_(from.history),
       position_(from.position),
@@ -87,11 +68,11 @@ void PartitionFeeder::add_input(const rd_kafka_message_t& record) {
     try {
         open_.push_back({&record, process_for(options_.to, record), body_in(record)});
     } catch (const schema::JsonError& error) {
-        refusals_.push_back({&record, error.what()});
+        refuse(record, error.what());
     }
 }
 
-void PartitionFeeder::feed(const std::vector<Record>& records) {
+void PartitionFeeder::feed(std::span<const Record> records) {
     for (const Record& record : records) {
         add_input(*record);
         if (!refusals_.empty() && options_.refused_to.empty()) break;
@@ -113,15 +94,10 @@ void PartitionFeeder::feed(const std::vector<Record>& records) {
         if (!options_.refused_to.empty()) {
             refused_.take(std::exchange(refusals_, {}), client_);
         } else if (!refusals_.empty()) {  // All before the first bad record are applied, and then the bridge stops.
-            const auto offset_of = [](const RefusedTopic::Refusal& refusal) { return refusal.record->offset; };
-            const std::int64_t bad = offset_of(std::ranges::min(refusals_, {}, offset_of));
+            const std::int64_t bad = std::ranges::min(refusals_, {}, &RefusedTopic::Refusal::offset).offset;
             std::erase_if(open_, [&](const Input& input) { return input.record->offset > bad; });
         }
-        // One process can hold up the partition until the cluster has forgotten what another has refused.
-        if (!open_.empty() && !parked_.empty() && steady_now() - asked_after_parked_at_ >= parked_check_interval) {
-            ask_after_parked();
-            store_marks(position_);
-        }
+        if (!open_.empty() && refusals_.empty()) queue_.drain_if_due(fed_through_);
         client_.pause(has_progress ? 0ms : 50ms);
     }
     refused_.take(refusals_, client_);
@@ -133,7 +109,6 @@ std::optional<std::string> PartitionFeeder::try_to_post(std::string_view batch) 
                                 "/v1/inputs",
                                 std::string(batch),
                                 {{"Accept", "application/x-ndjson;replies=immediate"}, {"Tandem-History", history_}}};
-    posted_at_ = steady_now();
     std::optional<rest::Response> response = client_.try_to_call(request);
     if (!response) {
         // A cluster answers 503 for good to the mark of one that has parted from it.
@@ -143,12 +118,6 @@ std::optional<std::string> PartitionFeeder::try_to_post(std::string_view batch) 
     if (response->status == 410) throw WentBack();
     if (!response->ok()) throw std::runtime_error(response->problem());
     return std::move(response->body);
-}
-
-std::string PartitionFeeder::post(std::string_view batch) {
-    while (true) {
-        if (std::optional<std::string> answers = try_to_post(batch)) return std::move(*answers);
-    }
 }
 
 // Each line names its process's number before, and the position. With both the shard knows that it has missed nothing.
@@ -193,35 +162,28 @@ void PartitionFeeder::note_applied(const Input& input) {
     latest = std::max(latest, input.number());
 }
 
-void PartitionFeeder::note_parked(const Input& input) {
-    auto& [process, inputs] = *parked_.try_emplace(input.to).first;
-    const std::int64_t offset = input.record->offset;
-    inputs.insert(std::ranges::upper_bound(inputs, offset, {}, &ParkedInput::offset),
-                  {offset, std::string(input.line), posted_at_, process});
+void PartitionFeeder::refuse(const rd_kafka_message_t& record, std::string why) {
+    refusals_.push_back(RefusedTopic::refusal_of(record, std::move(why)));
 }
 
-// For each number that the cluster keeps as a refusal, which it also does of a record that was dropped or erased.
-void PartitionFeeder::mark(std::string_view process, std::uint64_t number) {
-    if (!options_.refused_to.empty()) copied_.note(std::string(process), number);
+std::string PartitionFeeder::place_of(const Input& input) const {
+    return place_of_record(options_, partition_, input.record->offset);
 }
 
 void PartitionFeeder::note_perhaps_refused(const Input& input) {
-    if (copied_.covers(input.to, input.number())) return;
-    log("A handler has had {}, and may have refused it.", place_of_record(options_, *input.record));
-    if (options_.refused_to.empty()) return;
-    refusals_.push_back({input.record, answer_is_forgotten});
-    mark(input.to, input.number());
+    if (queue_.has_all()) return;
+    log("A handler has had {}, and may have refused it.", place_of(input));
+    if (!options_.refused_to.empty() && queue_.needs_copy(input.record->offset))
+        refuse(*input.record, "perhaps: a handler has had it, and its answer is forgotten or was dropped");
 }
 
 bool PartitionFeeder::settle(Input& input, std::string_view answer) {
     if (const Taken taken = taken_in(answer); taken != Taken::no) {
         if (!input.why_refused.empty()) {
-            refusals_.push_back({input.record, input.why_refused});
+            refuse(*input.record, input.why_refused);
         } else if (taken == Taken::parked) {
-            note_parked(input);
-        } else if (taken == Taken::dropped) {
-            mark(input.to, input.number());
-        } else if (taken == Taken::perhaps_refused) {
+            if (!queue_.will_tell_of(input.to)) return false;
+        } else if (taken != Taken::applied) {
             note_perhaps_refused(input);
         }
         note_applied(input);
@@ -241,11 +203,11 @@ bool PartitionFeeder::settle_refusal(Input& input, const boost::json::object& an
         if (is_blank && input.has_used_number) {
             throw std::runtime_error(fmt::format(
                 "the cluster has applied something else as {}. If the topic has been made anew, give another --name",
-                place_of_record(options_, *input.record)));
+                place_of(input)));
         }
         if (is_blank) {
             note_applied(input);
-            refusals_.push_back({input.record, "perhaps: its number has been used, but now " + input.why_refused});
+            refuse(*input.record, "perhaps: its number has been used, but now " + input.why_refused);
             return true;
         }
         input.has_used_number = true;
@@ -254,113 +216,26 @@ bool PartitionFeeder::settle_refusal(Input& input, const boost::json::object& an
     }
     const bool is_by_handler = answer.contains("by_handler");
     // These are no fault of the record's.
-    if (answer.at("status") != "refused" || (!is_by_handler && detail.starts_with("the token")))
-        throw std::runtime_error(fmt::format("cannot send {}: {}", place_of_record(options_, *input.record), detail));
+    if (answer.at("status") != "refused" || answer.contains("denied") ||
+        (!is_by_handler && detail.starts_with("the token")))
+        throw std::runtime_error(fmt::format("cannot send {}: {}", place_of(input), detail));
     if (is_by_handler) {
         note_applied(input);
-        mark(input.to, input.number());
+        if (!queue_.needs_copy(input.record->offset)) return true;
     } else if (!is_blank && !options_.refused_to.empty()) {
         input.why_refused = detail;
         return false;
     }
-    refusals_.push_back({input.record, is_blank && !is_by_handler ? input.why_refused : detail});
+    refuse(*input.record, is_blank && !is_by_handler ? input.why_refused : detail);
     return true;
-}
-
-bool PartitionFeeder::settle_parked(ParkedInput& input, std::string_view answer) {
-    const Taken taken = taken_in(answer);
-    if (taken == Taken::parked) input.waited_at = posted_at_;
-    if (answer.empty() || taken == Taken::parked) return false;
-    if (taken == Taken::applied) return true;
-    if (taken == Taken::no) {
-        const boost::json::object line = rest::parse_json(answer).as_object();
-        if (line.at("status") == "unknown") return false;
-        if (!line.contains("by_handler")) throw WentBack();  // It was no repeat.
-        late_refusals_[input.offset] = detail_in(line);
-    } else if (taken == Taken::perhaps_refused) {
-        log("The answer to offset {} of partition {} of {} is forgotten, and may have been a refusal.", input.offset,
-            partition_, options_.topic);
-        // An erasure forgets the answers sooner, and then no copy may be made.
-        if (!options_.refused_to.empty() && steady_now() - input.waited_at >= refusals_last_)
-            late_refusals_[input.offset] = answer_is_forgotten;
-    }
-    mark(input.process, static_cast<std::uint64_t>(input.offset) + 1);
-    return true;
-}
-
-void PartitionFeeder::copy_late_refusals() {
-    for (auto next = late_refusals_.begin(); next != late_refusals_.end();) {
-        const std::int64_t last = late_refusals_.rbegin()->first;
-        const std::vector<Record> records = finder_.find_from(partition_, next->first, last, client_);
-        const auto offset_of = [](const Record& record) { return record->offset; };
-        std::vector<RefusedTopic::Refusal> refusals;
-        const auto end =
-            late_refusals_.upper_bound(std::max(next->first, records.empty() ? 0 : records.back()->offset));
-        for (; next != end; ++next) {
-            const auto& [offset, why] = *next;
-            const auto found = std::ranges::lower_bound(records, offset, {}, offset_of);
-            if (found != records.end() && (*found)->offset == offset) {
-                refusals.push_back({found->get(), why});
-            } else {
-                log("Kafka no longer has the record at offset {} of partition {} of {}, which its handler has refused: "
-                    "{}",
-                    offset, partition_, options_.topic, why);
-            }
-        }
-        refused_.take(refusals, client_);
-    }
-    late_refusals_.clear();
-}
-
-// A repeat gets the handler's answer. A process's later inputs are asked after once its first has run. If it has parked
-// again, those that it has applied are still said to wait, so now and then a sweep asks after them all.
-void PartitionFeeder::ask_after_parked() {
-    asked_after_parked_at_ = steady_now();
-    const bool is_sweep = asked_after_parked_at_ >= next_sweep_;
-    std::int64_t bytes = 0;
-    const auto ask_after = [&](const std::vector<ParkedInput*>& inputs) {
-        post_in_batches(inputs, std::mem_fn(&ParkedInput::line), std::bind_front(&PartitionFeeder::post, this),
-                        [&](ParkedInput* input, std::string_view answer) {
-                            if (settle_parked(*input, answer)) input->line.clear();
-                            bytes += std::ssize(input->line);
-                        });
-    };
-    std::vector<ParkedInput*> asked;
-    asked.reserve(parked_.size());
-    for (auto& [process, inputs] : parked_) asked.push_back(&inputs.front());
-    ask_after(std::exchange(asked, {}));
-    for (auto& [process, inputs] : parked_) {
-        if (!is_sweep && !inputs.front().line.empty()) continue;
-        for (ParkedInput& later : std::span(inputs).subspan(1)) asked.push_back(&later);
-    }
-    ask_after(asked);
-    if (is_sweep)
-        next_sweep_ = steady_now() + std::min<Duration>(bytes * sweep_interval_per_byte, longest_sweep_interval);
-    copy_late_refusals();
-    for (auto& [process, inputs] : parked_) std::erase_if(inputs, [](const auto& each) { return each.line.empty(); });
-    std::erase_if(parked_, [](const auto& named) { return named.second.empty(); });
-}
-
-void PartitionFeeder::store_marks(std::uint64_t position) {
-    const auto is_open = [&](const std::string& process, std::uint64_t number) {
-        const auto waiting = parked_.find(process);
-        if (waiting != parked_.end() && std::cmp_less(waiting->second.front().offset, number)) return true;
-        return std::ranges::any_of(open_,
-                                   [&](const Input& one) { return one.number() <= number && one.to == process; });
-    };
-    copied_.store(position, is_open, std::bind_front(&PartitionFeeder::post, this));
 }
 
 void PartitionFeeder::store_position() {
-    ask_after_parked();
-    std::uint64_t settled = fed_through_;
-    for (const auto& [process, inputs] : parked_)
-        settled = std::min(settled, static_cast<std::uint64_t>(inputs.front().offset));
-    store_marks(settled);
-    if (settled == position_) return check_while_idle();
-    raise_position(client_, producer_, position_, settled, timeline_);
-    position_ = settled;
-    boost::unordered::erase_if(applied_, [&](const auto& named) { return named.second <= settled; });
+    queue_.drain_if_due(fed_through_);
+    if (has_stored_all()) return check_while_idle();
+    raise_position(client_, producer_, position_, fed_through_, timeline_);
+    position_ = fed_through_;
+    applied_.clear();
     last_asked_ = steady_now();
 }
 

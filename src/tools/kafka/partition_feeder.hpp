@@ -4,26 +4,21 @@
 
 #include <boost/json/object.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
+#include <span>
 
 #include "base/buffer.hpp"
-#include "tools/kafka/copied_refusals.hpp"
-#include "tools/kafka/positions.hpp"
-#include "tools/kafka/refused_topic.hpp"
+#include "tools/kafka/refusal_queue.hpp"
 
 namespace tandem::kafka {
 
 class PartitionFeeder {
 public:
-    // The cluster keeps a refusal for at least `refusals_last`, unless its process is erased.
     PartitionFeeder(const InOptions& options, std::int32_t partition, const PositionRead& from, PatientClient& client,
-                    RefusedTopic& refused, const RecordFinder& finder,
-                    Duration refusals_last = std::chrono::minutes(9));
+                    RefusedTopic& refused, RefusalQueue& queue);
 
-    // Returns once each is applied, waits at a parked process, or is in the topic for bad records. They must follow
-    // those of the last call.
-    void feed(const std::vector<Record>& records);
-    // It passes no record that waits at a parked process, whose handler may yet refuse it.
+    // Returns once each is applied, is in the topic for bad records, or waits at a parked process whose refusal the
+    // cluster would queue. They must follow those of the last call.
+    void feed(std::span<const Record> records);
     void store_position();
     [[nodiscard]] std::uint64_t position() const { return position_; }
     [[nodiscard]] bool has_stored_all() const { return position_ == fed_through_; }
@@ -42,31 +37,19 @@ private:
         [[nodiscard]] std::uint64_t number() const { return static_cast<std::uint64_t>(record->offset) + 1; }
     };
 
-    struct ParkedInput {
-        std::int64_t offset = 0;
-        std::string line;   // Empty once it is settled.
-        Instant waited_at;  // When it was last sent and then said to wait.
-        std::string_view process;
-    };
-
     void check_while_idle();
     void add_input(const rd_kafka_message_t& record);
     void fill_batch();
     void append_line(const Input& input, std::uint64_t after);
     // Empty if no box has served it for some seconds.
     [[nodiscard]] std::optional<std::string> try_to_post(std::string_view batch);
-    [[nodiscard]] std::string post(std::string_view batch);
+    void refuse(const rd_kafka_message_t& record, std::string why);
     void note_applied(const Input& input);
-    void note_parked(const Input& input);
-    void mark(std::string_view process, std::uint64_t number);
     void note_perhaps_refused(const Input& input);
-    // These three return false if it must be sent again.
+    // These two return false if it must be sent again.
     bool settle(Input& input, std::string_view answer);
     bool settle_refusal(Input& input, const boost::json::object& answer);
-    bool settle_parked(ParkedInput& input, std::string_view answer);
-    void ask_after_parked();
-    void copy_late_refusals();
-    void store_marks(std::uint64_t position);
+    [[nodiscard]] std::string place_of(const Input& input) const;
 
     const InOptions& options_;
     std::int32_t partition_;
@@ -75,22 +58,15 @@ private:
     std::string blank_start_;
     PatientClient& client_;
     RefusedTopic& refused_;
-    const RecordFinder& finder_;
-    Duration refusals_last_;
-    CopiedRefusals copied_;
+    RefusalQueue& queue_;
     std::string timeline_;
     std::string history_;
     Instant last_asked_ = steady_now();
-    Instant posted_at_;
-    Instant asked_after_parked_at_;
-    Instant next_sweep_;      // Then it asks after all that wait.
     std::uint64_t position_;  // As it is stored.
     std::uint64_t fed_through_;
     std::vector<Input> open_;
     Buffer batch_;
-    std::map<std::string, std::vector<ParkedInput>> parked_;  // By process, in order.
     std::vector<RefusedTopic::Refusal> refusals_;
-    std::map<std::int64_t, std::string> late_refusals_;  // Of records that had waited: the reasons, by offset.
     boost::unordered_flat_map<std::string, std::uint64_t> applied_;  // Each process's latest number past the position.
 };
 

@@ -17,30 +17,8 @@ constexpr std::uint64_t name_has_begun = 2;
 constexpr unsigned serial_shift = 33;
 constexpr std::uint64_t destination_mask = 0xFFFF'FFFFU;
 
-// The position of NAME:PARTITION:seen has a record's offset plus one, and below that its digest.
-constexpr unsigned digest_bits = 20;
-constexpr Duration landmark_interval = std::chrono::seconds(10);  // A bridge that starts reads that much again.
-// No topic is deleted, made and filled sooner.
-constexpr Duration shortest_lull = std::chrono::seconds(1);
-
-std::uint64_t landmark_at(const rd_kafka_message_t& record) {
-    const auto time = static_cast<std::uint64_t>(rd_kafka_message_timestamp(&record, nullptr));
-    const std::uint64_t digest = hash64(value_of(record), hash64(key_of(record), time));
-    const std::uint64_t number = static_cast<std::uint64_t>(record.offset) + 1;
-    return number > UINT64_MAX >> digest_bits ? 0 : number << digest_bits | digest >> (64 - digest_bits);
-}
-
-std::int64_t offset_of_landmark(std::uint64_t landmark) {
-    return static_cast<std::int64_t>(landmark >> digest_bits) - 1;
-}
-
 std::string position_path(std::string_view producer) {
     return fmt::format("/v1/producers/{}/position", rest::percent_encode(producer));
-}
-
-// For what the bridge has noted of itself, which stays true though a shard has lost it.
-std::uint64_t read_highest(PatientClient& client, std::string_view producer) {
-    return read_position_and_timeline(client, producer).highest;
 }
 
 std::string producer_of_change(const InOptions& options, std::int32_t partition) {
@@ -53,12 +31,30 @@ std::string producer_of(const InOptions& options, std::int32_t partition) {
     return fmt::format("{}:{}", options.name, partition);
 }
 
+std::string fill_pattern(std::string_view pattern, std::string_view key, std::int32_t partition) {
+    constexpr std::string_view key_word = "$key";
+    constexpr std::string_view partition_word = "$partition";
+    std::string name;
+    for (std::size_t at = 0; (at = pattern.find('$')) != std::string_view::npos;) {
+        name += pattern.substr(0, at);
+        pattern.remove_prefix(at);
+        const bool is_key = pattern.starts_with(key_word);
+        is_key ? name.append(key) : name.append(std::to_string(partition));
+        pattern.remove_prefix(is_key ? key_word.size() : partition_word.size());
+    }
+    return name.append(pattern);
+}
+
 PositionRead read_position_and_timeline(PatientClient& client, std::string_view producer) {
     rest::Response response = client.ask({.target = position_path(producer)});
     const boost::json::object body = response.json().as_object();
     return {body.at("position").to_number<std::uint64_t>(),
             body.at(body.contains("highest") ? "highest" : "position").to_number<std::uint64_t>(),
             response.headers["tandem-timeline"], response.headers["tandem-history"]};
+}
+
+std::uint64_t read_highest(PatientClient& client, std::string_view producer) {
+    return read_position_and_timeline(client, producer).highest;
 }
 
 void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,
@@ -126,51 +122,6 @@ void PartitionClaim::give_up(bool has_caught_up) {
 
 void PartitionClaim::store(bool is_open) {
     raise_position(client_, producer_, 0, ++serial_ << serial_shift | destination_ << 1U | (is_open ? 1U : 0U));
-}
-
-Landmark::Landmark(const InOptions& options, std::int32_t partition, const RecordFinder& finder, PatientClient& client)
-    : options_(options),
-      partition_(partition),
-      finder_(finder),
-      producer_(producer_of(options, partition) + ":seen"),
-      stored_(read_highest(client, producer_)) {}
-
-std::int64_t Landmark::offset_to_read_from(std::int64_t first, std::int64_t oldest) const {
-    const std::int64_t offset = offset_of_landmark(stored_);
-    return std::clamp(offset < oldest ? first - 1 : offset, oldest, first);
-}
-
-void Landmark::compare_with(const rd_kafka_message_t& record) const {
-    if (record.offset != offset_of_landmark(stored_) || landmark_at(record) == stored_) return;
-    throw std::runtime_error(fmt::format(
-        "partition {} of {} has another record at offset {} than the cluster has had. If the topic has been made "
-        "anew, give another --name. To go on from the position all the same, delete the producer {}",
-        partition_, options_.topic, record.offset, producer_));
-}
-
-void Landmark::find_again(const PatientClient& client) const {
-    if (stored_ == 0) return;
-    if (const Record found = finder_.find(partition_, offset_of_landmark(stored_), client)) compare_with(*found);
-}
-
-void Landmark::pass(const std::vector<Record>& records, const PatientClient& client) {
-    if (records.empty()) return;
-    if (steady_now() - passed_at_ >= shortest_lull) find_again(client);
-    passed_at_ = steady_now();
-    for (const Record& record : records) compare_with(*record);
-    latest_ = landmark_at(*records.back());
-}
-
-void Landmark::store(PatientClient& client) {
-    if (latest_ <= stored_) return;
-    find_again(client);
-    raise_position(client, producer_, 0, latest_);
-    stored_ = latest_;
-    next_store_ = steady_now() + landmark_interval;
-}
-
-bool Landmark::is_due() const {
-    return steady_now() >= next_store_;
 }
 
 }  // namespace tandem::kafka

@@ -3,8 +3,7 @@
 #pragma once
 
 #include "tools/kafka/bridges.hpp"
-#include "tools/kafka/record_finder.hpp"
-#include "tools/kafka/running.hpp"
+#include "tools/kafka/lookups.hpp"
 
 namespace tandem::kafka {
 
@@ -12,6 +11,8 @@ namespace tandem::kafka {
 struct WentBack {};
 
 std::string producer_of(const InOptions& options, std::int32_t partition);
+// The pattern is as for --to.
+std::string fill_pattern(std::string_view pattern, std::string_view key, std::int32_t partition);
 
 struct PositionRead {
     std::uint64_t position = 0;
@@ -20,15 +21,11 @@ struct PositionRead {
     std::string history;        // With this mark, no other cluster takes them.
 };
 PositionRead read_position_and_timeline(PatientClient& client, std::string_view producer);
+// For what the bridge has noted of itself, which stays true though a shard has lost it.
+std::uint64_t read_highest(PatientClient& client, std::string_view producer);
 // Throws WentBack if it is below `from`, or the cluster has left the timeline.
 void raise_position(PatientClient& client, std::string_view producer, std::uint64_t from, std::uint64_t to,
                     const std::string& timeline = {});
-
-// The offsets that Kafka has of a partition.
-struct Offsets {
-    std::int64_t oldest = 0;
-    std::int64_t end = 0;
-};
 
 // A new name starts at each partition's oldest record. This stores those offsets, and then that the name has begun.
 // From then on, a position of 0 is the offset 0, also in a partition that is added.
@@ -46,6 +43,8 @@ public:
 
     // For a reader that has stored the position of all that it has sent. `has_caught_up` if it has been at the end.
     void give_up(bool has_caught_up);
+    // Whether an earlier bridge may have sent records past the position.
+    [[nodiscard]] bool was_left_open() const { return was_left_open_; }
 
 private:
     void store(bool is_open);
@@ -55,35 +54,6 @@ private:
     std::uint64_t destination_;  // A hash of --to.
     std::uint64_t serial_ = 0;
     bool was_left_open_ = false;
-};
-
-// An offset does not say which topic it is one of. So this keeps the offset and a digest of a record that was read
-// lately. A reader begins by finding that record again. Kafka need not tell a running reader that its topic has been
-// made anew, so that looks again after each lull, and before the landmark moves.
-class Landmark {
-public:
-    Landmark(const InOptions& options, std::int32_t partition, const RecordFinder& finder, PatientClient& client);
-
-    // For a reader that goes on at `first`. With no landmark yet, the record before that can become one.
-    [[nodiscard]] std::int64_t offset_to_read_from(std::int64_t first, std::int64_t oldest) const;
-    // These two throw std::runtime_error if another record lies in its place.
-    void pass(const std::vector<Record>& records, const PatientClient& client);
-    // Moves it to the last record that was passed.
-    void store(PatientClient& client);
-    [[nodiscard]] bool is_due() const;
-
-private:
-    void compare_with(const rd_kafka_message_t& record) const;
-    void find_again(const PatientClient& client) const;
-
-    const InOptions& options_;
-    std::int32_t partition_;
-    const RecordFinder& finder_;
-    std::string producer_;
-    std::uint64_t stored_;
-    std::uint64_t latest_ = 0;
-    Instant passed_at_ = steady_now();
-    Instant next_store_;
 };
 
 }  // namespace tandem::kafka

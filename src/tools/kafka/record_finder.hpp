@@ -1,26 +1,32 @@
-// Reads single records of a topic, beside the readers of its partitions.
+// Looks into a topic, beside the readers of its partitions.
 #pragma once
 
-#include <vector>
-
-#include "tools/kafka/kafka.hpp"
-#include "tools/kafka/running.hpp"
+#include "tools/kafka/lookups.hpp"
 
 namespace tandem::kafka {
 
-// Each partition is for one thread at a time.
+// Each partition is for one thread at a time. Each call outlasts any outage, and throws KafkaError or what the client's
+// `pause` does.
 class RecordFinder {
 public:
+    static constexpr std::int64_t most_records = 4000;
+
     RecordFinder(const Settings& settings, const std::string& topic);
 
-    // If Kafka has no record at that offset, it gives another or none. Outlasts any outage. Throws KafkaError, or what
-    // the client's `pause` does.
+    [[nodiscard]] const Handle& handle() const { return handle_; }
+    [[nodiscard]] Offsets offsets_of(std::int32_t partition, const PatientClient& client) const;
+    // Null if Kafka has no record at that offset.
     [[nodiscard]] Record find(std::int32_t partition, std::int64_t offset, const PatientClient& client) const;
-    // The same, and then those up to the offset `last` that Kafka has sent along with it.
-    [[nodiscard]] std::vector<Record> find_from(std::int32_t partition, std::int64_t offset, std::int64_t last,
+    // Those from `first` to `last`. If they are large it stops early, but not before the first.
+    [[nodiscard]] std::vector<Record> find_from(std::int32_t partition, std::int64_t first, std::int64_t last,
                                                 const PatientClient& client) const;
+    // Empty if Kafka has kept all that the leader of that epoch wrote before `end`. Otherwise it says what Kafka has.
+    [[nodiscard]] std::string explain_truncation(std::int32_t partition, std::int64_t end, std::int32_t epoch,
+                                                 const PatientClient& client) const;
 
 private:
+    class Reading;
+
     Handle handle_;
     Topic topic_;
 };

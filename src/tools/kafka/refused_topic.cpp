@@ -3,12 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 
 namespace tandem::kafka {
 
-std::string place_of_record(const InOptions& options, const rd_kafka_message_t& record) {
-    return fmt::format("the record at offset {} of partition {} of {}", record.offset, record.partition, options.topic);
+std::string place_of_record(const InOptions& options, std::int32_t partition, std::int64_t offset) {
+    return fmt::format("the record at offset {} of partition {} of {}", offset, partition, options.topic);
 }
 
 RefusedTopic::RefusedTopic(const InOptions& options) : options_(options) {
@@ -17,9 +16,9 @@ RefusedTopic::RefusedTopic(const InOptions& options) : options_(options) {
 
 void RefusedTopic::take(const std::vector<Refusal>& refusals, const PatientClient& client) {
     if (refusals.empty()) return;
-    const Refusal& first =
-        *std::ranges::min_element(refusals, {}, [](const Refusal& one) { return one.record->offset; });
-    const std::string what = fmt::format("{} is refused: {}", place_of_record(options_, *first.record), first.why);
+    const Refusal& first = *std::ranges::min_element(refusals, {}, &Refusal::offset);
+    const std::string what =
+        fmt::format("{} is refused: {}", place_of_record(options_, first.partition, first.offset), first.why);
     if (!writer_) throw std::runtime_error(what + ". To go on past such records, give --refused-to TOPIC");
     log("Writing {} to {}, since {}", refusals.size(), options_.refused_to, what);
     const std::lock_guard lock(mutex_);
@@ -45,20 +44,20 @@ void RefusedTopic::take(const std::vector<Refusal>& refusals, const PatientClien
 std::size_t RefusedTopic::write(std::span<const Refusal> refusals, bool is_bare, const PatientClient& client) {
     if (writer_->failure() || !writer_->is_idle()) writer_.emplace(options_.settings, options_.refused_to);
     const std::uint64_t before = writer_->confirmed();
-    for (const auto& [record, why] : refusals) {
-        const std::string partition = std::to_string(record->partition);
-        const std::string offset = std::to_string(record->offset);
-        const std::string size = std::to_string(record->len);
+    for (const Refusal& refusal : refusals) {
+        const std::string partition = std::to_string(refusal.partition);
+        const std::string offset = std::to_string(refusal.offset);
+        const std::string size = std::to_string(refusal.value.size());
         const std::size_t most_bytes = is_bare ? longest_key : SIZE_MAX;
-        const std::array<Header, 5> all{{{"tandem-refusal", std::string_view(why).substr(0, most_bytes)},
-                                         {"tandem-topic", options_.topic},
-                                         {"tandem-partition", partition},
-                                         {"tandem-offset", offset},
-                                         {"tandem-left-out", size}}};
-        const std::span headers = std::span(all).first(is_bare ? 5 : 4);
-        const std::string_view key = key_of(*record).substr(0, most_bytes);
-        const std::string_view value = is_bare ? "" : value_of(*record);
-        for (; !writer_->write(key, value, headers, is_bare ? nullptr : record) && !writer_->failure();
+        std::vector<Header> headers{{"tandem-refusal", std::string_view(refusal.why).substr(0, most_bytes)},
+                                    {"tandem-topic", options_.topic},
+                                    {"tandem-partition", partition},
+                                    {"tandem-offset", offset}};
+        if (is_bare) headers.push_back({"tandem-left-out", size});
+        if (refusal.record == nullptr) headers.push_back({"tandem-rebuilt", "true"});
+        const std::string_view key = refusal.key.substr(0, most_bytes);
+        const std::string_view value = is_bare ? "" : refusal.value;
+        for (; !writer_->write(key, value, headers, is_bare ? nullptr : refusal.record) && !writer_->failure();
              client.pause({}))
             writer_->poll(100);
     }

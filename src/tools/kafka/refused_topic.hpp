@@ -10,15 +10,23 @@ namespace tandem::kafka {
 
 inline constexpr std::size_t longest_key = 1024;
 
-std::string place_of_record(const InOptions& options, const rd_kafka_message_t& record);
+std::string place_of_record(const InOptions& options, std::int32_t partition, std::int64_t offset);
 
 // Any thread may use it.
 class RefusedTopic {
 public:
     struct Refusal {
-        const rd_kafka_message_t* record;
+        std::int32_t partition = 0;
+        std::int64_t offset = 0;
+        std::string_view key;
+        std::string_view value;
         std::string why;
+        // Null if Kafka no longer has it. Then the key is the process, and the value is the cluster's.
+        const rd_kafka_message_t* record = nullptr;
     };
+    static Refusal refusal_of(const rd_kafka_message_t& record, std::string why) {
+        return {record.partition, record.offset, key_of(record), value_of(record), std::move(why), &record};
+    }
 
     explicit RefusedTopic(const InOptions& options);
 

@@ -1,0 +1,36 @@
+# Kafka: knowing that an offset still means the same record
+
+**Problem.** A process takes a record for a repeat by its offset. If Kafka gives that offset to another record, the new one is skipped, and nothing says so. 0.6.1 compared one record, which it noted every 10 s after sending it.
+On Apache's broker a model lost 20 of 30 new records in two ways: a power cut took the last 20 records, all later than the compared one; and a topic made anew had a transaction's marker at the compared offset, which passed for "nothing to compare".
+
+## A topic made anew
+
+The bridge stores a hash of the topic's id. librdkafka goes on by itself in the new topic at the old offset, so the bridge also asks before it sends a batch, at most every 250 ms for all partitions together.
+Asking only after a lull, as before, misses new records that lie in the queue right behind old ones.
+
+The library sends that question to the broker that was last named as the controller. Its mock names one that does not exist, and every bridge waited for good. A dead broker would have stalled all partitions likewise, so the bridge asks one that has just answered.
+
+## A lost tail
+
+The plan was to store the leader's epoch with the position, as Kafka's own consumers do. **That is not enough here.** Their position is ahead of all that they have used. Ours is up to a second behind what has been sent, and processes remember those offsets.
+If the log is cut between the two, the position is sound, and new records are still skipped. So the bridge must know the furthest offset that any bridge may have sent.
+
+| Option | Verdict |
+|---|---|
+| Scan all processes for the producer's highest number when the leader has changed | A scan of millions for each partition, just when a broker has died |
+| Take an answer of `duplicate` for a record of a new epoch as proof | A gateway's own retry is answered so too, and a repeat can be answered `saved` |
+| Raise a position before each batch | Two commits on every shard for each batch of each partition. Kept only for tokens that cannot reach the next option's name |
+| **Before each batch, send a blank whose number is the last record's offset and digest, to a name that is no process** | One commit on one shard. Chosen |
+
+Kafka loses only the end of a log, so if that record is there, all before it are. If no record is there, it was compacted away or lost, and the stored epoch decides: the library asks the leader where that epoch ended.
+A running bridge ends a batch where the epoch changes, and looks for the record then.
+
+A cut is not ordered with what a client has seen, so a backup can have an input and lack the mark before it. A loss of exactly those records in Kafka, together with a restore from that backup, would go unseen.
+So would a loss whose offsets Kafka has refilled and then deleted, all while no bridge ran.
+
+The bridge stops, and does not renumber. Going on by itself needs the offset at which the logs part, which the library gives only within an error's text, and a decision about records between the position and that offset, which is the operator's.
+
+## Markers
+
+A partition can end with markers and aborted records. The position stayed before them, so the group's lag never reached 0, and once they had expired the next bridge took them for a gap.
+Raising the position past them looks like the cure, and loses records: Kafka can lose the markers and put records there, and the last record still stands. So the position stays, and a separate mark says how far there was no record.

@@ -1,0 +1,297 @@
+// The bridge to Kafka when it is stopped, killed, frozen, replaced, divided or restored.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "kafka/plant_rig.hpp"
+#include "services/http_service.hpp"
+#include "tools/kafka/fenced_writer.hpp"
+
+namespace tandem::support {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+void give_orders(TestCluster& cluster, int homes, int each = 1) {
+    static int orders = 0;
+    std::string batch;
+    for (int made = 0; made < homes * each; ++made) {
+        batch += fmt::format(R"({{"to":"home/{}","type":"Dispatch","body":{{"mode":1}},"producer":"p{}","seq":{}}})",
+                             made % homes, orders, made / homes + 1) +
+                 '\n';
+    }
+    ++orders;
+    ASSERT_TRUE(eventually([&] {
+        const std::string answers = cluster.client().call({"POST", "/v1/inputs", batch}).body;
+        return std::ranges::count(answers, '\n') == homes * each && answers.find("unknown") == std::string::npos;
+    }));
+}
+
+std::int64_t backlog_of(TestCluster& cluster) {
+    return cluster.client().get("/v1/consumers/orders").at("records").as_int64();
+}
+
+struct KafkaWrites : testing::Test {
+    KafkaWrites() { run(cluster, {"consumer", "set", "orders", "--prefix", "home/"}); }
+
+    std::unique_ptr<Program> start_at(const TestCluster& source, std::vector<std::string> more = {}) const {
+        more.insert(more.begin(), {"out", "--consumer", "orders", "--topic", "orders"});
+        return start_bridge(source, kafka, more);
+    }
+    std::unique_ptr<Program> start(const std::string& settings = "") const {
+        return start_at(cluster, {"--config", kafka.file_with(settings)});
+    }
+    bool is_acknowledged() {
+        return eventually([&] { return backlog_of(cluster) == 0; });
+    }
+    // As a bridge does that is killed between its commit and its acknowledgement.
+    void write_without_acknowledging(std::vector<std::string> more = {}) {
+        static int tokens = 0;
+        const Outcome made = cluster.tandem({"token", "create", std::to_string(++tokens), "--role", "read", "--json"});
+        more.insert(more.end(), {"--token", std::string(made.json().at("token").as_string())});
+        const std::int64_t before = kafka.count("orders");
+        ASSERT_THAT(expect_failure(*start_at(cluster, more)), HasSubstr("needs the role send"));
+        ASSERT_TRUE(eventually([&] { return kafka.count("orders") > before; }));
+    }
+    // Kafka tells a writer of its commit a moment before readers can see it.
+    void expect_each_once_in_order(int homes, int each) {
+        EXPECT_TRUE(eventually([&] { return kafka.count("orders") >= homes * each; }));
+        std::map<std::string, std::vector<int>> numbers;
+        for (const KafkaRecord& record : kafka.read("orders"))
+            numbers[record.key].push_back(std::stoi(record.headers.at("tandem-number")));
+        std::vector<int> expected(static_cast<std::size_t>(each));
+        std::iota(expected.begin(), expected.end(), 1);
+        EXPECT_EQ(std::ssize(numbers), homes);
+        EXPECT_THAT(numbers, testing::Each(testing::Pair(testing::_, expected)));
+    }
+    void make_anew(int partitions, const kafka::Settings& settings = {}) const {
+        kafka.remove("orders");
+        kafka.create("orders", partitions, settings);
+    }
+
+    RealKafka kafka{{{"orders", 1}}};
+    TestCluster cluster{{.module = PLANT, .boxes = 3}};
+};
+
+TEST_F(KafkaWrites, AreAcknowledgedOnlyOnceKafkaHasThemAndAreNotRepeatedAfterAStop) {
+    auto bridge = start();
+    give_orders(cluster, 1);
+    ASSERT_TRUE(is_acknowledged());
+    RealKafka::broker().signal(SIGSTOP);
+    give_orders(cluster, 1, 2);
+    std::this_thread::sleep_for(1s);
+    EXPECT_EQ(backlog_of(cluster), 2);
+    RealKafka::broker().signal(SIGCONT);
+    EXPECT_TRUE(is_acknowledged());
+    stop(*bridge);
+
+    cluster.send("home/0", "Dispatch", R"({"mode":"discharge"})");
+    bridge = start();
+    expect_each_once_in_order(1, 4);
+    std::vector<std::string> written;
+    for (const auto& [key, value, headers] : kafka.read("orders"))
+        written.push_back(fmt::format("{} {} {}", key, headers.at("tandem-type"), value));
+    EXPECT_THAT(written, ElementsAre(R"(home/0 Order {"mode":1,"by":"admin"})", testing::_, testing::_,
+                                     HasSubstr(R"(Order {"mode":2)")));
+}
+
+TEST_F(KafkaWrites, AreNotRepeatedAfterAStopThatFindsTheQueueFull) {
+    give_orders(cluster, 1, 2000);
+    const auto slow = start("queue.buffering.max.messages=5");
+    ASSERT_TRUE(eventually([&] { return !kafka.read("orders", {{"isolation.level", "read_uncommitted"}}).empty(); }));
+    stop(*slow);
+    const auto next = start();
+    EXPECT_TRUE(is_acknowledged());
+    expect_each_once_in_order(1, 2000);
+}
+
+// Nothing that the next bridge needs lies in the topic, so neither other writers nor retention can hide it.
+TEST_F(KafkaWrites, AreNotRepeatedAfterABridgeThatEndedBeforeItsAcknowledgement) {
+    give_orders(cluster, 1, 3);
+    ASSERT_NO_FATAL_FAILURE(write_without_acknowledging());
+    const std::int64_t written = kafka.count("orders");
+    kafka.expire("orders");
+    const kafka::PatientClient waiter = kafka.waiter();
+    kafka::FencedWriter stranger(kafka.settings(), kafka.name("orders"), kafka.name("stranger"), waiter);
+    stranger.write(0, "other", "{}", {});
+    const auto next = start();
+    give_orders(cluster, 1);
+    EXPECT_TRUE(is_acknowledged());
+    stranger.commit("any");
+    EXPECT_TRUE(eventually([&] { return written + kafka.count("orders") >= 5; }));
+    EXPECT_EQ(written + kafka.count("orders"), 5);
+}
+
+TEST_F(KafkaWrites, KeepEachKeyToItsPartitionUntilTheyAreToldToUseAddedOnes) {
+    const auto write_all = [&](const std::vector<std::string>& flags) {
+        const auto bridge = start_at(cluster, flags);
+        give_orders(cluster, 20);
+        EXPECT_TRUE(is_acknowledged());
+        stop(*bridge);
+    };
+    write_all({});
+    kafka.grow("orders", 2);
+    write_all({});
+    EXPECT_EQ(kafka.offsets_of("orders", 1).end, 0);
+    write_all({"--use-added-partitions"});
+    EXPECT_TRUE(eventually([&] { return kafka.offsets_of("orders", 1).end != 0; }));
+    expect_each_once_in_order(20, 3);
+}
+
+TEST_F(KafkaWrites, GoInSmallerBatchesIfTheTopicTakesNoLargeOnes) {
+    make_anew(1, {{"max.message.bytes", "20000"}});
+    give_orders(cluster, 10, 500);
+    const auto bridge = start("compression.codec=none\nlinger.ms=100");
+    EXPECT_TRUE(is_acknowledged());
+    expect_each_once_in_order(10, 500);
+}
+
+TEST_F(KafkaWrites, EndAtARecordThatIsTooLargeOnceAllBeforeItAreWritten) {
+    make_anew(1, {{"max.message.bytes", "340"}});
+    give_orders(cluster, 1, 3);
+    std::this_thread::sleep_for(100ms);  // Records of different shards come only roughly in order.
+    cluster.send("home/" + std::string(200, 'x'), "Dispatch", R"({"mode":1})");
+    EXPECT_THAT(expect_failure(*start("compression.codec=none")), HasSubstr("too large"));
+    expect_each_once_in_order(1, 3);
+    EXPECT_NE(backlog_of(cluster), 0);
+}
+
+TEST_F(KafkaWrites, RefuseSettingsThatCouldLoseOrderOrFencing) {
+    EXPECT_THAT(expect_failure(*start("partitioner = random")), HasSubstr("partitioner cannot be random"));
+    EXPECT_THAT(expect_failure(*start("transactional.id=mine")), HasSubstr("transactional.id"));
+}
+
+// A cluster can have such a record from before its upgrade.
+TEST_F(KafkaWrites, PassOnARecordThatIsTooDeepForJson) {
+    const HttpService box([](const ServiceRequest& request) {
+        if (request.target.find("/output") == std::string::npos) return ServiceResponse{200, "{}"};
+        const std::string record = R"({"process":"shop/a","number":1,"type":null,"body":null,"detail":"too deep"})";
+        return ServiceResponse{200, "id: 1\ndata: " + record + "\n\n", "Content-Type: text/event-stream\r\n"};
+    });
+    const std::string file = kafka.file_with(fmt::format(R"({{"endpoints":["{}"],"token":"any"}})", box.url()));
+    const auto bridge = start_bridge(tandem_program(), file, kafka, {"out", "--consumer", "any", "--topic", "orders"});
+    ASSERT_TRUE(eventually([&] { return kafka.count("orders") != 0; }));
+    EXPECT_EQ(kafka.read("orders").at(0).value, "null");
+}
+
+TEST_F(KafkaWrites, AndReadsNeedTheRightPassword) {
+    kafka.create("readings");
+    kafka.write("readings", {{"0", R"({"mode":1})"}});
+    const auto start_both = [&](const std::string& password) {
+        const std::vector<std::string> login{
+            "--brokers", RealKafka::broker().address_for_logins(), "--config",
+            kafka.file_with("security.protocol=sasl_plaintext\nsasl.mechanism=SCRAM-SHA-512\nsasl.username=tandem\n"
+                            "sasl.password=" +
+                            password)};
+        std::vector<std::string> in{"in", "--topic", "readings", "--to", "home/$key", "--message", "Dispatch"};
+        in.insert(in.end(), login.begin(), login.end());
+        return std::array{start_bridge(cluster, kafka, in), start_at(cluster, login)};
+    };
+    const auto wrong = start_both("other");
+    const auto right = start_both("meter");
+    expect_each_once_in_order(1, 1);
+    for (const auto& bridge : wrong) EXPECT_THAT(expect_failure(*bridge), HasSubstr("Authentication failure"));
+}
+
+// Several bridges, at once or in turn.
+using KafkaWriters = KafkaWrites;
+
+TEST_F(KafkaWriters, FenceOneThatWasFrozenWithRecordsInItsQueueWhichStandsByUntilItIsNeeded) {
+    const auto frozen = start();
+    give_orders(cluster, 1);
+    ASSERT_TRUE(is_acknowledged());
+    RealKafka::broker().signal(SIGSTOP);
+    give_orders(cluster, 1, 3);
+    std::this_thread::sleep_for(500ms);
+    frozen->signal(SIGSTOP);
+    RealKafka::broker().signal(SIGCONT);
+    const auto next = start();
+    ASSERT_TRUE(is_acknowledged());
+    frozen->signal(SIGCONT);
+    give_orders(cluster, 1);
+    EXPECT_TRUE(is_acknowledged());
+    stop(*next);
+    give_orders(cluster, 1);
+    EXPECT_TRUE(is_acknowledged());
+    expect_each_once_in_order(1, 6);
+}
+
+TEST_F(KafkaWriters, ThatAreStartedTogetherAndKilledInMidStreamWriteEachRecordOnce) {
+    make_anew(3);
+    std::array bridges{start(), start()};
+    constexpr int rounds = 12;
+    for (int round = 0; round < rounds; ++round) {
+        give_orders(cluster, 20, 20);
+        std::this_thread::sleep_for(round * 30ms);
+        bridges.at(static_cast<std::size_t>(round % 2)) = start();
+    }
+    EXPECT_TRUE(is_acknowledged());
+    expect_each_once_in_order(20, 20 * rounds);
+}
+
+TEST_F(KafkaWriters, OfOtherPartsRepeatNothingAndFenceTheOldOnes) {
+    give_orders(cluster, 30);
+    ASSERT_NO_FATAL_FAILURE(write_without_acknowledging({"--part", "0/3"}));
+    const auto old = start_at(cluster, {"--part", "1/3"});
+    const std::array halves{start_at(cluster, {"--part", "0/2"}), start_at(cluster, {"--part", "1/2"})};
+    for (int round = 0; round < 3; ++round) {
+        give_orders(cluster, 30);
+        EXPECT_TRUE(is_acknowledged());
+    }
+    expect_each_once_in_order(30, 4);
+}
+
+TEST_F(KafkaWriters, OfTwoClustersWhoseConsumersHaveOneNameKeepApart) {
+    TestCluster other({.module = PLANT, .boxes = 3});
+    run(other, {"consumer", "set", "orders", "--prefix", "home/"});
+    other.send("home/other", "Dispatch", R"({"mode":1})");
+    give_orders(cluster, 1);
+    ASSERT_NO_FATAL_FAILURE(write_without_acknowledging());
+    const std::array bridges{start_at(other), start()};
+    for (int round = 0; round < 2; ++round) {
+        other.send("home/other", "Dispatch", R"({"mode":1})");
+        EXPECT_TRUE(eventually([&] { return backlog_of(other) == 0; }));
+    }
+    give_orders(cluster, 1, 2);
+    EXPECT_TRUE(is_acknowledged());
+    expect_each_once_in_order(2, 3);
+    for (const auto& bridge : bridges) {
+        bridge->signal(SIGTERM);
+        EXPECT_THAT(bridge->finish().err, testing::Not(HasSubstr("stands by")));
+    }
+}
+
+TEST_F(KafkaWriters, OfARestoredClusterGoOnFromThoseOfTheOneThatWasBackedUp) {
+    const TempFolder backup;
+    give_orders(cluster, 5, 2);
+    run(cluster, {"backup", "--to", backup / "b"});
+    const auto first = start();
+    ASSERT_TRUE(is_acknowledged());
+    cluster.stop_all();
+
+    TestCluster restored({.module = PLANT, .boxes = 3});
+    run(restored, {"restore", "--from", backup / "b"});
+    run(restored, {"release"});
+    ASSERT_EQ(backlog_of(restored), 10);
+    give_orders(restored, 5);
+    const auto next = start_at(restored);
+    EXPECT_TRUE(eventually([&] { return backlog_of(restored) == 0; }));
+    expect_each_once_in_order(5, 3);
+}
+
+TEST_F(KafkaWriters, OfAConsumerThatWasMadeAnewLeaveNothingOut) {
+    auto bridge = start();
+    give_orders(cluster, 1);
+    ASSERT_TRUE(is_acknowledged());
+    stop(*bridge);
+    run(cluster, {"consumer", "delete", "orders"});
+    run(cluster, {"consumer", "set", "orders", "--prefix", "home/"});
+    give_orders(cluster, 1);
+    bridge = start();
+    expect_each_once_in_order(1, 2);
+}
+
+}  // namespace
+}  // namespace tandem::support
