@@ -37,7 +37,6 @@ bool ErasureLedger::note_key(const LedgerEntry& entry) {
 
 void ErasureLedger::on_map(MapPtr map) {
     map_ = std::move(map);
-    if (map_->protocol < protocol_of_0_6_1) return;
     add(map_->since_10().for_ledgers);
     for (const ErasedProcess& process : map_->later.since_9.erased) add(std::array{LedgerEntry{process}});
 }

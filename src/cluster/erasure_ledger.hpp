@@ -19,7 +19,7 @@ struct LedgerPlace {
 
 namespace errand {
 
-// From `protocol_of_0_6_1` on. Answered by LedgerPage.
+// Answered by LedgerPage.
 struct AskLedger {
     std::uint64_t asker = 0;  // Its incarnation.
     std::uint64_t map_version = 0;
@@ -68,7 +68,7 @@ private:
     // These return whether the entry tells anything new.
     bool note_rank(const LedgerEntry& entry);
     bool note_key(const LedgerEntry& entry);
-    [[nodiscard]] bool is_shared() const { return map_ && map_->protocol >= protocol_of_0_6_1 && !entries_.empty(); }
+    [[nodiscard]] bool is_shared() const { return map_ && !entries_.empty(); }
 
     BoxId self_;
     std::uint64_t incarnation_;

@@ -26,7 +26,6 @@ void Expulsions::on_map(const Map& own, const Map& other) {
 }
 
 Map map_for_removed_box(const Map& map) {
-    if (map.protocol < protocol_of_0_6_1) return map;  // A box of 0.6.0 would take a part for the whole.
     Map told = map;
     told.tokens.clear();
     const MapOfProtocol9& whole = map.later.since_9;

@@ -164,29 +164,28 @@ Access::Access(const FirstToken& first, std::function<MapPtr()> newest_map, std:
 Grant Access::authenticate(std::string_view secret, Judging judging) const {
     if (secret.empty()) throw Refusal("send the header \"Authorization: Bearer TOKEN\"", Status::unauthorized);
     const View seen = view();
-    if (hash_of_token(secret) == admin_.hash) return admit(seen, admin_, 0, judging);
+    if (hash_of_token(secret) == admin_.hash) return admit(seen, admin_, judging);
     const Map* const map = seen.map.get();
-    const auto [random_part, version] = split_secret(secret);
     if (secret.starts_with(bearer_prefix)) {
         const std::string_view key = secret.substr(std::min(secret.size(), bearer_prefix.size() + 2 * sizeof(Digest)));
         const bool is_signed = is_same_secret(secret, signed_bearer(map, key));
-        return admit(seen, is_signed ? session_in(map, key) : std::nullopt, version, judging);
+        return admit(seen, is_signed ? session_in(map, key) : std::nullopt, judging);
     }
-    const std::string hash = hash_of_token(random_part);
+    const std::string hash = hash_of_token(split_secret(secret).first);
     const Token* const token = find(map, [&](const Token& each) { return each.hash == hash; });
-    return admit(seen, token != nullptr ? std::optional(Grant{*token}) : std::nullopt, version, judging);
+    return admit(seen, token != nullptr ? std::optional(Grant{*token}) : std::nullopt, judging);
 }
 
 Grant Access::authenticate(const SessionPass& pass, Judging judging) const {
     const View seen = view();
     std::optional<Grant> found = session_in(seen.map.get(), pass.key);
     if (found && !is_same_secret(pass.cookie, signed_pass(seen.map.get(), *found, {}).cookie)) found.reset();
-    return admit(seen, found, split_secret(pass.key).second, judging);
+    return admit(seen, found, judging);
 }
 
-Grant Access::admit(const View& seen, const std::optional<Grant>& found, std::uint64_t version, Judging judging) const {
+Grant Access::admit(const View& seen, const std::optional<Grant>& found, Judging judging) const {
     if (!found) {
-        seen.require_current(version);
+        seen.require_current();
         throw Refusal(unknown_token, Status::unauthorized);
     }
     Grant grant = *found;
@@ -243,7 +242,7 @@ SessionPass Access::pass_for(const Token& token) const {
     const MapPtr map = newest_map_();
     if (map && map->needs_new_pass_salt()) throw CannotJudge("a box has just been removed: try again");
     SessionId session;
-    if (map && map->protocol >= protocol_of_0_6) {
+    if (map) {
         std::random_device random;
         session = {map->version, wire::Fixed64{std::uniform_int_distribution<std::uint64_t>(1)(random)}};
     }
@@ -260,7 +259,7 @@ std::optional<std::string> Access::bearer_for(const SessionPass& pass) const {
 std::optional<Grant> Access::find_session(std::string_view key) const {
     const View seen = view();
     std::optional<Grant> found = session_in(seen.map.get(), key);
-    if (!found) seen.require_current(split_secret(key).second);
+    if (!found) seen.require_current();
     return found;
 }
 
@@ -306,14 +305,11 @@ std::string Access::signed_bearer(const Map* map, std::string_view key) const {
     return fmt::format("{}{}{}", bearer_prefix, signature(signing_key(map), fmt::format("bearer {}", key)), key);
 }
 
-void Access::View::require_current(std::uint64_t version) const {
+void Access::View::require_current() const {
     if (!map || currency == Currency::starting)
         throw CannotJudge("this box is starting and cannot check that token yet");
     if (currency == Currency::out_of_touch)
         throw CannotJudge("this box is out of touch with the cluster, so it cannot check that token");
-    // A box of 0.6.0 hands out a token before every box has it.
-    if (map->protocol < protocol_of_0_6_1 && version > map->version)
-        throw CannotJudge("that token is newer than this box's map: try again");
 }
 
 }  // namespace tandem::gateway

@@ -113,15 +113,14 @@ private:
         MapPtr map;
 
         // `version` is that of a map which lists the token, by its holder's word.
-        void require_current(std::uint64_t version = 0) const;
+        void require_current() const;
     };
 
     [[nodiscard]] View view() const { return {currency_(), newest_map_()}; }
     [[nodiscard]] bool has_expired(const Grant& grant) const;
     [[nodiscard]] const Token* find(const Map* map, const std::function<bool(const Token&)>& matches) const;
     [[nodiscard]] std::optional<Grant> session_in(const Map* map, std::string_view key) const;
-    [[nodiscard]] Grant admit(const View& seen, const std::optional<Grant>& found, std::uint64_t version,
-                              Judging judging) const;
+    [[nodiscard]] Grant admit(const View& seen, const std::optional<Grant>& found, Judging judging) const;
     void require_valid_in(const View& seen, const Grant& grant, Judging judging) const;
     [[nodiscard]] std::string signing_key(const Map* map) const;
     [[nodiscard]] SessionPass signed_pass(const Map* map, const Token& token, const SessionId& session) const;

@@ -137,7 +137,7 @@ std::optional<ServicePlace> with_open_headers(const ServicePlace& place, const B
 }
 
 std::optional<change::Any> next_sealing_step(const Map& map, const BoxConfig& config) {
-    if (map.protocol < protocol_of_0_6_1 || map.boxes[config.self].state == BoxState::removed) return std::nullopt;
+    if (map.boxes[config.self].state == BoxState::removed) return std::nullopt;
     if (config.sealing_key.empty()) return step_without_sealing_key(map, config);
     return is_among_first_serving(map, config.self, 1) ? seal_first(map, config, has_clear_headers) : std::nullopt;
 }

@@ -64,7 +64,7 @@ struct Services {
     // Every input has its caller, since the module that will handle one may be deployed only after it was taken.
     void note_sender(const Grant& grant, InputNotes& notes) {
         notes.caller = grant.name;
-        if (calls().speaks(protocol_of_0_6_1)) notes.limits = grant.sender_limits;
+        notes.limits = grant.sender_limits;
     }
 
     [[nodiscard]] CommandVersion version_for(const change::Any& change) const;

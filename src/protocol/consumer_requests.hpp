@@ -35,7 +35,7 @@ struct KeptRecord {
     ByteView process;
     RecordNumber number = 0;
     ByteView message;
-    IdOffset id_offset = 0;  // Only from `protocol_of_0_6` on.
+    IdOffset id_offset = 0;
 
     [[nodiscard]] StreamPosition position() const { return {static_cast<Stamp>(stamp), point_of(process)}; }
 };
@@ -141,7 +141,7 @@ struct DeleteConsumer {
     ByteView reach;
 };
 
-// In place of ReadBacklog from `protocol_of_true_answers` on. Answered by Followed, or NotFound as above. The shard
+// In place of ReadBacklog. Answered by Followed, or NotFound as above. The shard
 // keeps records for the stream until it has delivered them, even if another reader acknowledges them.
 struct FollowBacklog {
     ReadBacklog read;
@@ -181,7 +181,7 @@ struct Followed {
     Stamp restored_birth = 0;
 };
 
-// In place of Followed from `protocol_of_0_6_1` on, if the shard has more to say.
+// In place of Followed, if the shard has more to say.
 struct FollowedWithNotes {
     Followed followed;
     // The furthest acknowledgement beyond `from` of a part in which some of the stream's processes lie. The stream goes

@@ -77,50 +77,50 @@ struct SharedTable {
     ByteView message;
 };
 
-// In a backup, from `protocol_of_true_answers` on: the latest time that the shard's processes have seen.
+// In a backup: the latest time that the shard's processes have seen.
 struct Clock {
     WallTime now;
 };
 
-// From `protocol_of_true_answers` on, it follows shard 0's Consumer.
+// It follows shard 0's Consumer.
 struct ConsumerBirth {
     ByteView consumer;
     Stamp birth = 0;
 };
 
-// From `protocol_of_0_6` on, it follows each Consumer that has had an acknowledgement.
+// It follows each Consumer that has had an acknowledgement.
 struct Acknowledged {
     ByteView consumer;
     StreamPosition through;
 };
 
-// In a backup, from `protocol_of_0_6` on: the process is parked on an event which had run before.
+// In a backup: the process is parked on an event which had run before.
 struct EventHadRun {
     ByteView process;
 };
 
-// From `protocol_of_0_6` on, every shard's part of a backup has one, even if it is empty.
+// Unless a release before 0.6.0 made it, every shard's part of a backup has one, even if it is empty.
 struct Positions {
     std::vector<ProducerPosition> positions;
 };
 
-// From `protocol_of_0_6_1` on, it follows the Head. A cluster that runs an earlier protocol would drop or misread some
+// It follows the Head. A cluster that runs an earlier protocol would drop or misread some
 // of what follows.
 struct LeastProtocol {
     Protocol protocol = 0;
 };
 
-// No backup has it. From `protocol_of_0_6_1` on, a restore adds it if an earlier one may have given ids up to here.
+// No backup has it. A restore adds it if an earlier one may have given ids up to here.
 struct IdsAbove {
     std::uint64_t plain_id = 0;
 };
 
-// From `protocol_of_0_6_1` on, it follows the Clock of a shard that has logged a ClockStep, with the sum of those.
+// It follows the Clock of a shard that has logged a ClockStep, with the sum of those.
 struct ClockSteps {
     Duration stepped{};
 };
 
-// From `protocol_of_0_6_1` on, it ends shard 0's part of a backup. Only the map knows it, so the command adds it.
+// It ends shard 0's part of a backup. Only the map knows it, so the command adds it.
 struct Recoveries {
     std::uint16_t hash = 0;  // As the ids of consumers' records have it.
 };

@@ -8,7 +8,7 @@ namespace tandem {
 
 using CutOwner = std::uint32_t;  // Zero is nobody.
 
-// One that returns under another name is known only by its silence. From `protocol_of_0_6_1` on, a backup's cut of
+// One that returns under another name is known only by its silence. A backup's cut of
 // which a shard has heard nothing for this long gives way to a new one, if there is no other room.
 inline constexpr Duration cut_gives_way_after = std::chrono::seconds(6);
 

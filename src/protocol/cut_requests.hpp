@@ -39,7 +39,7 @@ struct CutCursor {
 };
 
 // The two checks change nothing, so that the step after each is taken on every shard or on none.
-// `hold_again` is for a shard that a recovery has set back, from `protocol_of_0_6_1` on.
+// `hold_again` is for a shard that a recovery has set back.
 enum class RestoreStep : std::uint8_t { check, begin, abandon, finish, check_release, release, hold_again };
 
 namespace request {

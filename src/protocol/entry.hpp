@@ -111,7 +111,7 @@ struct Split {
     bool is_orphan = false;  // An operator has accepted a loss in this shard, so it waits for its parent no longer.
 };
 
-// A Split that leaves out the first `known`, which the shard has already. From `protocol_of_new_splits` on.
+// A Split that leaves out the first `known`, which the shard has already.
 struct NewSplits {
     std::uint32_t known = 0;
     Splits splits;
@@ -122,17 +122,15 @@ struct UseProtocol {
     Protocol protocol = 0;
 };
 
-// The primary has ceased to be able to commit, or is able again. A Begin ends an outage too. From
-// `protocol_of_true_answers` on.
+// The primary has ceased to be able to commit, or is able again. A Begin ends an outage too.
 struct Outage {
     bool lasts = false;
 };
 
-// Follows the first Begin after a recovery, or a start from copies, that may have lost a part of this shard's log. From
-// `protocol_of_0_6` on.
+// Follows the first Begin after a recovery, or a start from copies, that may have lost a part of this shard's log.
 struct Forked {};
 
-// The next three are from `protocol_of_0_6` on. This one is a NewSplits or Split that makes `child` out of this shard,
+// A NewSplits or Split that makes `child` out of this shard,
 // on the same node. Always alone in its entry.
 struct SplitInPlace {
     ShardId child = 0;
@@ -149,23 +147,23 @@ struct Inherit {
 // Three members of this shard's latest child have saved it, so this shard may take snapshots again.
 struct Release {};
 
-// Follows each UseProtocol from `protocol_of_0_6_1` on. A shard keeps the first, unless a restore brings another.
+// Follows each UseProtocol. A shard keeps the first, unless a restore brings another.
 struct OfferSalt {
     wire::Fixed64 salt{};  // For the keys of calls to services.
 };
 
 // The shard has begun to refuse inputs because its members' disks are full, or has room again. Its timers wait
-// meanwhile. A Begin ends that too. From `protocol_of_0_6_1` on.
+// meanwhile. A Begin ends that too.
 struct FullDisks {
     bool lasts = false;
 };
 
-// So much of the time since the last entry never passed: the clocks were stepped forward. From `protocol_of_0_6_1` on.
+// So much of the time since the last entry never passed: the clocks were stepped forward.
 struct ClockStep {
     Duration by{};
 };
 
-// Follows each Begin in a cluster that a recovery without a majority has made. From `protocol_of_0_6_1` on.
+// Follows each Begin in a cluster that a recovery without a majority has made.
 struct Parted {
     std::uint64_t former_origin = 0;
     std::optional<WallTime> first_in_doubt;  // The time of the first entry that is not known to have been committed.

@@ -63,7 +63,7 @@ struct Remains {
 
     std::string name;
     std::vector<ErasedNumbering> producers;
-    std::optional<ErasureKey> key;  // An erasure from before `protocol_of_0_6_1` has none.
+    std::optional<ErasureKey> key;  // An erasure from before 0.6.1 has none.
 
     [[nodiscard]] bool empty() const { return producers.empty() && !key; }
     friend bool operator==(const Remains&, const Remains&) = default;

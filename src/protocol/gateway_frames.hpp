@@ -14,7 +14,7 @@ namespace tandem {
 enum class RequestKind : std::uint8_t {
     other,
     input,
-    light_input,  // Of a client that has few open. It goes ahead of the others. From `protocol_of_0_6` on.
+    light_input,  // Of a client that has few open. It goes ahead of the others.
 };
 
 // So many inputs of each kind may be on their way from a gateway to a shard, unless that has granted fewer.
@@ -59,14 +59,13 @@ struct Led {
     BoxId by = 0;
 };
 
-// Comes before answers: some log has committed a request at that time, and none of them is from a later entry. From
-// `protocol_of_0_6` on.
+// Comes before answers: some log has committed a request at that time, and none of them is from a later entry.
 struct Committed {
     WallTime time;
 };
 
 // From a primary at which the gateway's inputs of that kind wait, or their acknowledgements do. It is repeated for as
-// long as it holds. From `protocol_of_0_6` on.
+// long as it holds.
 struct Credit {
     ShardId shard = 0;
     RequestKind kind = RequestKind::input;

@@ -49,8 +49,6 @@ struct Outdated {
 // The gateway sent it before an earlier input of this producer to this process was answered.
 struct Follows {};
 
-// The rest are from `protocol_of_true_answers` on.
-
 // The gateway made the message by this module's defaults and enumerators. A shard that runs another answers Modules,
 // unless the input is a repeat or has an Alternative for that module.
 struct ReadBy {
@@ -77,12 +75,12 @@ struct FormerDigest {
     InputDigest digest = 0;
 };
 
-// From `protocol_of_0_6` on. The producer has the answers through this number, and will repeat none of those inputs.
+// The producer has the answers through this number, and will repeat none of those inputs.
 struct Acknowledged {
     std::uint64_t through = 0;
 };
 
-// From `protocol_of_0_6` on. The producer's numbers run through all processes (position_requests.hpp). The input is the
+// The producer's numbers run through all processes (position_requests.hpp). The input is the
 // process's next if that has had the number `after`, and the shard has reached that position.
 struct Skips {
     std::uint64_t after = 0;
@@ -90,17 +88,17 @@ struct Skips {
     std::uint64_t reach = 0;
 };
 
-// From `protocol_of_0_6` on. The name of the token that sent it.
+// The name of the token that sent it.
 struct Caller {
     ByteView name;
 };
 
-// From `protocol_of_0_6` on. One byte in place of the Caller that most inputs have.
+// One byte in place of the Caller that most inputs have.
 struct ByAdmin {
     static constexpr std::string_view name = "admin";
 };
 
-// From `protocol_of_0_6_1` on, an input has one of these two. One from a gateway that has yet to hear of the upgrade
+// An input has one of these two. One from a gateway that has yet to hear of the upgrade
 // has neither, and must not pass for unlimited.
 struct Limits {
     ByteView bytes;  // As SenderLimits has them.

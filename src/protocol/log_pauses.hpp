@@ -1,5 +1,5 @@
 // The stretches of time in which a shard's log has no entry, and its primary changed. The request and the answer belong
-// to the families in requests.hpp, from `protocol_of_0_6` on.
+// to the families in requests.hpp.
 #pragma once
 
 #include <algorithm>
@@ -18,7 +18,7 @@ struct LogPause {
     friend bool operator==(const LogPause&, const LogPause&) = default;
 };
 
-// Keeps the latest of those that are long enough for every box to have restarted. From `protocol_of_0_6_1` on it also
+// Keeps the latest of those that are long enough for every box to have restarted. It also
 // `keeps_longest` of the earlier ones: putting disks back takes far longer than a take-over.
 inline void note_pause(std::vector<LogPause>& pauses, LogPause pause) {
     constexpr std::ptrdiff_t latest_kept = 32;

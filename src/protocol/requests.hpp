@@ -48,8 +48,8 @@ namespace request {
 
 // Answered by Saved, Duplicate, Withheld, Reused, Gap, Refused, Full or Busy. Only the first three mean that the input
 // has been applied and has used up its number. Frames of input_note::Any may follow it in the payload.
-// It is answered by NotFound if its process is not running and does not start on the message. From `protocol_of_0_6`
-// on, it may also be answered by Uncompared or Expired.
+// It is answered by NotFound if its process is not running and does not start on the message. It may also be answered
+// by Uncompared or Expired.
 struct Input {
     ByteView process;
     ProducerId producer{};
@@ -108,7 +108,7 @@ struct Resume {
     ProducerId once{};
 };
 
-// As Resume, but the event that failed has all its effects even if it has run before. From `protocol_of_0_6` on.
+// As Resume, but the event that failed has all its effects even if it has run before.
 struct RunAgain {
     ByteView process;
     ProducerId once{};
@@ -169,7 +169,7 @@ struct FindNumbers {
 // For every shard. Answered by Producers.
 struct ListProducers {};
 
-// The same, but answered Unfinished until the shard has read its processes at rest. From `protocol_of_0_6_1` on.
+// The same, but answered Unfinished until the shard has read its processes at rest.
 struct ListProducersInSlices {
     std::uint64_t id = 0;  // The same in each repeat, and new to the gateway.
 };
@@ -193,7 +193,7 @@ struct Erase {
     ProducerId once{};
 };
 
-// From `protocol_of_true_answers` on. It is answered as the command is, or else by a new Fence with nothing done: if it
+// It is answered as the command is, or else by a new Fence with nothing done: if it
 // has none, if its fence is old, or if a different command on its subject has come since.
 struct Fenced {
     std::optional<Fence> fence;
@@ -201,7 +201,7 @@ struct Fenced {
     ByteView command;         // A frame of this family.
 };
 
-// From `protocol_of_0_6` on: a Kill, a Resume or an Erase, with conditions. It is answered as that command is.
+// A Kill, a Resume or an Erase, with conditions. It is answered as that command is.
 struct Guarded {
     ByteView process;
     // Its `once` is not its client's. It gets MayBeRepeat if it would act, and a bare one of its kind lately has.

@@ -1,4 +1,4 @@
-// What brings forward a shard that a recovery has set back, from `protocol_of_0_6` on. These belong to the families in
+// What brings forward a shard that a recovery has set back. These belong to the families in
 // requests.hpp.
 #pragma once
 
@@ -51,7 +51,7 @@ struct RepeatErasures {
 };
 
 // The same from the ledger, in as many of these as it takes before the RepeatErasures. It also puts their remains back.
-// Answered by Done or Busy. From `protocol_of_0_6_1` on, as is the next.
+// Answered by Done or Busy.
 struct RepeatEarlierErasures {
     std::vector<LedgerEntry> entries;
 };

@@ -28,7 +28,7 @@ struct ServiceCall {
     bool is_out = false;  // It has been handed out, and is not yet known to have failed.
 };
 
-// What the keys of calls follow from, besides the calls themselves. From `protocol_of_0_6_1` on.
+// What the keys of calls follow from, besides the calls themselves.
 struct CallKeyBasis {
     // One type that the field which names a request's calls has had: that in this message of this module.
     struct NameForm {

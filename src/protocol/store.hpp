@@ -87,9 +87,6 @@ public:
     // Gives up what has been stored for the shard so far. Some of it may reappear after a restart, which is harmless.
     virtual void drop(ShardId shard) = 0;
 
-    // With the protocol of each map, which decides what the disk may store.
-    virtual void follow_protocol(Protocol /*protocol*/) {}
-
     [[nodiscard]] virtual DiskAge age() const { return {}; }
     // The greatest age that this disk may have told that box in its earlier runs. Starts in which it never heard from
     // the box do not raise that.

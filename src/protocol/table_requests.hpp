@@ -21,13 +21,13 @@ struct SetTable {
     ByteView message;
 };
 
-// In its place from `protocol_of_0_6_1` on. The id tells a repeat from another client's change to the same value.
+// Gateways send it in this form. The id tells a repeat from another client's change to the same value.
 struct SetTableOnce {
     SetTable set;
     std::uint64_t id = 0;  // Unique to its gateway.
 };
 
-// The next two copy the tables to a shard that a recovery has set back, from `protocol_of_true_answers` on.
+// The next two copy the tables to a shard that a recovery has set back.
 
 // Answered by the NamedTable that follows this name, or by NotFound.
 struct NextTable {

@@ -2,7 +2,7 @@
 // inputs were turned away.
 // It is logged with that entry or a later one, no client hears any of it before it is committed, and every other run
 // of the entry follows it. So not even a handler that is not deterministic can take back what a client has seen.
-// Only the runtime looks into a transcript (runtime/execute/transcriber.hpp). From `protocol_of_0_6` on.
+// Only the runtime looks into a transcript (runtime/execute/transcriber.hpp).
 #pragma once
 
 #include "base/ids.hpp"

@@ -24,7 +24,7 @@ void LaneContext::announce(const peer::BeatReport& report) {
 }
 
 void LaneContext::sweep_full_disks() {
-    tells_of_full_disk = store.is_full() && map->protocol >= protocol_of_0_6;
+    tells_of_full_disk = store.is_full();
     if (tells_of_full_disk) full_disks[self.box] = now;
     std::erase_if(full_disks, [&](const auto& each) { return now - each.second > 5 * tuning.idle_heartbeat; });
 }

@@ -112,7 +112,7 @@ struct LaneContext {
     void answer(const output::Answer& answer) {
         const bool known = answer.to.box < map->boxes.size() && answer.to.lane < map->lanes;
         if (!known) return;
-        if (map->protocol >= protocol_of_0_6 && committed_time.is_news_to(answer.to.box * map->lanes + answer.to.lane))
+        if (committed_time.is_news_to(answer.to.box * map->lanes + answer.to.lane))
             send(answer.to, peer::Committed{committed_time.latest()});
         send(answer.to, peer::Answer{answer.id, answer.payload});
     }

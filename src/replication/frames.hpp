@@ -283,7 +283,7 @@ constexpr bool may_be_relayed = boost::mp11::mp_contains<
     std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads, Committed, Credit>,
     Frame>::value;
 
-// From `protocol_of_0_6` on, to every lane (beat_vote.hpp). It counts the commits that were watched in the round
+// To every lane (beat_vote.hpp). It counts the commits that were watched in the round
 // before.
 struct BeatReport {
     std::uint64_t round = 0;

@@ -231,7 +231,7 @@ void Lane::call_on_spares(Instant shipped_by) {
 void Lane::end_beat() {
     call_on_spares(lane_.now);
     // A cluster that relays is too large for each lane to tell every other.
-    if (!lane_.map || lane_.map->protocol < protocol_of_0_6 || lane_.relays.are_in_use()) return;
+    if (!lane_.map || lane_.relays.are_in_use()) return;
     if (const auto report = beat_vote_.end_beat(lane_.wall)) lane_.announce(*report);
 }
 
@@ -257,7 +257,6 @@ Instant Lane::next_turn() const {
 
 void Lane::on_map(MapPtr map) {
     const MapPtr before = std::exchange(lane_.map, std::move(map));
-    lane_.store.follow_protocol(lane_.map->protocol);
     lane_.routes.follow(*lane_.map);
     lane_.link_paces.resize(std::max(lane_.link_paces.size(), lane_.map->boxes.size()));
     packs_frames_ = are_frames_worth_packing(*lane_.map);

@@ -56,7 +56,7 @@ void OwnLinks::sweep() {
     std::ranges::sort(bad_at, std::greater<>{});
     mostly_bad_at_ = most <= bad_at.size() ? bad_at[most - 1] : not_yet;
     if (!stands_aside_) first_mostly_bad_at_ = mostly_bad_at_;
-    are_mostly_bad_ = lane_.map->protocol >= protocol_of_0_6 && now - mostly_bad_at_ < loss_remembered;
+    are_mostly_bad_ = now - mostly_bad_at_ < loss_remembered;
     // If the whole network is bad, clients and shards have nowhere better to go.
     const bool stands_aside = are_mostly_bad_ && as_badly_off < faulty_at_once;
     if (std::exchange(stands_aside_, stands_aside) == stands_aside) return;

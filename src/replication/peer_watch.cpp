@@ -37,7 +37,6 @@ PeerWatch::Peer& PeerWatch::of(Endpoint endpoint) {
 void PeerWatch::follow(const Map& map, std::vector<Endpoint> partners, Instant now) {
     lanes_ = map.lanes;
     map_version_ = map.version;
-    relays_need_heartbeats_ = map.protocol < protocol_of_0_6;
     peers_.resize(std::max(peers_.size(), map.boxes.size() * lanes_));
     watch(partners_, std::move(partners), &Peer::is_partner, now);
     follow_zones(map);
@@ -137,7 +136,7 @@ void PeerWatch::take_echo(Peer& peer, Instant echo, Instant now) {
         peer.owes = peer.owes && echo < peer.asked_at - stranger_interval / 2;
     } else if (echo < peer.carried_at) {
         if (is_news) peer.asked_at = std::max(peer.asked_at, peer.carried_at);
-    } else if (std::exchange(peer.owes, false) && !relays_need_heartbeats_) {
+    } else if (std::exchange(peer.owes, false)) {
         peer.heartbeat_at = next_multiple(now + unused_relay_interval, tuning_.sweep_interval);
     }
 }

@@ -158,8 +158,7 @@ private:
     StallMemory absences_{StallMemory::of_any_box};
     Duration strain_{};
     Instant worked_at_;
-    bool has_stalled_link_ = false;       // Now or lately.
-    bool relays_need_heartbeats_ = true;  // Before protocol 9, a relay expects them whether or not it is used.
+    bool has_stalled_link_ = false;  // Now or lately.
     Duration beat_{};
     Duration patience_ = tuning_.least_patience;
 };

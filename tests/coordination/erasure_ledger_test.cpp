@@ -97,16 +97,6 @@ TEST_F(ErasureLedgers, ASetBackNeedsAFreshReadingOfEveryServingBox) {
     EXPECT_THAT(ledgers[0].unread_boxes(), testing::IsEmpty());
 }
 
-TEST_F(ErasureLedgers, NothingIsKeptOrAskedBeforeTheUpgrade) {
-    map.protocol = protocol_of_0_6;
-    map.later.since_9.erased = {erased(1)};
-    map.later.set_back = {{0, 1}};
-    spread_map();
-    EXPECT_THAT(ledgers[1].entries(), testing::IsEmpty());
-    EXPECT_THAT(ledgers[1].take_boxes_to_ask(0), testing::IsEmpty());
-    EXPECT_THAT(ledgers[1].unread_boxes(), testing::IsEmpty());
-}
-
 TEST_F(ErasureLedgers, AMapListsAllThatWereMadeInItsVersion) {
     for (std::uint64_t name = 1; name <= 300; ++name)
         ASSERT_EQ(apply_change(map, change::PurgeProcess{{{Erasure{}}}, erased(name)}), std::nullopt);

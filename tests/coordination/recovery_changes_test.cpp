@@ -35,18 +35,6 @@ TEST(RecoveryChanges, NamingAMajorityMakesAClusterThatSharesNoMapWithTheFormerOn
     EXPECT_FALSE(map.is_held());
 }
 
-// A coordinator raises such a map's protocol only after the recovery has given it a quorum.
-TEST(RecoveryChanges, NamingAMajorityPartsFromItInTheMapOfAnOldReleaseToo) {
-    for (Protocol protocol = first_rolling_protocol; protocol < protocol_of_0_6; ++protocol) {
-        Map former = map_of_serving_boxes(7);
-        former.protocol = protocol;
-        const Map map = *decode_map(encode_map(recovered_without(former, {"b3", "b4", "b5", "b6"})));
-        EXPECT_TRUE(map.is_held());
-        EXPECT_TRUE(map.is_foreign_to(3, &former));
-        EXPECT_NE(map.shards[0].forked, Epoch{});
-    }
-}
-
 TEST(RecoveryChanges, NamingAMajorityPartsFromItInAnOperatorsEtcdToo) {
     Map former = map_of_serving_boxes(5);
     former.site_etcd = true;
@@ -88,14 +76,6 @@ TEST(Upgrades, LeaveTheNumberOfSparesAlone) {
         return map.spares;
     };
     EXPECT_EQ(spares_after(oldest_protocol, 1), 1);
-}
-
-TEST(Upgrades, EndNoSessionForABoxThatWasRemovedEarlier) {
-    Map map = map_of_serving_boxes(5);
-    map.protocol = protocol_of_0_6;
-    map.boxes[4].state = BoxState::removed;
-    raise_protocol(map, protocol_of_0_6_1);
-    EXPECT_FALSE(map.needs_new_pass_salt());
 }
 
 }  // namespace

@@ -106,16 +106,6 @@ TEST_F(Commands, ThatAreOvertakenGiveWayAndThenAskConsentOnlyToAFreshVersion) {
     EXPECT_EQ(sent().at(0).as<request::SetTableOnce>().set.version, 21);
 }
 
-TEST_F(Commands, AKillUsesNoNewFrameBeforeTheUpgrade) {
-    Map map = *dispatcher.map();
-    map.protocol = protocol_of_0_6 - 1;
-    dispatcher.set_map(std::make_shared<Map>(map));
-    gateway::command_process(
-        dispatcher.calls(), {"w/1"}, {request::Kill{"w/1"}}, [](ShardId, const auto&) {}, [](const auto&) {});
-    answer(sent().at(0).id, Fence{3});
-    EXPECT_EQ(sent().at(0).as<request::Kill>().process, "w/1");
-}
-
 TEST_F(Commands, ATableThatWasOvertakenIsNotSetAgainForACallerWhoHasLeft) {
     gateway::set_table(
         dispatcher.calls(), "prices", "310", [&](const auto& result) { outcome = result.detail; }, consent);

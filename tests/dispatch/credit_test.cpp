@@ -89,14 +89,6 @@ TEST_F(CreditTest, ALightCallerPassesTheLineButNeverItsOwnSeries) {
     EXPECT_EQ(sent[1].as<request::Input>().seq, 4);
 }
 
-TEST_F(CreditTest, NoInputIsCalledLightBeforeTheUpgrade) {
-    Map map = *rig.dispatcher.map();
-    map.protocol = protocol_of_0_6 - 1;
-    rig.dispatcher.set_map(std::make_shared<const Map>(map));
-    send(flood, 1);
-    EXPECT_EQ(rig.sent().at(0).kind, RequestKind::input);
-}
-
 TEST_F(CreditTest, ItComesBackThoughAcknowledgementsAreHeldForARepair) {
     rig.fail_over(false);
     grant(10);

@@ -42,9 +42,6 @@ TEST_F(Deployers, JoinADeployThatHasBegunThoughItsCheckNowFails) {
 }
 
 TEST_F(Deployers, BeginNoDeployWhoseCheckLapsesOnTheWayToTheMap) {
-    Map map = *dispatcher.map();
-    map.protocol = protocol_of_0_6;
-    dispatcher.set_map(std::make_shared<const Map>(map));
     pause_before_change = check_lease;
     deployer.deploy({.module = next}, [this](const DeployResult& ended) { results.push_back(ended.kind); });
     for (int pass = 0; pass < 2; ++pass) answer(sent().at(0).id, answer::Modules{ModuleHash{}});
@@ -53,9 +50,6 @@ TEST_F(Deployers, BeginNoDeployWhoseCheckLapsesOnTheWayToTheMap) {
 }
 
 TEST_F(Deployers, BeginNoDeployWhoseCheckHasLapsed) {
-    Map map = *dispatcher.map();
-    map.protocol = protocol_of_0_6;
-    dispatcher.set_map(std::make_shared<const Map>(map));
     deployer.deploy({.module = next}, [this](const DeployResult& ended) { results.push_back(ended.kind); });
     answer(sent().at(0).id, answer::Modules{ModuleHash{1}});  // The first pass, which binds no shard.
     const auto check = sent().at(0).id;
@@ -72,7 +66,6 @@ TEST_F(Deployers, BeginNoDeployWhoseCheckHasLapsed) {
 struct LateDeploys : Deployers {
     LateDeploys() {
         agreed = *dispatcher.map();
-        agreed.protocol = protocol_of_0_6_1;
         agreed.version = 7;
         agreed.modules = {.current = current, .deploying = next, .known = {current, next}, .began = 5};
         deploy();

@@ -7,8 +7,7 @@ add_library(fuzz_targets STATIC field_targets.cpp frame_targets.cpp handler_targ
                                 series_targets.cpp stored_targets.cpp text_targets.cpp)
 target_link_libraries(fuzz_targets PUBLIC runtime_rig tandem_cli tandem_gateway tandem_replication tandem_rest tandem_storage
                                           GTest::gtest)
-tandem_give_strings(fuzz_targets SAMPLE_MODULE="$<TARGET_FILE:fuzz_sample_module>"
-                                 MAP_OF_0_4="${CMAKE_CURRENT_SOURCE_DIR}/map-of-0.4.0.bin")
+tandem_give_strings(fuzz_targets SAMPLE_MODULE="$<TARGET_FILE:fuzz_sample_module>")
 add_dependencies(fuzz_targets fuzz_sample_module)
 
 tandem_test(fuzz fuzz_targets)

@@ -3,7 +3,6 @@
 
 #include "base/os/file.hpp"
 #include "cluster/map/map_codec.hpp"
-#include "cluster/map/map_of_0_4.hpp"
 #include "control/history/history_file.hpp"
 #include "control/history/incidents.hpp"
 #include "control/history/symptoms.hpp"
@@ -105,12 +104,6 @@ Seeds new_map_seeds() {
     return {wire::encode(whole)};
 }
 
-// The input is the map that 0.4.0 stored, decompressed.
-bool map_of_0_4(ByteView input) {
-    const auto converted = convert_map_of_0_4(input);
-    return converted && decode_map(encode_map(*converted));
-}
-
 // The input is the payload of the mark's block.
 bool high_water(ByteView input) {
     const storage::Folder folder{scratch(), place.cluster};
@@ -131,7 +124,6 @@ Seeds high_water_seeds() {
         mark.witness(2, {3, 4});
         mark.note_saved(1, {Term{2}, LogIndex{300}});
         if (HasTail) {
-            mark.begin_to_keep_commits();
             mark.note_committed(1, {Term{2}, LogIndex{200}});
             mark.confide_in({2, 3});
         }
@@ -272,7 +264,6 @@ std::vector<Target> stored_targets() {
             {"new_map", map, new_map_seeds},
             {"history", history, history_seeds},
             {"backup_folder", backup_folder, backup_folder_seeds},
-            {"map_of_0_4", map_of_0_4, [] { return Seeds{os::read_file(MAP_OF_0_4)}; }},
             {"module_enums", module_enums, [] { return Seeds{os::read_file(SAMPLE_MODULE)}; }},
             {"map", map, [] { return Seeds{wire::encode(after_deaths(placed_map(4, 3), {1}))}; }},
             {"module_file", module_file, [] { return Seeds{os::read_file(SAMPLE_MODULE)}; }}};

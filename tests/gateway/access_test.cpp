@@ -126,7 +126,6 @@ TEST(Tokens, ASessionThatIsNewerThanTheMapIsNotCalledUnknownBeforeTheUpgrade) {
             return static_cast<int>(refusal.status());
         }
     };
-    EXPECT_EQ(status_with({.version = 7, .protocol = protocol_of_0_6}), 503);
     EXPECT_EQ(status_with({.version = 7}), 401);
     EXPECT_EQ(status_with({.version = 9, .tokens = {token}}), 200);
     EXPECT_EQ(status_with({.version = 10}), 401);
@@ -190,31 +189,6 @@ TEST_F(Access, ABoxThatIsCutOffShowsOnlyItsStatusAndOnlyToTokensThatItKnows) {
     }));
     EXPECT_THAT(stream("a/output", "Authorization: Bearer " + known + "\r\n").to_the_end(), HasSubstr("starting"));
     EXPECT_EQ(get("/v1/status", bearer(known)).status, 200);
-}
-
-TEST(Tokens, OneThatIsNewerThanTheMapIsNotCalledUnknownBeforeTheUpgrade) {
-    auto map = std::make_shared<Map>(Map{.protocol = protocol_of_0_6});
-    const gateway::Access access = access_by([&] { return map; });
-    const auto status_of = [&](const std::string& secret) {
-        try {
-            return access.authenticate(secret).name == "new" ? 200 : 0;
-        } catch (const gateway::Refusal& refusal) {
-            return static_cast<int>(refusal.status());
-        }
-    };
-    const std::string secret = gateway::issued_secret("abc", 8);
-    map->version = 7;
-    EXPECT_EQ(status_of(secret), 503);
-    map->version = 8;
-    map->tokens.push_back({"new", hash_of_token("abc"), TokenRole::read, ""});
-    EXPECT_EQ(status_of(secret), 200);
-    map->version = 9;
-    map->tokens.clear();
-    EXPECT_EQ(status_of(secret), 401);
-
-    // From then on every box that serves has every token, so this one is of another cluster.
-    *map = {.version = 7};
-    EXPECT_EQ(status_of(secret), 401);
 }
 
 TEST_F(Access, TheCookieOnlyReadsAndOnlyForTheClustersOwnPages) {

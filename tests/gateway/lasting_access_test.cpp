@@ -181,10 +181,9 @@ TEST_F(Revoking, ATokenKeepsOutARepeatThatWasOnItsWay) {
 }
 
 TEST_F(Revoking, ASessionFromBeforeTheUpgradeWorksAfterIt) {
-    map.protocol = protocol_of_true_answers;
-    const gateway::SessionPass pass = access.pass_for(map.tokens[0]);
+    // With no map, a key has the form that 0.5.1 gave every one.
+    const gateway::SessionPass pass = access_by([] { return MapPtr(); }).pass_for(map.tokens[0]);
     EXPECT_EQ(access.bearer_for(pass), std::nullopt);
-    map.protocol = protocol_of_0_6;
     const gateway::Grant grant = access.authenticate(pass);
     ASSERT_EQ(apply_change(map, change::EndSession{grant.hash, grant.session.value_or(SessionId{1})}), std::nullopt);
     EXPECT_TRUE(is_revoked(grant));

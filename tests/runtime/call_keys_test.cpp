@@ -200,23 +200,6 @@ TEST_F(CallKeys, ANameKeepsItsKeyWhenADeployChangesItsType) {
     expect_one_key(by_struct::Payment{{2027}}, by_wider_struct::Payment{{2027, 0}});
 }
 
-template <class Earlier, class Later>
-bool retypes_a_name() {
-    const auto earlier = Module::linked(&module_entry<&paying_by<Earlier>>);
-    const auto later = Module::linked(&module_entry<&paying_by<Later>>);
-    return schema::request_with_retyped_name(earlier->schema(), later->schema()) != nullptr;
-}
-
-// A gateway refuses such a deploy until the upgrade.
-TEST(RetypedNames, AreFoundInAChangedARenamedAndASecondRequest) {
-    EXPECT_TRUE((retypes_a_name<by_text::Payment, by_optional::Payment>()));
-    EXPECT_TRUE((retypes_a_name<by_text::Payment, by_optional::Charge>()));
-    EXPECT_TRUE((retypes_a_name<by_text::Payment, by_optional::Refund>()));
-    EXPECT_FALSE((retypes_a_name<by_optional::Payment, by_optional::Charge>()));
-    EXPECT_FALSE((retypes_a_name<by_optional::Refund, by_optional::Refund>()));
-    EXPECT_FALSE((retypes_a_name<by_optional::Refund, by_text::Payment>()));
-}
-
 TEST_F(CallKeys, ANameThatOnlyTheNewTypeHoldsHasAKeyOfItsOwnAndKeepsIt) {
     const std::string may = first_key_of(by_enum::Payment{by_enum::Month::may}, newest_protocol);
     EXPECT_NE(key_of(by_longer_enum::Payment{by_longer_enum::Month::april}), may);

@@ -320,7 +320,7 @@ TEST(Precautions, AServiceStaysDeclaredUntilItHasNoAddress) {
     const Schema next = module_of<Counts, Alarm>();
     const Names served{"market"};
     EXPECT_EQ(refusal(running, next), "");
-    EXPECT_THAT(check_precautions({running, next, {}, {}, true, served}).value_or(""), HasSubstr("--drop Usage"));
+    EXPECT_THAT(check_precautions({running, next, {}, {}, served}).value_or(""), HasSubstr("--drop Usage"));
 }
 
 }  // namespace

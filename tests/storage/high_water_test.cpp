@@ -179,16 +179,6 @@ TEST_F(HighWaterTest, WhatWasCommittedIsRememberedUntilTheShardIsDropped) {
     EXPECT_EQ(read(2).committed, Position{});
 }
 
-TEST_F(HighWaterTest, BeforeProtocol9NoCommitIsRemembered) {
-    protocol = protocol_of_0_6 - 1;
-    reopen();
-    store->note_committed(1, at(1));
-    append(1);
-    settle();
-    reopen();
-    EXPECT_EQ(read(1).committed, Position{});
-}
-
 TEST_F(HighWaterTest, AWriteThatIsInFlightWhenItsShardIsDroppedLeavesNoMark) {
     append(1);
     store->flush();

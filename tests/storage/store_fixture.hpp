@@ -64,7 +64,6 @@ protected:
         synced = appended = 0;
         saves_pending = 0;
         store = std::make_unique<DiskStore>(options, shelf);
-        store->follow_protocol(protocol);
     }
 
     void append(ShardId shard, std::size_t bytes = 100) {
@@ -158,7 +157,6 @@ protected:
 
     support::TempFolder data;
     StoreOptions options{lane_folder(data.path(), 0), 7, 1 << 20};
-    Protocol protocol = protocol_of_0_6;
     HeapShelf shelf;
     std::unique_ptr<DiskStore> store;
     WriteNumber appended = 0;

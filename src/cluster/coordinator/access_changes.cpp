@@ -67,7 +67,7 @@ Refusal make(Map& map, const RevokeToken& revoke) {
                   [&](const TokenLimits& limits) { return limits.token_hash == token->hash; });
     std::erase_if(map.since_10().seeded_tokens,
                   [&](const SeededToken& seeded) { return seeded.token_hash == token->hash; });
-    if (map.protocol >= protocol_of_0_6_1) ++map.since_10().tokens_revoked;
+    ++map.since_10().tokens_revoked;
     map.tokens.erase(token);
     return std::nullopt;
 }

@@ -20,7 +20,7 @@ std::string no_such_box(const std::string& name) {
 
 void part_from(Map& map, const std::vector<BoxId>& gone) {
     Parting& parting = map.later.since_9.parting;
-    if (map.protocol >= protocol_of_0_6_1) map.since_10().former_origin = map.latest_origin();
+    map.since_10().former_origin = map.latest_origin();
     // Every attempt gets an origin of its own, since that names the new cluster's keys in an operator's etcd.
     parting.origin = hash64(wire::encode(map.boxes) + wire::encode(map.version), map.latest_origin());
     parting.recovery = map.later.since_9.recoveries;

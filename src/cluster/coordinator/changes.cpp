@@ -59,7 +59,6 @@ Refusal make(Map& map, const change::AdvanceRestore& advance) {
     if (advance.to <= stage) return std::nullopt;
     if (advance.to == RestoreStage::loading && map.standbys != 0) return change::AdvanceRestore::awaits_splits;
     stage = advance.to;
-    if (map.protocol < protocol_of_0_6_1) return std::nullopt;
     if (stage == RestoreStage::loading) map.since_10().modules_before_restore = map.modules.known;
     if (stage == RestoreStage::loaded) std::erase(map.since_10().modules_before_restore, map.modules.current);
     return std::nullopt;
@@ -67,7 +66,6 @@ Refusal make(Map& map, const change::AdvanceRestore& advance) {
 
 Refusal make(Map& map, const change::SetSpares& set) {
     if (set.spares > most_spares) return fmt::format("a shard has {} spares at most", most_spares);
-    if (map.protocol < protocol_of_0_6) return change::SetSpares::needs_upgrade;
     map.spares = set.spares;
     map.later.since_9.has_one_backup = set.has_one_backup;
     return std::nullopt;
@@ -78,7 +76,7 @@ Refusal make(Map& map, const change::Upgrade& /*upgrade*/) {
     if (!behind.empty()) {
         return fmt::format("these boxes have not been started with the new program yet: {}", fmt::join(behind, ", "));
     }
-    raise_protocol(map, newest);
+    map.protocol = std::max(map.protocol, newest);
     return std::nullopt;
 }
 
@@ -198,21 +196,12 @@ std::optional<std::size_t> version_slot_of(const change::Any& change) {
 
 std::optional<std::string> apply_change(Map& map, const change::Any& change) {
     Refusal refusal = std::visit([&](const auto& wanted) { return make(map, wanted); }, change);
-    if (const auto slot = version_slot_of(change); slot && !refusal && map.protocol >= protocol_of_0_6) {
+    if (const auto slot = version_slot_of(change); slot && !refusal) {
         std::vector<std::uint64_t>& versions = map.later.since_9.command_versions;
         versions.resize(command_version_slots);
         versions[*slot] = map.version;
     }
     return refusal;
-}
-
-void raise_protocol(Map& map, Protocol to) {
-    if (map.protocol < protocol_of_0_6_1 && to >= protocol_of_0_6_1) {
-        map.since_10().removed_before_salt = map.removed_count();  // Sessions outlast the upgrade.
-        // Before 0.6.0 one was the most. Nothing says whether it was chosen since, unless the backups were too.
-        if (map.spares == 1 && !map.later.since_9.has_one_backup) map.spares = most_spares;
-    }
-    map.protocol = std::max(map.protocol, to);
 }
 
 bool is_a_majority(const Map& map, const std::vector<BoxId>& boxes) {
@@ -243,8 +232,6 @@ CommandVersion version_for(const Map& map, const change::Any& change) {
     if (std::holds_alternative<change::BeginDeploy>(change)) return map.modules.began;
     const std::optional<std::size_t> slot = version_slot_of(change);
     if (!slot) return 0;
-    // Until the upgrade, any change at all counts.
-    if (map.protocol < protocol_of_0_6) return map.changes_made.empty() ? 1 : map.changes_made.back();
     const std::vector<std::uint64_t>& versions = map.later.since_9.command_versions;
     return *slot < versions.size() ? versions[*slot] : 0;
 }

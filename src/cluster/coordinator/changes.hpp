@@ -78,18 +78,18 @@ struct Purge {
     std::vector<Erasure> erasures;
 };
 
-// Lets a shard that was set back serve again. From `protocol_of_true_answers` on.
+// Lets a shard that was set back serve again.
 struct CaughtUp {
     SetBack shard;
 };
 
-// A Purge that also remembers the process, so that a recovery cannot bring it back. From `protocol_of_0_6` on.
+// A Purge that also remembers the process, so that a recovery cannot bring it back.
 struct PurgeProcess {
     Purge purge;
     ErasedProcess process;
 };
 
-// Lets a new cluster run that a recovery has made. From `protocol_of_0_6` on.
+// Lets a new cluster run that a recovery has made.
 struct Release {
     std::uint32_t recovery = 0;  // As in Parting, so that a late request cannot release a later cluster.
 };
@@ -98,33 +98,29 @@ struct Release {
 constexpr std::string_view first_token_name = "admin";
 constexpr std::string_view first_token_alias = "~first";
 
-// As RevokeToken, for a name that may mean the first token. From `protocol_of_0_6` on.
+// As RevokeToken, for a name that may mean the first token.
 struct RevokeAdmin {
     std::string name;
     std::string first_token_hash;
 };
 
-// From `protocol_of_0_6` on.
 struct EndSession {
     std::string token_hash;
     SessionId session;
 };
 
-// Members are added or dropped at the pace of moves. From `protocol_of_0_6` on.
+// Members are added or dropped at the pace of moves.
 struct SetSpares {
-    static constexpr const char* needs_upgrade = "the spares can be changed only after `tandem upgrade`";
-
     std::uint8_t spares = 0;
     bool has_one_backup = false;  // As in MapOfProtocol9.
 };
 
-// From `protocol_of_0_6` on.
 struct AddLimitedToken {
     AddToken add;
     TokenLimits limits;
 };
 
-// Adds the service, or replaces all that was said of it. From `protocol_of_0_6` on, as is the next.
+// Adds the service, or replaces all that was said of it.
 struct SetService {
     ServicePlace place;
 };
@@ -133,14 +129,14 @@ struct RemoveService {
     std::string name;
 };
 
-// No shard splits while a backup is loading, since that is divided by the shards' ranges. From `protocol_of_0_6` on.
+// No shard splits while a backup is loading, since that is divided by the shards' ranges.
 struct AdvanceRestore {
     static constexpr const char* awaits_splits = "shards are being split: restore once that has ended";
 
     RestoreStage to = RestoreStage::none;
 };
 
-// Adds a token whose secret depends on how many had been revoked. From `protocol_of_0_6_1` on, as is the next.
+// Adds a token whose secret depends on how many had been revoked.
 struct AddSeededToken {
     AddLimitedToken limited;  // Its limits may be none.
     std::uint64_t tokens_revoked = 0;
@@ -152,18 +148,17 @@ struct RevokeFirstToken {
     std::string pass_salt;
 };
 
-// Adds it, or replaces what was listed for its box. From `protocol_of_0_6_1` on.
+// Adds it, or replaces what was listed for its box.
 struct ListKeyHolder {
     KeyHolder holder;
 };
 
-// Ends every session. From `protocol_of_0_6_1` on.
+// Ends every session.
 struct RenewPassSalt {
     std::string pass_salt;
     std::uint64_t removed = 0;  // Boxes, when it was drawn.
 };
 
-// From `protocol_of_0_6_1` on.
 struct PurgeProcessWithRemains {
     PurgeProcess erasure;
     Remains remains;
@@ -212,9 +207,6 @@ struct ChangeResult {
 
 // Returns why the change is refused, in which case the map is untouched. The map must already have its new version.
 [[nodiscard]] std::optional<std::string> apply_change(Map& map, const change::Any& change);
-
-// With all that an upgrade changes in the map. It does nothing if the map has that protocol already.
-void raise_protocol(Map& map, Protocol to);
 
 // Whether it changes which tokens or sessions are valid.
 [[nodiscard]] bool concerns_access(const change::Any& change);

@@ -43,7 +43,7 @@ std::vector<BoxId> coordinators_of(const Map& map, const Roster& roster, Instant
     };
     // If they were all lost with one zone, nobody would judge it for a second.
     const auto zone_of = [&](BoxId box) -> const std::string& { return map.boxes[box].zone; };
-    if (map.protocol >= protocol_of_0_6 && !boxes.empty() && !zone_of(boxes.front()).empty())
+    if (!boxes.empty() && !zone_of(boxes.front()).empty())
         add([&](const Box& box) { return box.serves() && std::ranges::count(coordinators, box.zone, zone_of) == 0; });
     add([](const Box& box) { return box.serves(); });
     add([](const Box& /*any*/) { return true; });
@@ -122,7 +122,7 @@ void Coordinator::plan(const Map& map, const std::vector<BoxId>& coordinators, I
 
     Draft draft(map);
     if (roster_.in_touch(now)) {
-        if (map.protocol + 1 < config_.equipment.protocol && !open_old_data(draft, conditions, now)) return;
+        if (map.protocol + 1 < config_.equipment.protocol) return;
         plan_boxes(draft, conditions, config_.tuning, time);
         plan_shards(draft, conditions, rank == 0, now, time);
     }
@@ -144,25 +144,6 @@ void Coordinator::plan(const Map& map, const std::vector<BoxId>& coordinators, I
         if (rank > 0) TANDEM_RARE("coordinator: the next in line stands in");
         propose(draft, now);
     }
-}
-
-// This program cannot run the map's protocol. If the cluster was stopped as a whole, the first map that takes any box
-// back moves to the newest protocol that all the running programs have. No lane sees an older one, since a host acts
-// only on maps that record its start. While most boxes still run the old program, their coordinators keep the map.
-bool Coordinator::open_old_data(Draft& draft, const std::vector<Condition>& conditions, Instant now) const {
-    const Protocol own = config_.equipment.protocol;
-    const auto program_of = [&](BoxId box) {
-        return conditions[box].report == nullptr ? Protocol{} : conditions[box].report->equipment.protocol;
-    };
-    Protocol shared = own;
-    for (const BoxId box : roster_.boxes()) {
-        if (roster_.hears_of(box, now)) shared = std::min(shared, program_of(box));
-    }
-    const auto renewed = std::ranges::count(roster_.counted(), own, program_of);
-    if (!can_run(own, shared) || std::cmp_less_equal(2 * renewed, roster_.counted().size())) return false;
-    draft.note(fmt::format("the cluster moves from protocol {} to {}", draft.map().protocol, shared));
-    raise_protocol(draft.edit(), shared);
-    return true;
 }
 
 void Coordinator::plan_shards(Draft& draft, const std::vector<Condition>& conditions, bool leads, Instant now,

@@ -47,7 +47,6 @@ private:
     };
 
     void plan(const Map& map, const std::vector<BoxId>& coordinators, Instant now, WallTime time);
-    [[nodiscard]] bool open_old_data(Draft& draft, const std::vector<Condition>& conditions, Instant now) const;
     void plan_shards(Draft& draft, const std::vector<Condition>& conditions, bool leads, Instant now, WallTime time);
     void plan_changes(Draft& draft, bool leads, Instant now, WallTime time);
     [[nodiscard]] std::optional<std::string> objection_to(const change::Any& change, const Map& map, Instant now) const;

@@ -27,8 +27,7 @@ Refusal make(Map& map, const EndDeploy& end) {
     }
     std::vector<PastDrops>& past = map.later.since_9.since_10.past_drops;
     const PastDrops ended{end.module, modules.drops};
-    if (map.protocol >= protocol_of_0_6_1 && !ended.drops.empty() && std::ranges::count(past, ended) == 0)
-        past.push_back(ended);
+    if (!ended.drops.empty() && std::ranges::count(past, ended) == 0) past.push_back(ended);
     if (modules.current != end.module) modules.previous = std::exchange(modules.current, end.module);
     // A rollback goes by the history of the restored states.
     std::vector<std::string>& before_restore = map.since_10().modules_before_restore;

@@ -220,7 +220,6 @@ struct Map {
     // A shard with no spare has a fourth member for as long as a move or a slow repair takes.
     [[nodiscard]] std::size_t member_limit() const { return std::max(members_per_shard(), copies_per_shard + 1); }
     [[nodiscard]] std::size_t executing_per_shard() const {
-        if (protocol < protocol_of_0_6) return member_limit();
         return copies_per_shard - (later.since_9.has_one_backup ? 1 : 0);
     }
     // Whether that box is one of the members that are to run the shard's handlers. The others are spares, which only
@@ -250,9 +249,7 @@ struct Map {
         return static_cast<std::uint64_t>(std::ranges::count(boxes, BoxState::removed, &Box::state));
     }
     // A removed box knows the salt of sessions, so none is valid until that has been drawn again.
-    [[nodiscard]] bool needs_new_pass_salt() const {
-        return protocol >= protocol_of_0_6_1 && since_10().removed_before_salt < removed_count();
-    }
+    [[nodiscard]] bool needs_new_pass_salt() const { return since_10().removed_before_salt < removed_count(); }
     [[nodiscard]] const Parting& parting() const { return later.since_9.parting; }
     [[nodiscard]] bool is_held() const { return parting().is_held; }
     // It takes no message and fires no timer.

@@ -5,13 +5,11 @@
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "base/wire.hpp"
-#include "cluster/map/map_of_0_4.hpp"
 
 namespace tandem {
 namespace {
 
 constexpr std::uint32_t format_version = 2;
-constexpr std::uint32_t format_of_0_4 = 1;
 constexpr std::size_t largest_map = std::size_t{64} << 20U;
 
 struct Envelope {
@@ -73,14 +71,14 @@ std::string encode_map(const Map& map) {
 
 MapPtr decode_map(ByteView bytes) {
     const auto envelope = wire::decode<Envelope>(bytes);
-    if (!envelope || (envelope->format != format_version && envelope->format != format_of_0_4)) return nullptr;
+    if (!envelope || envelope->format != format_version) return nullptr;
     const ByteView packed = envelope->packed;
     if (envelope->checksum != wire::Fixed64{hash64(packed)}) return nullptr;
     const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
     if (size > largest_map) return nullptr;
     std::string plain(size, '\0');
     if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) != size) return nullptr;
-    auto map = envelope->format == format_version ? read_known_part(plain) : convert_map_of_0_4(plain);
+    auto map = read_known_part(plain);
     if (!map || !well_formed(*map)) return nullptr;
     return std::make_shared<const Map>(std::move(*map));
 }

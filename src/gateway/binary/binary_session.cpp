@@ -174,7 +174,7 @@ private:
     }
 
     void tell_mark() {
-        if (!told_mark_ || leaving_ || !services_.calls().speaks(protocol_of_0_6)) return;
+        if (!told_mark_ || leaving_ || !services_.calls().map()) return;
         const HistoryMark mark = services_.history().mark();
         if (std::exchange(told_mark_, mark) != mark) wire::put_frame<to_client::Any>(frames_, to_client::Mark{mark});
     }
@@ -261,7 +261,7 @@ private:
         ClientHistory& marks = services_.history();
         marks.prepare();
         // The client is sent away for now, and the shards have answered when it returns.
-        if (marks.judge(history.seen) == ClientHistory::Verdict::undecided && services_.calls().speaks(protocol_of_0_6))
+        if (marks.judge(history.seen) == ClientHistory::Verdict::undecided && services_.calls().map())
             marks.inquire(history.seen, [] {});
         require_history(services_, *token_, history.seen);
         told_mark_ = history.seen;

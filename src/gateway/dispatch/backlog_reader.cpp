@@ -62,7 +62,7 @@ void BacklogReader::tick() {
 // backlog may become full only later, as in a split.
 void BacklogReader::remind_of_resumption() {
     remind_at_ = calls_.now() + reminder_interval;
-    if (!is_open_ || is_stopped() || !calls_.speaks(protocol_of_0_6_1)) return;
+    if (!is_open_ || is_stopped()) return;
     const request::ReadBacklog read{consumer_, reach_, delivered_, {}, latest_, /*page_bytes=*/1};
     for (ShardId shard = 0; shard < sources_.size(); ++shard) {
         if (!sources_[shard].is_left_out) calls_.tell(shard, request::FollowPart{read, part_.value_or(all_points)});
@@ -72,7 +72,7 @@ void BacklogReader::remind_of_resumption() {
 // One that reached only some shards hides the others' records too. Unless those drop them, they may stay full for good.
 // What the shards have told a stream of the whole may be only a part's doing, so they are asked as for a part.
 void BacklogReader::pass_on_acknowledgement() {
-    if (std::exchange(least_acknowledged_, acknowledged_) >= acknowledged_ || !calls_.speaks(protocol_of_0_6)) return;
+    if (std::exchange(least_acknowledged_, acknowledged_) >= acknowledged_) return;
     const Range part = part_.value_or(all_points);
     const auto furthest = std::make_shared<StreamPosition>();
     const auto note = [furthest](ShardId /*shard*/, const answer::Any& answer) {

@@ -21,7 +21,7 @@ Issuer issuer_of(const Map& map, Stamp birth);
 struct Bookmark {
     StreamPosition position;
     std::uint64_t restores = 0;
-    std::optional<Issuer> issuer;  // From `protocol_of_true_answers` on.
+    std::optional<Issuer> issuer;  //
 };
 
 // What the shards say of a consumer.

@@ -9,7 +9,7 @@ void Calls::offer(Slot slot) {
     Call& call = slots_[slot];
     if (!call.is_input()) return transmit(call, call.kind);
     Queue& queue = shards_[call.shard];
-    bool is_light = call.caller->open_inputs_ <= limits_.light_inputs && speaks(protocol_of_0_6);
+    bool is_light = call.caller->open_inputs_ <= limits_.light_inputs;
     if (call.in_series.earlier != no_slot) {
         const Call& earlier = slots_[call.in_series.earlier];
         if (earlier.stage == Stage::deferred || (earlier.stage == Stage::in_line && earlier.caller != call.caller))

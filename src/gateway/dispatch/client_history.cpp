@@ -58,7 +58,7 @@ void ClientHistory::on_committed(WallTime time) {
 }
 
 HistoryMark ClientHistory::mark() const {
-    if (!calls_.speaks(protocol_of_0_6)) return calls_.map() ? calls_.map()->history : 0;
+    if (!calls_.map()) return 0;
     return timeless_mark_ + MarkFields{MarkFields::milliseconds_of(latest_committed_)}.packed();
 }
 
@@ -99,8 +99,7 @@ void ClientHistory::inquire(HistoryMark seen, std::function<void()> done) {
 }
 
 void ClientHistory::prepare() {
-    if (calls_.speaks(protocol_of_0_6) && first_committed_ == WallTime::max() && answered_.empty())
-        ask_remaining_shards();
+    if (calls_.map() && first_committed_ == WallTime::max() && answered_.empty()) ask_remaining_shards();
 }
 
 void ClientHistory::ask_remaining_shards() {

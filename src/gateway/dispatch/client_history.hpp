@@ -33,7 +33,7 @@ public:
     // For a client whose own mark stands. Zero if there is nothing to tell.
     [[nodiscard]] HistoryMark mark() const;
     [[nodiscard]] Verdict judge(HistoryMark seen) const;
-    // For a mark that is undecided, from `protocol_of_0_6` on. Asks the shards, and calls `done` once the mark can be
+    // For a mark that is undecided. Asks the shards, and calls `done` once the mark can be
     // judged or some shard has failed to answer.
     void inquire(HistoryMark seen, std::function<void()> done);
     // So that marks which are given from now on will need no inquiry.

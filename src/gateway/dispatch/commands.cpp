@@ -16,7 +16,6 @@ public:
         : calls_(calls),
           command_(std::move(command)),
           encoded_(encode_request(command_.request)),
-          is_fenced_(calls.speaks(command_.fenced_from)),
           take_(std::move(take)),
           done_(std::move(done)) {
         // The caller's views do not last.
@@ -95,7 +94,7 @@ private:
                 continue;
             }
             if (command_.on_given) command_.on_given(shard, fence);
-            call(shard, is_fenced_ ? request::Fenced{fence, command_.subject, encoded_} : command_.request);
+            call(shard, request::Fenced{fence, command_.subject, encoded_});
         }
     }
 
@@ -107,7 +106,6 @@ private:
     Calls& calls_;
     Command command_;
     std::string encoded_;
-    bool is_fenced_;
     OnShardsAnswer take_;
     OnShardsDone done_;
     Instant gives_up_at_ = calls_.now() + command_patience;
@@ -128,10 +126,9 @@ void command_shards(Calls& calls, Command command, OnShardsAnswer on_answer, OnS
 
 void command_process(Calls& calls, request::Guarded guard, Command command, OnShardsAnswer on_answer,
                      OnShardsDone on_done) {
-    command.fenced_from = protocol_of_0_6;
     const std::string inner = encode_request(command.request);
     guard.command = inner;
-    if (calls.speaks(command.fenced_from)) command.request = guard;
+    command.request = guard;
     command.subject = wire::Fixed64{hash64(guard.process)};
     command_shards(calls, std::move(command), std::move(on_answer), std::move(on_done));
 }

@@ -14,7 +14,6 @@ struct Command {
     Consent consent;
     std::string owner_of;                                 // If this names a process, only its shard gets the command.
     std::function<void(ShardId, const Fence&)> on_given;  // May be empty.
-    Protocol fenced_from{};             // Shards before this protocol are given it with consent, but without its fence.
     std::function<bool()> is_outdated;  // May be empty. If it says so, no further shard is given the command.
     // The others get it only after shard 0, and not if that refuses. Racing commands could else each win on some
     // shards.
@@ -27,8 +26,7 @@ using OnShardsDone = std::function<void(std::vector<ShardId> silent)>;
 // As `ask_shards`. A shard also counts as silent if it was not given the command for want of consent.
 void command_shards(Calls& calls, Command command, OnShardsAnswer on_answer, OnShardsDone on_done);
 
-// The same for a command that acts on the guard's process, which is its subject. Shards before `protocol_of_0_6` can
-// take such a command neither fenced nor guarded.
+// The same for a command that acts on the guard's process, which is its subject.
 void command_process(Calls& calls, request::Guarded guard, Command command, OnShardsAnswer on_answer,
                      OnShardsDone on_done);
 

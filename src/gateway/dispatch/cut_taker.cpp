@@ -98,7 +98,7 @@ private:
     }
 
     void take() {
-        if (dispatcher_.map() && all_programs_know(*dispatcher_.map(), protocol_of_0_6_1)) place();
+        if (dispatcher_.map()) place();
         ask_each([&](ShardId /*shard*/) { return request::AdvanceCut{cut_.id, CutStep::take}; }, &CutTaker::seal);
     }
 

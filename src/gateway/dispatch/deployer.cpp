@@ -48,7 +48,7 @@ public:
         std::vector<ShardId> wave;
         while (checked_ < end) wave.push_back(checked_++);
         const request::Check check{hash_, order_.drops};
-        ask(wave, has_leases_ && !is_binding_ ? request::Any(request::DryCheck{check}) : check, &Rollout::on_checked,
+        ask(wave, is_binding_ ? request::Any(check) : request::DryCheck{check}, &Rollout::on_checked,
             is_binding_ ? Haste::all_at_once : Haste::few_for_each_box);
     }
 
@@ -58,7 +58,7 @@ public:
         began_ = map.modules.began;
         order_.drops = map.modules.drops;
         running_.clear();
-        is_conditional_ = map.protocol >= protocol_of_0_6_1 && order_.module != map.modules.current;
+        is_conditional_ = order_.module != map.modules.current;
         ask_to_prepare();
     }
 
@@ -168,7 +168,7 @@ private:
                              silent)});
         }
         if (order_.only_check) return done_({});
-        if (has_leases_ && !is_binding_) return check_again();
+        if (!is_binding_) return check_again();
         // Shards that differ are in the middle of a deploy, which this one may only join.
         const std::string replaces = running_.size() == 1 ? name_of_module(*running_.begin()) : order_.module;
         change_map(change::BeginDeploy{order_.module, order_.drops, replaces}, &Rollout::on_begun,
@@ -247,7 +247,6 @@ private:
     ModuleHash hash_;
     Done done_;
     ShardId checked_ = 0;  // The shards below have been asked.
-    const bool has_leases_ = deployer_.dispatcher_.calls().speaks(protocol_of_0_6);
     bool is_binding_ = false;
     Instant renewed_;
     bool has_lapsed_ = false;

@@ -41,8 +41,7 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
     };
     const auto read_remains = [=, &calls, name = std::string(erase.name),
                                once = erase.once](const std::vector<ShardId>& silent) {
-        if (!silent.empty() || result->outcome != Outcome::done || !calls.speaks(protocol_of_0_6_1))
-            return on_end(silent);
+        if (!silent.empty() || result->outcome != Outcome::done) return on_end(silent);
         ask_shards(calls, {calls.shard_of(name)}, request::ReadRemains{name, once}, on_answer, on_end);
     };
     // The process's last records may be logged only after its erasure (protocol/transcript.hpp). A shard's first answer

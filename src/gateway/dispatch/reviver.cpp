@@ -269,9 +269,7 @@ private:
     // A shard that had lost a restore's hold would take inputs, and its first message would release all the others.
     void copy_hold(std::size_t source) {
         const Map& map = round_->map();
-        if (source == sources_.size() || map.protocol < protocol_of_0_6_1 ||
-            map.later.since_9.restore != RestoreStage::loaded)
-            return finish();
+        if (source == sources_.size() || map.later.since_9.restore != RestoreStage::loaded) return finish();
         round_->ask(sources_[source], request::Restore{RestoreStep::check_release},
                     [=, this, self = shared_from_this()](const answer::Any* answer) {
                         if (answer == nullptr) return;

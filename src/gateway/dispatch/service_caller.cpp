@@ -270,7 +270,7 @@ bool ServiceCallers::falls_here(std::string_view service) const {
 }
 
 void ServiceCallers::on_map() {
-    if (outside_ == nullptr || !calls_.speaks(protocol_of_0_6)) return;
+    if (outside_ == nullptr || !calls_.map()) return;
     const std::vector<ServicePlace>& places = calls_.map()->later.since_9.services;
     std::set<std::string, std::less<>> names;
     for (std::string& name : outside_->declared_services()) names.insert(std::move(name));

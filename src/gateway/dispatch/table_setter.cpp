@@ -42,14 +42,14 @@ private:
     [[nodiscard]] request::Any next_request() const {
         if (step_ != Step::begin) return request::ReadTable{name_, /*awaits_change=*/true};
         const request::SetTable set{name_, version_, message_};
-        return id_ ? request::Any(request::SetTableOnce{set, *id_}) : set;
+        return request::SetTableOnce{set, id_};
     }
 
     void on_settled(const answer::Table& table) {
         // If the version is still lower, a recovery has taken the change back.
         if (step_ == Step::await_end && table.version >= version_) return done_({.version = version_});
         version_ = table.version + 1;
-        if (calls_.speaks(protocol_of_0_6_1)) id_ = calls_.unique_number();
+        id_ = calls_.unique_number();
         consent_.ask(table.version, [self = shared_from_this()](bool is_given) {
             is_given ? self->go_on(Step::begin) : self->done_({Kind::unknown, no_longer_wanted});
         });
@@ -73,7 +73,7 @@ private:
     Instant gives_up_at_ = calls_.now() + patience;
     Step step_ = Step::await_turn;
     std::uint64_t version_ = 0;
-    std::optional<std::uint64_t> id_;
+    std::uint64_t id_ = 0;
 };
 
 }  // namespace

@@ -105,9 +105,7 @@ void post_cut(Exchange& exchange) {
                      if (erasure.shard < erasures.size()) erasures[erasure.shard] = erasure.number;
                  }
                  json::value recoveries;
-                 if (const std::uint16_t hash = issuer_of(services.map(), {}).recoveries;
-                     hash != 0 && services.calls().speaks(protocol_of_0_6_1))
-                     recoveries = hash;
+                 if (const std::uint16_t hash = issuer_of(services.map(), {}).recoveries; hash != 0) recoveries = hash;
                  json::array modules;
                  for (const ModuleHash module : cut.modules) modules.emplace_back(name_of_module(module));
                  reply.json(json::serialize(json::object{{"cut", static_cast<std::uint64_t>(cut.id)},

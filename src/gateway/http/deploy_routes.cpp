@@ -53,26 +53,14 @@ DeployResult check_enums(const StoredModule& running, const StoredModule& next, 
 
 // Likewise, since it may read every description.
 DeployResult check_descriptions(const StoredModule& running, const StoredModule& next, schema::Drops drops,
-                                const std::vector<StoredModulePtr>& known, bool is_upgraded,
-                                const std::vector<std::string>& served) {
+                                const std::vector<StoredModulePtr>& known, const std::vector<std::string>& served) {
     std::vector<ByteView> ran;
     for (const StoredModulePtr& module : known) {
         if (module) ran.emplace_back(module->description);
     }
     const schema::Problem problem = schema::check_precautions(
-        {schema::Schema(running.description), schema::Schema(next.description), drops, ran, is_upgraded, served});
+        {schema::Schema(running.description), schema::Schema(next.description), drops, ran, served});
     return problem ? DeployResult{DeployResult::Kind::refused, *problem} : check_enums(running, next, drops);
-}
-
-schema::Problem check_call_names(Services& services, const StoredModule& running, const StoredModule& next) {
-    if (services.calls().speaks(protocol_of_0_6_1)) return std::nullopt;
-    const schema::Schema to(next.description);
-    const schema::Service* const service = request_with_retyped_name(schema::Schema(running.description), to);
-    if (service == nullptr) return std::nullopt;
-    return fmt::format(
-        "the idempotency key of {} can change its type only after `tandem upgrade`, or its calls to {} would get "
-        "other keys",
-        service->request.name, service->name);
 }
 
 void deploy(Services& services, const Reply& reply, DeployOrder order, const StoredModulePtr& next,
@@ -85,8 +73,6 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
         services.control.module(modules.deploying.empty() ? modules.current : modules.deploying);
     // Going back to a module, or restoring one, must always be possible.
     const bool is_new = origin == ModuleOrigin::user && std::ranges::count(modules.known, next->name) == 0;
-    if (const schema::Problem problem = running && is_new ? check_call_names(services, *running, *next) : std::nullopt)
-        return reply.problem(Status::conflict, *problem);
     std::vector<std::string> changes;
     if (running)
         changes = schema::list_changes(schema::Schema(running->description), schema::Schema(next->description));
@@ -108,10 +94,9 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
     }
     std::vector<std::string> served;
     std::ranges::transform(services.map().later.since_9.services, std::back_inserter(served), &ServicePlace::name);
-    const bool is_upgraded = services.calls().speaks(protocol_of_0_6_1);
-    services.offload([&services, order, running, next, answer, origin, known, is_upgraded, served] {
+    services.offload([&services, order, running, next, answer, origin, known, served] {
         const DeployResult result = running && origin == ModuleOrigin::user
-                                        ? check_descriptions(*running, *next, order.drops, known, is_upgraded, served)
+                                        ? check_descriptions(*running, *next, order.drops, known, served)
                                         : DeployResult{};
         services.post([&services, order, answer, result] {
             result.kind == DeployResult::Kind::done ? services.deployer.deploy(order, answer) : answer(result);

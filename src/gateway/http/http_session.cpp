@@ -237,8 +237,7 @@ private:
 
     void handle() {
         stage_ = Stage::answering;
-        if (!needs_history_check() || !services_.calls().speaks(protocol_of_0_6) || !is_history_undecided())
-            return carry_out();
+        if (!needs_history_check() || !services_.calls().map() || !is_history_undecided()) return carry_out();
         services_.history().inquire(history_seen().value_or(0), [weak = weak_from_this()] {
             const auto session = weak.lock();
             try {

@@ -55,11 +55,7 @@ void ask_for_position(Calls& calls, const Reply& reply, const request::Any& requ
     const auto* const raise = std::get_if<request::RaisePosition>(&request);
     if (raise == nullptr) return ask_shards(calls, every_shard(calls), request, on_answer, on_end);
     command_shards(calls,
-                   {.request = request,
-                    .subject = raise->to.producer,
-                    .consent = consent,
-                    .fenced_from = protocol_of_0_6_1,
-                    .is_outdated = is_outdated},
+                   {.request = request, .subject = raise->to.producer, .consent = consent, .is_outdated = is_outdated},
                    on_answer, on_end);
 }
 
@@ -69,7 +65,7 @@ void with_shared_position(const Exchange& exchange, ProducerId producer,
                           const std::function<void(std::uint64_t own_reach, PositionsFound shared)>& go_on) {
     Calls& calls = exchange.services.calls();
     const std::uint64_t reach = reach_of(exchange.token);
-    if (exchange.token.sender_limits.empty() || !calls.speaks(protocol_of_0_6_1)) return go_on(reach, {0, 0});
+    if (exchange.token.sender_limits.empty()) return go_on(reach, {0, 0});
     ask_for_position(calls, exchange.reply, request::ReadPosition{producer, reach},
                      std::bind_front(go_on, SenderLimits(exchange.token.sender_limits).own_reach(reach)));
 }

@@ -172,8 +172,7 @@ void forget_each(Calls& calls, const Reply& reply, std::vector<Command> commands
 void list_producers(Exchange& exchange) {
     Calls& calls = exchange.services.calls();
     const auto totals = std::make_shared<ProducerTotals>(exchange.services);
-    request::Any list = request::ListProducers{};
-    if (calls.speaks(protocol_of_0_6_1)) list = request::ListProducersInSlices{calls.unique_number()};
+    const request::ListProducersInSlices list{calls.unique_number()};
     ask_shards(
         calls, every_shard(calls), list,
         [totals](ShardId /*shard*/, const answer::Any& answer) {

@@ -38,7 +38,7 @@ public:
           prefix_(exchange.prefix()),
           resumption_(exchange),
           is_bare_(is_bare(exchange)) {
-        if (!is_bare_ && calls_.speaks(protocol_of_0_6_1)) key_ = resumption_.key_for_all_under(prefix_);
+        if (!is_bare_) key_ = resumption_.key_for_all_under(prefix_);
     }
 
     void start() {

@@ -87,8 +87,9 @@ void set_service(Exchange& exchange) {
     if (const std::optional<std::string> problem = check_limits(place)) throw Refusal(*problem);
     const schema::Schema* const schema = exchange.services.catalog.current();
     const bool is_declared = schema != nullptr && schema->has_service(place.name);
-    if (const MapPtr newest = exchange.services.control.last_known_map(); newest->protocol >= protocol_of_0_6_1)
-        place = with_sealed_headers(std::move(place), exchange.services.config, *newest);
+
+    place =
+        with_sealed_headers(std::move(place), exchange.services.config, *exchange.services.control.last_known_map());
     make_change(exchange, change::SetService{place}, [is_declared](const Map& /*map*/) {
         return boost::json::object{{"status", "set"}, {"declared", is_declared}};
     });

@@ -59,7 +59,6 @@ Secret secret_for(const Exchange& exchange, const Map& map, const std::string& n
     if (seed->size() < shortest_seed)
         throw Refusal(fmt::format("Tandem-Seed: expected at least {} random characters", shortest_seed));
     const std::string unsalted = hash_of_token(fmt::format("{} {}", *seed, exchange.body));
-    if (map.protocol < protocol_of_0_6_1) return {unsalted};
     std::uint64_t revoked = map.since_10().tokens_revoked;
     if (const auto known = std::ranges::find(map.tokens, name, &Token::name); known != map.tokens.end()) {
         if (known->hash == hash_of_token(unsalted)) return {unsalted, revoked};  // Made before the upgrade.
@@ -73,11 +72,6 @@ Secret secret_for(const Exchange& exchange, const Map& map, const std::string& n
 // As Access judges by.
 MapPtr newest_map(const Exchange& exchange) {
     return exchange.services.control.last_known_map();
-}
-
-void require_revocations(const Map& map) {
-    if (map.protocol >= protocol_of_0_6) return;
-    throw Refusal("the first token and single sessions can be ended only after `tandem upgrade`", Status::conflict);
 }
 
 }  // namespace
@@ -130,13 +124,9 @@ void list_tokens(Exchange& exchange) {
 
 void revoke_token(Exchange& exchange) {
     const std::string& name = exchange.target.segments().at(2);
-    const MapPtr map = newest_map(exchange);
     const bool may_mean_first = name == change::first_token_name || name == change::first_token_alias;
-    if (may_mean_first && std::ranges::count(map->tokens, name, &Token::name) == 0) require_revocations(*map);
-    if (!may_mean_first || map->protocol < protocol_of_0_6)
-        return make_change(exchange, change::RevokeToken{name}, "revoked");
+    if (!may_mean_first) return make_change(exchange, change::RevokeToken{name}, "revoked");
     const change::RevokeAdmin revoke{name, exchange.services.access.first_token().hash};
-    if (map->protocol < protocol_of_0_6_1) return make_change(exchange, revoke, "revoked");
     make_change(exchange, change::RevokeFirstToken{revoke, make_token()}, "revoked");
 }
 
@@ -161,7 +151,6 @@ void end_session(Exchange& exchange) {
     if (!ending) throw Refusal("no token has a session with that key", Status::not_found);
     if (!ending->session) throw Refusal("session: expected the key of the session to end");
     if (ending->hash != exchange.token.hash) require_access(exchange.token, {TokenRole::admin, Object::cluster});
-    require_revocations(exchange.services.map());
     make_change(exchange, change::EndSession{ending->hash, *ending->session}, "ended");
 }
 

@@ -123,7 +123,7 @@ struct Deputize {
 struct Stopping {};
 
 // In place of a Vote, from a box that has started with an empty or a copied data folder, until it is
-// admitted. From `protocol_of_0_6_1` on.
+// admitted.
 struct VoteFromOtherFolder {
     Vote vote;
 };

@@ -183,8 +183,8 @@ void Seats::on_poll(BoxId from, const frame::Poll& poll, Instant now) {
     }
     offer_map(from, poll.map);
     const frame::Vote vote{.round = poll.round, .standing = standing(now)};
-    const bool is_in_other_folder = config_.is_in_other_folder && newest() && newest()->protocol >= protocol_of_0_6_1 &&
-                                    !newest()->has_admitted(config_.self, config_.incarnation);
+    const bool is_in_other_folder =
+        config_.is_in_other_folder && newest() && !newest()->has_admitted(config_.self, config_.incarnation);
     is_in_other_folder ? shell_.send(from, frame::VoteFromOtherFolder{vote}) : shell_.send(from, vote);
 }
 
@@ -315,7 +315,7 @@ void Seats::found(Founding founding, Instant now) {
     map.founding = founding - 1;
     if (founding > 1) map = refounded(std::move(map));
     map.founding = founding;
-    if (founding > 1 && map.protocol >= protocol_of_0_6_1) map.since_10().founding_id = config_.incarnation + founding;
+    if (founding > 1) map.since_10().founding_id = config_.incarnation + founding;
     if (founder_.has_founded_on_copies()) {
         shell_.note("every box has a copy of its data folder, which may be old, so plain ids jump ahead");
         map.since_10().start_on_copies = config_.incarnation;

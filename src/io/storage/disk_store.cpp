@@ -385,10 +385,6 @@ void DiskStore::drop(ShardId shard) {
     parts_->drop(shard);
 }
 
-void DiskStore::follow_protocol(Protocol protocol) {
-    if (protocol >= protocol_of_0_6) parts_->high_water().begin_to_keep_commits();
-}
-
 DiskAge DiskStore::age() const {
     return parts_->high_water().age();
 }

@@ -65,7 +65,6 @@ public:
     [[nodiscard]] std::optional<Position> inherited_reach(ShardId shard) const override;
     void read_at_leisure(bool at_leisure) override;
     void drop(ShardId shard) override;
-    void follow_protocol(Protocol protocol) override;
     [[nodiscard]] DiskAge age() const override;
     [[nodiscard]] std::uint64_t age_told_before(BoxId witness) const override;
     std::uint64_t confide_in(const std::vector<BoxId>& witnesses) override;

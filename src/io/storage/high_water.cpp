@@ -153,11 +153,6 @@ void HighWater::mark_synced(Serial segment, std::uint64_t end) {
     write(true);
 }
 
-void HighWater::begin_to_keep_commits() {
-    const std::lock_guard lock(mutex_);
-    keeps_commits_ = true;
-}
-
 void HighWater::note_saved(ShardId shard, Position position) {
     const std::lock_guard lock(mutex_);
     own_.raise(shard, position);
@@ -177,7 +172,7 @@ void HighWater::drop(ShardId shard) {
 // It goes with the next mark that is written anyway.
 void HighWater::note_committed(ShardId shard, Position position) {
     const std::lock_guard lock(mutex_);
-    if (keeps_commits_) committed_.by_shard[shard] = position;
+    committed_.by_shard[shard] = position;
 }
 
 Position HighWater::committed(ShardId shard) const {

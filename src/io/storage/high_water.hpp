@@ -51,8 +51,6 @@ public:
     void note_saved(ShardId shard, Position position);
     void drop(ShardId shard);
 
-    // Until this is called, `note_committed` does nothing, since a program of 0.5.1 could not read such a mark.
-    void begin_to_keep_commits();
     // As in Store.
     void note_committed(ShardId shard, Position position);
     [[nodiscard]] Position committed(ShardId shard) const;
@@ -115,7 +113,6 @@ private:
     std::map<BoxId, DiskAge> witnessed_;
     AgesTold told_;
     WriteNumber least_age_ = 0;
-    bool keeps_commits_ = false;
     std::uint64_t marks_begun_ = 0;
     bool is_writer_idle_ = false;  // Only then need news that can wait wake it.
     // These three are about what no file has yet.

@@ -110,15 +110,4 @@ std::vector<const Service*> forerunners_of(const Service& later, const Schema& f
     return all;
 }
 
-const Service* request_with_retyped_name(const Schema& from, const Schema& to) {
-    for (const Service& later : to.services()) {
-        const std::optional<TypeId> is = type_of_call_name(to, later.request);
-        for (const Service* const earlier : forerunners_of(later, from, to)) {
-            const std::optional<TypeId> was = type_of_call_name(from, earlier->request);
-            if (was && is && !identical(from, *was, to, *is)) return &later;
-        }
-    }
-    return nullptr;
-}
-
 }  // namespace tandem::schema

@@ -29,7 +29,4 @@ const Service* earlier_request(const Schema& from, const Schema& to, const Servi
 // have its very type of name, it must hash as they do.
 std::vector<const Service*> forerunners_of(const Service& later, const Schema& from, const Schema& to);
 
-// The first request of `to` whose calls' names have another type than a forerunner's. Null if there is none.
-const Service* request_with_retyped_name(const Schema& from, const Schema& to);
-
 }  // namespace tandem::schema

@@ -68,18 +68,6 @@ void find_idle_message_hooks(const DeployPlan& plan, Lines& lines) {
     }
 }
 
-void check_unwritten_state(const DeployPlan& plan, const Process& earlier, const Process& process, Lines& lines) {
-    if (plan.shards_try_enums || plan.next.may_fail_to_load(process) ||
-        find_upgrade_hook(plan.running, earlier.state, plan.next, process))
-        return;
-    for (const Difference& one :
-         unwritten_differences(plan.running, earlier.state, plan.next, process.state, plan.drops)) {
-        if (one.effect != Difference::Effect::loss || one.field.empty()) continue;
-        lines.push_back(
-            fmt::format("{}. Run `tandem upgrade` first, or allow the loss with --drop {}", one.text, one.field));
-    }
-}
-
 void check_unwritten_messages(const DeployPlan& plan, const Process& earlier, const Process& process, Lines& lines) {
     const auto check = [&](const Message& sent, const Message* later) {
         if (later == nullptr || !plan.running.may_send(sent)) return;
@@ -152,7 +140,6 @@ Problem check_precautions(const DeployPlan& plan) {
     const bool is_rollback = std::ranges::count(plan.ran, ByteView(plan.next.encoded())) != 0;
     for_each_shared_type(plan.running, plan.next, [&](const Process& earlier, const Process& process) {
         if (!is_rollback) find_idle_state_hooks(plan, earlier, process, lines);
-        check_unwritten_state(plan, earlier, process, lines);
         check_unwritten_messages(plan, earlier, process, lines);
         check_open_calls(plan, earlier, lines);
     });

@@ -11,9 +11,7 @@ struct DeployPlan {
     const Schema& running;
     const Schema& next;
     Drops drops;
-    std::span<const ByteView> ran;  // The description of every module that the cluster has run.
-    // From protocol 10 on, shards try each state whose enums have changed.
-    bool shards_try_enums = true;
+    std::span<const ByteView> ran;        // The description of every module that the cluster has run.
     std::span<const std::string> served;  // The services that have an address.
 };
 

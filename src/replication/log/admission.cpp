@@ -18,8 +18,6 @@ constexpr std::uint32_t always_held = 256;  // So many inputs of a gateway may w
 }  // namespace
 
 bool Admission::hold(Endpoint from, const peer::Request& input) {
-    // A gateway of 0.5.1 knows nothing of credit, and would send all again after a second.
-    if (lane_.map->protocol < protocol_of_0_6) return false;
     Line& line = lines_[place_of(input.kind)];
     Account& account = line.accounts[from];
     if (held_bytes_ > lane_.tuning.tail_that_stops) {

@@ -27,11 +27,9 @@ public:
     Admission(LaneContext& lane, ShardId shard, NodeId node)
         : lane_(lane), shard_(shard), node_(node), allowance_(lane.tuning.first_inputs) {}
 
-    // Whether an input that has just come may be logged now. Until the upgrade the others are refused, which makes
-    // gaps and retries, so the allowance does not apply then.
+    // Whether an input that has just come may be logged now.
     [[nodiscard]] bool lets_in(RequestKind kind, Door door) const {
-        if (line_of(kind).turns.empty() && has_room(kind, door)) return true;
-        return lane_.map->protocol < protocol_of_0_6 && door == Door::open && !lane_.headroom.is_overworked();
+        return line_of(kind).turns.empty() && has_room(kind, door);
     }
     // False if it must be refused instead.
     [[nodiscard]] bool hold(Endpoint from, const peer::Request& input);

@@ -123,7 +123,7 @@ void Backup::report_status(std::optional<Instant> missed) {
                               .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
                               .difference = differs_at() <= log.committed() ? replica_.difference() : std::nullopt,
                               .missed = missed};
-    if (replica_.transcripts().may_have_left_out_events() && lane_.map->protocol >= protocol_of_0_6_1)
+    if (replica_.transcripts().may_have_left_out_events())
         return lane_.send(box_of(term_), peer::HurriedStatus{status.shard, status});
     lane_.send(box_of(term_), status);
 }

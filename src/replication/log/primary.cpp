@@ -18,8 +18,7 @@ std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer:
     if (!request.is_input() && request::is_any_of<request::TryLoading>(request.payload)) return request.payload;
     wire::Reader reader(request.payload);
     if (request.is_input() || reader.varint() != wire::tag_of<request::Any, request::Revive>) {
-        const bool waits = map.is_set_back(shard) && (request.is_input() || map.protocol >= protocol_of_0_6);
-        return waits ? std::nullopt : std::optional(request.payload);
+        return map.is_set_back(shard) ? std::nullopt : std::optional(request.payload);
     }
     const auto revive = reader.get<request::Revive>();
     const bool is_due = std::ranges::count(map.later.set_back, SetBack{shard, revive.since}) != 0;
@@ -47,7 +46,7 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     follow_protocol();
     if (const std::optional<event::ClockStep> step = take_clock_step()) log(*step);
     const Epoch forked = lane_.map->numbers_again_from(replica_.shard());
-    if (protocol_ >= protocol_of_0_6 && epoch_of(replica_.log().last_position().term) < forked) log(event::Forked{});
+    if (epoch_of(replica_.log().last_position().term) < forked) log(event::Forked{});
     if (const std::uint64_t former = lane_.map->since_10().former_origin; former != 0)
         log(event::Parted{former, time_of_first_uncommitted(replica_.log())});
     seal();
@@ -92,7 +91,7 @@ Admission::Door Primary::door(const Service& service) const {
 }
 
 bool Primary::holds_acknowledgements() const {
-    return protocol_ >= protocol_of_0_6 && replicator_->saved() < replica_.log().committed();
+    return replicator_->saved() < replica_.log().committed();
 }
 
 bool Primary::full() const {
@@ -210,7 +209,7 @@ void Primary::on_map() {
 void Primary::follow_protocol() {
     if (protocol_ == lane_.map->protocol) return;
     log(event::UseProtocol{protocol_ = lane_.map->protocol});
-    if (protocol_ >= protocol_of_0_6_1) log(event::OfferSalt{wire::Fixed64{lane_.map->origin}});
+    log(event::OfferSalt{wire::Fixed64{lane_.map->origin}});
 }
 
 void Primary::on(Endpoint from, const peer::Request& request) {
@@ -304,8 +303,6 @@ void Primary::on(const from_node::UnsealedCuts& unsealed) {
     Service* const serving = service();
     if (serving == nullptr || unsealed.generation != lead_generation_) return;
     serving->cut_wait.follow(unsealed.index, unsealed.cuts, lane_.now);
-    // A box of 0.6.0 holds nothing and ends no hold early, so beside one a hold would cost much and ensure nothing.
-    if (!all_programs_know(*lane_.map, protocol_of_0_6_1)) serving->cut_wait.let_go(unsealed.cuts);
 }
 
 void Primary::log_cut_step(CutId cut, CutStep step) {
@@ -321,7 +318,7 @@ void Primary::on(const from_node::Wake& wake) {
 
 std::optional<event::ClockStep> Primary::take_clock_step() {
     const Duration step = replica_.take_unlogged_clock_step();
-    return step == Duration{} || protocol_ < protocol_of_0_6_1 ? std::nullopt : std::optional(event::ClockStep{step});
+    return step == Duration{} ? std::nullopt : std::optional(event::ClockStep{step});
 }
 
 // It goes before the open events, since their entry's time will be one from after the step.
@@ -427,8 +424,7 @@ void Primary::sweep() {
     Service* serving = service();
     if (serving == nullptr) return;
     log_outages();
-    if (lacks_disk_room_ != timers_wait_ && lane_.map->protocol >= protocol_of_0_6_1)
-        log(event::FullDisks{timers_wait_ = lacks_disk_room_});
+    if (lacks_disk_room_ != timers_wait_) log(event::FullDisks{timers_wait_ = lacks_disk_room_});
     serving->channels.probe_overdue();
     if (replica_.log().unsettled_bytes() > lane_.tuning.tail_that_stops) return;
     log_confirmed(*serving);

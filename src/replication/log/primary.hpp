@@ -201,9 +201,9 @@ private:
     LogIndex last_at_trim_{};
     LogIndex awaited_{};  // The log's end at `awaited_since_`.
     Instant awaited_since_;
-    bool in_outage_ = false;                      // As the log has it.
-    bool timers_wait_ = false;                    // Likewise. See event::FullDisks.
-    Protocol protocol_ = first_rolling_protocol;  // The log has at least that.
+    bool in_outage_ = false;    // As the log has it.
+    bool timers_wait_ = false;  // Likewise. See event::FullDisks.
+    Protocol protocol_ = 0;     // The log has at least that.
     std::optional<SplitWish> wish_;
     std::vector<BoxId> self_contained_;  // The members that have said so in this term.
     std::optional<Step> park_logged_;

@@ -285,7 +285,7 @@ private:
     // The node.
     SnapshotOrders orders_{lane_, shard_, saved_};
     bool awaits_room_ = false;  // For a snapshot that is wanted.
-    bool executes_ = lane_.map->protocol < protocol_of_0_6 || lane_.map->executes(shard_, lane_.self.box);
+    bool executes_ = lane_.map->executes(shard_, lane_.self.box);
     std::optional<LogIndex> woken_at_;  // The commit point then, until the node has caught up.
     bool ahead_ = false;
     LogIndex lead_proved_by_{};

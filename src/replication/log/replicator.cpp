@@ -297,7 +297,7 @@ void Replicator::advance_commit() {
 // If no disk has the entry, they are all slow, and a copy would only add to their work.
 bool Replicator::wants_another_member() const {
     const Map& map = *lane_.map;
-    if (followers_.size() + 1 >= map.members_per_shard() || map.protocol < protocol_of_0_6) return false;
+    if (followers_.size() + 1 >= map.members_per_shard()) return false;
     if (lane_.lacks_disk_room_for(replica_.shard())) return true;
     // Where boxes often stall and go on, a copy would only lengthen their stalls.
     Duration patience{};

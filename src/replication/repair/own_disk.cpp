@@ -16,7 +16,7 @@ void OwnDisk::follow(const std::set<BoxId>& witnesses) {
         if (box != lane_.self.box && !tell_from_.contains(box) && lane_.map->boxes[box].state != BoxState::removed)
             awaited_.insert(box);
     }
-    if (!records_witnesses_ && lane_.map->protocol >= protocol_of_0_6) {
+    if (!records_witnesses_) {
         records_witnesses_ = true;
         record_witnesses();
     }

@@ -42,7 +42,7 @@ bool Duties::raise_overdue() {
 }
 
 void Duties::sweep() {
-    if (lane_.now < tell_at_ || lane_.map->protocol < protocol_of_0_6) return;
+    if (lane_.now < tell_at_) return;
     tell_at_ = lane_.now + lane_.tuning.probe_after;
     const bool is_newly_overdue = raise_overdue();
     if (!lacks_a_backup()) had_a_backup_at_ = lane_.now;

@@ -92,8 +92,6 @@ void print_shards(const json::array& shards) {
 }
 
 json::array busiest_shards(const json::value& status, std::size_t limit) {
-    if (count_at(status, "protocol") < protocol_of_0_6)
-        throw std::runtime_error("boxes tell of their shards' load only after `tandem upgrade`");
     json::array shards = list_at(field(status, "shards"), "busiest");
     shards.resize(std::min(shards.size(), limit));
     return shards;

@@ -213,7 +213,7 @@ std::optional<Progress> tell_part(Part& part, runtime::Workspace& workspace, con
         if (options.at && entry.time > *options.at && (was_here || !goes_on)) break;
         if (was_here && entry.time >= options.since.value_or(WallTime{})) begin_to_tell();
         narrator.notice_deploy();
-        if (!part.log.is_certain(entry, shard.protocol)) narrator.doubt_the_rest();
+        if (!part.log.is_certain(entry)) narrator.doubt_the_rest();
         const std::uint64_t runs = narrator.runs();
         run_entry(part.log.turn_for(entry, shard, workspace), entry, options, entry.position.index);
         if (narrator.runs() != runs) digests_to_check = shard.digests.count();

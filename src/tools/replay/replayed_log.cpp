@@ -13,8 +13,8 @@ ReplayedLog::ReplayedLog(ShardId shard, const Chain& chain, const Commits& commi
     transcripts_.commit_through(committed_);
 }
 
-bool ReplayedLog::is_certain(const Entry& entry, Protocol protocol) const {
-    return entry.position.index <= (protocol < protocol_of_0_6 ? committed_ : transcripts_.committed_through());
+bool ReplayedLog::is_certain(const Entry& entry) const {
+    return entry.position.index <= transcripts_.committed_through();
 }
 
 bool ReplayedLog::uncover_failure(std::string_view process, WallTime since, WallTime until) {

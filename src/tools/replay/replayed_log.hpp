@@ -16,7 +16,7 @@ public:
     [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
     [[nodiscard]] bool is_committed(const Entry& entry) const { return entry.position.index <= committed_; }
     // Whether the entry is known to have happened just as this log has it. Its transcript must be committed too.
-    [[nodiscard]] bool is_certain(const Entry& entry, Protocol protocol) const;
+    [[nodiscard]] bool is_certain(const Entry& entry) const;
 
     // Lets the process's last failure between those times run again. False if it has none.
     bool uncover_failure(std::string_view process, WallTime since, WallTime until);

@@ -58,7 +58,7 @@ void SimStore::note_snapshot_due(ShardId shard) {
 }
 
 void SimStore::note_committed(ShardId shard, Position position) {
-    if (protocol_ >= protocol_of_0_6) disk_.shards[shard].committed = position;
+    disk_.shards[shard].committed = position;
 }
 
 void SimStore::read(ShardId shard, std::uint64_t ticket) {

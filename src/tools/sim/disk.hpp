@@ -71,7 +71,6 @@ public:
     [[nodiscard]] std::optional<Position> inherited_reach(ShardId shard) const override;
     void read_at_leisure(bool at_leisure) override { disk_.is_read_at_leisure = at_leisure; }
     void drop(ShardId shard) override;
-    void follow_protocol(Protocol protocol) override { protocol_ = protocol; }
     [[nodiscard]] DiskAge age() const override { return {age_at_start_, disk_.ages[lane_].own}; }
     [[nodiscard]] std::uint64_t age_told_before(BoxId witness) const override;
     std::uint64_t confide_in(const std::vector<BoxId>& witnesses) override;
@@ -116,7 +115,6 @@ private:
     StoreListener& listener_;
     std::uint64_t age_at_start_ = disk_.ages[lane_].own;
     AgesTold told_before_ = disk_.ages[lane_].told;
-    Protocol protocol_ = 0;
     Write open_;
     Write writing_;
     WriteNumber open_number_ = 1;

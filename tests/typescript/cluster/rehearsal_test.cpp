@@ -89,14 +89,5 @@ TEST_F(ManyWaiting, HideNoHandlerThatWouldBeStranded) {
     EXPECT_TRUE(rig.summary(p).parked);
 }
 
-// A copy that runs 0.6.0 replays the check in one entry, so until the upgrade all must.
-using KnownBugManyWaiting = ManyWaiting;
-TEST_F(KnownBugManyWaiting, AreReplayedInSlicesBeforeTheUpgrade) {
-    Rig old(running, false, protocol_of_0_6);
-    for (char id = 0; id < count; ++id) old.ask(request::Input{p, old.fresh_key(), 0, forecast_of(id)});
-    old.pass(2s);
-    EXPECT_TRUE(is<answer::Unfinished>(old.ask(0, request::Check{planner("1000 * 3600")})));
-}
-
 }  // namespace
 }  // namespace tandem::rig

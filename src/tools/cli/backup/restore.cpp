@@ -70,11 +70,10 @@ void send_items(rest::Client& client, const std::string& path, const Cut& cut, S
         });
     }
     // An older backup has none. Two restores of it must still give a service that is deployed later the same keys.
-    if (!has_key_basis && protocol >= protocol_of_0_6_1)
-        put_item(unsent, CallKeyBasis{.salt = wire::Fixed64{cut.origin}});
+    if (!has_key_basis) put_item(unsent, CallKeyBasis{.salt = wire::Fixed64{cut.origin}});
     while (!unsent.empty()) send_part();
     // In a part of its own, since a restore that is run again may send another or none.
-    if (ids_above == 0 || protocol < protocol_of_0_6_1) return;
+    if (ids_above == 0) return;
     put_item(unsent, item::IdsAbove{ids_above});
     send_part();
 }
