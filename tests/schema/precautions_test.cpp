@@ -224,13 +224,12 @@ TEST(Precautions, AHookThatHasComeToShareAStructIsNew) {
                 HasSubstr("the hook would not run"));
 }
 
-TEST(Precautions, SuchADefaultInAStateWaitsForTheUpgrade) {
+TEST(Precautions, SuchADefaultInAStateIsLeftToTheShards) {
     const Schema running = module_of<before::Tripped>();
     const Schema next = module_of<Tripped>([](Describer& describer, Process& process) {
         describer.remark(description::remark::always_loads, process.state);
     });
     EXPECT_EQ(refusal(running, next), "");
-    EXPECT_THAT(check_precautions({running, next, {}, {}, false}).value_or(""), HasSubstr("tandem upgrade"));
 }
 
 struct Usage {

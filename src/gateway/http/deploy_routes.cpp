@@ -71,8 +71,6 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
     if (next->name != modules.current) order.assumes = modules;
     const StoredModulePtr running =
         services.control.module(modules.deploying.empty() ? modules.current : modules.deploying);
-    // Going back to a module, or restoring one, must always be possible.
-    const bool is_new = origin == ModuleOrigin::user && std::ranges::count(modules.known, next->name) == 0;
     std::vector<std::string> changes;
     if (running)
         changes = schema::list_changes(schema::Schema(running->description), schema::Schema(next->description));

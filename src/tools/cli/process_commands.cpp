@@ -94,8 +94,7 @@ void print_parking(const std::string& process, const json::value& parked) {
 }
 
 rest::Request resumption(std::string target, FailedEvent failed) {
-    json::object body{{"skip", failed.skip}};
-    if (failed.again) body["again"] = true;  // A box of 0.5.1 knows no such field.
+    const json::object body{{"skip", failed.skip}, {"again", failed.again}};
     return {"POST", std::move(target), json::serialize(body), {{"Idempotency-Key", fresh_key()}}};
 }
 
@@ -164,8 +163,8 @@ void tail(Session& session, const TailOptions& options) {
 void inspect(Session& session, const std::string& process) {
     constexpr unsigned too_large = 413;
     const std::string path = rest::process_path(process);
-    rest::Response whole = session.client().call({.target = path + (session.wants_json() ? "" : "?enum_names=true")});
-    if (whole.status == 400) whole = session.client().call({.target = path});  // A box of 0.5.1 has no such parameter.
+    const rest::Response whole =
+        session.client().call({.target = path + (session.wants_json() ? "" : "?enum_names=true")});
     if (!whole.ok() && whole.status != too_large) throw std::runtime_error(whole.problem());
     const rest::Response response = whole.ok() ? whole : session.ask({.target = path + "?state=false"});
     if (session.wants_json()) return say_json(response.body);

@@ -49,7 +49,7 @@ void require_protocol_for(const Cut& cut, Protocol of_cluster) {
 
 // The same cut always gives a shard the same bytes, so a restore that broke off can simply be run again.
 void send_items(rest::Client& client, const std::string& path, const Cut& cut, ShardId to, Range range,
-                Protocol protocol, PlainId ids_above) {
+                PlainId ids_above) {
     bool has_key_basis = false;
     Buffer unsent;
     std::uint64_t offset = 0;
@@ -81,8 +81,7 @@ void send_items(rest::Client& client, const std::string& path, const Cut& cut, S
 void load_cut(Session& session, ObjectStore& store, const Cut& cut) {
     const auto cluster_time = [&] { return moment_at(count_at(session.status(), "now_ms")); };
     RestoreNote note(store, cluster_time());
-    const auto protocol = static_cast<Protocol>(count_at(session.status(), "protocol"));
-    require_protocol_for(cut, protocol);
+    require_protocol_for(cut, static_cast<Protocol>(count_at(session.status(), "protocol")));
     const std::string path = fmt::format("/v1/restores/{}", cut.id);
     const json::value begun = session.change({"POST", path}).json();
     const auto shards = static_cast<std::uint32_t>(count_at(begun, "shards"));
@@ -97,7 +96,7 @@ void load_cut(Session& session, ObjectStore& store, const Cut& cut) {
         ConnectionPool<rest::Client> clients = clients_of(session);
         side_by_side(shards, [&](std::size_t number) {
             const auto shard = static_cast<ShardId>(number);
-            send_items(*clients.borrow(), path, cut, shard, layout.range_of(shard), protocol, note.ids_above());
+            send_items(*clients.borrow(), path, cut, shard, layout.range_of(shard), note.ids_above());
             progress.advance(1);
         });
     }
