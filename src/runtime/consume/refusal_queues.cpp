@@ -40,11 +40,11 @@ void queue_refusal(Turn& turn, const Process& process, const Event& input, Queue
                    ByteView reason) {
     Consumer* const queue = input.seq == 0 ? nullptr : find_refusal_queue(turn.shard, input.producer);
     if (queue == nullptr ||
-        !process.name.starts_with(std::string_view(queue->spec.prefix).substr(queue_owner_mark_size)))
+        !process.name().starts_with(std::string_view(queue->spec.prefix).substr(queue_owner_mark_size)))
         return;
     queue->latest = std::max(queue->latest + 1, stamp_at(*queue, turn.shard.now));
     const std::string refusal = wire::encode(QueuedRefusal{cause, reason, input.message});
-    queue->backlog.append(block_site(turn), {wire::Fixed64{queue->latest}, process.name, input.seq, refusal});
+    queue->backlog.append(block_site(turn), {wire::Fixed64{queue->latest}, process.name(), input.seq, refusal});
 }
 
 bool has_full_refusal_queue(const Turn& turn, ProducerId producer) {
