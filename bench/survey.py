@@ -6,6 +6,7 @@ A row may be followed by more flags, as in 'kill --seconds 60'. Most rows need 3
 import argparse
 import json
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -16,6 +17,11 @@ from typing import Any
 NATIONAL = '--load national --boxes 6 --nodes 4'
 SITES = '--load national --processes 4104000 --boxes 9 --nodes 3 --zones 3 --fault zone --storms 1 --seconds 30'
 LARGE_METERS = f'{NATIONAL} --processes 1026000 --state-bytes 2048 --shards 60 --rate 30000 --seconds 20'
+# The loss of a site in a storm on 24 crowded machines, at a fifth of the size. Its settings are frozen, so that no
+# change can be tuned to it by moving them. journal/rough-machines.md derives each.
+ROUGH = ('--load national --processes 8208000 --boxes 9 --nodes 3 --lanes 1 --shards 36 --zones 3 '
+         '--zone-round-trip-ms 10 --box-cores 3 --short-boxes 2 --stall-every 20 --link-mb 80 --packet-us 20 '
+         '--fault zone --storms 1 --seconds 30 --warm-up 3 --max-wait 120 --patience 60 --where')
 RELAY = '--load relay --boxes 5 --nodes 8 --processes 303300 --window 524288 --seconds 8'
 ROWS = {
     'kill': '--full --fault kill --seconds 15',
@@ -56,7 +62,9 @@ ROWS = {
     'beyond-memory': f'{LARGE_METERS} --memory 110MB',
     'sites': SITES,
     'far-sites': f'{SITES} --zone-round-trip-ms 10',
+    'rough': ROUGH,
 }
+SWITCHES = ('--full', '--grouped', '--where')  # Those of the rows' flags that take no value.
 
 # The short label of each figure. Waits are in milliseconds.
 LABELS = {
@@ -65,7 +73,8 @@ LABELS = {
     'needless_failovers': 'needless', 'cores': 'cores', 'generator_cores': 'generator', 'stolen_cores': 'stolen',
     'slowest_sync_ms': 'sync', 'memory_mib': 'MiB', 'disk_mib': 'disk', 'events_per_core_second': 'events/core',
     'memory_bytes_per_meter': 'B/meter', 'latest_timer_ms': 'timer', 'storm_longest_wait_ms': 'storm',
-    'storm_own_longest_ms': 'own', 'operator_longest_ms': 'operator',
+    'storm_own_longest_ms': 'own', 'operator_longest_ms': 'operator', 'sent_bytes_per_event': 'B/event',
+    'packets_per_second': 'packets', 'loads': 'loads', 'primaries_replaced': 'replaced',
     **{f'{drill}_{figure}': label for drill in ('split', 'deploy', 'backup', 'broadcast', 'scan')
        for figure, label in (('ms', drill), ('p99_ms', 'its-p99'), ('longest_wait_ms', 'its-longest'))},
 }
@@ -95,7 +104,7 @@ def summary(figures: dict[str, Any]) -> str:
 
 
 def run(command: list[str], limit: float) -> tuple[bool, str]:
-    """Says whether the run passed, and gives its figures or its last words."""
+    """Says whether the run passed, and gives its figures or its last words, and any table of --where."""
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
         try:
             out, progress = bench.communicate(timeout=limit)
@@ -103,9 +112,11 @@ def run(command: list[str], limit: float) -> tuple[bool, str]:
             bench.send_signal(signal.SIGINT)  # It then stops its cluster.
             out, progress = bench.communicate()
     line = summary(json.loads(out)) if out else ''
-    if bench.returncode == 0:
-        return True, line
-    return False, f'FAILED {line} ' + ' | '.join(' '.join(said.split()) for said in progress.splitlines()[-3:])
+    table = re.search(r'^Times count from.*\|$', progress, re.MULTILINE | re.DOTALL)
+    if bench.returncode != 0:
+        last_words = (progress.replace(table[0], '') if table else progress).strip().splitlines()[-3:]
+        line = f'FAILED {line} ' + ' | '.join(' '.join(said.split()) for said in last_words if said)
+    return bench.returncode == 0, f'{line}\n\n{table[0]}\n' if table else line
 
 
 def main() -> int:
@@ -124,7 +135,7 @@ def main() -> int:
         flags = shlex.split(ROWS[name])
         for flag in more:
             if flag.startswith('--') and flag in flags:
-                del flags[flags.index(flag):flags.index(flag) + (1 if flag in ('--full', '--grouped') else 2)]
+                del flags[flags.index(flag):flags.index(flag) + (1 if flag in SWITCHES else 2)]
         os.sync()  # So that no run pays for the writes of the one before.
         began = time.monotonic()
         passed, line = run([options.tandem, 'bench', '--json', *flags, *more, *shlex.split(options.flags)],

@@ -16,7 +16,8 @@ namespace json = boost::json;
 os::Command where_command(std::vector<std::string> words) {
     // With -B, Python writes nothing into the installation.
     words.insert(words.begin(), {"-B", installation_prefix() / "lib/tandem/where/where.py"});
-    return {.program = "python3", .arguments = std::move(words)};
+    // In a group of its own, Ctrl-C leaves it to sample until the benchmark has given up.
+    return {.program = "python3", .arguments = std::move(words), .own_process_group = true};
 }
 
 std::string describe_boxes(Testbed& testbed) {

@@ -56,7 +56,7 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, passwd, libcurl4 | libcurl4t64, c
 # To build and test a project. A box that only runs modules needs none of them.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "g++, cmake, make, libgtest-dev, libfmt-dev, libxxhash-dev, libspdlog-dev, \
 libssl-dev, libtomlplusplus-dev, libboost${boost}-dev, libboost-json${boost}-dev, libboost-url${boost}-dev, \
-liblz4-dev, libzstd-dev, libdw-dev, libelf-dev, libzydis-dev, nodejs, node-typescript, esbuild")
+liblz4-dev, libzstd-dev, libdw-dev, libelf-dev, libzydis-dev, nodejs, node-typescript, esbuild, python3")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_SOURCE_DIR}/finish_package.cmake)

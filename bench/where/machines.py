@@ -90,7 +90,7 @@ class Run:
         host = self.launch('box', ['tandem', 'host', '--config', self.config / f'b{number}.toml',
                                    '--data', self.scratch / 'data', '--allow-volatile-data'], 'log')
         try:
-            sampler = Sampler(host.pid, os.sched_getaffinity(0))
+            sampler = Sampler(host.pid)
             sampler.ask_box(self.cluster, self.cluster['endpoints'][number])
             sleep_until(self.start - 2)
             across = self.cluster['endpoints'][(number + self.boxes // SITES + 1) % self.boxes]
@@ -124,7 +124,7 @@ class Run:
             '--max-wait', 120, '--patience', 60, '--json', '--where-files', self.scratch,
             *shlex.split(self.options.load)], 'figures')
         try:
-            sampler = Sampler(bench.pid, os.sched_getaffinity(0))
+            sampler = Sampler(bench.pid)
             sleep_until(self.start - 2)
             sampler.start()
             for limit in (self.end - 5, self.end - 1):

@@ -12,6 +12,7 @@ import ssl
 import threading
 import time
 import urllib.parse
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -75,7 +76,7 @@ def read_memory() -> int:
 class Threads:
     """Seconds that a program's threads have run, waited for a core, and spent in the kernel, by their names."""
 
-    def __init__(self, pid: int, thieves: list[int]) -> None:
+    def __init__(self, pid: int, thieves: Sequence[int]) -> None:
         self.pid = pid
         self.names = {f'/proc/{thief}': 'thief' for thief in thieves}
         self.found_at = 0.0
@@ -108,12 +109,14 @@ class Threads:
 class Sampler:
     """Runs on threads of its own from `start` until `finish`.
 
-    A box that shares its machine with so many others is given that share of the machine's totals.
+    Each of so many `neighbours` on one machine is given an equal part of its disks' totals, and likewise of its
+    processors' unless it has `cpus` of its own.
     """
 
-    def __init__(self, pid: int, cpus: set[int], sharers: int = 1, thieves: list[int] | None = None) -> None:
-        self.pid, self.cpus, self.sharers = pid, cpus, sharers
-        self.threads = Threads(pid, thieves or [])
+    def __init__(self, pid: int, cpus: Sequence[int] = (), neighbours: int = 1, thieves: Sequence[int] = ()) -> None:
+        self.pid, self.neighbours = pid, neighbours
+        self.cpus, self.sharers = (set(cpus), 1) if cpus else (os.sched_getaffinity(0), neighbours)
+        self.threads = Threads(pid, thieves)
         self.rows: list[Json] = []
         self.work: list[Json] = []
         self.ended = threading.Event()
@@ -139,7 +142,8 @@ class Sampler:
     def sample_machine(self) -> None:
         while self.await_step():
             row = {'at': time.time(), 'memory': read_memory(), **self.threads.take(), **read_network(self.pid)}
-            row |= {key: value / self.sharers for key, value in (read_processors(self.cpus) | read_disks()).items()}
+            row |= {key: value / self.sharers for key, value in read_processors(self.cpus).items()}
+            row |= {key: value / self.neighbours for key, value in read_disks().items()}
             self.rows.append({key: round(value, 4) for key, value in row.items()})
 
     def sample_work(self, cluster: Json, endpoint: str) -> None:

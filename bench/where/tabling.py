@@ -198,13 +198,13 @@ class Report:
         """The queues in which the reading's shards had their box's oldest item while it waited."""
         seen = self.sightings((reading['due'], reading['due'] + reading['ms'] / 1000 + STEP))
         at_gateway = [each for each in seen if each.box == reading['box'] and each.queue in GATEWAY_QUEUES]
-        on_way = [each for each in seen if each.shard in reading['shards'] and each.queue not in GATEWAY_QUEUES]
+        on_way = [each for each in seen if each.shard in reading['shards']
+                  and each.queue not in (*GATEWAY_QUEUES, 'backup', 'load')]
         on_way += [each for each in at_gateway if each.shard == reading['shards'][0]]
-        boxes = {reading['box']} | {each.box for each in on_way if each.queue not in ('backup', 'load', 'letters')}
+        boxes = {reading['box']} | {each.box for each in on_way if each.queue != 'letters'}
         on_way += [each for each in seen if each.queue in BOX_QUEUES and each.box in boxes]
         oldest = {(each.queue, each.box, each.shard): each for each in sorted(on_way, key=lambda each: each.ms)}
-        named = sorted((each for each in oldest.values() if each.queue not in ('backup', 'load')),
-                       key=lambda each: -each.ms)[:5]
+        named = sorted(oldest.values(), key=lambda each: -each.ms)[:5]
         words = [f'{each.queue} on {each.box}' + ('' if each.shard is None else f' for shard {each.shard}') +
                  (f', awaiting {each.awaits}' if each.awaits else '') + f': {each.ms:,}' for each in named]
         if max((each.ms for each in on_way + at_gateway), default=0) < reading['ms'] / 2:

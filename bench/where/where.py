@@ -2,7 +2,6 @@
 """Shows where the time goes in a run of the benchmark, on one machine or on many. See docs/benchmark.md."""
 import argparse
 import json
-import os
 import signal
 from pathlib import Path
 
@@ -12,13 +11,12 @@ from sampling import Sampler, read, save
 
 
 def watch(options: argparse.Namespace) -> None:
-    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM, signal.SIGINT})
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})
     cluster = json.loads(read(options.cluster))
     boxes = json.loads(options.boxes)
     samplers = []
     for box in boxes:
-        own = set(box['cpus'])
-        sampler = Sampler(box['pid'], own or os.sched_getaffinity(0), 1 if own else len(boxes), box['thieves'])
+        sampler = Sampler(box['pid'], box['cpus'], len(boxes), box['thieves'])
         sampler.ask_box(cluster, box['endpoint'])
         sampler.start()
         samplers.append(sampler)

@@ -73,10 +73,20 @@ NodeThread::NodeThread(const Site& site, LaneThread& lane)
     : Thread(site.world),
       lane_(lane),
       options_(site.options),
-      core_(std::make_unique<NodeCore>(node_options(site.options, site.box, lane.shelf()))) {}
+      machine_(site.machine),
+      core_(std::make_unique<NodeCore>(charging(node_options(site.options, site.box, lane.shelf())))) {}
+
+NodeOptions NodeThread::charging(NodeOptions options) {
+    options.on_task = [this](work::Task task) {
+        if (task == work::Task::loading || task == work::Task::saving)
+            cost_of_turn_ += options_.node_costs.per_snapshot_piece;
+    };
+    return options;
+}
 
 void NodeThread::take(std::string orders) {
     post_soon([this, orders = std::move(orders)] {
+        cost_of_turn_ += options_.node_costs.per_kilobyte * static_cast<std::int64_t>(orders.size()) / 1000;
         if (core_->receive(orders, reports_) != orders.size()) world().fail("a node could not read its orders");
     });
 }
@@ -102,8 +112,10 @@ void NodeThread::begin_turn() {
 
 Instant NodeThread::end_turn() {
     if (core_->has_backlog()) core_->work(reports_);
-    if (const Duration taken = time_taken() - taken_before_turn_; taken > Duration{}) {
-        busy_until_ = world().now() + taken;
+    const Duration cost = std::exchange(cost_of_turn_, {});
+    if (const Duration taken = time_taken() - taken_before_turn_; taken + cost > Duration{}) {
+        const Instant now = world().now();
+        busy_until_ = (cost == Duration{} ? now : machine_.finish_work(now, cost, options_.node_costs)) + taken;
         pause_until(busy_until_);
         return busy_until_;
     }

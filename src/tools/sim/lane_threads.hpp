@@ -19,6 +19,15 @@ struct Machine {
     bool skips_time = false;  // Steps of its clock stand for time that has passed.
     bool lacks_room = false;
     std::optional<Protocol> protocol;  // What its next host claims as its newest, in place of `Options::program`.
+    int stolen_percent = 0;            // Of each core.
+    Instant cores_free_at;
+
+    // When a node that begins so much work now has done it, behind what the box's other nodes have begun.
+    Instant finish_work(Instant now, Duration work, const NodeCosts& costs) {
+        const Duration alone = work * 100 / (100 - stolen_percent);
+        cores_free_at = std::max(cores_free_at, now) + alone / costs.cores;
+        return std::max(cores_free_at, now + alone);
+    }
 };
 
 // Where a host runs.
@@ -76,11 +85,14 @@ public:
 private:
     void begin_turn() override;
     Instant end_turn() override;
+    NodeOptions charging(NodeOptions options);
     [[nodiscard]] Duration time_taken() const;  // By the handlers of all nodes.
 
     LaneThread& lane_;
     const Options& options_;
+    Machine& machine_;
     Duration taken_before_turn_{};
+    Duration cost_of_turn_{};  // By `Options::node_costs`.
     Instant busy_until_;
     std::unique_ptr<NodeCore> core_;
     Buffer reports_;

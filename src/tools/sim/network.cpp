@@ -95,7 +95,8 @@ void Network::carry(Packet packet) {
     Instant& last = last_arrival_[link_of(packet)];
     const auto uplink = uplink_free_at_.find(packet.from.box);
     Instant& free_at = uplink == uplink_free_at_.end() ? last : uplink->second;
-    last = free_at = std::max({last, free_at, at}) + Duration(1s) * packet.bytes.size() / link_bytes_per_second_;
+    last = free_at = std::max({last, free_at, at}) + options_.packet_cost +
+                     Duration(1s) * packet.bytes.size() / link_bytes_per_second_;
     last += weather.per_kilobyte * packet.bytes.size() / 1000;
     receiver_.deliver(std::move(packet), last);
 }

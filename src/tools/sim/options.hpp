@@ -21,6 +21,13 @@ struct ServiceAnswer {
 // Runs once for each attempt, as that begins.
 using OutsideService = std::function<ServiceAnswer(const ServiceCall&)>;
 
+// The processor time that nodes take. While it is all zero, code takes no time.
+struct NodeCosts {
+    int cores = 1;                  // That all the nodes of a box share.
+    Duration per_kilobyte{};        // Of a node's orders, which are mostly entries, replayed ones included.
+    Duration per_snapshot_piece{};  // That it loads or saves.
+};
+
 struct Options {
     std::uint64_t seed = 1;
     BoxId boxes = 5;
@@ -42,6 +49,7 @@ struct Options {
     const std::atomic<Duration>* handler_time = nullptr;  // Without one, none ever overruns.
     // A node is busy for so many times what its handlers add to `handler_time`. With 2 it has half a core.
     int handler_slowness = 0;
+    NodeCosts node_costs;
 
     // Each of these takes a random time up to the one given.
     Duration wake_delay{100};
@@ -50,6 +58,7 @@ struct Options {
     Duration swap_delay{15'000};
 
     std::size_t link_bytes_per_second = std::size_t{100} << 20U;
+    Duration packet_cost{};              // Each packet also takes its link for so long.
     Duration congested_beyond{160'000};  // A link that needs this long for what it holds.
     std::size_t entries_per_snapshot = 50;
     SnapshotOptions snapshots;
