@@ -2,3 +2,65 @@
 
 **The question.** When a site dies in a storm among 41 million processes, how long does an ordinary reading wait, and for what?
 One machine cannot answer it: its links cost nothing, its boxes are short of cores together, and it has no room for the real rate.
+
+**The answer.** The limit is 0.16 s, and the target 1 s. 0.6.1 took 20 s. With the first changes of 0.7.0 the storm cost 2.7 s, but the rebuilding that follows it cost 9.2 s.
+Boxes are no longer full. **What is left is the tail:** a machine that loses cores to other tenants keeps its primaries, and they take in less than arrives.
+
+## Method
+
+24 virtual machines of eight cores lay in three sites, 10 ms apart, and ten of six cores made the load. Tunnels join them, and run on their cores. Other tenants took up to 3.6 cores of a machine, and which ones changed within seconds.
+The cluster had 192 shards, and eight nodes and two lanes a box. The load is `--load national --full`: 41 million processes and 4 million messages a second, for 40 s. A storm of four million inputs comes in the middle, and 0.3 s into it the first site freezes.
+`bench/where/where.py` ran it and made the figures ([the method](../docs/benchmark.md)). Each column is **one run**, in this order on the same machines, and no machine was replaced. All audits passed.
+
+**The limit** is five round trips of 10 ms, three writes of 0.2 ms, three beats of 9 ms, and 80 ms to notice the loss and take over. A reading needs three commits in a row, and two trips between its client and the cluster.
+It holds only if the storm's second fits into the cores and the links.
+
+## The table
+
+Times count from the storm's start. A phase gives the times at which half, 90% and all of the 16 survivors had finished.
+
+| | 0.6.1, with counters (c17d2f6b) | With [the compact form](compact-form.md) (13347723) | Also with cheaper moves and [flat records](flat-records.md) (a3ae9437) |
+|---|---|---|---|
+| **Longest wait of an ordinary reading, s** | **20.0** | **4.9** | **9.2**, and growing when the load ended |
+| Of one that was due in the storm, s | 20.0 | 4.9 | 2.7 |
+| Before the storm: p50; p99, ms | 209; 688 | 180; 360 | 168; 360 |
+| Until 90% had drained: p50; p99, ms | 459; 7,471 | 336; 2,753 | 303; 1,573 |
+| Primaries are taken over, s | 0.6; 0.7; 1.0 | 0.6; 0.6; 0.7 | 0.6; 0.6; 0.6 |
+| Inputs wait under 150 ms at primaries, s | 4.0; 14.3; not by 20 | 3.5; 5.3; 7.2 | 1.0; 3.5; 4.1 |
+| Inputs wait under 500 ms at gateways, s | Not by 20 | 5.5; 6.0; 6.1 | 4.7; 5.2; 5.3 |
+| Commits take under 150 ms, s | 5.4; 10.1; 10.1 | 1.1; 2.8; 3.0 | 1.1; 2.9; 3.0 |
+| Messages are confirmed within 500 ms, s | 7.3; 8.2; 8.3 | 2.5; 2.5; 2.5 | 2.7; 2.7; 2.8 |
+| Backups are within 500 ms of their logs, s | 0; 2.4; 4.3 | 0; 1.8; 2.6 | 0; 0; 0 |
+| No copy is loading, s | 62; not by 84 | 48; 55; 56 | 27; 55; 55 |
+| Up to the 90%: computing | 40% | 44% | 36% |
+| Sending, with the kernel and the tunnel | 24% | 24% | 24% |
+| Working for the disk | 4% | 4% | 4% |
+| Stolen | 9% | 4% | 7% |
+| Idle | 23% | 25% | 29% |
+| A survivor in the storm's second: events; cores of its nodes | 563,000; 2.8 | 604,000; 2.9 | 824,000; 1.5 |
+| Bytes for an event: calm; in the storm's second | 293; 205 | 157; 94 | 159; 92 |
+| A calm box's device: MB and packets a second | 94; 12,800 | 53; 14,600 | 52; 15,100 |
+| Copies loaded in the 28 s before the storm | 79 | 27 | 0 |
+| Take-overs; hand-overs in that time | 41; 104 | 15; 211 | 0; 101 |
+| Sound boxes taken down, with the fill and the audit | 2 | 2 | 0 |
+| Largest memory of a machine, GiB | 7.9 | 6.8 | 11.6 |
+| Why the last were last | Two had lost 2.3 and 2.2 cores. One led 15 shards and sent 142 MB/s | None stood out. They had lost 0.1 to 0.7 cores, and had 1.3 to 1.7 idle | One had lost 3.0 cores, and one 0.9 |
+
+The first column's machines lost twice as many cores before the storm as the second's, so the step from 20 to 4.9 s is not all the compact form's.
+
+## What it shows
+
+1. **The slowest readings wait in their gateway's line, for credit.** In all three runs they were for a few shards, whose primaries' own lines were 1 to 3 s long. A gateway gives up on an input after 10 s.
+   The client then sends it again, and it joins the back of the line, which would explain why no queue of 0.6.1 was half as old as its slowest reading. That last step is read in the code, and was not traced.
+2. **Those primaries are on short machines, and take in too little.** From 12 to 18 s of the third run, one box had lost 3.6 cores. Its seven primaries needed a quarter of a core, and it had 0.9 idle. Yet each took 8,600 inputs a second of the 17,000 that came,
+   because an allowance halves whenever a node is 50 ms late. Its nodes meanwhile gave 0.36 cores to waking spares and to snapshots. Nothing moved its shards.
+3. **The rebuilding begins just as the storm's backlog ends.** From 10 s on, shards are given new spares, and a box sends 30 MB of snapshots a second in place of 18.
+4. **Halving the bytes freed no core in the kernel and the tunnel.** They take a quarter of each machine in every column, so their cost follows packets or wake-ups. A box sends 15,000 packets a second, and an idle one, with 1,600, took 0.4 cores.
+5. **Flat records halved the nodes' time,** and half of the survivors had drained the storm in 1 s. The lanes then take two thirds as much as the nodes.
+
+So the next steps are an order of work within a box, allowances that do not collapse, primaries that leave a short box, and one longer beat.
+
+## A run that failed
+
+The first try used other scripts, and had the machines begin the next run as soon as their part in the first was over. For the frozen site that was after 3 s. Its boxes had the same cluster's files, so they rejoined the first run with empty disks, and the second run never formed.
+The first still passed its audits, with a longest wait of 9.2 s on 0.6.1, but it is not the job that was to be measured.
