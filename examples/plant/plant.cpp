@@ -25,13 +25,14 @@ struct Order {
 };
 TANDEM_FIELDS(Order, mode, by)
 
-// To the market. It has no time in it, so a restored cluster makes the same request, under the same key.
+// To the market. It is named by the register, so a restored cluster makes the same request, under the same key.
 struct Payment {
     std::string home;
     std::int64_t kilowatt_hours = 0;
     std::int64_t up_to = 0;  // The register, in kilowatt-hours.
+    std::int64_t idempotency_key = 0;
 };
-TANDEM_FIELDS(Payment, home, kilowatt_hours, up_to)
+TANDEM_FIELDS(Payment, home, kilowatt_hours, up_to, idempotency_key)
 
 struct Receipt {
     std::int64_t cents = 0;
@@ -67,7 +68,8 @@ struct Home {
         if (reading.watt_hours < watt_hours) return ctx.refuse("the register has gone back");
         ++readings;
         watt_hours = reading.watt_hours;
-        const Payment payment{std::string(ctx.key()), watt_hours / 1000 - billed_up_to, watt_hours / 1000};
+        const std::int64_t up_to = watt_hours / 1000;
+        const Payment payment{std::string(ctx.key()), up_to - billed_up_to, up_to, up_to};
         if (payment.kilowatt_hours == 0) return;
         billed_up_to = payment.up_to;
         ctx.ask("market/pay", payment, 24h, ForPayment{payment});
@@ -82,6 +84,10 @@ struct Home {
     }
     static void on(tandem::Context& ctx, tandem::Timeout /*timeout*/, const ForPayment& purpose) {
         ctx.emit(InDoubt{purpose.payment, "the market has not answered for a day"});
+    }
+    void on(tandem::Context& ctx, const tandem::Late<Receipt>& late) {
+        paid_cents += late.reply.cents;
+        ctx.log("a payment of ", late.reply.cents, " cents that was in doubt has been made");
     }
 
     void on(tandem::Context& ctx, const Dispatch& dispatch) {

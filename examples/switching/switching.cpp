@@ -162,5 +162,7 @@ TANDEM_FIELDS(Feeder, layout, phase, asking, saw_fault, plan, step)
 TANDEM_MODULE(types) {
     using namespace switching;
     types.process<Switch, Install, Command, Report>("switch").starts_on<Install>().internal<Command>();
-    types.process<Feeder, Layout, Tripped, Report, Poll, Step>("feeder").starts_on<Layout>();
+    // A step that has timed out is undone, whether or not its switch has moved. So a late report changes nothing.
+    types.process<Feeder, Layout, Tripped, Report, Poll, Step>("feeder", tandem::ignoring<tandem::Late<Report>>)
+        .starts_on<Layout>();
 }

@@ -10,7 +10,8 @@ namespace tandem {
 // `on(Context&, Timeout, const Purpose&)` runs when no reply to `Context::ask` has come in time.
 struct Timeout {};
 
-// A reply that came after its ask had timed out, been cancelled or been answered.
+// A reply that came after its ask had timed out, been cancelled or been answered. A process that asks needs a
+// handler for it, or `tandem::ignoring<tandem::Late<Reply>>`.
 template <class Reply>
 struct Late {
     Reply reply;

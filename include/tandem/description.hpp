@@ -119,6 +119,8 @@ inline constexpr std::string_view always_loads = "always loads";  // Loading thi
 // These two come in pairs. The service `initial` takes the first type, and answers with the second.
 inline constexpr std::string_view service_request = "service request";
 inline constexpr std::string_view service_reply = "service reply";
+// Calls to the service `initial` with this request need no names.
+inline constexpr std::string_view harmless_to_repeat = "harmless to repeat";
 // The process `initial` has a handler for tandem::Undelivered together with this purpose.
 inline constexpr std::string_view refusal_ends_ask = "refusal ends ask";
 inline constexpr std::string_view reads_caller = "reads caller";  // Some handler does. The type means nothing.

@@ -64,6 +64,44 @@ template <class Process, class Message, class... Listed>
 concept IsPartOfAsk = IsPurpose<Process, Message> ||(HandlesReply<Process, Message, Listed> || ...) ||
                       NamesInHandler<Process, Late<Message>>;
 
+// Whether the author has said what becomes of such a reply once its ask has ended.
+template <class Process, class Reply, class... Ignored>
+concept AllowsForLate = NamesInHandler<Process, Late<Reply>> ||(std::is_same_v<Late<Reply>, Ignored> || ...);
+
+template <class Process, class Reply, class Purpose>
+concept NamesReplyTo = !std::is_same_v<Reply, Undelivered> && HandlesReply<Process, Only<Reply>, Purpose> &&
+                       !HandlesReply<Process, Unrelated, Purpose>;
+
+// A timeout says only that no reply has come yet. A late one says that the ask took effect, so it must not go unseen.
+template <class Process, class... Listed>
+struct LateReplies {
+    template <class... Ignored>
+    static void require_allowed_for() {
+        constexpr bool allows_for_any = (AllowsForLate<Process, Listed, Ignored...> || ...);
+        (require_for_reply<Listed, Ignored...>(), ...);
+        // The reply to such an ask goes to an ordinary handler, so nothing shows its type.
+        static_assert(
+            allows_for_any || !(has_no_named_reply<Listed> || ...),
+            "The reply to an ask may come after the ask has timed out. Add the handler `void "
+            "on(tandem::Context&, const tandem::Late<Reply>&)`, or say that such a reply may be dropped: pass "
+            "tandem::ignoring<tandem::Late<Reply>> after the name in types.process<>.");
+    }
+
+private:
+    template <class Purpose>
+    static constexpr bool has_no_named_reply = IsPurpose<Process, Only<Purpose>> && !IsPurpose<Process, Unrelated> &&
+                                               !(NamesReplyTo<Process, Listed, Purpose> || ...);
+
+    // The compiler's error names the reply.
+    template <class Reply, class... Ignored>
+    static void require_for_reply() {
+        static_assert(AllowsForLate<Process, Reply, Ignored...> || !(NamesReplyTo<Process, Reply, Listed> || ...),
+                      "This reply may come after its ask has timed out. Add the handler `void on(tandem::Context&, "
+                      "const tandem::Late<Reply>&)`, or say that such a reply may be dropped: pass "
+                      "tandem::ignoring<tandem::Late<Reply>> after the name in types.process<>.");
+    }
+};
+
 // Overloads cannot be counted. But a call that fits one listed handler turns ambiguous once it may fit the others too.
 template <class Process, class Form, class... Listed>
 concept HasUnlisted =

@@ -97,7 +97,8 @@ abi::Status vet_message(abi::Bytes body, abi::Output* merged, abi::Output* error
     });
 }
 
-template <class Process>
+// `Ignored` are the arguments of tandem::ignoring.
+template <class Process, class... Ignored>
 struct ProcessCode {
     static abi::Status construct(void* place, abi::Output* error) noexcept {
         return guarded(error, [&] {
@@ -177,6 +178,11 @@ struct ProcessCode {
         if constexpr (NamesInHandler<Process, Late<Message>>) {
             const tandem::Time sent{std::chrono::microseconds(ending.sent_us)};
             process.on(context, Late<Message>{std::move(message), sent});
+        } else if constexpr (!AllowsForLate<Process, Message, Ignored...> && !std::is_same_v<Message, Undelivered>) {
+            // Its ordinary handler would count it on top of the timeout, and dropping it would hide what took effect.
+            const std::string name(name_of<Message>);
+            throw std::logic_error(name + " came after its ask had ended, and there is no handler for tandem::Late<" +
+                                   name + ">");
         }
         return true;
     }

@@ -114,8 +114,14 @@ template <class... Messages>
 struct Ignoring {};
 
 // For Types::process: messages that the struct has handlers for, and that this type of process does not accept.
+// `Late<Reply>` among them says that such a reply may be dropped if it comes after its ask has ended.
 template <class... Messages>
 inline constexpr Ignoring<Messages...> ignoring;
+
+// For Types::service: it does no harm if the service acts twice on one such request, or takes one for the repeat of an
+// equal one. That suits a look-up, and not a payment.
+inline constexpr struct HarmlessToRepeat {
+} harmless_to_repeat;
 
 // The argument of TANDEM_MODULE.
 class Types {
@@ -133,7 +139,8 @@ public:
             return process<Process, Messages..., Undelivered>(name, ignored);
         } else {
             detail::require_handlers_listed<Process, Messages..., Ignored...>();
-            using Code = detail::ProcessCode<Process>;
+            detail::LateReplies<Process, Messages...>::template require_allowed_for<Ignored...>();
+            using Code = detail::ProcessCode<Process, Ignored...>;
             detail::DefinedProcess& defined = processes_.emplace_back();
             defined.description.name = name;
             defined.description.state = describer_.type<Process>();
@@ -172,7 +179,8 @@ public:
     }
 
     // Declares an outside service, which `tandem service set NAME` locates. ctx.ask("NAME/path", Request{}, ...) posts
-    // the request to it. Declare the name once for each type of request that it takes.
+    // the request to it. Declare the name once for each type of request that it takes. A deploy refuses a new
+    // one that has no field `idempotency_key`, by which a restored process gives a call the key that it had before.
     template <class Request, class Reply>
     void service(std::string_view name) {
         static_assert(HasFields<Request> && HasFields<Reply>,
@@ -180,6 +188,12 @@ public:
         describer_.remark(description::remark::service_request, describer_.message<Request>().type, name);
         describer_.remark(description::remark::service_reply, describer_.message<Reply>().type, name);
         describer_.module().sendable.push_back(fingerprint_of<Reply>);
+    }
+
+    template <class Request, class Reply>
+    void service(std::string_view name, HarmlessToRepeat /*harmless*/) {
+        service<Request, Reply>(name);
+        describer_.remark(description::remark::harmless_to_repeat, describer_.message<Request>().type, name);
     }
 
 private:

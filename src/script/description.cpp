@@ -97,6 +97,7 @@ public:
             message(service.request);
             note(remark::service_request, service.request, service.name);
             note(remark::service_reply, service.reply, service.name);
+            if (service.is_harmless_to_repeat) note(remark::harmless_to_repeat, service.request, service.name);
         }
         for (std::uint32_t place = 0; place < plan_.message_hooks.size(); ++place) {
             const MessageHookPlan& hook = plan_.message_hooks[place];

@@ -77,8 +77,9 @@ struct ServicePlan {
     std::string name;
     TypeId request = 0;
     TypeId reply = 0;
+    bool is_harmless_to_repeat = false;
 };
-TANDEM_FIELDS(ServicePlan, name, request, reply)
+TANDEM_FIELDS(ServicePlan, name, request, reply, is_harmless_to_repeat)
 
 struct MessageHookPlan {
     TypeId earlier = 0;

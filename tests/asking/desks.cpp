@@ -77,7 +77,7 @@ struct Purpose {
 TANDEM_FIELDS(Purpose)
 #endif
 
-// It has no handler for a late reply, or for a message that comes back.
+// It ignores a late reply, and has no handler for a message that comes back.
 struct Caller {
     static void on(Context& ctx, const Ask& ask) {
         if (ask.timeout_ms == 0) return ctx.send(ask.desk, ask.question);
@@ -122,6 +122,6 @@ TANDEM_MODULE(types) {
     types.process<Desk, Open, Close, Question, Due, Release, Ring, Beat>("desk")
         .starts_on<Open>()
         .internal<Due, Beat>();
-    types.process<Caller, Ask, Answer, Purpose>("caller");
+    types.process<Caller, Ask, Answer, Purpose>("caller", tandem::ignoring<tandem::Late<Answer>>);
     types.process<CarefulCaller, Ask, Answer, Purpose>("careful");
 }

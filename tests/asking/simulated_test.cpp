@@ -46,7 +46,7 @@ TEST_F(Asking, RepliesFindTheirOwnPurposeInAnyOrder) {
     EXPECT_THAT(ended("caller/a"), ElementsAre(Ended{3, "reply"}, Ended{2, "reply"}, Ended{1, "reply"}));
 }
 
-TEST_F(Asking, ALateReplyIsDroppedUnlessItHasAHandler) {
+TEST_F(Asking, ALateReplyGoesToItsHandlerOrIsIgnoredAsAsked) {
     send("caller/a", Ask{"desk/1", {1, until_released}, 100});
     send("careful/a", Ask{"desk/1", {2, until_released}, 100});
     send("careful/a", Ask{"desk/1", {3, until_released}, 60'000, true});

@@ -75,6 +75,6 @@ TANDEM_FIELDS(Desk, interest, notices, asker)
 
 TANDEM_MODULE(types) {
     types.process<Ledger, Post>("ledger");
-    types.process<Desk, Open, Question, Answer, Rates, Notice>("desk");
+    types.process<Desk, Open, Question, Answer, Rates, Notice>("desk", tandem::ignoring<tandem::Late<Rates>>);
     types.table<Rates>("rates");
 }

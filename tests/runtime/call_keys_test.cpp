@@ -78,7 +78,7 @@ TANDEM_FIELDS(Payer)
 
 template <class Request>
 void paying_by(Types& types) {
-    types.process<Payer, Request, Receipt, ForBill>("p");
+    types.process<Payer, Request, Receipt, ForBill>("p", ignoring<Late<Receipt>>);
     types.service<Request, Receipt>("market");
     if constexpr (std::same_as<Request, by_optional::Refund>) types.service<by_text::Payment, Receipt>("market");
 }

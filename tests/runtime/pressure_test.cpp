@@ -255,7 +255,7 @@ struct Canvasser {
 TANDEM_FIELDS(Canvasser, replies, timeouts)
 
 void define_canvasser(Types& types) {
-    types.process<Canvasser, Canvass, Ballot, Report, ForCanvass>("canvasser");
+    types.process<Canvasser, Canvass, Ballot, Report, ForCanvass>("canvasser", ignoring<Late<Report>>);
 }
 
 TEST(SlowAsker, HasNoTimeoutForAReplyThatWaitsInItsMail) {

@@ -13,7 +13,7 @@ ModuleHash version() {
 
 template <class Process, class... Messages>
 void plain(Types& types) {
-    types.process<Process, Messages...>("p");
+    types.process<Process, Messages...>("p", ignoring<Late<Messages>...>);
 }
 
 template <class Process, class Earlier, class... Messages>

@@ -292,6 +292,16 @@ TEST(Services, AreUnderstoodWhateverTheFieldsHoldThatTheReplyLacks) {
     }
 }
 
+TEST(Services, GetNoNewRequestWithoutANameUnlessItIsHarmlessToRepeat) {
+    TestCluster cluster({.boxes = 3});
+    const auto is_refused = fails_with("Payment has no field idempotency_key");
+    EXPECT_THAT(cluster.tandem({"deploy", PAYERS_WITH_FEES}), is_refused);
+    ASSERT_THAT(cluster.tandem({"deploy", PAYERS_WITHOUT_MARKET}), prints("Deployed"));
+    EXPECT_THAT(cluster.tandem({"deploy", PAYERS_WITH_FEES}), is_refused);
+    ASSERT_THAT(cluster.tandem({"deploy", PAYERS}), prints("Deployed"));
+    EXPECT_THAT(cluster.tandem({"deploy", PAYERS_WITH_FEES}), prints("Deployed"));  // The request is no longer new.
+}
+
 TEST(Services, GetTheirSecretsOnlyOverACheckedConnectionAndNobodyElseSeesThem) {
     const Authority authority = make_authority();
     std::atomic<int> calls = 0;

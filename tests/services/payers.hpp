@@ -123,12 +123,15 @@ TANDEM_FIELDS(Buyer, paid)
 
 inline void define(tandem::Types& types) {
     types.process<Payer, Pay, PayLater, CallOff, Receipt, Invoice>("payer");
-    types.process<Careful, Pay, Receipt, Invoice>("careful");
-    types.process<Buyer, Order, Receipt, Invoice>("buyer");
-#ifndef WITHOUT_MARKET
+    types.process<Careful, Pay, Receipt, Invoice>("careful", tandem::ignoring<tandem::Late<Receipt>>);
+    types.process<Buyer, Order, Receipt, Invoice>("buyer", tandem::ignoring<tandem::Late<Receipt>>);
+    // Payments have no names, since the tests are about the keys of such calls. One version leaves that unsaid.
+#if defined(WITH_FEES)
     types.service<Payment, Receipt>("market");
+#elif !defined(WITHOUT_MARKET)
+    types.service<Payment, Receipt>("market", tandem::harmless_to_repeat);
 #endif
-    types.service<Payment, Receipt>("bank");
+    types.service<Payment, Receipt>("bank", tandem::harmless_to_repeat);
     types.service<Order, Receipt>("shop");
 }
 

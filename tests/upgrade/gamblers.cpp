@@ -188,7 +188,7 @@ TANDEM_FIELDS(Player, hash, timer)
 TANDEM_MODULE(types) {
     using namespace gamblers;  // NOLINT(google-build-using-namespace)
     types.table<Odds>("odds");
-    types.process<Dealer, Open, Word, Drum, Flood, Wager, Toil>("dealer");
+    types.process<Dealer, Open, Word, Drum, Flood, Wager, Toil>("dealer", tandem::ignoring<tandem::Late<Word>>);
     types.service<Wager, Word>("bank");
     types.process<Player, Play, Word, Toil, Trip, Purpose, Quit, Echo, Noise>("player")
         .starts_on<Play, Toil, Trip, Echo>();

@@ -63,6 +63,11 @@ DeployResult check_descriptions(const StoredModule& running, const StoredModule&
     return problem ? DeployResult{DeployResult::Kind::refused, *problem} : check_enums(running, next, drops);
 }
 
+schema::Problem check_new_requests(const StoredModulePtr& running, const StoredModule& next) {
+    const std::shared_ptr<const schema::Schema> from = running ? schema::shared_schema(running->description) : nullptr;
+    return check_new_requests_are_named(from.get(), schema::Schema(next.description));
+}
+
 void deploy(Services& services, const Reply& reply, DeployOrder order, const StoredModulePtr& next,
             ModuleOrigin origin = ModuleOrigin::user) {
     order.module = next->name;
@@ -71,6 +76,10 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
     if (next->name != modules.current) order.assumes = modules;
     const StoredModulePtr running =
         services.control.module(modules.deploying.empty() ? modules.current : modules.deploying);
+    // Going back to a module, or restoring one, must always be possible.
+    const bool is_new = origin == ModuleOrigin::user && std::ranges::count(modules.known, next->name) == 0;
+    if (const schema::Problem problem = is_new ? check_new_requests(running, *next) : std::nullopt)
+        return reply.problem(Status::bad_request, *problem);
     std::vector<std::string> changes;
     if (running)
         changes = schema::list_changes(schema::Schema(running->description), schema::Schema(next->description));

@@ -1,5 +1,7 @@
 #include "module/schema/call_names.hpp"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
 #include "module/schema/comparison.hpp"
@@ -108,6 +110,25 @@ std::vector<const Service*> forerunners_of(const Service& later, const Schema& f
         all.push_back(&each);
     }
     return all;
+}
+
+Problem check_new_requests_are_named(const Schema* from, const Schema& to) {
+    for (const Service& service : to.services()) {
+        const auto calls_it_harmless = [&](const description::Part& remark) {
+            return remark.name == description::remark::harmless_to_repeat && remark.type == service.request.type &&
+                   remark.initial == service.name;
+        };
+        if (type_of_call_name(to, service.request) || std::ranges::any_of(to.remarks(), calls_it_harmless)) continue;
+        const Service* const earlier =
+            from == nullptr ? nullptr : from->find_service(service.name, service.request.name);
+        if (earlier != nullptr && !type_of_call_name(*from, earlier->request)) continue;
+        return fmt::format(
+            "{} has no field idempotency_key, so after a restore a call to {} could take effect twice, or pass for "
+            "another. Add that field, and fill it from the state or the input. If that could do no harm, say so where "
+            "the service is declared: with tandem::harmless_to_repeat in C++, or {{ harmlessToRepeat: true }}",
+            service.request.name, service.name);
+    }
+    return std::nullopt;
 }
 
 }  // namespace tandem::schema

@@ -29,4 +29,8 @@ const Service* earlier_request(const Schema& from, const Schema& to, const Servi
 // have its very type of name, it must hash as they do.
 std::vector<const Service*> forerunners_of(const Service& later, const Schema& from, const Schema& to);
 
+// Why `to` must not be deployed, if it adds a request whose calls a restore could repeat under other keys. `from` is
+// null if the cluster has no code.
+Problem check_new_requests_are_named(const Schema* from, const Schema& to);
+
 }  // namespace tandem::schema

@@ -97,7 +97,7 @@ export interface Plan {
     emitted: TypeId[];
     onlyReplies: TypeId[];
     tables: { name: string; value: TypeId }[];
-    services: { name: string; request: TypeId; reply: TypeId }[];
+    services: { name: string; request: TypeId; reply: TypeId; is_harmless_to_repeat: boolean }[];
     messageHooks: { earlier: TypeId; later: TypeId }[];
     readsCaller: boolean;
     deletesProperties: boolean;

@@ -83,9 +83,13 @@ export interface Table<Value> {
 /** Declares read-only data that `tandem table set NAME FILE` changes, and that handlers read with `ctx.table`. */
 export function table<Value>(name: string): Table<Value>;
 
-/** Declares an outside service, which `tandem service set NAME` locates. `ctx.ask("NAME/path", ...)` posts to it. */
+/**
+ * Declares an outside service, which `tandem service set NAME` locates. `ctx.ask("NAME/path", ...)` posts to it.
+ * A deploy refuses a new request that has no field `idempotencyKey`, unless it does no harm if the service acts twice on
+ * one call, or takes one for the repeat of an equal one.
+ */
 // eslint-disable-next-line @typescript-eslint/no-unused-vars -- The compiler reads them.
-export function service<Request, Reply>(name: string): void;
+export function service<Request, Reply>(name: string, ...options: [] | [{ harmlessToRepeat: true }]): void;
 
 /** Declares a hook that a deploy passes each waiting message through, if it has exactly the fields of `Earlier`. */
 export function upgradeMessage<Earlier, Later>(hook: (earlier: Earlier) => Later): void;
