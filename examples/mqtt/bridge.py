@@ -63,6 +63,8 @@ def main() -> None:
                         help="how far the bridge reads past the first command that it cannot acknowledge")
     parser.add_argument("--no-queues", action="store_true",
                         help="no bridge has ever used an inbox or an outbox here, so the token need not reach them")
+    parser.add_argument("--trust-broker", action="store_true",
+                        help="for devices that cannot confirm: a command counts as delivered once the broker has it")
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
 
@@ -70,7 +72,7 @@ def main() -> None:
     name = options.name or consumer_for(options.host, options.port)
     consumer = cluster.consume(name, PREFIX, types=TYPES)
     log.info("commands come from the consumer %s", name)
-    delivery = Delivery()
+    delivery = Delivery(options.trust_broker)
     outboxes = Queues(cluster, "outbox", name, are_used=not options.no_queues)
     commands = Commands(consumer, outboxes, delivery, options.outbox_after, options.most_waiting)
     receipts = Receipts()

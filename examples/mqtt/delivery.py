@@ -1,8 +1,10 @@
 """Publishes each command until it has arrived.
 
 A device drops a command whose number is not above the last, so none may overtake one that got lost. Each device
-therefore has one command under way at a time. It has arrived when the device confirms it. For a device that has never
-confirmed any, it counts as arrived once the broker has queued it for a subscriber, and has had time to save it.
+therefore has one command under way at a time. It has arrived when the device confirms it.
+
+If the bridge is told to trust the broker, a command for a device that has never confirmed any counts as arrived once
+the broker has queued it for a subscriber, and has had time to save it.
 That subscriber may be somebody else, so the outbox gives such commands back when the device first confirms.
 """
 import json
@@ -24,6 +26,7 @@ DROPPED = "$SYS/broker/publish/messages/dropped"
 TOPICS = [*topics_of_all("confirmations"), UPTIME, DROPPED]
 
 SECONDS_TO_SAVE = 3  # With mosquitto.conf, the broker takes two.
+SECONDS_TO_CONFIRM = 3
 LONGEST_PAUSE = 60
 NO_SUBSCRIBER, FIRST_REFUSAL, TOO_LARGE = 0x10, 0x80, 0x95
 REASONS = {NO_SUBSCRIBER: "nobody subscribes to its topic", 0x87: "the broker says that the bridge is not authorized",
@@ -54,6 +57,7 @@ class Device:
     retry_at: float = 0
     failing_since: float | None = None
     reason: int = 0  # In the broker's last answer.
+    was_warned_of: bool = False
 
     def pause(self) -> None:
         """A tenth of the time that it has waited. The dice keep devices that failed together from trying together."""
@@ -69,8 +73,9 @@ class Device:
 class Delivery:
     """One thread runs `carry`, and others make the remaining calls."""
 
-    def __init__(self) -> None:
+    def __init__(self, trusts_broker: bool) -> None:
         self.is_connected = False
+        self._trusts_broker = trusts_broker
         self._lock = threading.RLock()
         self._devices: defaultdict[str, Device] = defaultdict(Device)  # Only those that have commands.
         self._has_begun = False
@@ -121,7 +126,7 @@ class Delivery:
                 self._checked.add(key)
             device = self._devices.get(key, Device())
             known = {each.number for each in (*device.accepted, *device.unsent)}
-            if outbox.device_confirms or device.reason == NO_SUBSCRIBER:
+            if outbox.device_confirms or (self._trusts_broker and device.reason == NO_SUBSCRIBER):
                 self._arrive_through(device, outbox.passed, by_device=outbox.device_confirms)
             for number in sorted(outbox.waiting.keys() - known):
                 self.add(Command(key, number, outbox.waiting[number]))
@@ -203,7 +208,7 @@ class Delivery:
                 self._hear_answer(command, TOO_LARGE)
                 continue
             # Otherwise the repeats for a device that is offline would pile up at the broker.
-            expiry = 2 * LONGEST_PAUSE if command.key in self._confirming else None
+            expiry = 2 * LONGEST_PAUSE if self._must_confirm(command.key) else None
             self._offers[broker.offer(topic, command.payload, expiry)] = command
             device.is_offered = True
 
@@ -217,11 +222,23 @@ class Delivery:
             log.warning("command %d to %r waits: %s", command.number, command.key,
                         REASONS.get(reason, f"the broker has refused it with the code {reason:#x}"))
         device.reason = reason
-        if reason or command.key in self._confirming:
+        if reason or self._must_confirm(command.key):
             device.pause()
+            if not reason:
+                self._warn_if_it_never_confirms(command, device)
         else:
             command.accepted_at = time.monotonic()
             device.accepted.append(device.unsent.popleft())
+
+    def _must_confirm(self, key: str) -> bool:
+        return not self._trusts_broker or key in self._confirming
+
+    def _warn_if_it_never_confirms(self, command: Command, device: Device) -> None:
+        waited = time.monotonic() - (device.failing_since or math.inf)
+        if waited > SECONDS_TO_CONFIRM and command.key not in self._confirming and not device.was_warned_of:
+            device.was_warned_of = True
+            log.warning("command %d to %r waits: the device has never confirmed one. If it cannot, see --trust-broker",
+                        command.number, command.key)
 
     def _hear(self, message: Any) -> None:
         if message.topic == UPTIME:

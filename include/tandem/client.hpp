@@ -181,6 +181,12 @@ struct ScannedMail {
     Received body;
 };
 
+struct ScanOptions {
+    // An input that a parked process has acknowledged is in no state yet. Unless this is set, a scan that meets one
+    // throws after its last state.
+    bool allow_waiting = false;
+};
+
 enum class ReaderId : std::uint64_t {};
 
 // Callbacks may send, follow, consume, acknowledge and unfollow, but must not poll or wait.
@@ -256,11 +262,11 @@ public:
     // State's fields travel. Throws ClientError if the scan breaks off: discard what it gave, and ask again.
     template <class State>
     std::uint64_t scan(std::string_view prefix, const std::function<void(std::string_view process, State)>& on_state,
-                       const OnMail& on_mail = {}) {
+                       const OnMail& on_mail = {}, const ScanOptions& options = {}) {
         const auto decode = [&](std::string_view process, std::string_view state) {
             on_state(process, client::decode<State>(state));
         };
-        return scan_as(prefix, client::local_type<State>, decode, on_mail);
+        return scan_as(prefix, client::local_type<State>, decode, on_mail, options);
     }
 
     // Reads the process's output after the given record or, with none, from when the cluster gets this request.
@@ -298,7 +304,7 @@ private:
                          const SendOptions& options, bool wants_reply = false);
     std::optional<std::string> fetch_state(std::string_view process, const client::LocalType& type);
     std::uint64_t scan_as(std::string_view prefix, const client::LocalType& type, const client::OnScanned& on_state,
-                          const OnMail& on_mail);
+                          const OnMail& on_mail, const ScanOptions& options);
     Received received(std::string_view message);
 
     [[nodiscard]] client::Session& session() const;

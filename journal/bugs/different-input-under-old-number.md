@@ -1,5 +1,7 @@
 # A different input under an old number was taken for a repeat
 
+**Closed in protocol 11:** such an input is acknowledged only if its sender [vouches for its count](../owners.md). The rest is about earlier protocols.
+
 The model that wrote [the check](../reused-numbers.md) recorded it. A client that gives a used number to another input, against the rules, gets `duplicate`, and that input is dropped.
 
 **Fixed in part.** For a shard's recent inputs only 16 bits of the digest were kept, so one such input in 65,536 passed. From protocol 8 all 32 are, for up to 32 KiB more in each shard.

@@ -5,6 +5,5 @@
 - **Cause.** The shard has dropped the key, or never knew the producer.
 - **What was built, and taken out.** With keys that never expire, the test passed. But at one key a second, a shard's table closed for good after 1,048,576 keys, which is 12 days. With expiry it was still open after five million.
   Any bounded table must either forget a used key or refuse an unused one.
-- **The restart.** Nothing was built. A program that sends "add 1" again and one that means a second "add 1" make the same calls, so neither the library nor the cluster can tell them apart.
-  The program must name the input. Over HTTP it can. To let `send` take a name would be a new feature of three libraries.
+- **The restart** is cured: every library's `send` [takes a key](../keys-in-libraries.md).
 - **Test.** `KnownBugLateRepeats.AKey*`.

@@ -1,5 +1,7 @@
 # A logger took a confirming device's command
 
+**Closed in 0.7.0:** devices [must confirm](../safe-defaults.md) unless the bridge is given `--trust-broker`. The rest is about that mode.
+
 - **Found by** a model testing the client libraries and the MQTT bridge.
 - **How it showed.** A logger subscribed to `devices/#`. A command went out before the bridge had heard that its device confirms, so the broker's word counted. The device got only the later commands.
 - **Cause.** A broker says only that somebody has subscribed. The bridge learnt that a device confirms from that broker's retained messages, and from outboxes only when it had trouble.

@@ -1,5 +1,7 @@
 # A scan lacked an input that a parked process had acknowledged
 
+**Closed in protocol 11:** a scan [counts such inputs](../safe-defaults.md), and its readers fail. The rest is about protocol 10.
+
 **Found by** a model testing backups, in one of 129 scans. It was put down to parking, and thought to show with `mail=true`.
 
 **Cause.** Such an input waits as mail, and is in no state. But `mail=true` listed only messages from processes, so no scan showed it at all. Backups had it. That one run cannot be repeated, but the test below shows the same every time.

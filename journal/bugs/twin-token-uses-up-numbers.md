@@ -1,5 +1,7 @@
 # A token with the same `--messages` used up another's numbers
 
+**Closed in protocol 11** by [owners](../owners.md). The rest is about protocol 10.
+
 - **Found by** a model testing tokens, and left by [the first cure](repeats-after-a-lesser-token.md).
 - **How it showed.** One token had sent inputs 1 to 3, and its twin sent 4 to 9 under that producer. Once the shard had taken 4,200 other inputs, the first token's own 4 was answered `duplicate`, and dropped.
 - **Cause.** No digest of number 4 was left, and two bridges that take turns do repeat each other's inputs.

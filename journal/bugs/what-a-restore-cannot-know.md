@@ -1,7 +1,7 @@
 # What a restore cannot know
 
 A model that listed the limits which the manual admits found three such bugs. [Calls without a name](unnamed-call-after-a-restore.md) and [a second restore's ids](second-restore-with-an-earlier-clock.md) have their own entries.
-**The third is open.**
+**The third is closed in protocol 11:** a held cluster [takes an admin's inputs](../safe-defaults.md). The rest is about protocol 10.
 
 | Bug | Option | Why not |
 |---|---|---|
@@ -11,4 +11,4 @@ A model that listed the limits which the manual admits found three such bugs. [C
 `Restore.AKeyAgesNeitherInTheBackupNorWhileTheShardIsHeld` failed. Keeping such sends back would still let any client that reconnects emit commands before the release.
 Nor would it help a site that nobody tells of the cancellation, which is in no backup. It was not kept.
 
-**Test.** `KnownBugRestores.AnInput*`.
+**Test.** `CallingOff.*`.

@@ -36,6 +36,10 @@ struct Line {
                 to = reader.string();
             } else if (key == "type") {
                 type = reader.string();
+            } else if (key == "waiting_inputs") {
+                waiting_inputs = reader.number();
+            } else if (key == "waiting_at") {
+                waiting_at = reader.string();
             } else if (key == "error") {
                 throw rest::Unreachable(std::string(reader.string()));
             } else {
@@ -50,6 +54,8 @@ struct Line {
     std::string to;
     std::string type;
     std::string encoded;
+    std::string waiting_inputs;
+    std::string waiting_at;
     bool is_end = false;
 };
 
@@ -86,6 +92,13 @@ ClientError of_earlier_module(const Line& line) {
         Kind::mismatch);
 }
 
+ClientError lacking_inputs(const Line& last) {
+    return ClientError(fmt::format("the states lack acknowledged inputs, {} in all, that wait at parked processes such "
+                                   "as {}. Resume those and scan again, or set allow_waiting",
+                                   last.waiting_inputs, last.waiting_at),
+                       Kind::unavailable);
+}
+
 ClientError broken_off(const std::exception& cause) {
     return ClientError(fmt::format("the scan broke off, so discard it and ask again: {}", cause.what()),
                        Kind::unavailable);
@@ -102,7 +115,7 @@ Scan::Scan(const Session& session, const LocalType& wanted, const OnScanned& on_
       on_mail_(on_mail),
       boxes_(cluster_of(session), patience_) {}
 
-std::uint64_t Scan::run(std::string_view prefix) {
+std::uint64_t Scan::run(std::string_view prefix, const ScanOptions& options) {
     open(fmt::format("/v1/states?prefix={}&fields={}&mail={}", rest::percent_encode(prefix),
                      rest::percent_encode(fields_of(wanted_)), on_mail_ != nullptr));
     const auto read_line = [this] {
@@ -114,6 +127,7 @@ std::uint64_t Scan::run(std::string_view prefix) {
     };
     for (std::uint64_t states = 0;;) {
         const Line line = read_line();
+        if (!line.waiting_at.empty() && !options.allow_waiting) throw lacking_inputs(line);
         if (line.is_end) return states;
         if (line.encoded.empty()) throw of_earlier_module(line);
         if (!line.process.empty()) {
@@ -178,8 +192,8 @@ std::string_view Scan::next_line() {
 namespace tandem {
 
 std::uint64_t Client::scan_as(std::string_view prefix, const client::LocalType& type, const client::OnScanned& on_state,
-                              const OnMail& on_mail) {
-    return client::Scan(session(), type, on_state, on_mail).run(prefix);
+                              const OnMail& on_mail, const ScanOptions& options) {
+    return client::Scan(session(), type, on_state, on_mail).run(prefix, options);
 }
 
 }  // namespace tandem

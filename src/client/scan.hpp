@@ -15,7 +15,7 @@ public:
     Scan(const Session& session, const LocalType& wanted, const OnScanned& on_state, const Client::OnMail& on_mail);
 
     // Returns how many states there were. Throws ClientError, or what a callback throws.
-    std::uint64_t run(std::string_view prefix);
+    std::uint64_t run(std::string_view prefix, const ScanOptions& options);
 
 private:
     void open(const std::string& target);

@@ -146,6 +146,12 @@ const TokenLimits* limits_of(const Map& map, const Token& token) {
     return found == all.end() ? nullptr : &*found;
 }
 
+const std::string& owner_of(const Map& map, const Token& token) {
+    const std::vector<TokenOwner>& all = map.since_11().token_owners;
+    const auto found = std::ranges::find(all, token.hash, &TokenOwner::token_hash);
+    return found == all.end() ? token.name : found->owner;
+}
+
 bool is_listed_in(const Map* map, const Grant& grant) {
     if (map == nullptr) return grant.is_first_token;
     if (!grant.is_first_token && std::ranges::count(map->tokens, grant.hash, &Token::hash) == 0) return false;
@@ -157,7 +163,7 @@ bool is_listed_in(const Map* map, const Grant& grant) {
 
 Access::Access(const FirstToken& first, std::function<MapPtr()> newest_map, std::function<Currency()> currency)
     : signing_secret_(first.signing_secret),
-      admin_{{"admin", first.hash, TokenRole::admin, {}}, {}, {}, true},
+      admin_{{"admin", first.hash, TokenRole::admin, {}}, {}, {}, true, {}, "admin"},
       newest_map_(std::move(newest_map)),
       currency_(std::move(currency)) {}
 
@@ -193,6 +199,7 @@ Grant Access::admit(const View& seen, const std::optional<Grant>& found, Judging
     if (const TokenLimits* const limits = seen.map ? limits_of(*seen.map, grant) : nullptr) grant.limits = *limits;
     if (grant.limits.is_narrow())
         grant.sender_limits = SenderLimits::encode(grant.limits.consumer, grant.limits.messages);
+    grant.owner = seen.map ? owner_of(*seen.map, grant) : grant.name;
     if (grant.session && seen.map) grant.pass_salt = seen.map->since_10().pass_salt;
     require_valid_in(seen, grant, judging);
     return grant;

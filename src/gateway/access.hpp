@@ -37,6 +37,7 @@ struct Grant : Token {
     TokenLimits limits;
     bool is_first_token = false;
     std::string sender_limits;  // As SenderLimits has them.
+    std::string owner;          // The name under which it owns producers and keys.
     std::string pass_salt;      // With which its session was signed.
 };
 
@@ -67,6 +68,9 @@ bool sees_cluster(const Grant& grant);
 std::uint64_t reach_of(const Token& token);
 // Null if it has none.
 const TokenLimits* limits_of(const Map& map, const Token& token);
+
+// As in Grant.
+const std::string& owner_of(const Map& map, const Token& token);
 
 // False if that map, which may be null, has revoked the token or ended the session. Any thread may call it.
 bool is_listed_in(const Map* map, const Grant& grant);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <set>
 
+#include "base/protocol_11.hpp"
 #include "control/control.hpp"
 #include "gateway/access.hpp"
 #include "gateway/catalog.hpp"
@@ -65,6 +66,9 @@ struct Services {
     void note_sender(const Grant& grant, InputNotes& notes) {
         notes.caller = grant.name;
         notes.limits = grant.sender_limits;
+        notes.even_if_held = grant.role == TokenRole::admin && calls().speaks(since::mail_while_held) &&
+                             map().later.since_9.restore == RestoreStage::loaded;
+        if (grant.owner != grant.name) notes.stands_for = owner_id(grant.owner);
     }
 
     [[nodiscard]] CommandVersion version_for(const change::Any& change) const;

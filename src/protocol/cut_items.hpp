@@ -40,7 +40,7 @@ struct Process {
     [[nodiscard]] ByteView name() const { return wire::Reader(record).get<ByteView>(); }
 };
 
-// A scan has only these three.
+// A scan has only these three, and Waiting.
 struct State {
     ByteView process;
     ModuleHash module{};
@@ -125,9 +125,16 @@ struct Recoveries {
     std::uint16_t hash = 0;  // As the ids of consumers' records have it.
 };
 
+// In a scan, from `since::mail_while_held` on: the process has acknowledged inputs that are in no state yet.
+struct Waiting {
+    ByteView process;
+    std::uint64_t inputs = 0;
+    ByteView state;  // Its State or Fields item, which no page boundary then parts from this. Empty if it has none.
+};
+
 using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
                          ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts, CallKeyBasis,
-                         LeastProtocol, IdsAbove, ClockSteps, Recoveries>;
+                         LeastProtocol, IdsAbove, ClockSteps, Recoveries, Waiting>;
 
 }  // namespace item
 

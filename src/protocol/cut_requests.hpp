@@ -40,7 +40,19 @@ struct CutCursor {
 
 // The two checks change nothing, so that the step after each is taken on every shard or on none.
 // `hold_again` is for a shard that a recovery has set back.
-enum class RestoreStep : std::uint8_t { check, begin, abandon, finish, check_release, release, hold_again };
+// The steps of settling (runtime/cut/hold.hpp) are from `since::mail_while_held` on, and are answered by Settling.
+enum class RestoreStep : std::uint8_t {
+    check,
+    begin,
+    abandon,
+    finish,
+    check_release,
+    release,
+    hold_again,
+    check_settling,
+    begin_settling,
+    end_settling
+};
 
 namespace request {
 
@@ -104,6 +116,12 @@ struct CutPage {
 struct Restoring {
     bool was_held = false;
     bool had_parts = false;
+};
+
+struct Settling {
+    bool was_settling = false;
+    bool has_work = false;  // It has mail to handle, or letters that have yet to arrive.
+    SendNumber last_send = 0;
 };
 
 // To an input or a command: the shard has been restored and not yet released, so nothing was applied.

@@ -17,6 +17,13 @@ inline InputDigest digest_from(std::uint64_t hash) {
     return digest == 0 ? 1 : digest;
 }
 
+// Whom a producer belongs to: the hash of a token's name. Only an admin chooses names, so 32 bits are enough.
+enum class OwnerId : std::uint32_t { nobody };
+
+inline OwnerId owner_id(std::string_view name) {
+    return OwnerId{digest_from(hash64(name))};
+}
+
 // 128 bits of an idempotency key's hash.
 struct KeyId {
     wire::Fixed64 low{};
@@ -105,8 +112,20 @@ struct Limits {
 };
 struct NoLimits {};
 
+// From `since::owned_producers` on, if the token was made to stand for another. Otherwise its Caller is the owner.
+struct Owner {
+    OwnerId id{};
+};
+
+// From `since::vouched_repeats` on. Nothing shows that the sender is sure of its count, so a repeat that cannot be
+// compared is answered Unvouched.
+struct Unvouched {};
+
+// From `since::mail_while_held` on. It is an admin's, so a shard that is held after a restore keeps it as mail.
+struct EvenIfHeld {};
+
 using Any = std::variant<Digest, Producer, Key, Outdated, Follows, ReadBy, Alternative, InBatch, FormerDigest,
-                         Acknowledged, Skips, Caller, ByAdmin, Limits, NoLimits>;
+                         Acknowledged, Skips, Caller, ByAdmin, Limits, NoLimits, Owner, Unvouched, EvenIfHeld>;
 
 }  // namespace input_note
 
@@ -128,6 +147,11 @@ struct InputNotes {
     std::optional<input_note::Skips> skips;
     ByteView caller;
     std::optional<ByteView> limits;
+    OwnerId stands_for{};
+    bool is_unvouched = false;
+    bool even_if_held = false;
+
+    [[nodiscard]] OwnerId owner() const { return stands_for != OwnerId::nobody ? stands_for : owner_id(caller); }
 
     void put(Buffer& out) const {
         const auto put_if = [&](bool present, const auto& note) {
@@ -147,6 +171,9 @@ struct InputNotes {
         put_if(is_by_admin, input_note::ByAdmin{});
         put_if(!is_by_admin && !caller.empty(), input_note::Caller{caller});
         if (limits) limits->empty() ? put_if(true, input_note::NoLimits{}) : put_if(true, input_note::Limits{*limits});
+        put_if(stands_for != OwnerId::nobody, input_note::Owner{stands_for});
+        put_if(is_unvouched, input_note::Unvouched{});
+        put_if(even_if_held, input_note::EvenIfHeld{});
         put_if(follows, input_note::Follows{});
     }
 
@@ -166,6 +193,9 @@ struct InputNotes {
                                     [&](input_note::ByAdmin /*note*/) { caller = input_note::ByAdmin::name; },
                                     [&](const input_note::Limits& note) { limits = note.bytes; },
                                     [&](input_note::NoLimits /*note*/) { limits = ByteView(); },
+                                    [&](const input_note::Owner& note) { stands_for = note.id; },
+                                    [&](input_note::Unvouched /*note*/) { is_unvouched = true; },
+                                    [&](input_note::EvenIfHeld /*note*/) { even_if_held = true; },
                                     [&](const input_note::Follows& /*note*/) { follows = true; }};
         return wire::for_each_frame<input_note::Any>(notes, take).empty();
     }

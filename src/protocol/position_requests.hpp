@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/wire.hpp"
+#include "protocol/input_notes.hpp"
 
 namespace tandem {
 
@@ -26,6 +27,14 @@ struct RaisePosition {
     ProducerPosition to;
     std::uint64_t from = 0;
     ByteView name;  // The producer's, for listing.
+};
+
+// From `since::owned_producers` on, in place of a RaisePosition. The first token that raises a producer's position owns
+// it, and any other is answered Refused.
+struct RaiseOwnPosition {
+    RaisePosition raise;
+    std::uint64_t reach = 0;  // Of the token's prefix, even if it raises a position of its own.
+    OwnerId owner{};
 };
 
 // For every shard. Answered by ProducersPosition.

@@ -49,7 +49,7 @@ namespace request {
 // Answered by Saved, Duplicate, Withheld, Reused, Gap, Refused, Full or Busy. Only the first three mean that the input
 // has been applied and has used up its number. Frames of input_note::Any may follow it in the payload.
 // It is answered by NotFound if its process is not running and does not start on the message. It may also be answered
-// by Uncompared or Expired.
+// by Uncompared, Unvouched or Expired.
 struct Input {
     ByteView process;
     ProducerId producer{};
@@ -236,14 +236,15 @@ struct TryLoading {
     LogIndex since{};  // It does nothing if the states have been tried after this entry.
 };
 
-using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Unused, Switch,
-                         WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
-                         AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
-                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
-                         NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures,
-                         ListPauses, Guarded, RunAgain, DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall,
-                         ListCalls, RaisePosition, ReadPosition, FollowPart, AcknowledgePart, KeyResumeAll,
-                         SetTableOnce, ListProducersInSlices, PrepareIfFit, RepeatEarlierErasures, ReadRemains>;
+using Any =
+    std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Unused, Switch,
+                 WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
+                 AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
+                 ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
+                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded, RunAgain, DryCheck,
+                 KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition, FollowPart,
+                 AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit,
+                 RepeatEarlierErasures, ReadRemains, RaiseOwnPosition>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {
@@ -255,7 +256,7 @@ bool is_any_of(ByteView request) {
 inline bool awaits_release(ByteView request) {
     wire::Reader reader(request);
     if (reader.varint() == wire::tag_of<Any, Fenced>)
-        return is_any_of<Guarded, RaisePosition>(reader.get<Fenced>().command);
+        return is_any_of<Guarded, RaisePosition, RaiseOwnPosition>(reader.get<Fenced>().command);
     return is_any_of<Input, Erase, Kill, Resume, RunAgain, SetTable, SetTableOnce, Guarded, TakeCalls, AnswerCall,
                      RaisePosition>(request);
 }
@@ -438,6 +439,11 @@ struct Uncompared {
     std::uint64_t next = 0;  // The producer's next number.
 };
 
+// From `since::vouched_repeats` on, in place of Uncompared if the input has that note. It acknowledges nothing.
+struct Unvouched {
+    std::uint64_t next = 0;
+};
+
 // The producer has expired (expiring_producer.hpp), so no further input of it will ever be applied.
 struct Expired {
     WallTime now;
@@ -461,12 +467,12 @@ struct NeedsPurge {
 // From protocol 9 on. The shard has done a part of a long job, and does the next part when it gets the request again.
 struct Unfinished {};
 
-using Any =
-    std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder, Renewed,
-                 Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut, CutPage, Restoring,
-                 Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed, TableList, Pauses,
-                 MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken, CallsWait, CallTotals,
-                 ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge, Remains, ErasedEarlier>;
+using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, State, Subscribed, Records, Reminder,
+                         Renewed, Processes, Modules, StatePart, Reused, Withheld, Full, Numbers, Producers, Cut,
+                         CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
+                         TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken,
+                         CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge, Remains,
+                         ErasedEarlier, Unvouched, Settling>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -10,9 +10,16 @@
 
 namespace tandem {
 
-// A shard's refusal of an input, which a gateway turns into a denial.
+// A shard's refusals, which a gateway turns into denials. The first is protocol 10's.
 inline constexpr std::string_view producer_is_anothers =
     "a token with other rights has used this producer's name for this process: send under another name";
+inline constexpr std::string_view producer_has_other_owner =
+    "this producer belongs to the token that first used it. Send under another producer's name, or with a token from "
+    "`tandem token create NAME --as THAT-TOKEN`";
+
+inline bool is_denial(std::string_view refusal) {
+    return refusal == producer_is_anothers || refusal == producer_has_other_owner;
+}
 
 // Four bytes for the consumer and four for each message, or none for a token without such limits.
 class SenderLimits {

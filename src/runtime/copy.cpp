@@ -25,7 +25,7 @@ static_assert(sizeof(Copy) <= 2 * page_bytes);
 
 from_node::Census::Restore restore_of(const ShardState& shard) {
     using enum from_node::Census::Restore;
-    if (!shard.hold) return none;
+    if (!shard.hold) return shard.is_settling ? held : none;
     return shard.hold->phase == Hold::Phase::loaded ? held : unfinished;
 }
 

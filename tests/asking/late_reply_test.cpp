@@ -39,7 +39,8 @@ TEST(LateReply, ThatNothingAllowsForParksItsAsker) {
     tandem::TestCluster cluster(&tandem::module_entry<define>);
     cluster.submit("shop/a", Begin{});
     cluster.run_for(20s);
-    EXPECT_THAT(cluster.why_parked("shop/a"), testing::Optional(testing::HasSubstr("no handler for tandem::Late<Receipt>")));
+    EXPECT_THAT(cluster.why_parked("shop/a"),
+                testing::Optional(testing::HasSubstr("no handler for tandem::Late<Receipt>")));
     EXPECT_EQ(cluster.state<Shop>("shop/a").receipts, 0);
 }
 

@@ -64,7 +64,10 @@ TEST(Backup, OfFiveBusyBoxesThroughAKillRunsOnOnThreeWithEveryMessageCountedOnce
     held.expect_balanced();
     EXPECT_EQ(fresh.state("account/large").at("memo").as_string().size(), 12 * large_memo.size());
     EXPECT_EQ(fresh.records("account/numbered", 3).at(2).at_pointer("/body/balance"), 15);
-    const rest::Response refused = fresh.call(0, numbered_deposit(4));
+    rest::Request of_a_sender = numbered_deposit(4);
+    of_a_sender.headers["Authorization"] =
+        "Bearer " + lines_of(fresh.tandem({"token", "create", "field", "--role", "send", "--as", "admin"}).out).at(0);
+    const rest::Response refused = fresh.call(0, of_a_sender);
     EXPECT_EQ(refused.status, 503);
     EXPECT_THAT(refused.problem(), HasSubstr("tandem release"));
     const rest::Event reset = fresh.output("account/numbered", 5).next(patience).value_or(rest::Event{});

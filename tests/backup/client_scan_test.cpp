@@ -95,6 +95,27 @@ TEST(ClientScan, KeepsToItsTypeAndItsTokensPrefix) {
     EXPECT_THAT(paid.received, testing::ElementsAre(testing::Key(odd)));
 }
 
+TEST(ClientScan, ItAndTheExportFailAfterTheLastStateWhileAnAcknowledgedInputWaits) {
+    TestCluster cluster({.module = BANK, .boxes = 3});
+    for (const char* name : {"account/a", "account/b"}) cluster.send(name, "Deposit", R"({"amount":4})");
+    cluster.send("account/b", "Throw", "{}");
+    cluster.send("account/b", "Deposit", R"({"amount":5})");
+    Client client = client_of(cluster, cluster.cluster_file().token);
+    int states = 0;
+    const auto count = [&](std::string_view, Money) { ++states; };
+    EXPECT_THAT([&] { client.scan<Money>("", count); }, throws(Kind::unavailable, "2 in all"));
+    EXPECT_EQ(states, 2);
+    EXPECT_EQ(client.scan<Money>("", count, {}, {.allow_waiting = true}), 2);
+    EXPECT_EQ(client.scan<Money>("account/a", count), 1);
+
+    EXPECT_THAT(cluster.tandem({"export"}), fails_with("account/b"));
+    EXPECT_THAT(cluster.tandem({"export", "--allow-waiting"}), prints(R"("waiting_inputs":2,"process":"account/b")"));
+    EXPECT_THAT(cluster.tandem({"export", "--csv", "--fields", "balance", "--allow-waiting"}),
+                prints(R"("account/b",4)"));
+    ASSERT_THAT(cluster.tandem({"resume", "account/b", "--skip"}), prints());
+    EXPECT_TRUE(eventually([&] { return cluster.tandem({"export"}).status == 0; }));
+}
+
 // The states are far more than the sockets hold, so most are still to be sent when the box dies.
 TEST(ClientScan, ItAndTheExportSayThatTheyBrokeOff) {
     TestCluster cluster({.module = BANK, .boxes = 5});

@@ -148,6 +148,31 @@ TEST_F(Commands, ATokenAllowsWhatItWasMadeForUntilRevoked) {
     EXPECT_THAT(add("tally/a1", 1, {"--token", secret}), fails_with("token"));
 }
 
+TEST_F(Commands, AProducerPassesOnlyToTokensThatAreMadeToStandForItsOwner) {
+    const auto make_token = [&](const std::string& name, std::vector<std::string> words = {}) {
+        words.insert(words.begin(), {"token", "create", name, "--role", "send"});
+        const Outcome made = cluster.tandem(words);
+        return made.out.substr(0, made.out.find('\n'));
+    };
+    const auto send = [&](const std::string& token, const char* seq) {
+        return add("tally/a", 1, {"--token", token, "--producer", "head-end", "--seq", seq});
+    };
+    const std::string first = make_token("first");
+    EXPECT_THAT(send(first, "1"), prints("saved"));
+    EXPECT_THAT(add("tally/a", 10, {"--token", first, "--key", "k"}), prints("saved"));
+    for (const std::string& other : {make_token("other"), cluster.cluster_file().token})
+        EXPECT_THAT(send(other, "2"), fails_with("--as"));
+
+    const std::string second = make_token("second", {"--as", "first"});
+    ASSERT_THAT(cluster.tandem({"token", "revoke", "first"}), prints());
+    EXPECT_THAT(send(second, "2"), prints("saved"));
+    const std::string third = make_token("third", {"--as", "second"});
+    EXPECT_THAT(send(third, "2"), prints("duplicate, reply: {total: 12}"));
+    EXPECT_THAT(add("tally/a", 10, {"--token", third, "--key", "k"}), prints("duplicate, reply: {total: 11}"));
+    EXPECT_THAT(send(make_token("fourth", {"--as", "first"}), "3"), prints("total: 13"));
+    EXPECT_THAT(cluster.tandem({"token", "list"}), AllOf(prints("as first"), Not(prints("as second"))));
+}
+
 TEST_F(Commands, TakeAStarForAllNamesThatStartSo) {
     for (const char* name : {"tally/a", R"(tally/\*)"}) ASSERT_THAT(add(name, 1), prints("saved"));
     for (const char* command : {"ps", "export"}) {

@@ -82,7 +82,8 @@ TEST_F(Erase, ReachesOneThatHasExitedInShardsThatHaveSplitSinceAndInTheNextBacku
     TestCluster restored({.module = CUSTOMERS, .boxes = 3});
     ASSERT_THAT(restored.tandem({"restore", "--from", backup.path()}), prints());
     EXPECT_EQ(restored.state("customer/other-7").at("told"), 1);
-    EXPECT_THAT(restored.tandem({"--timeout", "2", "erase", "customer/other-7"}), fails_with("tandem release"));
+    EXPECT_THAT(restored.tandem({"erase", "customer/other-7"}), prints());
+    EXPECT_THAT(restored.tandem({"inspect", "customer/other-7"}), fails_with("not running"));
     EXPECT_THAT(cluster.tandem({"erase", "no-slash"}), fails_with(""));
 }
 

@@ -27,8 +27,14 @@ TEST_F(ForgottenInputs, AnOldNumberIsComparedOrElseTheAnswerSaysSo) {
     for (std::uint64_t seq = 1; seq <= 4200; ++seq) flood += line("a", seq) + "\n";
     ASSERT_THAT(batch(flood), testing::HasSubstr("4204"));
 
-    EXPECT_THAT(add_as("p", 2, 100).body, testing::HasSubstr(R"("compared":false,"next":4201})"));
-    EXPECT_THAT(batch(line("a", 2)), testing::HasSubstr(R"("compared":false,"next":4201})"));
+    EXPECT_THAT(add_as("p", 2, 100), IsProblem(428, "Tandem-Acknowledged"));
+    EXPECT_THAT(
+        insist({"POST", "/v1/inputs", line("a", 2, R"({"amount":100})") + "\n" + line("a", 4201)}).body,
+        testing::MatchesRegex(R"(\{"status":"unknown","compared":false,"next":4201,.*\{"status":"unknown"\}.)"));
+    EXPECT_THAT(batch(line("a", 2)),
+                testing::AllOf(testing::HasSubstr("duplicate"), testing::Not(testing::HasSubstr("compared"))));
+    EXPECT_THAT(add_as("p", 2, 100, {{"Tandem-Acknowledged", "1"}}).body,
+                testing::HasSubstr(R"("compared":false,"next":4201})"));
     for (const int seq : {2, 3}) EXPECT_THAT(add_as("exact", seq, 100), IsProblem(422, "process is 5"));
     EXPECT_THAT(add_as("exact", 3, 1).body,
                 testing::AllOf(testing::HasSubstr("reply"), testing::Not(testing::HasSubstr("compared"))));

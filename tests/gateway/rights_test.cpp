@@ -56,7 +56,8 @@ const std::vector<Row> rows{
     {"GET /v1/producers/*", readers, "", "", "pa"},
     {"GET /v1/producers/*", "rsmbx", "/v1/producers/victim?process=tally/victim"},
     {"GET /v1/producers/*/position", "rspambx"},
-    {"PUT /v1/producers/*/position", "spamb", "", R"({"from":0,"to":1})"},
+    // The victim owns it, but for other prefixes. The first kind that has one then owns that one's.
+    {"PUT /v1/producers/*/position", "p", "", R"({"from":0,"to":1})"},
     {"PUT /v1/producers/*/refusals", ""},
     {"GET /v1/producers/*/refusals", "spamb"},
     {"POST /v1/producers/*/refusals/ack", "spamb", "", R"({"through":"none"})"},
@@ -216,6 +217,7 @@ TEST_F(Rights, OnEveryRoute) {
 TEST_F(Rights, OnEveryFrame) {
     using namespace from_client;
     const std::string add = encode_message(Add{1});
+    const std::string add_nothing = encode_message(Add{0});
     const Subscribe subscribe{1, "tally/victim"};
     const std::vector<std::pair<Any, std::string_view>> frames{
         {Hello{}, everybody},
@@ -232,6 +234,7 @@ TEST_F(Rights, OnEveryFrame) {
         {Consume{1, "victim"}, "rspamx"},  // A prefix hides it later, as over HTTP.
         {Acknowledge{1, "victim", "none"}, "spa"},
         {Producer{"victim"}, everybody},
+        {KeyedInput{1, "tally/victim", "key", add_nothing}, "s"},
     };
     std::set<std::size_t> tried;
     for (const auto& [frame, let_in] : frames) {
@@ -248,11 +251,11 @@ TEST_F(Rights, ATokenThatNamesItsMessagesLeavesTheVictimsProducerAlone) {
     for (const char kind : {'m', 'b'}) {
         const Headers narrow = showing(tokens[kind]);
         const char* const skip = R"({"to":"tally/victim","producer":"victim","seq":1000000,"after":0,"blank":true})";
-        EXPECT_THAT(insist({"POST", "/v1/inputs", skip, narrow}).body, HasSubstr("other rights"));
+        EXPECT_THAT(insist({"POST", "/v1/inputs", skip, narrow}).body, HasSubstr("belongs to the token"));
         Headers numbered = narrow;
         numbered.insert({{"Tandem-Producer", "victim"}, {"Tandem-Seq", "2"}});
         EXPECT_THAT(insist({"POST", "/v1/processes/tally/victim/inputs/Say", "{}", numbered}),
-                    IsProblem(403, "rights"));
+                    IsProblem(403, "belongs to the token"));
 
         Speaker speaker(connect(), tokens[kind]);
         speaker.say(from_client::Producer{"victim"}, from_client::Received{"tally/victim", 9},
@@ -262,7 +265,7 @@ TEST_F(Rights, ATokenThatNamesItsMessagesLeavesTheVictimsProducerAlone) {
 }
 
 TEST_F(Rights, ATokenThatNamesItsMessagesGoesOnFromTheSharedPositionWithItsOwn) {
-    const Headers narrow = showing(tokens['m']);
+    const Headers narrow = showing(issue("heir", kinds.at('m') + R"(,"as":"victim")"));
     const auto send_at = [&](std::uint64_t at) {
         const std::string line = fmt::format(
             R"({{"to":"tally/log","type":"Say","body":{{}},"producer":"victim","seq":{},"after":0,"position":{}}})",
@@ -280,7 +283,7 @@ TEST_F(Rights, ATokenThatNamesItsMessagesGoesOnFromTheSharedPositionWithItsOwn) 
 
 TEST_F(Rights, ATokenWithOtherMessagesDoesNotTakeAPositionsProducerForNew) {
     const std::string target = "/v1/producers/bridge/position";
-    const Headers wider = showing(issue("wider", R"("role":"send","messages":["Say","Add"])"));
+    const Headers wider = showing(issue("wider", R"("role":"send","messages":["Say","Add"],"as":"m")"));
     EXPECT_EQ(insist({"GET", target, "", wider}).json().at("position"), 0);
     ASSERT_TRUE(insist({"PUT", target, R"({"from":0,"to":7})", showing(tokens['m'])}).ok());
     EXPECT_THAT(insist({"GET", target, "", wider}), IsProblem(409, "other messages"));

@@ -39,6 +39,7 @@ def commands_had_by(device: Program) -> list[bool]:
 
 class BridgeTest(ClusterTest):
     access: Path | None = None
+    trust: tuple[str, ...] = ("--trust-broker",)  # Most devices here are mosquitto_sub, which confirms nothing.
 
     def setUp(self) -> None:
         super().setUp()
@@ -59,7 +60,7 @@ class BridgeTest(ClusterTest):
 
     def start_bridge(self, until: str = "subscribed", *options: object) -> None:
         self.bridge = self.start([sys.executable, EXAMPLE / "bridge.py", self.access or self.cluster.file,
-                                  "--port", SERVER_PORT, *options])
+                                  "--port", SERVER_PORT, *self.trust, *options])
         self.bridge.wait_for(until)
 
     def start_other_broker(self, port: int) -> Program:
@@ -68,7 +69,7 @@ class BridgeTest(ClusterTest):
         config.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\nuser root\nlog_type all\nsys_interval 1\n")
         other = self.start(["/usr/sbin/mosquitto", "-c", config])
         self.other_bridge = self.start([sys.executable, EXAMPLE / "bridge.py", self.cluster.file, "--port", port,
-                                        "--outbox-after", 0.2])
+                                        *self.trust, "--outbox-after", 0.2])
         self.other_bridge.wait_for("subscribed")
         return other
 

@@ -74,8 +74,8 @@ TEST(Examples, BridgePassesNothingOnBeforeItHasSeenWhatMayBeEarlier) {
     run_python("test_mqtt_unseen.Unseen", DEVICES);
 }
 
-TEST(KnownBugBridge, GivesACommandThatALoggerTookToADeviceThatNeverConfirms) {
-    run_python("test_mqtt_unseen.KnownBug", DEVICES);
+TEST(Examples, BridgeTakesOnlyADevicesOwnWordUnlessItIsToldOtherwise) {
+    run_python("test_mqtt_unseen.ByDefault", DEVICES);
 }
 
 TEST(Examples, HistorianWorksWithPoolersStandbysAndFewRights) {

@@ -103,15 +103,19 @@ class Unseen(BridgeTest):
         self.assertIsNone(self.client.inspect("device/a"))
 
 
-class KnownBug(BridgeTest):
+class ByDefault(BridgeTest):
     boxes = 3
+    trust = ()
 
-    def test_a_device_that_never_confirms_gets_the_command_that_a_logger_took(self) -> None:
-        self.enrol("+")
-        self.switch("a", True)
-        eventually(lambda: self.state("outbox/a").get("passed") == 1)
-        self.enrol("a")
-        self.switch("a", False)
+    def test_a_command_that_only_a_logger_has_had_waits_for_its_device_and_is_not_overtaken(self) -> None:
+        logger = self.listen("+")
+        self.switch("a", True, False)
+        self.bridge.wait_for("has never confirmed")
+        self.assertEqual(commands_had_by(logger), [True])
+        self.assertEqual(self.backlog(), 2)
         device = self.listen("a")
-        device.wait_for("false")
-        self.assertEqual(commands_had_by(device), [True, False])
+        eventually(lambda: commands_had_by(device) == [True])
+        confirm("a", 1)
+        eventually(lambda: commands_had_by(device) == [True, False])
+        confirm("a", 2)
+        eventually(lambda: self.backlog() == 0)

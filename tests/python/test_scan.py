@@ -43,6 +43,14 @@ class Scans(ClusterTest):
         self.cluster.command("token", "revoke", "a")
         self.assert_fails("unavailable", "revoked", lambda: list(states))
 
+    def test_raises_after_the_last_state_while_an_acknowledged_input_waits(self) -> None:
+        self.client.send("account/a", "Deposit", {"amount": 5})
+        self.client.send("account/a", "Throw")
+        states = self.client.scan(fields=["balance"])
+        self.assertEqual(next(states), ("account/a", {"balance": 5}))
+        self.assert_fails("unavailable", "such as account/a", lambda: next(states))
+        self.assertEqual(len(list(self.client.scan(allow_waiting=True))), 1)
+
     def test_keeps_to_the_fields_and_the_tokens_prefix(self) -> None:
         self.client.send_many((f"account/{key}", "Deposit", {"amount": 5}) for key in ("a1", "b1"))
         reader = self.connect(token=self.cluster.token("a", "--prefix", "account/a"))

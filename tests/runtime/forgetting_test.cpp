@@ -75,12 +75,32 @@ TEST_F(Forgetting, ADifferentInputUnderAnOldNumberIsRefusedIfItsProducerSaysWhat
     EXPECT_TRUE(is<answer::Duplicate>(blank(6, {.digest = 7})));
 }
 
-using KnownBugOldNumbers = Forgetting;
-
-TEST_F(KnownBugOldNumbers, ANewInputUnderOneIsRefused) {
-    for (const std::uint64_t seq : {1, 2, 3}) submit(seq, {{add, 1}});
+TEST_F(Forgetting, AnInputUnderAnOldNumberIsAcknowledgedOnlyIfItIsKnownOrItsSenderVouches) {
+    const InputNotes unvouched{.is_unvouched = true};
+    for (const std::uint64_t seq : {1, 2, 3}) submit(seq, {{add, 1}}, unvouched);
     push_out_recent_inputs();
-    EXPECT_TRUE(is<answer::Reused>(submit(2, {{add, 100}})));
+    restart_from_snapshots();
+    EXPECT_EQ(std::get<answer::Unvouched>(submit(2, {{add, 100}}, unvouched)).next, 4);
+    EXPECT_FALSE(rig.heard.back().acknowledges);
+    EXPECT_TRUE(is<answer::Duplicate>(submit(2, {{add, 1}}, unvouched)));
+
+    submit(0, {});  // Its key keeps the shard sweeping.
+    rig.serve(10min);
+    EXPECT_TRUE(is<answer::Unvouched>(submit(2, {{add, 1}}, unvouched)));
+    EXPECT_TRUE(is<answer::Uncompared>(submit(2, {{add, 1}}, {.acknowledged = 1})));
+    EXPECT_EQ(rig.state(a).total, 3);
+}
+
+TEST_F(Forgetting, AnHonestRepeatIsKnownAfterManyMoreOfItsProducersInputs) {
+    const auto notes_of = [](std::uint64_t seq) {
+        return InputNotes{.digest = static_cast<InputDigest>(seq), .is_unvouched = true};
+    };
+    for (std::uint64_t seq = 1; seq <= 9000; ++seq) blank(seq, notes_of(seq));
+    for (std::uint64_t seq = 2; seq <= 9000; seq += 97) {
+        EXPECT_TRUE(is<answer::Duplicate>(blank(seq, notes_of(seq)))) << seq;
+        blank(seq, notes_of(seq + 1));
+        EXPECT_FALSE(rig.heard.back().acknowledges) << seq;
+    }
 }
 
 TEST_F(Forgetting, EachOpenInputIsComparedWithItsOwnDigest) {

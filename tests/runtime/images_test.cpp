@@ -111,15 +111,19 @@ TEST_F(Images, AScanWithMailHasTheInputsThatAParkedProcessHasAcknowledged) {
     EXPECT_NE(read(late).value().find("acknowledged"), std::string::npos);
 }
 
-using KnownBugScans = Images;
-
-// The input waits as mail, which this kind of scan leaves out.
-TEST_F(KnownBugScans, OfStatesShowTheInputsThatAParkedProcessHasAcknowledged) {
+TEST_F(Images, AScanOfStatesCountsTheInputsThatAParkedProcessHasAcknowledged) {
     fill();
     copy->log(copy->parent, event::Divergence{names[0], "it parks"});
-    run(names[0], {{emit, 1, "acknowledged"}});
+    for (int input = 0; input < 2; ++input) run(names[0], {{emit, 1, "acknowledged"}});
     ASSERT_TRUE(take(late, {.kind = CutContents::Kind::states}));
-    EXPECT_NE(read(late).value().find("acknowledged"), std::string::npos);
+    const std::string items = read(late).value();
+    std::vector<item::Waiting> all;
+    for (ByteView stream = items; !stream.empty();) {
+        const item::Any next = decode_item(take_item(stream)).value();
+        if (const auto* const waiting = std::get_if<item::Waiting>(&next)) all.push_back(*waiting);
+    }
+    ASSERT_THAT(all, ElementsAre(testing::FieldsAre(names[0], 2, testing::_)));
+    EXPECT_EQ(std::get<item::State>(decode_item(all[0].state).value()).process, names[0]);
 }
 
 // A follower is known by its host's name, which a container gets anew at each start.

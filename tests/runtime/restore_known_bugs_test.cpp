@@ -29,11 +29,6 @@ private:
     std::string backup_;
 };
 
-TEST_F(KnownBugRestores, AnInputCanCallSomethingOffBeforeTimersFire) {
-    restore_after(1h);
-    EXPECT_TRUE(is<answer::Saved>(rig.run(a, {})));
-}
-
 TEST_F(KnownBugRestores, PlainIdsRiseThoughTheSecondHasAnEarlierClock) {
     const auto offset_after = [&](Duration time) {
         restore_after(time);

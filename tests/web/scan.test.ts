@@ -76,3 +76,15 @@ test("a scan that breaks off says so", async () => {
     await assert.rejects(gather(states), { kind: "unavailable", message: /broke off/ });
     thaw(boxNamed("b2"));
 });
+
+test("a scan throws after its last state while an acknowledged input waits", async () => {
+    const client = connect(boxNamed("b0"));
+    await client.send("account/parked", "Deposit", { amount: 5 });
+    await client.send("account/parked", "Throw", {});
+    const fields = ["balance"];
+    const expected = { process: "account/parked", state: { balance: 5 }, waiting_inputs: 1 };
+    const states = client.scan("account/parked", { fields });
+    assert.deepEqual((await states.next()).value, expected);
+    await assert.rejects(states.next(), { kind: "unavailable", message: /such as account\/parked/ });
+    assert.deepEqual(await gather(client.scan("account/parked", { fields, allowWaiting: true })), [expected]);
+});

@@ -160,16 +160,23 @@ class Client:
         return list(self._boxes.call(Request("GET", "/v1/consumers"))["consumers"])
 
     @overload
-    def scan(self, prefix: str = "", fields: Sequence[str] = (), *, mail: Literal[False] = False) -> Iterator[State]:
+    def scan(self, prefix: str = "", fields: Sequence[str] = (), *, mail: Literal[False] = False,
+             allow_waiting: bool = False) -> Iterator[State]:
         ...
 
     @overload
-    def scan(self, prefix: str = "", fields: Sequence[str] = (), *, mail: bool) -> Iterator[State | Mail]:
+    def scan(self, prefix: str = "", fields: Sequence[str] = (), *, mail: bool,
+             allow_waiting: bool = False) -> Iterator[State | Mail]:
         ...
 
-    def scan(self, prefix: str = "", fields: Sequence[str] = (), *, mail: bool = False) -> Iterator[State | Mail]:
-        """Every process under the prefix, in no order, all from one cut. The iterator raises if the scan breaks off."""
-        return scan(self._boxes, prefix, fields, mail)
+    def scan(self, prefix: str = "", fields: Sequence[str] = (), *, mail: bool = False,
+             allow_waiting: bool = False) -> Iterator[State | Mail]:
+        """Every process under the prefix, in no order, all from one cut. The iterator raises if the scan breaks off.
+
+        An input that a parked process has acknowledged is in no state yet. Without `allow_waiting`, a scan that meets
+        one raises after its last state.
+        """
+        return scan(self._boxes, prefix, fields, mail, allow_waiting)
 
     def close(self) -> None:
         """Ends every stream, and fails every call that is under way."""

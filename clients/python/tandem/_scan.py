@@ -11,6 +11,8 @@ from ._text import escape
 _HEARTBEAT = 1.0
 _SILENCE = 30.0
 
+_LastLine = dict[str, Any]
+
 
 class State(NamedTuple):
     process: str
@@ -25,8 +27,8 @@ class Mail(NamedTuple):
     body: Any
 
 
-def _parse(text: bytes) -> tuple[list[State | Mail], bool]:
-    """The items of some lines, and whether the scan is whole."""
+def _parse(text: bytes) -> tuple[list[State | Mail], _LastLine | None]:
+    """The items of some lines, and the last line if the scan is whole."""
     items: list[State | Mail] = []
     for line in json.loads(b"[%b]" % text.rstrip().replace(b"\n", b",")):
         if "process" in line:
@@ -34,13 +36,13 @@ def _parse(text: bytes) -> tuple[list[State | Mail], bool]:
         elif "from" in line:
             items.append(Mail(line["from"], line["to"], line["type"], line["body"]))
         elif "end" in line:
-            return items, True
+            return items, line
         else:
             raise TandemError("unavailable", line["error"])
-    return items, False
+    return items, None
 
 
-def scan(boxes: Boxes, prefix: str, fields: Sequence[str], mail: bool) -> Iterator[State | Mail]:
+def scan(boxes: Boxes, prefix: str, fields: Sequence[str], mail: bool, allow_waiting: bool) -> Iterator[State | Mail]:
     """Returns once the cut is taken. Until then another box can take over."""
     if isinstance(fields, str):
         raise TandemError("refused", "fields: expected a list of names")
@@ -50,20 +52,25 @@ def scan(boxes: Boxes, prefix: str, fields: Sequence[str], mail: bool) -> Iterat
     def start(failures: int) -> Iterator[State | Mail]:
         exchange = Exchange(boxes, Request("GET", path), failures, timing)
         while True:
-            items, is_whole = exchange.more(b"\n", _parse)
-            if items or is_whole:
-                return _rest(exchange, items, is_whole)
+            items, last = exchange.more(b"\n", _parse)
+            if items or last:
+                return _rest(exchange, items, last, allow_waiting)
 
     return boxes.persist(start)
 
 
-def _rest(exchange: Exchange, items: list[State | Mail], is_whole: bool) -> Iterator[State | Mail]:
+def _rest(exchange: Exchange, items: list[State | Mail], last: _LastLine | None,
+          allow_waiting: bool) -> Iterator[State | Mail]:
     try:
         yield from items
-        while not is_whole:
-            items, is_whole = exchange.more(b"\n", _parse)
+        while last is None:
+            items, last = exchange.more(b"\n", _parse)
             yield from items
     except TandemError as error:
         raise TandemError(error.kind, f"the scan broke off, so discard it and ask again: {error}") from None
     finally:
         exchange.close()
+    if "waiting_inputs" in last and not allow_waiting:
+        raise TandemError("unavailable", f"the states lack acknowledged inputs, {last['waiting_inputs']} in all, that "
+                                         f"wait at parked processes such as {last['waiting_at']}. Resume those and "
+                                         "scan again, or set allow_waiting")

@@ -9,11 +9,18 @@ export interface ScanOptions {
     fields?: readonly string[];
     /** Also the messages that the cut finds sent and not yet handled. */
     mail?: boolean;
+    /**
+     * An input that a parked process has acknowledged is in no state yet. Unless this is set, a scan that meets one
+     * throws after its last state.
+     */
+    allowWaiting?: boolean;
 }
 
 export interface ScannedState<State = unknown> {
     process: string;
     state: State;
+    /** How many inputs it has acknowledged that `state` lacks, if any. */
+    waiting_inputs?: number;
 }
 
 export interface ScannedMail {
@@ -23,7 +30,13 @@ export interface ScannedMail {
     body: unknown;
 }
 
-type Line = ScannedState | ScannedMail | { end: true } | { error: string };
+interface LastLine {
+    end: true;
+    waiting_inputs?: number;
+    waiting_at?: string;
+}
+
+type Line = ScannedState | ScannedMail | LastLine | { error: string };
 
 // Leaving a box costs the whole scan, so it must be much quieter than for other requests.
 const leastHeartbeatMs = 1000;
@@ -40,12 +53,26 @@ async function* linesOf(attempt: Attempt, path: string): AsyncGenerator<string[]
     }
 }
 
-/** Until it has yielded something, another box can take over. */
 export async function* scan(
     boxes: Boxes,
     prefix: string,
-    { fields = [], mail = false }: ScanOptions,
+    options: ScanOptions,
 ): AsyncGenerator<ScannedState | ScannedMail, void> {
+    const { waiting_inputs: inputs, waiting_at: at = "" } = yield* scanToLastLine(boxes, prefix, options);
+    if (inputs === undefined || options.allowWaiting === true) return;
+    throw new TandemError(
+        "unavailable",
+        `the states lack acknowledged inputs, ${inputs} in all, that wait at parked processes such as ${at}. ` +
+            "Resume those and scan again, or set allowWaiting",
+    );
+}
+
+/** Until it has yielded something, another box can take over. */
+async function* scanToLastLine(
+    boxes: Boxes,
+    prefix: string,
+    { fields = [], mail = false }: ScanOptions,
+): AsyncGenerator<ScannedState | ScannedMail, LastLine> {
     const query = new URLSearchParams({ prefix, fields: fields.join(), mail: String(mail) });
     const path = `/v1/states?${query.toString().replaceAll("+", "%20")}`;
     const timing = { heartbeatMs: Math.max(boxes.timing.heartbeatMs, leastHeartbeatMs), silenceMs };
@@ -59,7 +86,7 @@ export async function* scan(
             for await (const lines of linesOf(attempt, path)) {
                 for (const text of lines) {
                     const line = parseJson(text) as Line;
-                    if ("end" in line) return;
+                    if ("end" in line) return line;
                     if ("error" in line) throw new Error(line.error);
                     hasBegun = true;
                     yield line;

@@ -1,6 +1,7 @@
 // The changes of which tokens and sessions are valid.
 #include <fmt/format.h>
 
+#include "base/protocol_11.hpp"
 #include "cluster/coordinator/making.hpp"
 
 namespace tandem::change {
@@ -58,6 +59,16 @@ Refusal make(Map& map, const AddSeededToken& seeded) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const AddTokenAs& add) {
+    if (map.protocol < since::owned_producers) return "a token can stand for another only after `tandem upgrade`";
+    if (add.owner.size() > longest_text) return "no token can have the name that it is to stand for";
+    if (Refusal refusal = make(map, add.seeded)) return refusal;
+    std::vector<TokenOwner>& owners = map.since_11().token_owners;
+    const std::string& hash = add.seeded.limited.add.token.hash;
+    if (std::ranges::count(owners, hash, &TokenOwner::token_hash) == 0) owners.push_back({hash, add.owner});
+    return std::nullopt;
+}
+
 Refusal make(Map& map, const RevokeToken& revoke) {
     const auto token = std::ranges::find(map.tokens, revoke.name, &Token::name);
     if (token == map.tokens.end()) return fmt::format("there is no token named {}", revoke.name);
@@ -67,6 +78,8 @@ Refusal make(Map& map, const RevokeToken& revoke) {
                   [&](const TokenLimits& limits) { return limits.token_hash == token->hash; });
     std::erase_if(map.since_10().seeded_tokens,
                   [&](const SeededToken& seeded) { return seeded.token_hash == token->hash; });
+    std::erase_if(map.since_11().token_owners,
+                  [&](const TokenOwner& owner) { return owner.token_hash == token->hash; });
     ++map.since_10().tokens_revoked;
     map.tokens.erase(token);
     return std::nullopt;

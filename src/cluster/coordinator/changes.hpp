@@ -164,10 +164,17 @@ struct PurgeProcessWithRemains {
     Remains remains;
 };
 
-using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
-                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
-                         SetSpares, SetService, RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken,
-                         RevokeFirstToken, ListKeyHolder, TurnDeployBack, RenewPassSalt, PurgeProcessWithRemains>;
+// Adds a token that owns the producers of another. From `since::owned_producers` on.
+struct AddTokenAs {
+    AddSeededToken seeded;
+    std::string owner;
+};
+
+using Any =
+    std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy, SplitShards,
+                 Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession, SetSpares, SetService,
+                 RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken, RevokeFirstToken, ListKeyHolder,
+                 TurnDeployBack, RenewPassSalt, PurgeProcessWithRemains, AddTokenAs>;
 
 }  // namespace change
 

@@ -134,6 +134,20 @@ struct PastDrops {
     friend bool operator==(const PastDrops&, const PastDrops&) = default;
 };
 
+// A token that was made with `--as`. Any other owns what it sends under its own name.
+struct TokenOwner {
+    std::string token_hash;
+    std::string owner;  // A name that a token has, or had.
+    friend bool operator==(const TokenOwner&, const TokenOwner&) = default;
+};
+
+// A coordinator of 0.6.1 would drop this, so it keeps its defaults until the upgrade.
+struct MapOfProtocol11 {
+    std::vector<TokenOwner> token_owners;
+    std::uint64_t upgraded_in = 0;  // The version that last raised the protocol. Zero in a cluster that never has.
+    friend bool operator==(const MapOfProtocol11&, const MapOfProtocol11&) = default;
+};
+
 // A coordinator of 0.6.0 would drop this, so it keeps its defaults until the upgrade.
 struct MapOfProtocol10 {
     std::uint64_t tokens_revoked = 0;
@@ -151,6 +165,7 @@ struct MapOfProtocol10 {
     std::uint64_t removed_before_salt = 0;  // How many boxes had been removed when `pass_salt` was last drawn for that.
     bool is_for_removed_box = false;        // It lacks all secrets, so no other box may take it.
     std::vector<LedgerEntry> for_ledgers;   // The last few erasures that left remains.
+    wire::Tail<MapOfProtocol11> since_11;
     friend bool operator==(const MapOfProtocol10&, const MapOfProtocol10&) = default;
 };
 
@@ -234,6 +249,8 @@ struct Map {
     }
     [[nodiscard]] const MapOfProtocol10& since_10() const { return later.since_9.since_10; }
     [[nodiscard]] MapOfProtocol10& since_10() { return later.since_9.since_10; }
+    [[nodiscard]] const MapOfProtocol11& since_11() const { return since_10().since_11; }
+    [[nodiscard]] MapOfProtocol11& since_11() { return since_10().since_11; }
     // From this epoch on, the shard may give out the numbers of records that readers have seen in another history.
     [[nodiscard]] Epoch numbers_again_from(ShardId shard) const {
         const std::vector<Epoch>& on_copies = since_10().epochs_on_copies;

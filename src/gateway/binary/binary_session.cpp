@@ -119,7 +119,7 @@ public:
                            send(to_client::Gap{id, gap.expected});
                        },
                        [&](const answer::Refused& refused) {
-                           const bool is_denied = refused.detail == producer_is_anothers;
+                           const bool is_denied = is_denial(refused.detail);
                            fail(id, is_denied ? Fault::unauthorized : Fault::refused, refused.detail);
                        },
                        [&](const answer::Full& full) { fail(id, Fault::refused, full.detail); },

@@ -10,6 +10,7 @@
 #include "gateway/dispatch/bookmark.hpp"
 #include "gateway/dispatch/cut_taker.hpp"
 #include "gateway/dispatch/fan_out.hpp"
+#include "gateway/dispatch/settling.hpp"
 #include "gateway/http/map_changes.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
@@ -210,9 +211,16 @@ void finish_restore(Exchange& exchange) {
 namespace {
 
 void release_restored_shards(Services& services, const Reply& reply, bool follows_recovery) {
-    const auto release = [&services, reply](const Map& /*map*/) {
-        take_step(services.calls(), reply, {RestoreStep::release},
-                  [reply](answer::Restoring /*any*/) { reply.done("released"); });
+    const auto release = [&services, reply](const Map& map) {
+        if (map.protocol < since::mail_while_held) {
+            return take_step(services.calls(), reply, {RestoreStep::release},
+                             [reply](answer::Restoring /*any*/) { reply.done("released"); });
+        }
+        release_and_settle(services.calls(), [reply](Settled settled) {
+            if (settled == Settled::unknown) return reply.failure(Failure::unknown);
+            settled == Settled::wholly ? reply.done("released")
+                                       : reply.json(R"({"status":"released","settled":false})");
+        });
     };
     const auto on_check = [&services, reply, release, follows_recovery](answer::Restoring any) {
         const Map& map = services.map();

@@ -120,7 +120,7 @@ void name_by_key(std::string_view key, request::Input& input, InputNotes& notes)
 
 // Not its secret, which a restored cluster does not share, so that a key outlives a token that is made anew.
 std::string holder_of(const Grant& token) {
-    return wire::encode(token.name) + wire::encode(token.role) + token.prefix;
+    return wire::encode(token.owner) + wire::encode(token.role) + token.prefix;
 }
 
 }  // namespace tandem::gateway

@@ -1,6 +1,7 @@
 // Inputs over HTTP, singly and in batches.
 #include <fmt/format.h>
 
+#include "base/protocol_11.hpp"
 #include "gateway/http/accept.hpp"
 #include "gateway/http/identity.hpp"
 #include "gateway/http/json_fields.hpp"
@@ -19,20 +20,21 @@ struct JsonInput {
     request::Input input;
     InputNotes notes;
     std::string outdated;
+    bool expires = false;  // Its producer does.
 
     void set_number(std::string_view producer, std::string_view producer_field, std::uint64_t seq,
                     std::string_view seq_field) {
         if (producer.empty()) throw Refusal(fmt::format("{}: must not be empty", producer_field));
         if (seq == 0) throw Refusal(fmt::format("{}: a producer numbers its inputs from 1", seq_field));
         if (seq == UINT64_MAX) throw Refusal(fmt::format("{}: must be below {}", seq_field, UINT64_MAX));
-        const WallTime expiry = expiry_of_producer(producer);
-        if (expiry != WallTime::max() && producer.size() > longest_listed_producer) {
+        expires = expiry_of_producer(producer) != WallTime::max();
+        if (expires && producer.size() > longest_listed_producer) {
             throw Refusal(
                 fmt::format("{}: a name that expires may have {} bytes", producer_field, longest_listed_producer));
         }
         input.producer = producer_id(producer);
         input.seq = seq;
-        if (seq == 1 || expiry != WallTime::max()) notes.producer = producer;
+        if (seq == 1 || expires) notes.producer = producer;
     }
 
     void set_acknowledged(std::string_view number, std::string_view field) {
@@ -50,6 +52,13 @@ struct JsonInput {
         if (notes.skips->after == 0 && position == 0) notes.producer = producer;
     }
 
+    // Once it has its numbers. A client library shows that it keeps count by its producer's name, which expires.
+    void set_sender(Services& services, const Grant& token) {
+        services.note_sender(token, notes);
+        notes.is_unvouched = input.seq != 0 && !notes.acknowledged && !notes.skips && !expires &&
+                             services.calls().speaks(since::vouched_repeats);
+    }
+
     void set_message(Services& services, const Grant& token, std::string_view name, std::string_view json) {
         require_message(token, name);
         Catalog& catalog = services.catalog;
@@ -61,7 +70,7 @@ struct JsonInput {
             // The shard gives this refusal back if it runs that module. With no number or key, nothing else can happen.
             outdated = refusal.what();
             input = {input.process};
-            notes = {.outdated = outdated};
+            notes = {.outdated = outdated, .even_if_held = notes.even_if_held};
             return catalog.note_modules(notes);
         }
         catalog.note_modules(notes);
@@ -106,8 +115,13 @@ std::string expired_members(const answer::Expired& expired) {
                        expired.is_forgotten);
 }
 
+constexpr std::string_view cannot_compare =
+    "this number was used too long ago to tell whether it was for this input, so nothing was applied or acknowledged. "
+    "If you are sure of your count, send it again and say through which number you have had the answers, with "
+    "Tandem-Acknowledged or \"acknowledged\"";
+
 Status status_of(const answer::Refused& refused) {
-    return refused.detail == producer_is_anothers ? Status::forbidden : Status::bad_request;
+    return is_denial(refused.detail) ? Status::forbidden : Status::bad_request;
 }
 
 // Appends the line for an input that has used up its number. False for any other answer.
@@ -154,6 +168,9 @@ void answer_single(const Catalog& catalog, const Reply& reply, const answer::Any
     }
     if (const auto* reused = std::get_if<answer::Reused>(&answer)) {
         return reply.problem(Status::unprocessable_entity, explain(*reused), reused_members(*reused));
+    }
+    if (const auto* unvouched = std::get_if<answer::Unvouched>(&answer)) {
+        return reply.problem(Status::precondition_required, cannot_compare, uncompared_members(unvouched->next));
     }
     if (const auto* expired = std::get_if<answer::Expired>(&answer)) {
         return reply.problem(Status::gone, "the producer has expired: number from 1 under a new name",
@@ -216,6 +233,10 @@ public:
         if (const auto* reused = std::get_if<answer::Reused>(&answer)) {
             return answer_with(line, fmt::format(R"({{"status":"refused","reused":true{},"detail":{}}})",
                                                  reused_members(*reused), json_string(explain(*reused))));
+        }
+        if (const auto* unvouched = std::get_if<answer::Unvouched>(&answer)) {
+            return answer_with(line, fmt::format(R"({{"status":"unknown"{},"detail":{}}})",
+                                                 uncompared_members(unvouched->next), json_string(cannot_compare)));
         }
         is_held_ |= std::holds_alternative<answer::Held>(answer);
         const auto* gap = std::get_if<answer::Gap>(&answer);
@@ -344,7 +365,7 @@ struct BatchLine {
         if (!after.text.empty()) into.set_skips(token, producer, after.text, position);
         if (after.text.empty() && position != 0) throw Refusal("position goes with after");
         checked_type_of(to);
-        services.note_sender(token, into.notes);
+        into.set_sender(services, token);
         if (!is_blank) into.set_message(services, token, type, body.text);
     }
 };
@@ -400,7 +421,7 @@ void post_input(Exchange& exchange) {
     const std::string process = exchange.process();
     JsonInput read{{process}};
     identify(exchange, read);
-    exchange.services.note_sender(exchange.token, read.notes);
+    read.set_sender(exchange.services, exchange.token);
     read.set_message(exchange.services, exchange.token, exchange.target.segments().at(5), exchange.body);
     auto caller = std::make_shared<SingleInput>(catalog, exchange.reply);
     if (exchange.services.calls().send_input(read.input, std::move(caller), 0, read.notes)) return;

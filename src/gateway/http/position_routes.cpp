@@ -1,6 +1,7 @@
 // Reading and raising the position of a producer whose numbers run through all processes.
 #include <fmt/format.h>
 
+#include "base/protocol_11.hpp"
 #include "gateway/dispatch/commands.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/json_fields.hpp"
@@ -42,7 +43,8 @@ void ask_for_position(Calls& calls, const Reply& reply, const request::Any& requ
             found->positions = {std::min(found->positions.lowest, position->through),
                                 std::max(found->positions.highest, position->through)};
         } else if (const auto* const refused = std::get_if<answer::Refused>(&answer)) {
-            found->refusal = Refusal(std::string(refused->detail));
+            found->refusal = Refusal(std::string(refused->detail),
+                                     is_denial(refused->detail) ? Status::forbidden : Status::bad_request);
         } else {
             found->refusal = Refusal(std::string(is_held), Status::service_unavailable);
         }
@@ -52,7 +54,8 @@ void ask_for_position(Calls& calls, const Reply& reply, const request::Any& requ
         if (found->refusal) return reply.problem(found->refusal->status(), found->refusal->what());
         on_found(found->positions);
     };
-    const auto* const raise = std::get_if<request::RaisePosition>(&request);
+    const auto* const own = std::get_if<request::RaiseOwnPosition>(&request);
+    const auto* const raise = own != nullptr ? &own->raise : std::get_if<request::RaisePosition>(&request);
     if (raise == nullptr) return ask_shards(calls, every_shard(calls), request, on_answer, on_end);
     command_shards(calls,
                    {.request = request, .subject = raise->to.producer, .consent = consent, .is_outdated = is_outdated},
@@ -83,6 +86,11 @@ OnPosition reporting(const Reply& reply, PositionsFound shared, std::uint64_t wa
                       "read it, and send again from where it is",
                       fmt::format(R"(,"position":{})", position));
     };
+}
+
+request::Any raising_by(const Grant& token, const Calls& calls, const request::RaisePosition& raise) {
+    if (!calls.speaks(since::owned_producers)) return raise;
+    return request::RaiseOwnPosition{raise, reach_of(token), owner_id(token.owner)};
 }
 
 // The position under this reach is 1 once some token that names its messages has one of its own.
@@ -145,9 +153,10 @@ void raise_position(Exchange& exchange) {
         const auto claim_and_report = [=, &calls](PositionsFound own) {
             if (reach == reach_of(token) || from != 0 || own.lowest == 0) return report(own);
             const request::RaisePosition claim{{producer_id(name), reach_of_claims(token), 1}, 0, name};
-            ask_for_position(calls, reply, claim, [=](PositionsFound /*one*/) { report(own); });
+            ask_for_position(calls, reply, raising_by(token, calls, claim),
+                             [=](PositionsFound /*one*/) { report(own); });
         };
-        ask_for_position(calls, reply, request, claim_and_report, consent, is_outdated);
+        ask_for_position(calls, reply, raising_by(token, calls, request), claim_and_report, consent, is_outdated);
     };
     with_shared_position(exchange, producer_id(name), raise);
 }

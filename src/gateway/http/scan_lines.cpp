@@ -64,25 +64,42 @@ bool convert_scanned_mail(const schema::Schema& from, const item::Mail& mail, co
 ScanLines::ScanLines(const Catalog& catalog, const schema::Schema* numbering, std::string items, std::string_view reach)
     : items_(std::move(items)), current_(numbering) {
     ByteView stream = items_;
-    for (ByteView next = take_item(stream); !next.empty(); next = take_item(stream)) {
-        std::visit(wire::Overloaded{[&](const item::State& state) {
-                                        lines_.push_back({state, catalog.find(state.module)});
-                                    },
-                                    [&](const item::Fields& fields) { lines_.push_back({fields}); },
-                                    [&](const item::Mail& mail) {
-                                        const bool reaches_sender = mail.from.empty() || mail.from.starts_with(reach);
-                                        if (!reaches_sender || !mail.to.starts_with(reach)) return;
-                                        lines_.push_back({mail, catalog.schema_of(mail.message)});
-                                    },
-                                    [&](const auto& /*of_a_backup*/) { problem_ = "a shard's answer is malformed"; }},
-                   decode_item(next).value_or(item::Head{}));
-    }
+    for (ByteView next = take_item(stream); !next.empty(); next = take_item(stream)) add(catalog, next, reach);
+}
+
+void ScanLines::add(const Catalog& catalog, ByteView encoded, std::string_view reach) {
+    std::visit(wire::Overloaded{[&](const item::State& state) {
+                                    lines_.push_back({state, catalog.find(state.module)});
+                                },
+                                [&](const item::Fields& fields) { lines_.push_back({fields}); },
+                                [&](const item::Mail& mail) {
+                                    const bool reaches_sender = mail.from.empty() || mail.from.starts_with(reach);
+                                    if (!reaches_sender || !mail.to.starts_with(reach)) return;
+                                    lines_.push_back({mail, catalog.schema_of(mail.message)});
+                                },
+                                [&](const item::Waiting& waiting) {
+                                    waiting_.add(waiting.inputs, waiting.process);
+                                    const std::size_t place = lines_.size();
+                                    if (!waiting.state.empty()) add(catalog, waiting.state, reach);
+                                    if (place < lines_.size()) lines_[place].waiting_inputs = waiting.inputs;
+                                },
+                                [&](const auto& /*of_a_backup*/) { problem_ = "a shard's answer is malformed"; }},
+               decode_item(encoded).value_or(item::Head{}));
+}
+
+// The count comes first because `tandem export --csv` of 0.6.1 takes the last member beside the state for the name.
+void ScanLines::begin_state(ByteView process) {
+    text_.append("{");
+    if (waiting_in_line_ != 0) text_.append(fmt::format(R"("waiting_inputs":{},)", waiting_in_line_));
+    text_.append(R"("process":)");
+    schema::append_json_string(process, text_);
 }
 
 void ScanLines::write() {
     for (const Line& line : lines_) {
         if (problem_) return;
         value_.clear();
+        waiting_in_line_ = line.waiting_inputs;
         problem_ = std::visit([&](const auto& item) { return this->write(item, line.schema); }, line.item);
     }
 }
@@ -96,8 +113,7 @@ schema::Problem ScanLines::write(const item::State& state, const schema::Schema*
             return fmt::format("{}: {}", state.process, *problem);
         return write(item::Fields{state.process, value_.view()}, nullptr);
     }
-    text_.append(R"({"process":)");
-    schema::append_json_string(state.process, text_);
+    begin_state(state.process);
     end_with_encoded(value_.view());
     ++states_;
     return std::nullopt;
@@ -112,8 +128,7 @@ void ScanLines::end_with_encoded(ByteView value) {
 
 schema::Problem ScanLines::write(const item::Fields& fields, const schema::Schema* /*none*/) {
     if (fields.json.empty()) return fmt::format("the state of {} is malformed", fields.process);
-    text_.append(R"({"process":)");
-    schema::append_json_string(fields.process, text_);
+    begin_state(fields.process);
     text_.append(R"(,"state":)");
     text_.append(fields.json);
     text_.append("}\n");

@@ -6,6 +6,16 @@
 
 namespace tandem::gateway {
 
+// Acknowledged, and in no state yet.
+struct WaitingInputs {
+    std::uint64_t count = 0;
+    std::string at;  // One of their processes.
+
+    void add(std::uint64_t more, std::string_view process) {
+        if (std::exchange(count, count + more) == 0) at = process;
+    }
+};
+
 class ScanLines {
 public:
     // On the gateway's thread. `items` are whole. Mail is left out unless both of its ends begin with `reach`.
@@ -28,14 +38,18 @@ public:
 
     [[nodiscard]] ByteView text() const { return text_.view(); }
     [[nodiscard]] std::uint64_t states() const { return states_; }
+    [[nodiscard]] const WaitingInputs& waiting() const { return waiting_; }
     [[nodiscard]] const schema::Problem& problem() const { return problem_; }
 
 private:
     struct Line {
         std::variant<item::State, item::Fields, item::Mail> item;
         const schema::Schema* schema = nullptr;
+        std::uint64_t waiting_inputs = 0;
     };
 
+    void add(const Catalog& catalog, ByteView encoded, std::string_view reach);
+    void begin_state(ByteView process);
     schema::Problem write(const item::State& state, const schema::Schema* schema);
     schema::Problem write(const item::Fields& fields, const schema::Schema* /*none*/);
     schema::Problem write(const item::Mail& mail, const schema::Schema* schema);
@@ -49,6 +63,8 @@ private:
     Buffer value_;
     Buffer text_;
     std::uint64_t states_ = 0;
+    WaitingInputs waiting_;
+    std::uint64_t waiting_in_line_ = 0;
     schema::Problem problem_;
 };
 

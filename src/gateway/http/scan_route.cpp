@@ -116,11 +116,16 @@ private:
         if (!is_open() || !is_taken_ || reader_is_behind(0)) return;
         Calls& calls = services_.calls();
         while (readings_.size() < shards_at_once && next_shard_ < shards_) readings_[next_shard_++];
-        if (readings_.empty()) return end(fmt::format(R"({{"end":true,"count":{}}})", states_));
+        if (readings_.empty()) return end(fmt::format(R"({{"end":true,"count":{}{}}})", states_, waiting_members()));
         for (auto& [shard, reading] : readings_) {
             if (!reading.next || std::exchange(reading.has_page_under_way, true)) continue;
             calls.call(shard, request::ReadCut{cut_, *reading.next, page_bytes}, shared_from_this(), shard);
         }
+    }
+
+    [[nodiscard]] std::string waiting_members() const {
+        if (waiting_.count == 0) return {};
+        return fmt::format(R"(,"waiting_inputs":{},"waiting_at":{})", waiting_.count, json_string(waiting_.at));
     }
 
     void convert(ShardId shard, const std::shared_ptr<ScanLines>& lines) {
@@ -138,6 +143,7 @@ private:
         if (const schema::Problem& problem = lines.problem()) return break_off(*problem);
         send(lines.text());
         states_ += lines.states();
+        waiting_.add(lines.waiting().count, lines.waiting().at);
         readings_.at(shard).has_page_under_way = false;
         if (!readings_.at(shard).next) readings_.erase(shard);
         note_progress();
@@ -196,6 +202,7 @@ private:
     ShardId next_shard_ = 0;
     std::map<ShardId, Reading> readings_;
     std::uint64_t states_ = 0;
+    WaitingInputs waiting_;
 };
 
 // A misspelt field would otherwise give a whole scan of empty states.

@@ -4,6 +4,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
+#include "base/protocol_11.hpp"
 #include "gateway/consumers.hpp"
 #include "gateway/http/browsers.hpp"
 #include "gateway/http/json_fields.hpp"
@@ -19,6 +20,7 @@ namespace json = boost::json;
 
 json::object token_json(const Map& map, const Token& token) {
     json::object shown{{"name", token.name}, {"role", word_for(token.role)}, {"prefix", token.prefix}};
+    if (const std::string& owner = owner_of(map, token); owner != token.name) shown["as"] = owner;
     const TokenLimits* const limits = limits_of(map, token);
     if (limits == nullptr) return shown;
     if (limits->expires) shown["expires_ms"] = limits->expires->time_since_epoch() / std::chrono::milliseconds(1);
@@ -69,6 +71,13 @@ Secret secret_for(const Exchange& exchange, const Map& map, const std::string& n
     return {hash_of_token(fmt::format("{} {} {} {}", *seed, exchange.body, map.origin, revoked)), revoked};
 }
 
+// The other token need not exist, since a producer outlasts its token's revocation, and a backup has no tokens.
+std::string owner_named(const Map& map, const std::string& name) {
+    const auto other = std::ranges::find(map.tokens, name, &Token::name);
+    if (other != map.tokens.end()) return owner_of(map, *other);
+    return name == change::first_token_alias ? std::string(change::first_token_name) : name;
+}
+
 // As Access judges by.
 MapPtr newest_map(const Exchange& exchange) {
     return exchange.services.control.last_known_map();
@@ -81,11 +90,13 @@ void add_token(Exchange& exchange) {
     std::string role;
     TokenLimits narrowing;
     RawJson expires;
+    std::string other;
     // An empty limit would be stored as none, and so allow everything.
     read_json_fields(exchange.body, {{"name", &token.name},
                                      {"role", &role},
                                      {"prefix", &token.prefix, false},
                                      {"expires_in_s", &expires, false},
+                                     {"as", &other, false, /*may_be_empty=*/false},
                                      {"messages", &narrowing.messages, false, /*may_be_empty=*/false},
                                      {"consumer", &narrowing.consumer, false, /*may_be_empty=*/false}});
     if (!expires.text.empty()) narrowing.expires = expiry_in(expires.text, exchange.services.control.now());
@@ -106,6 +117,12 @@ void add_token(Exchange& exchange) {
         addition = change::AddLimitedToken{{token}, narrowing};
     }
     if (secret.tokens_revoked) addition = change::AddSeededToken{{{token}, narrowing}, *secret.tokens_revoked};
+    if (!other.empty()) {
+        if (newest->protocol < since::owned_producers)
+            throw Refusal("as: a token can stand for another only after `tandem upgrade`", Status::conflict);
+        const std::uint64_t revoked = secret.tokens_revoked.value_or(newest->since_10().tokens_revoked);
+        addition = change::AddTokenAs{{{{token}, narrowing}, revoked}, owner_named(*newest, other)};
+    }
     make_change(exchange, addition, [token, secret](const Map& map) {
         json::object made = token_json(map, token);
         made["token"] = issued_secret(secret.text, map.version);

@@ -1,5 +1,9 @@
 // A shard is *held* from the start of a restore until its release. It runs no handler and sends nothing, and the
 // clock by which its keys, replies and records expire stands still.
+//
+// An admin may tell a held shard what was called off after the backup: it keeps such inputs as mail, and takes kills
+// and erasures. Every shard is then *settling* for a while after its release. It runs mail and messages, but fires no
+// timer, gives out no call and takes no input until the news has spread (gateway/dispatch/settling.hpp).
 #pragma once
 
 #include <string>

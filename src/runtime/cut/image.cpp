@@ -1,6 +1,7 @@
 #include "runtime/cut/image.hpp"
 
 #include "base/check.hpp"
+#include "base/protocol_11.hpp"
 #include "module/schema/json.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/snapshot/snapshot.hpp"
@@ -204,7 +205,13 @@ void Image::write_state(const Process& process, Buffer& out) {
 }
 
 void Image::write_scanned(const Process& process, Buffer& out) {
-    if (process.instance && process.name().starts_with(contents_.prefix)) write_state(process, out);
+    if (process.name().starts_with(contents_.prefix)) {
+        const std::uint64_t waiting =
+            process.ties && shard_.protocol >= since::mail_while_held ? process.ties->inputs_in_mail : 0;
+        Buffer state;
+        if (process.instance) write_state(process, waiting == 0 ? out : state);
+        if (waiting != 0) put_item(out, item::Waiting{process.name(), waiting, state.view()});
+    }
     if (!process.ties || !contents_.has_letters()) return;
     process.ties->mail.for_each([&](const Event& mail) {
         if (mail.is_from_process()) write_mail({mail.sender, process.name(), opened(mail.message)}, out);

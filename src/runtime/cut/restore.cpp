@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bounded_time.hpp"
+#include "base/protocol_11.hpp"
 #include "protocol/cut_items.hpp"
 #include "protocol/notice.hpp"
 #include "protocol/parcel.hpp"
@@ -238,7 +239,7 @@ void answer_held(Turn& turn, Subscriber client, ByteView payload) {
         seen_in_restore(turn.shard).input = true;
         const auto input = reader.get<request::Input>();
         if (reader.ok() && turn.shard.hold->phase == Phase::loaded)
-            return answer_held_input(turn, client, input, reader.rest());
+            return take_held_input(turn, client, input, reader.rest());
     }
     turn.answer(client, answer::Held{});
 }
@@ -303,15 +304,59 @@ schema::Problem take_step(Turn& turn, const request::Restore& restore) {
             }
             if (shard.hold && restore.step == RestoreStep::release) release(turn);
             return std::nullopt;
+        default:
+            break;
     }
     return "the request is malformed";
 }
 
+bool has_work_to_settle(ShardState& shard) {
+    const auto has_backlog = [&](const std::string& name) {
+        const Process* const process = shard.processes.find_to_read(name);
+        return process != nullptr && process->ties && process->ties->has_backlog();
+    };
+    if (std::ranges::any_of(shard.awaiting_tick, has_backlog)) return true;
+    if (shard.broadcasts && !shard.broadcasts->pending.empty()) return true;
+    Buffer sends;
+    shard.outbox.append_unconfirmed(sends);
+    return !sends.empty();
+}
+
+void take_settling_step(Turn& turn, Subscriber client, RestoreStep step) {
+    ShardState& shard = turn.shard;
+    if (shard.protocol < since::mail_while_held) return turn.answer(client, answer::Busy{});
+    const bool was_settling = shard.is_settling;
+    // A late copy of either step must not stop a shard that runs, nor hasten one that has yet to.
+    if (step == RestoreStep::begin_settling && shard.hold) shard.is_settling = true;
+    if (step == RestoreStep::end_settling && !shard.hold) shard.is_settling = false;
+    turn.killed |= shard.is_settling != was_settling;  // The census has changed.
+    if (turn.outputs == nullptr) return;
+    turn.answer(client,
+                answer::Settling{was_settling, was_settling && has_work_to_settle(shard), shard.outbox.last_number()});
+}
+
+// Whether it is a kill or an erasure, with or without conditions.
+bool ends_a_process(ByteView request) {
+    wire::Reader reader(request);
+    const std::uint64_t tag = reader.varint();
+    if (tag == wire::tag_of<request::Any, request::Fenced>)
+        return ends_a_process(reader.get<request::Fenced>().command);
+    if (tag == wire::tag_of<request::Any, request::Guarded>)
+        return ends_a_process(reader.get<request::Guarded>().command);
+    return !request.empty() && request::is_any_of<request::Kill, request::Erase>(request);
+}
+
 }  // namespace
 
+bool can_be_told_while_held(const ShardState& shard) {
+    return shard.protocol >= since::mail_while_held && is_in_a_restore(shard) && shard.hold->phase == Phase::loaded;
+}
+
 void serve_restore(Turn& turn, Subscriber client, const request::Restore& restore) {
+    if (restore.step >= RestoreStep::check_settling && restore.step <= RestoreStep::end_settling)
+        return take_settling_step(turn, client, restore.step);
     const Hold* const hold = turn.shard.hold.get();
-    const answer::Restoring before{hold != nullptr, hold != nullptr && hold->received != 0};
+    const answer::Restoring before{hold != nullptr || turn.shard.is_settling, hold != nullptr && hold->received != 0};
     const schema::Problem problem = take_step(turn, restore);
     problem ? turn.answer(client, answer::Refused{*problem}) : turn.answer(client, before);
 }
@@ -344,6 +389,17 @@ void begin_held_entry(Turn& turn, const Entry& entry) {
 
 bool admit_while_held(Turn& turn, Subscriber client, ByteView request) {
     using namespace request;  // NOLINT(google-build-using-namespace)
+    if (!turn.shard.hold) {   // It is settling.
+        if (!awaits_release(request)) return true;
+        turn.answer(client, answer::Held{});
+        return false;
+    }
+    if (can_be_told_while_held(turn.shard) && ends_a_process(request)) {
+        // What its watchers are to hear waits with its unsent letters, since a letter would release its receiver.
+        turn.budget = 0;
+        turn.allowance = 0;
+        return turn.shard.is_settling = true;
+    }
     if (awaits_release(request)) {
         answer_held(turn, client, request);
         return false;

@@ -18,4 +18,7 @@ inline bool awaits_backup(const ShardState& shard) {
     return shard.hold && shard.hold->received == 0;
 }
 
+// Whether it takes an admin's inputs, kills and erasures.
+bool can_be_told_while_held(const ShardState& shard);
+
 }  // namespace tandem::runtime

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 
+#include "base/protocol_11.hpp"
 #include "protocol/notice.hpp"
 #include "protocol/sender_limits.hpp"
 #include "runtime/all/broadcast_mail.hpp"
 #include "runtime/consume/refusal_queues.hpp"
+#include "runtime/cut/restore.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/batch_line.hpp"
@@ -50,7 +52,7 @@ schema::Problem check_input(Turn& turn, const request::Input& input) {
 bool is_ready_for(const ShardState& shard, const Process* process, ByteView message) {
     if (process == nullptr || !process->instance || process->is_behind() || message.size() > limits::message_bytes)
         return false;
-    if (is_left_behind(shard, *process)) return false;
+    if (shard.hold || is_left_behind(shard, *process)) return false;
     const ProcessType::Accepted* const accepted = process->instance.type().find_accepted(message);
     return accepted != nullptr && !accepted->may_arrive_changed;
 }
@@ -83,7 +85,8 @@ public:
         const std::optional<Objection> objection = judge();
         if (transcriber_.settles_inputs()) return obey_log(objection);
         if (objection) return turn_away(*objection, /*was_tried=*/false);
-        only_uses_number() ? take_blank() : try_to_apply();
+        if (only_uses_number()) return take_blank();
+        shard_.hold ? apply_or_keep() : try_to_apply();
     }
 
     void answer_held() {
@@ -145,7 +148,7 @@ private:
         const line::TurnedAway* const logged = transcriber_.find_turned_away();
         if (logged == nullptr) {
             if (own) process_ = &shard_.processes.find_or_add(input_.process);
-            return only_uses_number() ? take_blank() : apply_as_logged();
+            return only_uses_number() ? take_blank() : apply_or_keep();
         }
         if (own && is_final(*own) == logged->is_final) return turn_away(*own, logged->was_tried);
         if (!own && logged->was_tried && !process_->is_parked()) return try_to_apply();
@@ -168,27 +171,29 @@ private:
     [[nodiscard]] bool is_overloaded() const {
         if (transcriber_.bytes_so_far() > limits::transcript_bytes) return true;
         if (shard_.respite.covers(input_.process, input_.message)) return true;
-        return process_ != nullptr &&
-               (process_->pressed || process_->awaits_deploy() || must_input_wait(*process_, input_) ||
-                (process_->ties && process_->ties->has_had_its_inputs()));
+        return process_ != nullptr && (process_->pressed || process_->awaits_deploy() ||
+                                       (!shard_.hold && must_input_wait(*process_, input_)) ||
+                                       (process_->ties && process_->ties->has_had_its_inputs()));
     }
 
     void count_if_held_back(Ties& ties) {
-        if (!ties.limits_inputs() || ties.parked) return;
+        if (!ties.limits_inputs() || ties.parked || shard_.hold) return;
         ++ties.inputs_since_tick;
         if (ties.needs_tick_at_once()) shard_.awaiting_tick.emplace(process_->name());
     }
 
     // No new input joins them, so the wait ends however many messages the process gets.
     [[nodiscard]] bool has_inputs_ahead() const {
-        if (process_ == nullptr || !process_->is_behind()) return false;
+        if (process_ == nullptr || !process_->is_behind() || shard_.hold) return false;
         if (process_->awaits_deploy()) return process_->ties->inputs_in_mail != 0;
         if (process_->is_parked()) return false;
         // The timer on which it had parked is spent, so an input that overtook it could not cancel it.
         return process_->is_working_off_inputs() || process_->ties->mail.front().cause == Cause::timer;
     }
 
-    [[nodiscard]] bool finds_it_running() const { return process_ != nullptr && process_->is_running(); }
+    [[nodiscard]] bool finds_it_running() const {
+        return process_ != nullptr && (shard_.hold ? process_->is_alive() : process_->is_running());
+    }
 
     // After `check_input`. A handler's own decoding would not notice that it loses something, and that of a parked
     // process would come only once the input had been acknowledged.
@@ -196,7 +201,7 @@ private:
         const ProcessType& type = *shard_.type_of(input_.process);
         const bool is_accepted = type.find_accepted(input_.message) != nullptr;
         const ByteView message = is_accepted ? input_.message : turn_.workspace.converted.view();
-        const bool will_be_kept = process_ != nullptr && process_->is_parked();
+        const bool will_be_kept = shard_.hold || (process_ != nullptr && process_->is_parked());
         if (!will_be_kept && !type.find_accepted(message)->may_arrive_changed) return std::nullopt;
         return check_decodable(turn_, type, message, rules_for_clients());
     }
@@ -214,7 +219,8 @@ private:
 
     // A reply is kept, so it can wait here while large answers leave. Sent all at once, they would overflow a link.
     void acknowledge(auto acknowledgement) {
-        if ((process_ != nullptr && process_->is_parked()) || is_sealed(acknowledgement.reply)) [[unlikely]] {
+        if ((process_ != nullptr && process_->is_parked()) || shard_.hold || is_sealed(acknowledgement.reply))
+            [[unlikely]] {
             acknowledgement.reply = reply_to_tell(turn_, process_, acknowledgement.reply);
         }
         const bool must_wait = acknowledgement.reply.size() >= limits::large_reply_bytes && turn_.outputs != nullptr &&
@@ -229,7 +235,7 @@ private:
 
     [[nodiscard]] bool may_repeat_its_number() const {
         if (process_ == nullptr || input_.seq > process_->producers.numbering(input_.producer).seq) return false;
-        return (limits_.empty() || !is_anothers_producer()) && !had_other_input().value_or(false);
+        return denial().empty() && !had_other_input().value_or(false);
     }
 
     // These three answer the input if they return false. What they look at, no handler can change.
@@ -244,8 +250,8 @@ private:
 
     bool has_next_number() {
         const std::uint64_t next = 1 + (process_ == nullptr ? 0 : process_->producers.numbering(input_.producer).seq);
-        if (!limits_.empty() && is_anothers_producer()) [[unlikely]] {
-            answer(answer::Refused{producer_is_anothers});
+        if (const std::string_view denied = denial(); !denied.empty()) [[unlikely]] {
+            answer(answer::Refused{denied});
         } else if (input_.seq >= next && has_expired(shard_, input_.producer, notes_.producer)) {
             answer(answer_to_expired(shard_, input_.producer, notes_.producer));
         } else if (notes_.follows && process_ != nullptr && process_->producers.is_disputed(input_.producer)) {
@@ -262,10 +268,16 @@ private:
         return false;
     }
 
-    [[nodiscard]] bool is_anothers_producer() const {
-        const std::optional<ByteView> owner =
-            process_ == nullptr ? std::nullopt : process_->producers.owner(input_.producer);
-        return owner && !SenderLimits(limits_).covers(SenderLimits(*owner));
+    // Empty unless the producer is another token's.
+    [[nodiscard]] std::string_view denial() const {
+        if (notes_.skips && is_anothers_position(shard_, input_.producer, notes_.skips->reach, owner_))
+            return producer_has_other_owner;
+        if (process_ == nullptr) return {};
+        const Producers& producers = process_->producers;
+        if (const OwnerId owner = producers.owner(input_.producer); owner != OwnerId::nobody)
+            return owner == owner_ ? std::string_view() : producer_has_other_owner;
+        const std::optional<ByteView> last = limits_.empty() ? std::nullopt : producers.limits(input_.producer);
+        return last && !SenderLimits(limits_).covers(SenderLimits(*last)) ? producer_is_anothers : std::string_view();
     }
 
     [[nodiscard]] Tenure::Sender sender() const {
@@ -278,7 +290,7 @@ private:
         const Tenure* const tenure = process_->producers.find_tenure(input_.producer);
         if (tenure == nullptr || !notes_.limits) return false;
         if (tenure->is_anothers(input_.seq, sender(), notes_.skips.has_value())) return true;
-        const ByteView owner = process_->producers.owner(input_.producer).value_or(ByteView());
+        const ByteView owner = process_->producers.limits(input_.producer).value_or(ByteView());
         if (SenderLimits(owner).messages() == SenderLimits(limits_).messages()) return false;
         const ProcessType* const type = shard_.type_of(input_.process);
         const ProcessType::Accepted* const accepted = type == nullptr ? nullptr : type->find_accepted(input_.message);
@@ -317,7 +329,8 @@ private:
         const std::optional<bool> is_other = had_other_input();
         if (!is_other.value_or(false)) note_repeat();
         producers.set_disputed(input_.producer, is_other.value_or(false));
-        const ByteView reply = producers.reply_for(input_.producer, input_.seq, notes_.caller);
+        if (!is_other && is_unvouched()) return answer(answer::Unvouched{next});
+        const ByteView reply = producers.reply_for(input_.producer, input_.seq, owner_);
         if (!is_other) return acknowledge_repeat(answer::Uncompared{reply, next});
         *is_other ? answer(answer::Reused{next}) : acknowledge_repeat(answer::Duplicate{reply});
     }
@@ -334,10 +347,17 @@ private:
             if (!*is_other || notes_.former_digest == 0) return is_other;
             return shard_.recent_inputs.had_other_input(input_, notes_.former_digest);
         }
+        if (was_displaced()) return false;
         if (shard_.blanks.has_number_of(input_)) return !is_blank();
         // Nobody waits for the answer to a stray copy of such an input, so whoever does has lost count.
         if (input_.seq <= producers.acknowledged(input_.producer) || is_anothers_number()) return true;
         return std::nullopt;
+    }
+
+    [[nodiscard]] bool is_unvouched() const { return notes_.is_unvouched && shard_.protocol >= since::vouched_repeats; }
+
+    [[nodiscard]] bool was_displaced() const {
+        return !differs([&](InputDigest digest) { return !shard_.displaced_inputs.has(input_, digest); });
     }
 
     // An input that only an earlier module accepts has no message either, but it has its digest.
@@ -364,15 +384,21 @@ private:
     }
 
     void use_up_number() {
-        const std::uint64_t next = skips_ ? process_->producers.numbering(input_.producer).seq + 1 : input_.seq;
-        if (skips_) process_->producers.skip_through(input_.producer, input_.seq - 1);
-        process_->producers.advance(input_.producer, digest_);
-        if (notes_.limits) {
-            process_->producers.set_owner(input_.producer, limits_);
+        Producers& producers = process_->producers;
+        const Numbering before = producers.numbering(input_.producer);
+        if (is_unvouched() && before.seq > 1)
+            shard_.displaced_inputs.add({input_.process, input_.producer, before.seq}, before.latest_digest,
+                                        shard_.served());
+        if (skips_) producers.skip_through(input_.producer, input_.seq - 1);
+        producers.advance(input_.producer, digest_);
+        if (shard_.protocol >= since::owned_producers) {
+            producers.set_owner(input_.producer, owner_);
+        } else if (notes_.limits) {
+            producers.set_limits(input_.producer, limits_);
             if (!limits_.empty())
-                process_->producers.tenure(input_.producer).note_input(sender(), next, input_.seq, digest_, is_blank());
+                producers.tenure(input_.producer).note_input(sender(), before.seq + 1, input_.seq, digest_, is_blank());
         }
-        process_->producers.note_acknowledged(input_.producer, notes_.acknowledged);
+        producers.note_acknowledged(input_.producer, notes_.acknowledged);
         if (input_.seq != 1 && digest_ != 0) shard_.recent_inputs.add(input_, digest_);
         if (!notes_.producer.empty()) shard_.producer_names.add(input_.producer, notes_.producer);
     }
@@ -394,9 +420,9 @@ private:
         process_->awaits_deploy() ? turn_away(answer::Busy{}, /*was_tried=*/true) : count_as_taken();
     }
 
-    void apply_as_logged() {
+    void apply_or_keep() {
         turn_.workspace.reply.clear();
-        const bool must_wait = has_inputs_ahead() || must_input_wait(*process_, input_);
+        const bool must_wait = shard_.hold || has_inputs_ahead() || must_input_wait(*process_, input_);
         deliver_taken_input(turn_, *process_, as_event(), must_wait);
         count_as_taken();
     }
@@ -410,7 +436,7 @@ private:
         }
         if (input_.seq == 0 ? is_sealed(reply) : !reply.empty()) keep_reply(turn_, *process_, as_event(), reply);
         // An input that waits in the mail gets its reply later.
-        if ((!reply.empty() || process_->is_behind()) && input_.seq != 0)
+        if ((!reply.empty() || process_->is_behind()) && input_.seq != 0 && shard_.protocol < since::owned_producers)
             process_->producers.note_replied_to(input_.producer, notes_.caller);
         if (process_->ties && !process_->ties->waiters.empty()) forget_waiter(*process_->ties, waiter_id_of(input_));
         if (!had_slow_inputs_ && process_->has_slow_inputs()) [[unlikely]]
@@ -427,6 +453,7 @@ private:
     const request::Input& input_;
     const InputNotes& notes_;
     ByteView limits_ = notes_.limits.value_or(ByteView());
+    OwnerId owner_ = notes_.owner();
     BatchLine line_;
     Process* process_;
     bool had_slow_inputs_ = process_ != nullptr && process_->has_slow_inputs();
@@ -451,10 +478,13 @@ void take_input(Turn& turn, Subscriber client, const request::Input& input, Byte
     Arrival(turn, client, chosen, read).take();
 }
 
-void answer_held_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes) {
+void take_held_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes) {
     InputNotes read;
     if (!notes.empty() && !read.read(notes)) return turn.answer(client, answer::Held{});
-    Arrival(turn, client, input, read).answer_held();
+    if (!read.even_if_held || !can_be_told_while_held(turn.shard))
+        return Arrival(turn, client, input, read).answer_held();
+    turn.shard.is_settling = true;
+    take_input(turn, client, input, notes);
 }
 
 schema::Problem check_name(const Turn& turn, std::string_view name) {

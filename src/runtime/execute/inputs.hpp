@@ -8,8 +8,9 @@ namespace tandem::runtime {
 
 // `notes` are frames of input_note::Any.
 void take_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes);
-// For a shard that is held. The input is in its log all the same, and may repeat an erased one.
-void answer_held_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes);
+// For a shard that is held, which keeps an admin's input as mail. Any other is in its log all the same, and may repeat
+// an erased one.
+void take_held_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes);
 
 // Why no process of this shard can have that name, whatever the module.
 [[nodiscard]] schema::Problem check_name(const Turn& turn, std::string_view name);

@@ -129,6 +129,9 @@ ByteView reply_to_tell(Turn& turn, const Process* process, ByteView kept) {
             return turn.workspace.notice = seal(Notice{Kind::parked, reason.substr(0, reason.find('\n'))});
         }
     }
+    if (turn.shard.hold && process->is_working_off_inputs())
+        return turn.workspace.notice =
+                   seal(Notice{Kind::parked, "the cluster is held, and runs its inputs first when it is released"});
     if (!is_deferred || turn.shard.now < notice->until) return kept;
     return turn.workspace.notice = seal(Notice{Kind::deferred});
 }

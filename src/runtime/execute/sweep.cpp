@@ -95,6 +95,7 @@ void begin_sweep(Turn& turn) {
     shard.next_sweep = shard.now + limits::sweep_interval;
     if (!is_sweeping(shard)) shard.has_expiring = false;
     shard.keys.expire(shard.served());
+    shard.displaced_inputs.expire(shard.served());
     shard.subscriptions.expire(shard.now, shard.processes);
     shard.endings.expire();
     shard.processes.forget_idle_index();

@@ -2,23 +2,26 @@
 
 #include <fmt/format.h>
 
+#include "base/protocol_11.hpp"
+#include "protocol/sender_limits.hpp"
+
 namespace tandem::runtime {
 namespace {
 
 constexpr std::size_t most_positions = 10'000;
 
 // They are kept in this order.
-auto owner_of_position(const ProducerPosition& position) {
+auto key_of_position(const ProducerPosition& position) {
     return std::pair(position.producer, position.reach);
 }
 
 auto place_of_position(auto& positions, const ProducerPosition& wanted) {
-    return std::ranges::lower_bound(positions, owner_of_position(wanted), {}, owner_of_position);
+    return std::ranges::lower_bound(positions, key_of_position(wanted), {}, key_of_position);
 }
 
 std::uint64_t position_in(const std::vector<ProducerPosition>& positions, const ProducerPosition& wanted) {
     const auto found = place_of_position(positions, wanted);
-    return found != positions.end() && owner_of_position(*found) == owner_of_position(wanted) ? found->through : 0;
+    return found != positions.end() && key_of_position(*found) == key_of_position(wanted) ? found->through : 0;
 }
 
 wire::Fixed64 reader_of(const ProducerPosition& position) {
@@ -37,6 +40,33 @@ void note_reading(ShardState& shard, const ProducerPosition& position) {
     readers.insert(std::ranges::lower_bound(readers, reader_of(position)), reader_of(position));
 }
 
+// An owner is kept as one more position, so that backups, restores and deletions treat it as they do the others.
+ProducerPosition entry_of_owner(ProducerId producer, std::uint64_t reach, OwnerId owner = {}) {
+    return {producer, hash64("owner", reach), static_cast<std::uint64_t>(owner)};
+}
+
+// Answers the request, and returns whether the position rose.
+bool raise_position(Turn& turn, Subscriber client, const request::RaisePosition& raise, std::size_t most_entries) {
+    std::vector<ProducerPosition>& positions = turn.shard.positions;
+    const std::uint64_t before = position_in(positions, raise.to);
+    if (before < raise.from || before >= raise.to.through || is_doubted(turn.shard, raise.to)) {
+        turn.answer(client, answer::ProducersPosition{before});
+        return false;
+    }
+    if (before != 0) {
+        *place_of_position(positions, raise.to) = raise.to;
+    } else if (positions.size() < most_entries) {
+        positions.insert(place_of_position(positions, raise.to), raise.to);
+        turn.shard.producer_names.add(raise.to.producer, raise.name);
+    } else {
+        turn.answer(client, answer::Refused{
+                                fmt::format("a cluster keeps {} positions: delete some producers", most_positions)});
+        return false;
+    }
+    turn.answer(client, answer::ProducersPosition{raise.to.through});
+    return true;
+}
+
 }  // namespace
 
 void doubt_positions(ShardState& shard) {
@@ -44,20 +74,22 @@ void doubt_positions(ShardState& shard) {
 }
 
 void serve_position(Turn& turn, Subscriber client, const request::RaisePosition& raise) {
+    raise_position(turn, client, raise, most_positions);
+}
+
+void serve_position(Turn& turn, Subscriber client, const request::RaiseOwnPosition& own) {
+    if (turn.shard.protocol < since::owned_producers) return turn.answer(client, answer::Busy{});
+    const ProducerPosition owner = entry_of_owner(own.raise.to.producer, own.reach, own.owner);
+    if (is_anothers_position(turn.shard, owner.producer, own.reach, own.owner))
+        return turn.answer(client, answer::Refused{producer_has_other_owner});
     std::vector<ProducerPosition>& positions = turn.shard.positions;
-    const std::uint64_t before = position_in(positions, raise.to);
-    if (before < raise.from || before >= raise.to.through || is_doubted(turn.shard, raise.to))
-        return turn.answer(client, answer::ProducersPosition{before});
-    if (before != 0) {
-        *place_of_position(positions, raise.to) = raise.to;
-    } else if (positions.size() < most_positions) {
-        positions.insert(place_of_position(positions, raise.to), raise.to);
-        turn.shard.producer_names.add(raise.to.producer, raise.name);
-    } else {
-        return turn.answer(client, answer::Refused{fmt::format("a cluster keeps {} positions: delete some producers",
-                                                               most_positions)});
-    }
-    turn.answer(client, answer::ProducersPosition{raise.to.through});
+    if (raise_position(turn, client, own.raise, 2 * most_positions) && position_in(positions, owner) == 0)
+        positions.insert(place_of_position(positions, owner), owner);
+}
+
+bool is_anothers_position(const ShardState& shard, ProducerId producer, std::uint64_t reach, OwnerId sender) {
+    const std::uint64_t owner = position_in(shard.positions, entry_of_owner(producer, reach));
+    return owner != 0 && owner != static_cast<std::uint64_t>(sender);
 }
 
 void serve_position(Turn& turn, Subscriber client, const request::ReadPosition& read) {

@@ -7,6 +7,7 @@
 namespace tandem::runtime {
 
 void serve_position(Turn& turn, Subscriber client, const request::RaisePosition& raise);
+void serve_position(Turn& turn, Subscriber client, const request::RaiseOwnPosition& own);
 void serve_position(Turn& turn, Subscriber client, const request::ReadPosition& read);
 // Acknowledged inputs may have been undone. Each position then rises only once it has been read again.
 void doubt_positions(ShardState& shard);
@@ -15,5 +16,7 @@ void forget_positions(ShardState& shard, ProducerId producer);
 void restore_positions(ShardState& shard, const item::Positions& saved);
 
 std::uint64_t position_of(const ShardState& shard, ProducerId producer, std::uint64_t reach);
+// Whether another than `sender` owns the producer's position for that prefix.
+bool is_anothers_position(const ShardState& shard, ProducerId producer, std::uint64_t reach, OwnerId sender);
 
 }  // namespace tandem::runtime

@@ -225,6 +225,7 @@ public:
     void operator()(const request::FollowPart& follow) { serve_consumer(turn_, client_, follow); }
     void operator()(const request::AcknowledgePart& acknowledge) { serve_consumer(turn_, client_, acknowledge); }
     void operator()(const request::RaisePosition& raise) { serve_position(turn_, client_, raise); }
+    void operator()(const request::RaiseOwnPosition& raise) { serve_position(turn_, client_, raise); }
     void operator()(const request::ReadPosition& read) { serve_position(turn_, client_, read); }
 
     void operator()(const request::TakeCalls& take) { serve_calls(turn_, client_, take); }
@@ -388,7 +389,9 @@ private:
 }  // namespace
 
 void serve(Turn& turn, const event::Request& request) {
-    if (turn.shard.hold && !admit_while_held(turn, {request.origin, request.id}, request.payload)) return;
+    if ((turn.shard.hold || turn.shard.is_settling) &&
+        !admit_while_held(turn, {request.origin, request.id}, request.payload))
+        return;
     wire::Reader reader(request.payload);
     Server server(turn, {request.origin, request.id}, reader);
     if (!wire::read_frame<request::Any>(reader, server)) server.refuse("the request is malformed");

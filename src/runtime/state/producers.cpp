@@ -15,12 +15,14 @@ namespace {
 constexpr unsigned saved_as_disputed = 1;
 constexpr unsigned saved_with_refusals = 2;
 constexpr unsigned saved_with_open_inputs = 4;
-constexpr unsigned saved_with_owner = 8;
+constexpr unsigned saved_with_limits = 8;
 constexpr unsigned saved_with_caller = 16;
 constexpr unsigned saved_with_tenure = 32;
 constexpr unsigned saved_with_erasure = 64;
-// The first producer has no flags. This lies above its first digest, where it takes no further byte.
-constexpr std::uint64_t first_saved_with_owner = std::uint64_t{1} << 32U;
+constexpr unsigned saved_with_owner = 128;
+// The first producer has no flags. These lie above its first digest, where they take no further byte.
+constexpr std::uint64_t first_saved_with_limits = std::uint64_t{1} << 32U;
+constexpr std::uint64_t first_saved_with_owner = std::uint64_t{1} << 33U;
 
 }  // namespace
 
@@ -97,7 +99,7 @@ void Producers::make_room(ProducerId producer) {
 
 std::size_t Producers::bytes_of(const Other& other) {
     constexpr std::size_t bookkeeping = 144;
-    return bookkeeping + other.owners_limits.size() + other.all_bytes() + (other.open ? other.open->bytes() : 0) +
+    return bookkeeping + other.limits.size() + other.all_bytes() + (other.open ? other.open->bytes() : 0) +
            (other.tenure ? sizeof(Tenure) + other.tenure->takeovers.size() * sizeof(Tenure::Takeover) : 0);
 }
 
@@ -106,7 +108,8 @@ Producers::Other& Producers::move_to_others(ProducerId producer) {
     Other& other = (*others_)[producer];
     if (is_first(producer)) {
         other.numbering = std::exchange(first_numbering_, {});
-        other.has_owner = std::exchange(first_has_owner_, false);
+        other.has_limits = std::exchange(first_has_limits_, false);
+        other.owner = std::exchange(first_owner_, OwnerId::nobody);
     }
     return other;
 }
@@ -155,14 +158,16 @@ bool Producers::fits_usual_case() const {
     if (!others_ || size() != 1) return false;
     const Other& other = others_->begin()->second;
     return !other.disputed && other.replies.empty() && other.forgotten_through == 0 && !other.open &&
-           other.owners_limits.empty() && other.erased_through == 0;
+           other.limits.empty() && other.erased_through == 0;
 }
 
 void Producers::return_to_usual_case() {
     if (!fits_usual_case()) return;
-    const bool has_owner = others_->begin()->second.has_owner;
+    const bool has_limits = others_->begin()->second.has_limits;
+    const OwnerId owner = others_->begin()->second.owner;
     *this = Producers(others_->begin()->first, others_->begin()->second.numbering);
-    first_has_owner_ = has_owner;
+    first_has_limits_ = has_limits;
+    first_owner_ = owner;
 }
 
 void Producers::forget_all(std::span<const ProducerId> producers) {
@@ -198,21 +203,33 @@ void Producers::put_back(const ErasedNumbering& erased) {
 void Producers::forget(ProducerId producer) {
     if (producer == first_) {
         first_numbering_ = {};
-        first_has_owner_ = false;
+        first_has_limits_ = false;
+        first_owner_ = OwnerId::nobody;
     }
     if (others_ && others_->erase(producer) != 0 && others_->empty()) others_.reset();
 }
 
-std::optional<ByteView> Producers::owner(ProducerId producer) const {
-    if (is_first(producer)) return first_has_owner_ ? std::optional(ByteView()) : std::nullopt;
-    const Other* const other = find(producer);
-    return other != nullptr && other->has_owner ? std::optional<ByteView>(other->owners_limits) : std::nullopt;
+void Producers::set_other_owner(ProducerId producer, OwnerId owner) {
+    Other& other = move_to_others(producer);
+    if (std::exchange(other.owner, owner) == owner) return;
+    other.has_limits = false;
+    other.limits.clear();
+    other.tenure.reset();
+    if (other.replies_for == 0 || OwnerId{digest_from(other.replies_for)} == owner) return;
+    other.replies_for = static_cast<std::uint64_t>(owner);
+    other.replies_for_since = other.numbering.seq;
 }
 
-void Producers::set_other_owner(ProducerId producer, ByteView limits) {
+std::optional<ByteView> Producers::limits(ProducerId producer) const {
+    if (is_first(producer)) return first_has_limits_ ? std::optional(ByteView()) : std::nullopt;
+    const Other* const other = find(producer);
+    return other != nullptr && other->has_limits ? std::optional<ByteView>(other->limits) : std::nullopt;
+}
+
+void Producers::set_other_limits(ProducerId producer, ByteView limits) {
     Other& other = move_to_others(producer);
-    other.has_owner = true;
-    if (other.owners_limits != limits) other.owners_limits = limits;
+    other.has_limits = true;
+    if (other.limits != limits) other.limits = limits;
     if (limits.empty()) other.tenure.reset();
 }
 
@@ -234,11 +251,12 @@ void Producers::note_replied_to(ProducerId producer, ByteView caller) {
     if (before != 0 && before != hash) other.replies_for_since = other.numbering.seq;
 }
 
-ByteView Producers::reply_for(ProducerId producer, std::uint64_t seq, ByteView caller) const {
+ByteView Producers::reply_for(ProducerId producer, std::uint64_t seq, OwnerId caller) const {
     const ByteView kept = reply(producer, seq);
     if (kept.empty() || kept == perhaps_refused_notice()) return kept;
     const Other& other = *find(producer);
-    if (other.replies_for == 0 || (other.replies_for == hash64(caller) && seq >= other.replies_for_since)) return kept;
+    if (other.replies_for == 0 || (OwnerId{digest_from(other.replies_for)} == caller && seq >= other.replies_for_since))
+        return kept;
     return notice_in(kept, Notice::Kind::refused) ? perhaps_refused_notice() : forgotten_notice();
 }
 
@@ -330,23 +348,29 @@ WallTime Producers::next_expiry() const {
 
 void Producers::save(Buffer& out) const {
     const auto& [seq, first_digest, latest_digest] = first_numbering_;
-    wire::put(out, seq, first_digest | (first_has_owner_ ? first_saved_with_owner : 0), latest_digest);
+    const bool has_owner = first_owner_ != OwnerId::nobody;
+    const std::uint64_t marks =
+        (first_has_limits_ ? first_saved_with_limits : 0) | (has_owner ? first_saved_with_owner : 0);
+    wire::put(out, seq, first_digest | marks, latest_digest);
+    if (has_owner) wire::put(out, first_owner_);
     if (first_numbering_.seq != 0) wire::put(out, first_);
     wire::put(out, others_ ? others_->size() : 0);
     if (!others_) return;
     for (const auto& [producer, other] : *others_) {
         const unsigned flags =
             (other.disputed ? saved_as_disputed : 0U) | (other.refused_through != 0 ? saved_with_refusals : 0U) |
-            (other.open ? saved_with_open_inputs : 0U) | (other.has_owner ? saved_with_owner : 0U) |
+            (other.open ? saved_with_open_inputs : 0U) | (other.has_limits ? saved_with_limits : 0U) |
             (other.replies_for != 0 ? saved_with_caller : 0U) | (other.tenure ? saved_with_tenure : 0U) |
-            (other.erased_through != 0 ? saved_with_erasure : 0U);
+            (other.erased_through != 0 ? saved_with_erasure : 0U) |
+            (other.owner != OwnerId::nobody ? saved_with_owner : 0U);
         wire::put(out, producer, other.numbering, flags);
         if (other.refused_through != 0) wire::put(out, other.refused_through);
         if (other.open) other.open->save(out);
-        if (other.has_owner) wire::put(out, other.owners_limits);
+        if (other.has_limits) wire::put(out, other.limits);
         if (other.replies_for != 0) wire::put(out, wire::Fixed64{other.replies_for}, other.replies_for_since);
         if (other.tenure) wire::put(out, *other.tenure);
         if (other.erased_through != 0) wire::put(out, other.erased_through);
+        if (other.owner != OwnerId::nobody) wire::put(out, other.owner);
         wire::put(out, other.replies.size() + (other.forgotten_through != 0 ? 1 : 0));
         if (other.forgotten_through != 0)
             wire::put(out, other.forgotten_through, other.forgotten_made, forgotten_notice());
@@ -358,8 +382,9 @@ void Producers::load(wire::Reader& in) {
     in.read(first_numbering_.seq);
     const auto first_digest = in.get<std::uint64_t>();
     first_numbering_.first_digest = static_cast<InputDigest>(first_digest);
-    first_has_owner_ = (first_digest & first_saved_with_owner) != 0;
+    first_has_limits_ = (first_digest & first_saved_with_limits) != 0;
     in.read(first_numbering_.latest_digest);
+    first_owner_ = (first_digest & first_saved_with_owner) != 0 ? in.get<OwnerId>() : OwnerId::nobody;
     if (first_numbering_.seq != 0) in.read(first_);
     for (auto left = in.varint(); left != 0 && in.ok(); --left) {
         Other& other = move_to_others(in.get<ProducerId>());
@@ -368,14 +393,15 @@ void Producers::load(wire::Reader& in) {
         other.disputed = (flags & saved_as_disputed) != 0;
         if ((flags & saved_with_refusals) != 0) in.read(other.refused_through);
         if ((flags & saved_with_open_inputs) != 0) (other.open = std::make_unique<OpenInputs>())->load(in);
-        other.has_owner = (flags & saved_with_owner) != 0;
-        if (other.has_owner) in.read(other.owners_limits);
+        other.has_limits = (flags & saved_with_limits) != 0;
+        if (other.has_limits) in.read(other.limits);
         if ((flags & saved_with_caller) != 0) {
             other.replies_for = static_cast<std::uint64_t>(in.get<wire::Fixed64>());
             in.read(other.replies_for_since);
         }
         if ((flags & saved_with_tenure) != 0) other.tenure = std::make_unique<Tenure>(in.get<Tenure>());
         if ((flags & saved_with_erasure) != 0) in.read(other.erased_through);
+        if ((flags & saved_with_owner) != 0) in.read(other.owner);
         for (Reply& reply : in.get<std::vector<Reply>>()) {
             if (reply.message == forgotten_notice()) {
                 other.forgotten_through = reply.seq;

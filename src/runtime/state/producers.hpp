@@ -70,21 +70,34 @@ public:
         return other != nullptr && seq <= other->erased_through;
     }
 
-    // A producer belongs to the limits of the token that used its latest number.
-    // Empty for one that has had no input since.
-    [[nodiscard]] std::optional<ByteView> owner(ProducerId producer) const;
-    // After `advance`.
-    void set_owner(ProducerId producer, ByteView limits) {
-        if (!is_first(producer) || !limits.empty()) return set_other_owner(producer, limits);
-        first_has_owner_ = true;
+    // From `since::owned_producers` on, a producer belongs to the first token that uses one of its numbers.
+    [[nodiscard]] OwnerId owner(ProducerId producer) const {
+        if (is_first(producer)) return first_owner_;
+        const Other* const other = find(producer);
+        return other == nullptr ? OwnerId::nobody : other->owner;
     }
-    // Null unless its owner has limits. The second is for after `set_owner`, with some.
+    // After `advance`.
+    void set_owner(ProducerId producer, OwnerId owner) {
+        if (!is_first(producer)) return set_other_owner(producer, owner);
+        first_owner_ = owner;
+        first_has_limits_ = false;
+    }
+
+    // These are protocol 10's means, which still guard a stored producer until it has an owner.
+    // Those of the token that used its latest number. Empty if they are not known.
+    [[nodiscard]] std::optional<ByteView> limits(ProducerId producer) const;
+    // After `advance`.
+    void set_limits(ProducerId producer, ByteView limits) {
+        if (!is_first(producer) || !limits.empty()) return set_other_limits(producer, limits);
+        first_has_limits_ = true;
+    }
+    // Null unless that token had limits. The second is for after `set_limits`, with some.
     [[nodiscard]] const Tenure* find_tenure(ProducerId producer) const;
     Tenure& tenure(ProducerId producer);
     // After `advance`, with the name of the token that sent that input, if it has a reply or may get one.
     void note_replied_to(ProducerId producer, ByteView caller);
     // As `reply`, but one that was made for another caller counts as forgotten.
-    [[nodiscard]] ByteView reply_for(ProducerId producer, std::uint64_t seq, ByteView caller) const;
+    [[nodiscard]] ByteView reply_for(ProducerId producer, std::uint64_t seq, OwnerId caller) const;
 
     // A producer is disputed from when it reuses a number until it sends an input that follows no other.
     [[nodiscard]] bool is_disputed(ProducerId producer) const {
@@ -144,7 +157,8 @@ private:
     struct Other {
         Numbering numbering;
         bool disputed = false;
-        bool has_owner = false;
+        bool has_limits = false;
+        OwnerId owner = OwnerId::nobody;
         std::int32_t large_replies = 0;       // Of the plain sort.
         Fifo<Reply> replies;                  // By number.
         std::array<std::int64_t, 3> bytes{};  // Of each sort.
@@ -154,7 +168,7 @@ private:
         std::uint64_t erased_through = 0;
         WallTime forgotten_made;  // Zero, unless 0.5.1 saved it. The next sweep clears it.
         std::unique_ptr<OpenInputs> open;
-        std::string owners_limits;
+        std::string limits;
         std::unique_ptr<Tenure> tenure;
         // The replies from that number on are for the caller with this hash. Zero if they are for anybody.
         std::uint64_t replies_for = 0;
@@ -186,7 +200,8 @@ private:
     static std::size_t bytes_of(const Other& other);
     Other& move_to_others(ProducerId producer);
     void advance_other(ProducerId producer, InputDigest digest);
-    void set_other_owner(ProducerId producer, ByteView limits);
+    void set_other_owner(ProducerId producer, OwnerId owner);
+    void set_other_limits(ProducerId producer, ByteView limits);
     void keep_latest_digest(ProducerId producer, std::optional<std::uint64_t> acknowledged);
     [[nodiscard]] bool fits_usual_case() const;
     void return_to_usual_case();
@@ -194,7 +209,8 @@ private:
     ProducerId first_{};
     Numbering first_numbering_;
     std::unique_ptr<std::map<ProducerId, Other>> others_;  // Never empty, and never holds `first_`.
-    bool first_has_owner_ = false;                         // A first producer's owner has no limits.
+    OwnerId first_owner_ = OwnerId::nobody;
+    bool first_has_limits_ = false;  // They are known, and there are none.
 };
 
 }  // namespace tandem::runtime

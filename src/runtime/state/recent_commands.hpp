@@ -44,7 +44,7 @@ struct RecentCommands {
             count - fenced.fence->commands > latest.size()) {
             return Verdict::is_late;
         }
-        const bool is_raise = request::is_any_of<request::RaisePosition>(fenced.command);
+        const bool is_raise = request::is_any_of<request::RaisePosition, request::RaiseOwnPosition>(fenced.command);
         const Command command{fenced.subject, wire::Fixed64{is_raise ? 0 : hash64(fenced.command)}};
         Verdict verdict = Verdict::is_new;
         for (const Command& since : std::span(latest).last(count - fenced.fence->commands)) {

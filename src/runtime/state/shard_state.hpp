@@ -16,6 +16,7 @@
 #include "runtime/split/splitting.hpp"
 #include "runtime/state/caution.hpp"
 #include "runtime/state/channels.hpp"
+#include "runtime/state/displaced_inputs.hpp"
 #include "runtime/state/endings.hpp"
 #include "runtime/state/keys.hpp"
 #include "runtime/state/last_records.hpp"
@@ -73,6 +74,7 @@ struct ShardState {
     boost::container::small_vector<Tally, 4> tallies;  // For each type that ever ran. The census fills in `parked`.
     Taken taken;
     RecentInputs recent_inputs;
+    DisplacedInputs displaced_inputs;
     ProcessTable processes;
     TimerQueue timers{processes};
     Residency residency{*this};
@@ -87,6 +89,7 @@ struct ShardState {
     std::vector<ModuleHash> ran;  // Every module that has been `program`.
     LatestDeploy latest_deploy;
     AllowedLosses losses;
+    bool is_settling = false;  // After a restore: see cut/hold.hpp.
     bool was_restored = false;
     Names waited_at;  // Inputs or timers may wait for the mail of these. It only has a primary name them sooner.
     std::uint64_t killed_bytes = 0;  // Of states, since this copy last saved a base. Never affects execution.
@@ -159,7 +162,7 @@ struct ShardState {
         now = time;
     }
     // They could fill what is left of the disks.
-    [[nodiscard]] bool holds_timers() const { return has_full_disks; }
+    [[nodiscard]] bool holds_timers() const { return has_full_disks || is_settling; }
     [[nodiscard]] bool holds_messages() const { return bytes_on_full_disks >= limits::message_bytes_on_full_disks; }
     // Whether there is any reason for Parked::Why::deploy.
     [[nodiscard]] bool puts_events_off() const { return expects_deploy() || holds_messages() || respite.lasts(); }

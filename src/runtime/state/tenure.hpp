@@ -1,6 +1,7 @@
 // Which numbers of one producer at one process were skipped by tokens that name their messages.
 // A used number whose digest is gone passes for a repeat, unless this shows that another token skipped it, or
 // took the producer over with it for another input.
+// Only protocol 10 makes one. It ends when its producer gets an owner.
 #pragma once
 
 #include <algorithm>

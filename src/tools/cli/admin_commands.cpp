@@ -39,6 +39,7 @@ void report_deploy(const Session& session, const rest::Response& response, const
 
 std::string limits_text(const json::value& token) {
     std::vector<std::string> limits;
+    if (!field(token, "as").is_null()) limits.push_back("as " + text_at(token, "as"));
     if (const json::value& messages = field(token, "messages"); !messages.is_null())
         limits.push_back(fmt::format("sends {}", fmt::join(json::value_to<std::vector<std::string>>(messages), ",")));
     if (!field(token, "consumer").is_null()) limits.push_back("reads " + text_at(token, "consumer"));
@@ -77,6 +78,7 @@ void create_token(Session& session, const TokenOptions& options) {
     if (options.expires_in_seconds) body["expires_in_s"] = *options.expires_in_seconds;
     if (!options.messages.empty()) body["messages"] = json::value_from(options.messages);
     if (!options.consumer.empty()) body["consumer"] = options.consumer;
+    if (!options.as.empty()) body["as"] = options.as;
     const rest::Response response =
         session.change({"POST", "/v1/tokens", json::serialize(body), {{"Tandem-Seed", make_token()}}});
     // The secret alone, so that a script can capture it.

@@ -43,6 +43,7 @@ struct TokenOptions {
     std::optional<std::uint64_t> expires_in_seconds;
     std::vector<std::string> messages;
     std::string consumer;
+    std::string as;  // The token whose producers it owns, if any.
 };
 void create_token(Session& session, const TokenOptions& options);
 void list_tokens(Session& session);

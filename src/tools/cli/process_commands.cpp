@@ -115,6 +115,7 @@ void send(Session& session, const SendOptions& options) {
         request.headers = {{"Idempotency-Key", key}};
     } else {
         request.headers = {{"Tandem-Producer", options.producer}, {"Tandem-Seq", std::to_string(options.seq)}};
+        if (options.acknowledged) request.headers["Tandem-Acknowledged"] = std::to_string(*options.acknowledged);
     }
     try {
         const rest::Response response = session.ask(request);

@@ -18,6 +18,7 @@ struct SendOptions {
     std::string key;   // Without a key or a producer, a fresh key makes the command's own retries harmless.
     std::string producer;
     std::uint64_t seq = 0;
+    std::optional<std::uint64_t> acknowledged;
 };
 void send(Session& session, const SendOptions& options);
 

@@ -9,6 +9,7 @@ struct ExportOptions {
     std::string prefix;
     std::vector<std::string> fields;
     bool csv = false;
+    bool allows_waiting = false;
 };
 
 struct BackupOptions {

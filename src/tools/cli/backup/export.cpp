@@ -75,7 +75,8 @@ private:
         };
         reader.object([&](std::string_view key) {
             if (key == "state") return reader.object(read_field);
-            process = read_cell(reader);
+            if (key == "process") return static_cast<void>(process = read_cell(reader));
+            reader.skip();
         });
         print_heading();
         cells.insert(cells.begin(), process);
@@ -87,6 +88,16 @@ private:
     std::vector<std::string> columns_;
     bool has_heading_ = false;
 };
+
+void judge_waiting_inputs(const boost::json::value& last_line, bool are_allowed) {
+    const std::uint64_t waiting = count_at(last_line, "waiting_inputs");
+    if (waiting == 0) return;
+    const std::string lack =
+        fmt::format("the states lack {} waiting at parked processes, such as {}",
+                    count_of(waiting, "acknowledged input", "acknowledged inputs"), text_at(last_line, "waiting_at"));
+    if (are_allowed) return complain(lack);
+    throw std::runtime_error(lack + ". Resume those and export again, or give --allow-waiting");
+}
 
 }  // namespace
 
@@ -117,7 +128,10 @@ void export_states(Session& session, const ExportOptions& options) {
             for (std::size_t end = text.find('\n', searched); end != std::string::npos; end = text.find('\n', start)) {
                 const std::string_view line = std::string_view(text).substr(start, end - start);
                 start = end + 1;
-                if (line.starts_with(R"({"end":)")) return printer.finish();
+                if (line.starts_with(R"({"end":)")) {
+                    printer.finish();
+                    return judge_waiting_inputs(rest::parse_json(line), options.allows_waiting);
+                }
                 if (line.starts_with(R"({"error":)")) throw rest::Unreachable(text_at(rest::parse_json(line), "error"));
                 printer.print_state(line);
                 if (progress) progress->advance(1);

@@ -164,6 +164,10 @@ void release(Session& session) {
     const rest::Response response = session.change({"POST", "/v1/release"});
     const bool was_held = text_at(response.json(), "status") == "released";
     session.report(response, was_held ? "Released. The cluster is running." : "The cluster is already running.");
+    if (field(response.json(), "settled") == false)
+        complain(
+            "messages were still on their way after 10 s, so a timer may have fired before the news of your inputs "
+            "reached its process");
 }
 
 }  // namespace tandem::cli

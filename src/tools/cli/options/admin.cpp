@@ -119,6 +119,9 @@ void add_token_commands(CommandLine& line, AdminArguments& given) {
                     "It may read and acknowledge this consumer, and read nothing else")
         ->type_name("NAME")
         ->check(check_fits_header);
+    create.add_option("--as", given.token.as, "It owns that token's producers, as its successor or its twin")
+        ->type_name("OTHER")
+        ->check(check_fits_header);
     line.remote(token, "list", "List the tokens", list_tokens);
     line.remote(token, "revoke", "End a token and its streams",
                 [&](Session& session) { revoke_token(session, given.name); })

@@ -64,6 +64,8 @@ void add_backup_commands(CommandLine& line) {
         ->allow_extra_args(false)
         ->delimiter(',');
     states.add_flag("--csv", given.exported.csv, "A table in place of JSON lines");
+    states.add_flag("--allow-waiting", given.exported.allows_waiting,
+                    "Succeed even if acknowledged inputs wait at parked processes, and so are in no state");
 }
 
 }  // namespace tandem::cli

@@ -33,6 +33,9 @@ void add_process_commands(CommandLine& line) {
     CLI::Option* producer = send.add_option("--producer", given.send.producer, "Number the input as this producer's");
     producer->check(check_fits_header);
     producer->needs(send.add_option("--seq", given.send.seq, "That number, from 1")->needs(producer));
+    send.add_option("--acknowledged", given.send.acknowledged,
+                    "It has the answers through this number, and is sure of its count")
+        ->needs(producer);
     send.add_option("--key", given.send.key, "An idempotency key: a repeat within 24 hours is not applied")
         ->check(check_fits_header)
         ->excludes(producer);

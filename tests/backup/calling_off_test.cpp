@@ -1,0 +1,56 @@
+// A restored cluster is told what was called off after its backup, before it acts.
+#include <thread>
+
+#include "backup/fixture.hpp"
+
+namespace tandem::support {
+namespace {
+
+TEST(CallingOff, ReachesEveryProcessBeforeItsTimerFires) {
+    using namespace std::chrono_literals;
+    const std::vector<std::string> names{"told", "far", "killed", "erased", "bereaved", "heir", "untold"};
+    const TempFolder folder;
+    {
+        TestCluster old({.module = DUES, .boxes = 3});
+        for (const std::string& name : names) old.send("invoice/" + name, "Schedule", R"({"seconds":15})");
+        old.send("invoice/bereaved", "Watch", R"({"name":"invoice/killed"})");
+        old.send("invoice/heir", "Watch", R"({"name":"invoice/erased"})");
+        ASSERT_THAT(old.tandem({"backup", "--to", folder.path()}), prints("Backed up"));
+    }
+    const auto all_due = std::chrono::steady_clock::now() + 15s;
+    TestCluster fresh({.boxes = 3, .shards = 9});
+    ASSERT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("nothing runs"));
+    const auto outcome_of = [&](const std::string& name) { return fresh.state("invoice/" + name).at("outcome"); };
+
+    const std::string sender = lines_of(fresh.tandem({"token", "create", "field", "--role", "send"}).out).at(0);
+    EXPECT_THAT(fresh.tandem({"send", "invoice/untold", "CallOff", "{}", "--token", sender, "--timeout", "1"}),
+                fails_with("tandem release"));
+    EXPECT_THAT(fresh.tandem({"send", "invoice/told", "CallOff", R"({"way":7})"}), fails_with("way"));
+    for (const char* answer : {"saved", "duplicate"})
+        EXPECT_THAT(fresh.tandem({"send", "invoice/told", "CallOff", "{}", "--key", "k"}),
+                    AllOf(prints(answer), prints("held")));
+    const char* const long_way = R"({"way":["invoice/far","invoice/d","invoice/c","invoice/b"]})";
+    for (int copy = 0; copy < 2; ++copy)
+        EXPECT_THAT(fresh.tandem({"send", "invoice/a", "CallOff", long_way}), prints("saved"));
+    EXPECT_THAT(fresh.tandem({"kill", "invoice/killed"}), prints("Killed"));
+    EXPECT_THAT(fresh.tandem({"erase", "invoice/erased"}), prints());
+    fresh.stop_all();
+    fresh.start_all();
+    fresh.wait_healthy();
+    std::this_thread::sleep_until(all_due);
+    for (const char* name : {"told", "far", "bereaved", "heir", "untold"}) EXPECT_EQ(outcome_of(name), "") << name;
+
+    const Outcome released = fresh.tandem({"release"});
+    EXPECT_THAT(released, prints("Released"));
+    EXPECT_EQ(released.err, "");
+    EXPECT_TRUE(eventually([&] { return outcome_of("untold") == "paid"; }));
+    for (const char* name : {"told", "bereaved", "heir"}) EXPECT_EQ(outcome_of(name), "called off") << name;
+    EXPECT_EQ(outcome_of("far"), "called offcalled off");
+    for (const char* name : {"invoice/killed", "invoice/erased"})
+        EXPECT_THAT(fresh.tandem({"inspect", name}), fails_with("not running"));
+    EXPECT_THAT(fresh.tandem({"send", "invoice/untold", "CallOff", "{}", "--token", sender}), prints("saved"));
+    EXPECT_TRUE(eventually([&] { return fresh.status().at("restore").is_null(); }));
+}
+
+}  // namespace
+}  // namespace tandem::support
