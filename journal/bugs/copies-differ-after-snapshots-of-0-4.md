@@ -14,3 +14,5 @@
 - **Not ruled out.** There may be more, since only the first records that differed were read. The alert came only with a busy ring of messages and timers. That ring may add a difference, or only bring on the checkpoint that compares the copies.
 - **Open.** `format_2::leave` could level all four. That was not built, because it also runs at each `Begin` that 0.5.0 to 0.6.0 logged. A copy that replayed one would then differ from a copy with a later snapshot, in a cluster that agrees today. The shard learns its protocol only after that `Begin`, so the levelling needs an event of its own.
 - **Test.** `KnownBugSnapshotsOf04.LeadToOneStateWhicheverACopyBeginsFrom`.
+- **Since the old rules went,** 0.6.1 replays those logs for `tandem migrate`, and each copy saves its own result as a base. The test now compares the copies after that, and still finds two states of one shard.
+  The cure that remains is for every other copy to replace its state by the primary's snapshot at the upgrade, one copy at a time, as `CleanCopy` does for a box that is down. Restoring a backup should level them too, since it reads one copy.

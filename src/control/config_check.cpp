@@ -19,20 +19,14 @@ void require_same(std::string_view key, const auto& configured, const auto& stor
 
 }  // namespace
 
-void require_protocol(const Map& map, BoxId self, std::uint64_t incarnation) {
+void require_protocol(const Map& map) {
     if (can_run(newest_protocol, map.protocol)) return;
-    // A coordinator with this program raises an old protocol as it records this start. So one with an older program
-    // did.
-    const bool is_recorded = self < map.boxes.size() && map.boxes[self].incarnation == incarnation;
-    const bool is_later = map.protocol > newest_protocol;
-    if (!is_later && !is_recorded) return;
-    throw std::runtime_error(fmt::format(
-        "the cluster runs protocol {}, and Tandem {} cannot, since its own is {}. {}", map.protocol, program_version(),
-        newest_protocol,
-        is_later
-            ? "No box can go back after `tandem upgrade`"
-            : "Start this box with the version that it had, and run `tandem upgrade` first. Or stop every box, and "
-              "start them all with this version"));
+    throw std::runtime_error(fmt::format("the cluster runs protocol {}, and Tandem {} cannot, since its own is {}. {}",
+                                         map.protocol, program_version(), newest_protocol,
+                                         map.protocol > newest_protocol
+                                             ? "No box can go back after `tandem upgrade`"
+                                             : "Start this box with the version that the others have, or stop them all "
+                                               "and run `tandem migrate` on each"));
 }
 
 void require_agreement(const BoxConfig& config, const Map& map) {

@@ -6,9 +6,8 @@
 
 namespace tandem {
 
-// Throws std::runtime_error if the cluster runs a protocol that this program cannot. A map that an earlier release only
-// left on disk passes. `incarnation` is that of this start of the host.
-void require_protocol(const Map& map, BoxId self, std::uint64_t incarnation);
+// Throws std::runtime_error if the cluster runs a protocol that this program cannot.
+void require_protocol(const Map& map);
 
 // Throws std::runtime_error, naming the key that differs.
 void require_agreement(const BoxConfig& config, const Map& map);

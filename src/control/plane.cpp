@@ -36,11 +36,10 @@ void shut_out_removed_boxes(net::Listener& listener, const MapPtr& map) {
 }
 
 // Before any link opens. Null if there is none, or it is damaged.
-MapPtr take_up_stored_map(const BoxConfig& config, std::uint64_t incarnation, const MapJournal& journal,
-                          net::Listener& listener) {
+MapPtr take_up_stored_map(const BoxConfig& config, const MapJournal& journal, net::Listener& listener) {
     MapPtr stored = decode_map(journal.found());
     if (!stored) return nullptr;
-    require_protocol(*stored, config.self, incarnation);
+    require_protocol(*stored);
     require_agreement(config, *stored);
     shut_out_removed_boxes(listener, stored);
     return stored;
@@ -86,7 +85,7 @@ Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data
       listener_(listener),
       incarnation_(draw_incarnation()),
       journal_(data, config),
-      last_known_map_(take_up_stored_map(config, incarnation_, journal_, listener)),
+      last_known_map_(take_up_stored_map(config, journal_, listener)),
       mark_(config),
       found_mark_(mark_.find()),
       has_run_(found_mark_ || journal_.damaged() || !journal_.found().empty() || config.boxes.size() > config.founders),
@@ -378,7 +377,7 @@ void Control::Plane::take_lane_reports(Instant now) {
 void Control::Plane::notice_newest_map() {
     const MapPtr& map = agent_.newest();
     if (map == noticed_) return;
-    require_protocol(*map, config_.self, incarnation_);
+    require_protocol(*map);
     // The first map may be this box's own, from before an upgrade that it missed.
     if (!noticed_ || noticed_->protocol != map->protocol) require_agreement(config_, *map);
     if (noticed_) expulsions_.on_map(*noticed_, *map);

@@ -15,7 +15,7 @@ else()
 endif()
 
 include(gamblers.cmake)
-tandem_test(upgrade tandem_test_cluster ALONE Lifetime.*)
+tandem_test(upgrade tandem_control tandem_storage tandem_test_cluster ALONE Lifetime.*)
 tandem_give_strings(upgrade_test ${definitions} OTHER_MODULE="$<TARGET_FILE:switchgear1>"
                     PREVIOUS_GAMBLERS1="${folder}/gamblers1.so" PREVIOUS_GAMBLERS2="${folder}/gamblers2.so")
 add_dependencies(upgrade_test bank switchgear1 gamblers1 gamblers2)

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/os/file.hpp"
+#include "cluster/map/map_codec.hpp"
+#include "control/map_journal.hpp"
+#include "io/storage/offline.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
@@ -71,6 +74,36 @@ TEST_F(MixedCluster, BothProgramsReplayEveryKindOfEventAlike) {
     });
     play("upgraded", [] {});
     EXPECT_TRUE(eventually([&] { return cluster.status().at("parked") == 0; }));
+}
+
+TEST_F(MixedCluster, AnUpgradeEndsOnlyOnceEveryCopyHasANewBase) {
+    if (std::string_view(PREVIOUS_PROGRAM) == tandem_program()) GTEST_SKIP() << "this checkout has no git history";
+    play("before the roll", [&] { run({"split", "--to", "6"}); });
+    for (const BoxId box : cluster.boxes()) roll(box);
+    const auto ask_for_upgrade = [&] { return cluster.client().command({"POST", "/v1/upgrade"}).json(); };
+    EXPECT_EQ(ask_for_upgrade().at("needs_bases"), true);  // As if the command had been killed after its first step.
+    std::map<ShardId, Position> upgraded_after;
+    for (const BoxId box : cluster.boxes()) {
+        storage::for_each_logged_entry(cluster.data(box), [&](const Entry& entry) {
+            upgraded_after[entry.shard] = std::max(upgraded_after[entry.shard], entry.position);
+        });
+    }
+
+    run({"upgrade"});
+    const MapPtr map = decode_map(read_journaled_map(cluster.data(0)));
+    for (ShardId shard = 0; shard < map->shard_count(); ++shard) {
+        for (const Member& member : map->shards[shard].members()) {
+            const Holdings held = storage::read_holdings(cluster.data(member.box), shard);
+            EXPECT_GT(held.snapshot_position, upgraded_after.at(shard)) << shard << " on " << member.box;
+        }
+    }
+
+    // Another run must not cost the past again.
+    const json::value ended = ask_for_upgrade();
+    EXPECT_EQ(ended.at("needs_bases"), false);
+    run({"upgrade"});
+    EXPECT_EQ(ask_for_upgrade(), ended);
+    play("upgraded", [] {});
 }
 
 TEST_F(MixedCluster, ABackupOfThePreviousReleaseIsRestoredThoughADeployWouldRefuseItsModules) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "base/protocol_11.hpp"
 #include "cluster/coordinator/making.hpp"
 #include "cluster/health.hpp"
 
@@ -76,7 +77,9 @@ Refusal make(Map& map, const change::Upgrade& /*upgrade*/) {
     if (!behind.empty()) {
         return fmt::format("these boxes have not been started with the new program yet: {}", fmt::join(behind, ", "));
     }
-    map.protocol = std::max(map.protocol, newest);
+    if (newest <= map.protocol) return std::nullopt;
+    map.protocol = newest;
+    if (map.protocol >= since::bases_at_upgrades) map.since_11().upgraded_in = map.version;
     return std::nullopt;
 }
 

@@ -86,9 +86,22 @@ void put_spares(Exchange& exchange) {
     make_change(exchange, change::SetSpares{static_cast<std::uint8_t>(spares), backups == 1}, "set");
 }
 
+// `tandem upgrade` goes on to give every copy a new base, so that the next release need not replay the old protocol. It
+// does so by erasures, each of which reaches a first shard with all that stem from it.
 void post_upgrade(Exchange& exchange) {
     make_change(exchange, change::Upgrade{}, [](const Map& map) {
-        return json::object{{"status", "upgraded"}, {"protocol", map.protocol}};
+        json::object answer{{"status", "upgraded"}, {"protocol", map.protocol}};
+        const std::uint64_t upgraded_in = map.since_11().upgraded_in;
+        if (upgraded_in == 0) return answer;
+        std::uint32_t ordered = 0;
+        ErasureNumber latest = 0;
+        for (const Erasure& erasure : map.erasures) {
+            if (erasure.shard < map.first_shard_count() && erasure.number > upgraded_in) ++ordered;
+            latest = std::max(latest, erasure.number);
+        }
+        answer["needs_bases"] = ordered < map.first_shard_count();
+        answer["erasure"] = latest;
+        return answer;
     });
 }
 

@@ -38,7 +38,7 @@ void await_no_obstacle(Session& session) {
 
 // An erasure reaches every shard that stems from the same first one as the name's.
 std::vector<std::string> unused_name_in_each(std::uint32_t first_shards) {
-    const std::string prefix = "tandem upgrade/" + fresh_key();
+    const std::string prefix = "tandem-upgrade/" + fresh_key();
     std::vector<std::string> names(first_shards);
     for (std::uint64_t number = 0, found = 0; found < first_shards; ++number) {
         std::string name = fmt::format("{}-{}", prefix, number);
@@ -74,8 +74,7 @@ ErasureNumber order_new_bases(Session& session) {
     return last;
 }
 
-std::vector<std::string> renew_bases(Session& session) {
-    const ErasureNumber erasure = order_new_bases(session);
+std::vector<std::string> await_new_bases(Session& session, ErasureNumber erasure) {
     for (Instant tell_at = steady_now() + session.timeout();; std::this_thread::sleep_for(time_between_looks)) {
         const UnfinishedBoxes boxes = unfinished_in(session.status(), erasure);
         if (boxes.running.empty()) return boxes.away;

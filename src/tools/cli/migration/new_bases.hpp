@@ -14,7 +14,7 @@ std::optional<std::string> find_obstacle_to_bases(const boost::json::value& stat
 // erasure that this returns. Throws if there is still an obstacle after the session's timeout.
 ErasureNumber order_new_bases(Session& session);
 
-// Orders them, and waits for as long as a running box is saving. Returns the boxes that are away.
-std::vector<std::string> renew_bases(Session& session);
+// Waits for as long as a running box is saving. Returns the boxes that are away.
+std::vector<std::string> await_new_bases(Session& session, ErasureNumber erasure);
 
 }  // namespace tandem::cli

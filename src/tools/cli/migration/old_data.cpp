@@ -43,7 +43,11 @@ std::optional<std::string> find_old_copy(const storage::Folder& lane, std::uint3
         HeapShelf shelf;
         const std::optional<Holdings> held = storage::load_snapshot(lane, shard, serial, shelf);
         if (!held || held->snapshot.empty()) continue;  // The host repairs damage.
-        if (runtime::needs_older_rules(held->snapshot, first_shard_count)) return old_copy_of(shard);
+        try {
+            if (runtime::needs_older_rules(held->snapshot, first_shard_count)) return old_copy_of(shard);
+        } catch (const std::runtime_error&) {
+            continue;  // Likewise.
+        }
         with_snapshot.insert(shard);
     }
     for (const storage::Serial serial : listing.segments) {
@@ -63,6 +67,7 @@ std::optional<std::string> find_old_copy(const storage::Folder& lane, std::uint3
 }  // namespace
 
 std::optional<std::string> find_old_data(const std::filesystem::path& data, const BoxConfig& config) {
+    if (!std::filesystem::is_directory(data)) return std::nullopt;
     const std::string stored = read_journaled_map(data);
     if (!stored.empty() && wire::Reader(stored).get<std::uint32_t>() == map_format_of_0_4) return "0.4.0 wrote it";
     if (const MapPtr map = decode_map(stored)) {
