@@ -130,7 +130,8 @@ TEST_F(HeldRepeat, IsPurgedFromARestoredCluster) {
     ASSERT_THAT(cluster.tandem({"backup", "--to", backup.path()}), prints());
     const TestCluster restored({.module = CUSTOMERS, .boxes = 3});
     ASSERT_THAT(restored.tandem({"restore", "--from", backup.path()}), prints());
-    ASSERT_EQ(restored.call(0, keyed_input()).status, 503);
+    // The token is an admin's, so the held cluster answers it, as the repeat that it is.
+    ASSERT_THAT(restored.call(0, keyed_input()).body, testing::HasSubstr("duplicate"));
     ASSERT_THAT(restored.tandem({"release"}), prints());
     for (const BoxId box : restored.boxes())
         EXPECT_TRUE(eventually([&] { return files_that_hold(restored.data(box), secret).empty(); })) << box;

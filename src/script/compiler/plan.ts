@@ -97,7 +97,7 @@ export interface Plan {
     emitted: TypeId[];
     onlyReplies: TypeId[];
     tables: { name: string; value: TypeId }[];
-    services: { name: string; request: TypeId; reply: TypeId; is_harmless_to_repeat: boolean }[];
+    services: { name: string; request: TypeId; reply: TypeId; isHarmless: boolean }[];
     messageHooks: { earlier: TypeId; later: TypeId }[];
     readsCaller: boolean;
     deletesProperties: boolean;
@@ -237,9 +237,10 @@ export function encodePlan(plan: Plan, { code, files, origins }: Bundle): Buffer
         out.unsigned(value);
         out.nested((inner) => inner.initial(value), false);
     });
-    out.list(plan.services, ({ name, request, reply }) => {
+    out.list(plan.services, ({ name, request, reply, isHarmless }) => {
         out.text(name);
         numbers(request, reply);
+        out.flag(isHarmless);
     });
     out.list(plan.messageHooks, ({ earlier, later }) => numbers(earlier, later));
     out.flag(plan.readsCaller);
