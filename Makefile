@@ -9,7 +9,7 @@ JOBS ?= $(shell scripts/count-jobs)
 TUNED ?=
 
 RELEASE := build
-GATE = scripts/gate/gate.py --jobs $(JOBS) $(if $(LINT),--lint)
+GATE = scripts/gate/gate.py --jobs $(JOBS) $(if $(LINT),--lint) $(if $(KEEP_GOING),--keep-going)
 GATE_PACKAGES = build test $(if $(LINT),lint)
 
 define NEXT_STEPS
@@ -23,7 +23,7 @@ To keep a cluster running, and give it a reading:
 endef
 export NEXT_STEPS
 
-.PHONY: all engine librdkafka servers typescript demo simulate check test test-release test-sanitize soak lint previous install package clean
+.PHONY: all engine librdkafka servers typescript demo simulate check test test-all test-release test-sanitize soak lint previous install package clean
 .NOTPARALLEL:
 
 all:
@@ -66,13 +66,17 @@ test: engine librdkafka servers
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) plain sanitized
 
+test-all: engine librdkafka servers
+	scripts/install-packages $(GATE_PACKAGES)
+	$(GATE) plain sanitized --all
+
 test-release: engine librdkafka servers
 	scripts/install-packages $(GATE_PACKAGES)
 	$(GATE) plain
 
 test-sanitize: librdkafka servers
 	scripts/install-packages $(GATE_PACKAGES)
-	$(GATE) sanitized
+	$(GATE) sanitized --all
 
 soak:
 	scripts/install-packages build test

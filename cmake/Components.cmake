@@ -51,6 +51,11 @@ function(tandem_test name)
 
     set(properties TIMEOUT 900)
     if(tandem_test_cluster IN_LIST test_UNPARSED_ARGUMENTS)
+        if(NOT test_UNITS AND NOT TANDEM_CLUSTER_PROGRAMS)
+            # Of this folder's modules and libraries, only those that another folder depends on are then built.
+            set_property(DIRECTORY PROPERTY EXCLUDE_FROM_ALL ON)
+            return()
+        endif()
         if(NOT test_CORES)
             set(test_CORES 2)
         endif()
@@ -86,6 +91,11 @@ function(tandem_test name)
     if(test_ALONE)
         gtest_discover_tests(${name}_test ${discovery} TEST_FILTER ${test_ALONE} PROPERTIES ${properties} RUN_SERIAL ON)
     endif()
+endfunction()
+
+# tandem_only_plain(TARGET...): the sanitized build leaves out these tools, which none of its tests run.
+function(tandem_only_plain)
+    set_target_properties(${ARGN} PROPERTIES EXCLUDE_FROM_ALL ${TANDEM_SANITIZE})
 endfunction()
 
 # tandem_give_strings(TARGET NAME="TEXT"...): lets the target's sources use the constant `const char* const NAME`.

@@ -1,5 +1,6 @@
 option(TANDEM_TESTS "Build the tests" ON)
 option(TANDEM_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(TANDEM_CLUSTER_PROGRAMS "Build the test programs whose cases all start a cluster" ON)
 
 if(NOT CMAKE_BUILD_TYPE)
     set(CMAKE_BUILD_TYPE Release)

@@ -11,7 +11,6 @@ import re
 import shutil
 import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -20,21 +19,32 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from job import STARTING, create_pool
-from schedule import JOB, Test, list_tests, read_usage, write_long_tests, write_schedule
+from room import describe_lack_of_room
+from schedule import JOB, Test, list_tests, read_usage, without_dear_ones, write_long_tests, write_schedule
 
 ROOT = Path(__file__).resolve().parents[2]
 RESULTS = ROOT / "build-gate"
-PHASE_USAGE = RESULTS / "phases.tsv"
-TEST_USAGE = RESULTS / "tests.tsv"
-POOL = RESULTS / "pool"
+FAILED = RESULTS / "failed.txt"  # The tests that failed when they last ran.
 BUILDS = {"plain": ROOT / "build", "sanitized": ROOT / "build-sanitize"}
 # How GoogleTest, a fault scenario, Python's unittest and a sanitizer begin a complaint.
 COMPLAINT = re.compile(r"^(.*: Failure$|BROKEN |FAIL: |ERROR: |.*(Sanitizer|runtime error): )", re.MULTILINE)
 COMPLAINT_LENGTH = 900
-GIB = 1 << 30
-# A box takes no extra copies with under 16 GiB free, and keeps a shorter past with under a twentieth of its disk.
-ROOM_OF_A_BOX = 16 * GIB
-DATA_OF_THE_TESTS = 18 * GIB  # At their peak.
+
+
+@dataclass(frozen=True)
+class Options:
+    """`parse_options` explains each."""
+
+    builds: list[str]
+    all: bool
+    lint: bool
+    keep_going: bool
+    no_build: bool
+    no_clusters: bool
+    only_clusters: bool
+    failed: bool
+    only: str
+    jobs: int
 
 
 @dataclass
@@ -67,34 +77,30 @@ def read_first_complaint(junit: Path, test: str) -> str:
     return output[found.start() if found else -COMPLAINT_LENGTH:][:COMPLAINT_LENGTH].rstrip()
 
 
-def describe_lack_of_room() -> str:
-    """Empty if the disk on which the tests' boxes keep their data has room enough."""
-    folder = tempfile.gettempdir()
-    disk = shutil.disk_usage(folder)
-    needed = max(ROOM_OF_A_BOX, disk.total // 20) + DATA_OF_THE_TESTS
-    if disk.free >= needed:
-        return ""
-    return (f"The disk of {folder} has {disk.free // GIB} GiB free, and the cluster tests need {needed // GIB}. "
-            "Boxes that are short of room act otherwise than the tests expect. Make room, or set TMPDIR.")
-
-
 class Gate:
-    def __init__(self, jobs: int, only: str) -> None:
-        self.jobs = jobs
-        self.only = only
+    def __init__(self, options: Options) -> None:
+        self.options = options
+        self.jobs = options.jobs or int(subprocess.check_output(ROOT / "scripts/count-jobs"))
+        # A run of some tests leaves the results of the last whole one in place.
+        self.is_partial = bool(options.only or options.failed or options.only_clusters)
+        self.results = RESULTS / "partial" if self.is_partial else RESULTS
+        self.phase_usage = self.results / "phases.tsv"
+        self.test_usage = self.results / "tests.tsv"
+        self.pool = self.results / "pool"
+        self.failed_before = set(FAILED.read_text().splitlines()) if self.is_partial and FAILED.exists() else set()
         self.began = time.monotonic()
         self.phases: list[Phase] = []
         self.tests: list[Test] = []
         self.outcomes: dict[str, str] = {}
         self.complaints: dict[str, str] = {}
-        self.lack_of_room = ""
+        self.remarks: list[str] = []
 
     def run_phase(self, name: str, *command: str | Path, pooled: bool = True) -> bool:
         phase = Phase(name, time.monotonic() - self.began)
         self.phases.append(phase)
         # ccache starts each compiler through job.py, and so a file that it has cached waits for no slot.
-        settings = [f"TANDEM_POOL={POOL}", f"CCACHE_PREFIX={JOB}", f"JOBS={self.jobs}"] if pooled else []
-        with subprocess.Popen([JOB, "--record", PHASE_USAGE, name, "env", *settings, *command], cwd=ROOT,
+        settings = [f"TANDEM_POOL={self.pool}", f"CCACHE_PREFIX={JOB}", f"JOBS={self.jobs}"] if pooled else []
+        with subprocess.Popen([JOB, "--record", self.phase_usage, name, "env", *settings, *command], cwd=ROOT,
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace") as process:
             for line in process.stdout or []:
                 if line.strip() != STARTING and not re.match(r" +Start +\d+: ", line):
@@ -105,8 +111,8 @@ class Gate:
     def run_tests(self, name: str, tests: list[Test], pooled: bool) -> None:
         if not tests:
             return
-        folder = RESULTS / name.replace(" ", "-")
-        write_schedule(folder, tests, TEST_USAGE)
+        folder = self.results / name.replace(" ", "-")
+        write_schedule(folder, tests, self.test_usage)
         parallel = self.jobs if pooled else len(os.sched_getaffinity(0))
         self.run_phase(name, "ctest", "--test-dir", folder, "--parallel", str(parallel), "--output-on-failure",
                        "--no-label-summary", "--output-junit", folder / "junit.xml", pooled=pooled)
@@ -115,38 +121,67 @@ class Gate:
             if outcome == "failed":
                 self.complaints[test] = read_first_complaint(folder / "junit.xml", test)
 
+    def build(self, build: str) -> bool:
+        sanitized = build == "sanitized"
+        switches = {"TANDEM_SANITIZE": sanitized, "TANDEM_CLUSTER_PROGRAMS": self.options.all or not sanitized}
+        settings = [f"-D{name}={'ON' if is_on else 'OFF'}" for name, is_on in switches.items()]
+        return (self.run_phase(f"{build} configuration", "cmake", "-G", "Ninja", "-B", BUILDS[build], *settings)
+                and self.run_phase(f"{build} build", "cmake", "--build", BUILDS[build], "--parallel", str(self.jobs)))
+
+    def is_chosen(self, test: Test) -> bool:
+        options = self.options
+        if options.no_clusters if test.needs_cluster else options.only_clusters:
+            return False
+        return bool(re.search(options.only, test.name)) and (not options.failed or test.name in self.failed_before)
+
     def build_and_test(self, build: str) -> bool:
         """Runs the build's tests that need no cluster. Returns whether it could be built."""
-        folder = BUILDS[build]
-        sanitize = f"-DTANDEM_SANITIZE={'ON' if build == 'sanitized' else 'OFF'}"
-        if not (self.run_phase(f"{build} configuration", "cmake", "-G", "Ninja", "-B", folder, sanitize)
-                and self.run_phase(f"{build} build", "cmake", "--build", folder, "--parallel", str(self.jobs))):
+        if not (self.options.no_build or self.build(build)):
             return False
-        tests = [test for test in list_tests(folder, f"{build}:") if re.search(self.only, test.name)]
+        tests = [test for test in list_tests(BUILDS[build], f"{build}:") if self.is_chosen(test)]
+        if build == "sanitized" and not self.options.all:
+            tests = without_dear_ones(tests)
         self.tests.extend(tests)
         self.run_tests(f"{build} tests", [test for test in tests if not test.needs_cluster], pooled=True)
         return True
 
-    def run(self, builds: list[str], clusters: bool, lint: bool) -> None:
-        for folder in [RESULTS, *(BUILDS[build] / "failed-tests" for build in builds)]:
-            shutil.rmtree(folder, ignore_errors=True)
-        create_pool(str(POOL), self.jobs)
+    def run_pool(self) -> bool:
+        """Returns whether all could be built."""
+        create_pool(str(self.pool), self.jobs)
         with ThreadPoolExecutor() as threads:
-            built = [threads.submit(self.build_and_test, build) for build in builds]
-            if clusters and (ROOT / ".git").exists():
+            built = [threads.submit(self.build_and_test, build) for build in self.options.builds]
+            if not self.options.no_clusters and not self.options.no_build and (ROOT / ".git").exists():
                 built.append(threads.submit(self.run_phase, "previous release", "tests/upgrade/build-previous"))
-            if lint:
+            if self.options.lint:
                 # No test waits for the linters, so they fill the slots that the end of a build leaves free.
                 self.run_phase("lint", "TANDEM_YIELDS=1", "scripts/lint")
-        if all([each.result() for each in built]) and clusters:
-            # A cluster's own syncs would wait for all that the compilers have written.
-            self.run_phase("sync", "sync", "--file-system", ROOT, pooled=False)
-            self.lack_of_room = describe_lack_of_room()
-            self.run_tests("cluster tests", [test for test in self.tests if test.needs_cluster], pooled=False)
+        return all([each.result() for each in built])
+
+    def run(self) -> None:
+        logs = [] if self.is_partial else [BUILDS[build] / "failed-tests" for build in self.options.builds]
+        for folder in [self.results, *logs]:
+            shutil.rmtree(folder, ignore_errors=True)
+        is_built = self.run_pool()
+        cluster_tests = [test for test in self.tests if test.needs_cluster]
+        if not is_built or not cluster_tests:
+            return
+        if not self.options.keep_going and not all(phase.passed for phase in self.phases):
+            self.remarks.append(f"The {len(cluster_tests)} cluster tests did not run, since the pool has failed. "
+                                "--keep-going or KEEP_GOING=1 would run them, and so would --only-clusters now.")
+            return
+        # A cluster's own syncs would wait for all that the compilers have written.
+        self.run_phase("sync", "sync", "--file-system", ROOT, pooled=False)
+        self.run_tests("cluster tests", cluster_tests, pooled=False)
+
+    def write_results(self) -> None:
+        failed = (self.failed_before - self.outcomes.keys()) | self.complaints.keys()
+        FAILED.write_text("".join(f"{name}\n" for name in sorted(failed)))
+        if self.test_usage.exists():
+            write_long_tests(self.results / "long-tests.tsv", read_usage(self.test_usage))
 
     def print_usage_of_tests(self) -> None:
-        usage = read_usage(TEST_USAGE) if TEST_USAGE.exists() else {}
-        print(f"\nThe tests that took a second or more. {TEST_USAGE.relative_to(ROOT)} has them all.")
+        usage = read_usage(self.test_usage) if self.test_usage.exists() else {}
+        print(f"\nThe tests that took a second or more. {self.test_usage.relative_to(ROOT)} has them all.")
         print("Seconds  Processor seconds  Cores used  Cores given  Test")
         for test in sorted(self.tests, key=lambda test: test.name):
             if (used := usage.get(test.name)) and used.seconds >= 1:
@@ -154,7 +189,7 @@ class Gate:
                       f"{used.processor_seconds / used.seconds:10.1f}  {test.cores:11}  {test.name}")
 
     def print_phases(self) -> None:
-        usage = read_usage(PHASE_USAGE)
+        usage = read_usage(self.phase_usage) if self.phases else {}
         print(f"\n{'Phase':24}  Began    Took  Processor time")
         for phase in self.phases:
             used = usage[phase.name]
@@ -167,8 +202,8 @@ class Gate:
         # Last, since a service that runs the gate may keep only the end of its output.
         for name, complaint in self.complaints.items():
             print(f"{complaint}\nFAILED: {name}")
-        if self.lack_of_room:
-            print(self.lack_of_room)
+        for remark in self.remarks:
+            print(remark)
         counts = Counter(self.outcomes.values())
         print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
         if failed_phases := [phase.name for phase in self.phases if not phase.passed]:
@@ -176,19 +211,35 @@ class Gate:
         return bool(self.outcomes) and not failed_phases and not counts["failed"]
 
 
-def main() -> int:
+def parse_options() -> Options:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("builds", nargs="+", choices=BUILDS)
-    parser.add_argument("--no-clusters", action="store_true", help="leave out the tests that start a real cluster")
-    parser.add_argument("--lint", action="store_true", help="run scripts/lint too")
+    for flag, meaning in {
+        "--all": "run the long stories and every cluster test under sanitizers too",
+        "--lint": "run scripts/lint too",
+        "--keep-going": "go on though the disk lacks room, or the pool has failed",
+        "--no-build": "use the builds as they are",
+        "--no-clusters": "leave out the tests that start a real cluster",
+        "--only-clusters": "leave out the tests that do not",
+        "--failed": "run only the tests that failed when they last ran",
+    }.items():
+        parser.add_argument(flag, action="store_true", help=meaning)
     parser.add_argument("--only", default="", metavar="REGEX", help="run only the tests whose names match")
-    parser.add_argument("--jobs", type=int, help="the pool's size; by default one for each core, if memory allows")
-    options = parser.parse_args()
+    parser.add_argument("--jobs", type=int, default=0, help="the pool's size; one for each core, if memory allows")
+    return Options(**vars(parser.parse_args()))
 
-    gate = Gate(options.jobs or int(subprocess.check_output(ROOT / "scripts/count-jobs")), options.only)
-    gate.run(options.builds, clusters=not options.no_clusters, lint=options.lint)
-    if TEST_USAGE.exists():
-        write_long_tests(RESULTS / "long-tests.tsv", read_usage(TEST_USAGE))
+
+def main() -> int:
+    options = parse_options()
+    gate = Gate(options)
+    to_build = {} if options.no_build else {build: BUILDS[build] for build in options.builds}
+    if lack := describe_lack_of_room(to_build, clusters=not options.no_clusters):
+        print(lack, flush=True)
+        if not options.keep_going:
+            return 1
+        gate.remarks.append(lack)
+    gate.run()
+    gate.write_results()
     gate.print_usage_of_tests()
     gate.print_phases()
     return 0 if gate.print_verdict() else 1

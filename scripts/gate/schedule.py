@@ -9,9 +9,11 @@ from pathlib import Path
 from typing import Any
 
 from job import STARTING
+from room import with_roomy_disk
 
 JOB = Path(__file__).resolve().with_name("job.py")
-LONG_TESTS = JOB.with_name("long-tests.tsv")  # It decides only the order, so it may be out of date.
+# It decides the order of the tests, and which stories are too long to run under sanitizers every time.
+LONG_TESTS = JOB.with_name("long-tests.tsv")
 USUAL_SECONDS = 5
 LONG_SECONDS = 20
 URGENT_SECONDS = 100
@@ -22,6 +24,10 @@ class Test:
     name: str
     command: list[str]
     properties: dict[str, Any]
+
+    @property
+    def name_in_any_build(self) -> str:
+        return self.name.partition(":")[2]
 
     @property
     def needs_cluster(self) -> bool:
@@ -58,9 +64,20 @@ def read_long_tests() -> dict[str, float]:
     return {name: float(seconds) for name, seconds in rows}
 
 
+def without_dear_ones(sanitized: list[Test]) -> list[Test]:
+    """Leaves out what only `make test-all` runs under sanitizers: long stories, and cluster tests with no scenario."""
+    long_stories = {name for name in read_long_tests() if name.startswith("simulation.")}
+    return [test for test in sanitized if test.name_in_any_build.startswith("faults.")
+            or not (test.needs_cluster or test.name_in_any_build in long_stories)]
+
+
 def write_long_tests(file: Path, usage: dict[str, Usage]) -> None:
-    """Writes the list as this run has found it. A test that did not run keeps its line."""
-    measured: dict[str, float] = defaultdict(float)
+    """Writes the list as this run has found it. A test that did not run keeps its line.
+
+    A story's time is that of its sanitized run, so its plain run alone cannot take it off the list.
+    """
+    measured = defaultdict(float, {name: seconds for name, seconds in read_long_tests().items()
+                                   if name.startswith("simulation.") and f"sanitized:{name}" not in usage})
     for name, used in usage.items():
         in_any_build = name.partition(":")[2]
         measured[in_any_build] = max(measured[in_any_build], used.seconds)
@@ -70,9 +87,11 @@ def write_long_tests(file: Path, usage: dict[str, Usage]) -> None:
 
 def list_tests(build: Path, prefix: str) -> list[Test]:
     """Leaves out the one that only builds the previous release, which the gate does beside its other builds."""
+    preamble = with_roomy_disk(build)
     listing = json.loads(subprocess.check_output(["ctest", "--show-only=json-v1"], cwd=build))
     tests = [
-        Test(prefix + test["name"], test["command"], {each["name"]: each["value"] for each in test["properties"]})
+        Test(prefix + test["name"], [*preamble, *test.get("command", ["false"])],  # None, if it is not built.
+             {each["name"]: each["value"] for each in test.get("properties", [])})
         for test in listing["tests"]
     ]
     return [test for test in tests if test.properties.get("FIXTURES_SETUP") != ["previous"]]
@@ -88,7 +107,7 @@ def in_starting_order(tests: list[Test]) -> list[Test]:
     known = read_long_tests()
     seconds_of_queue: dict[str, float] = defaultdict(float)
     for test in tests:
-        seconds_of_queue[test.queue] += known.get(test.name.partition(":")[2], USUAL_SECONDS)
+        seconds_of_queue[test.queue] += known.get(test.name_in_any_build, USUAL_SECONDS)
 
     # What could outlast all the rest goes first. Then width counts, since narrow tests take each core as it comes free.
     def urgency(test: Test) -> tuple[bool, float, int, float]:

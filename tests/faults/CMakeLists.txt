@@ -6,6 +6,7 @@ target_link_libraries(walk_client PRIVATE tandem_client fmt::fmt)
 set_target_properties(walk_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 tandem_shim(false_clock)
 tandem_shim(false_disk)
+tandem_shim(roomy_disk)
 add_custom_target(faults DEPENDS tandem walk walk_again walk_client false_clock false_disk)
 
 find_package(Python3 3.11 REQUIRED)

@@ -55,7 +55,8 @@ class Box:
                        "--data", str(self.data)]
         # Strict, since the loader would go on without them, and their faults would silently do nothing.
         shims = [(build / "tests/faults" / shim).resolve(strict=True) for shim in ("false_clock.so", "false_disk.so")]
-        self._environment = {**os.environ, "LD_PRELOAD": ":".join(map(str, shims)), "FALSE_CLOCK": str(self._clock),
+        preloaded = ":".join([*map(str, shims), os.environ.get("LD_PRELOAD", "")])
+        self._environment = {**os.environ, "LD_PRELOAD": preloaded, "FALSE_CLOCK": str(self._clock),
                              "FALSE_DISK": str(self._disk_delay), "ASAN_OPTIONS": "verify_asan_link_order=0"}
         self._host: subprocess.Popen[bytes] | None = None
         self._excused: subprocess.Popen[bytes] | None = None  # A host that has been given a reason to end.

@@ -3,6 +3,7 @@
 add_library(tandem_planted OBJECT)
 target_compile_definitions(tandem_planted PUBLIC TANDEM_WITH_PLANTED_BUGS)
 target_link_libraries(tandem_planted PUBLIC tandem_sim)
+tandem_only_plain(tandem_planted)
 
 file(GLOB_RECURSE sources ${PROJECT_SOURCE_DIR}/src/*.cpp)
 foreach(source IN LISTS sources)

@@ -15,3 +15,5 @@ add_executable(national_benchmark national_benchmark.cpp)
 target_link_libraries(national_benchmark PRIVATE tandem_node)
 target_compile_definitions(national_benchmark PRIVATE NATIONAL_MODULE="$<TARGET_FILE:national>")
 add_dependencies(national_benchmark national)
+
+tandem_only_plain(runtime_benchmark national_benchmark)

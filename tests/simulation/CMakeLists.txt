@@ -5,6 +5,7 @@ target_link_libraries(tandem_trials PUBLIC tandem_sim)
 
 add_executable(tandem-simulate main.cpp)
 target_link_libraries(tandem-simulate PRIVATE tandem_planted tandem_trials)
+tandem_only_plain(tandem-simulate)
 
 tandem_test(simulation tandem_trials)
 target_sources(simulation_test PRIVATE story.cpp)

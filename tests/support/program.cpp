@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/wait.h>
 
+#include <cstdlib>
 #include <fstream>
 
 #include "base/os/file.hpp"
@@ -47,6 +48,12 @@ Outcome Program::finish(Duration timeout) {
 
 std::filesystem::path tandem_program() {
     return installation_prefix() / "bin/tandem";
+}
+
+std::vector<std::string> preloading(const std::string& shim) {
+    const char* const others = std::getenv("LD_PRELOAD");
+    return {"env", "LD_PRELOAD=" + shim + ":" + (others == nullptr ? "" : others),
+            "ASAN_OPTIONS=verify_asan_link_order=0"};
 }
 
 Outcome run_tandem(std::vector<std::string> arguments, const std::string& input) {

@@ -42,9 +42,7 @@ private:
 std::filesystem::path tandem_program();
 
 // The words to put before a command, for it to run with that library preloaded. More variables may follow them.
-inline std::vector<std::string> preloading(const std::string& shim) {
-    return {"env", "LD_PRELOAD=" + shim, "ASAN_OPTIONS=verify_asan_link_order=0"};
-}
+std::vector<std::string> preloading(const std::string& shim);
 
 Outcome run_tandem(std::vector<std::string> arguments, const std::string& input = "");
 
