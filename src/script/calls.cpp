@@ -3,7 +3,7 @@
 namespace tandem::script {
 
 const Event::Call::Entry* Event::Call::find(std::size_t number) {
-    for (const auto group : {&of_context, &of_state, &of_runtime}) {
+    for (const auto group : {&of_context, &of_state, &of_runtime, &of_sharing}) {
         const std::span<const Entry> entries = group();
         if (number < entries.size()) return &entries[number];
         number -= entries.size();

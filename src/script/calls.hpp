@@ -23,6 +23,7 @@ public:
     static std::span<const Entry> of_context();
     static std::span<const Entry> of_state();
     static std::span<const Entry> of_runtime();
+    static std::span<const Entry> of_sharing();
 
 protected:
     template <class Group, auto Method>

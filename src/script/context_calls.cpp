@@ -197,7 +197,7 @@ private:
         const void* value = nullptr;
         require(node()->calls->table(node(), event_.program_.fingerprints[next_type()], &value));
         State& state = *static_cast<State*>(const_cast<void*>(value));  // `writable_store` keeps it as it is.
-        return event_.make_object(state, event_.open_stores(state, /*is_of_table=*/true), nullptr, /*is_table=*/true);
+        return event_.read_table(state);
     }
 
     Value zone_offset() {

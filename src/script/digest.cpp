@@ -98,7 +98,7 @@ void Digest::add_items(ValueReader& reader, const Shape& shape, Place& place, st
         place.items = place.path.ends_with("[]") ? &place : &at(std::string(place.path) + "[]");
     // Writing a plain item burns too little to cover its hash as well.
     constexpr std::size_t fuel_for_an_item = 2;
-    if (shapes_[shape.type.parts.at(0).type].type.kind != Kind::structure) burn(count * fuel_for_an_item);
+    if (shapes_[shape.type.parts.at(0).type].type.kind != Kind::structure) engine_.burn(count * fuel_for_an_item);
     for (std::size_t left = count; left > 0; --left) {
         for (const description::Part& part : shape.type.parts)
             add_encoded(reader, part.type, *place.items, depth, width);
@@ -181,19 +181,14 @@ void Digest::add_package(Value value, detail::ShapeHash& hash) const {
     if (const File* const file = program_.file_at(line); file != nullptr && file->hash != 0) hash.add(file->hash);
 }
 
-// Without this, a loop of calls would meet the node's limit first.
-void Digest::burn(std::size_t fuel) const {
-    engine_.machine().raw()->fuel -= static_cast<std::int64_t>(fuel);
-}
-
 void Digest::add_name(std::string_view name, detail::ShapeHash& hash) const {
-    burn(name.size());
+    engine_.burn(name.size());
     hash.add(name);
 }
 
 void Digest::add_bytes(std::string_view bytes, detail::ShapeHash& hash) const {
     constexpr std::size_t word = sizeof(std::uint64_t);
-    burn(bytes.size() / word);
+    engine_.burn(bytes.size() / word);
     hash.add(bytes.size());
     for (std::size_t done = 0; done < bytes.size(); done += word) {
         std::uint64_t bits = 0;

@@ -43,7 +43,6 @@ private:
     void add_glance(Value value, detail::ShapeHash& hash) const;
     void add_surface(Value value, detail::ShapeHash& hash) const;
     void add_package(Value value, detail::ShapeHash& hash) const;
-    void burn(std::size_t fuel) const;
     void add_name(std::string_view name, detail::ShapeHash& hash) const;
     void add_text(std::string_view text, detail::ShapeHash& hash) const;
     void add_bytes(std::string_view bytes, detail::ShapeHash& hash) const;

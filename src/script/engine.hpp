@@ -16,6 +16,9 @@ constexpr Value tagged(std::uint32_t tag, std::uint32_t payload = 0) {
 constexpr bool has_tag(Value value, std::uint32_t tag) {
     return value >> 32U == tag;
 }
+constexpr bool is_object(Value value) {
+    return has_tag(value, engine_tag_object);
+}
 inline constexpr Value undefined = tagged(engine_tag_undefined);
 inline constexpr Value null = tagged(engine_tag_null);
 
@@ -33,15 +36,8 @@ public:
         return function(machine_.raw(), arguments...);
     }
 
-    // The same, but it burns no fuel, so that a new check takes nothing from the work that a program may do. It is
-    // only for a short look at a value that is being written, since the writing burns fuel and so bounds the looks.
-    template <class Function, class... Arguments>
-    [[nodiscard]] auto inspect(Function function, Arguments... arguments) const {
-        const std::int64_t fuel = machine_.raw()->fuel;
-        const auto result = (*this)(function, arguments...);
-        machine_.raw()->fuel = fuel;
-        return result;
-    }
+    // For the host's own work, so that a loop of calls does not meet the node's limit first.
+    void burn(std::size_t fuel) const { machine_.raw()->fuel -= static_cast<std::int64_t>(fuel); }
 
     [[nodiscard]] Machine& machine() const { return machine_; }
 
@@ -102,6 +98,7 @@ public:
         return checked((*this)(tandem_engine_item_at, array, place));
     }
 
+    [[nodiscard]] Value keep(Value value) const { return (*this)(tandem_engine_keep, value); }
     void release(Value value) const {
         if (static_cast<std::int64_t>(value) < 0) (*this)(tandem_engine_release, value);  // Others count no references.
     }

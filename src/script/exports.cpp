@@ -170,7 +170,7 @@ struct Upgrade {
             const Method& hook = its_class.plan->hooks[place];
             without_node([&](Event& event) {
                 State earlier(the_program().shapes, hook.takes);
-                earlier.load(the_program().shapes, view(saved));
+                the_program().load_state(earlier, view(saved));
                 state = its_class.initial;
                 event.upgrade(its_class, hook, earlier, state);
             });
@@ -190,7 +190,7 @@ struct Convert {
         const Class* const its_class = class_of(type);
         if (its_class == nullptr || !program.has_flows(its_class->initial)) return;
         State state = its_class->initial;
-        state.load(program.shapes, bytes);
+        program.load_state(state, bytes);
         rehearse(*its_class, state, nullptr, nullptr);
     }
 
@@ -229,7 +229,7 @@ void save(const void* object, abi::Output* out) noexcept {
 }
 
 Status load_saved(void* object, abi::Bytes saved, abi::Output* error) noexcept {
-    return attempt(error, [&] { static_cast<State*>(object)->load(the_program().shapes, view(saved)); });
+    return attempt(error, [&] { the_program().load_state(*static_cast<State*>(object), view(saved)); });
 }
 
 Status handle(void* object, abi::Context* node, abi::Bytes message, abi::Output* error) noexcept {

@@ -36,10 +36,8 @@ struct Shape {
     std::vector<description::Enumerator> numbered_members;
     std::string tag;                       // Of a variant: the field that tells its structs apart.
     std::vector<std::uint32_t> key_order;  // Of a struct whose object has its fields in another order: their places.
-    bool keeps_key_order = false;          // The program can tell each object's own order.
 };
-TANDEM_FIELDS(Shape, type, form, numbers, texts, choices, enum_name, enumerators, numbered_members, tag, key_order,
-              keeps_key_order)
+TANDEM_FIELDS(Shape, type, form, numbers, texts, choices, enum_name, enumerators, numbered_members, tag, key_order)
 
 // A handler, or a hook that takes an earlier state.
 struct Method {
@@ -60,11 +58,12 @@ struct ProcessPlan {
     std::vector<TypeId> parts_of_asks;  // What it accepts for the sake of its async handlers.
     std::vector<TypeId> internal;
     std::vector<TypeId> starts_on;
+    std::vector<std::string> ignores_late;  // The names of replies.
     std::uint64_t keep_output_seconds = 0;
     std::optional<std::uint64_t> keep_output_records;
 };
-TANDEM_FIELDS(ProcessPlan, name, state, handlers, hooks, parts_of_asks, internal, starts_on, keep_output_seconds,
-              keep_output_records)
+TANDEM_FIELDS(ProcessPlan, name, state, handlers, hooks, parts_of_asks, internal, starts_on, ignores_late,
+              keep_output_seconds, keep_output_records)
 
 struct TablePlan {
     std::string name;
@@ -112,9 +111,10 @@ struct OwnTypes {
     TypeId undelivered = 0;
     TypeId awaited = 0;     // The purpose of an async handler's ask, and the message of its sleep.
     TypeId flows = 0;       // The last field of a process that has async handlers.
-    TypeId key_orders = 0;  // The field before that, in a process that keeps them.
+    TypeId notes = 0;       // The field before that, in a process that can hold objects.
+    TypeId key_orders = 0;  // The same field as 0.6.1 had it, in the state that a hook takes.
 };
-TANDEM_FIELDS(OwnTypes, timer, asker, exited, undelivered, awaited, flows, key_orders)
+TANDEM_FIELDS(OwnTypes, timer, asker, exited, undelivered, awaited, flows, notes, key_orders)
 
 struct Plan {
     std::vector<Shape> shapes;

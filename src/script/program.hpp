@@ -2,7 +2,8 @@
 // needs. It never changes afterwards.
 #pragma once
 
-#include "script/state.hpp"
+#include "script/constants.hpp"
+#include "script/layout.hpp"
 #include "script/watch.hpp"
 
 namespace tandem::script {
@@ -26,16 +27,24 @@ struct Program {
         return !state.stores.empty() && state.stores.back().type == plan.own.flows;
     }
 
+    [[nodiscard]] bool is_notes(const Store& store) const {
+        return store.type == plan.own.notes || store.type == plan.own.key_orders;
+    }
+
     // Null unless it has that field.
-    [[nodiscard]] Store* key_orders_of(State& state) const {
-        const auto found = std::ranges::find(state.stores, plan.own.key_orders, &Store::type);
-        return found == state.stores.end() ? nullptr : &*found;
+    [[nodiscard]] Store* notes_of(State& state) const {
+        const std::size_t place = count_declared_stores(state);
+        return place < state.stores.size() && is_notes(state.stores[place]) ? &state.stores[place] : nullptr;
     }
 
     // Tandem's own come after them.
-    [[nodiscard]] std::size_t count_declared_stores(State& state) const {
-        return state.stores.size() - (has_flows(state) ? 1 : 0) - (key_orders_of(state) != nullptr ? 1 : 0);
+    [[nodiscard]] std::size_t count_declared_stores(const State& state) const {
+        const std::size_t count = state.stores.size() - (has_flows(state) ? 1 : 0);
+        return count > 0 && is_notes(state.stores[count - 1]) ? count - 1 : count;
     }
+
+    // A process, a table or the state that a hook takes. It throws as Layout::adopt does, and Malformed.
+    void load_state(State& state, std::string_view saved) const;
 
     // Of a place in the bundle. Null for what the bundler has put before all files.
     [[nodiscard]] const Origin* origin_at(std::uint32_t line, std::uint32_t column) const;
@@ -48,13 +57,16 @@ struct Program {
     std::vector<Class> classes;
     Watch variables;  // All in the image that an event can reach, and must not change.
     Image image;
+    Constants constants;
+    std::map<TypeId, Layout> layouts;  // For each class, and each state that a hook takes.
+    EngineAddress end_of_image = 0;
 
     // What runtime/main.ts returns, and some of its members.
     Value runtime = undefined;
     Value context = undefined;
     Value open_store = undefined;
     Value close_store = undefined;
-    Value is_unseen_field = undefined;
+    Value to_bigint = undefined;
     Value start_flow = undefined;
     Value resume_flow = undefined;
 };

@@ -1,13 +1,10 @@
 #include "script/state.hpp"
 
 namespace tandem::script {
-namespace {
 
 bool has_text_keys(const Shapes& shapes, const Store& store) {
     return shapes[shapes[store.type].type.parts[0].type].type.kind == Kind::text;
 }
-
-}  // namespace
 
 StoreKey read_key(const Shapes& shapes, const Store& store, detail::Input& in) {
     StoreKey key;
@@ -19,50 +16,15 @@ void write_key(const Shapes& shapes, const Store& store, const StoreKey& key, ab
     has_text_keys(shapes, store) ? detail::put(out, key.text) : detail::put(out, key.number);
 }
 
-// Such as "orders/a" or "days/5".
-StoreKey KeptOrders::name_of(const StoreKey& key) const {
-    return {0, std::string(store_) + "/" + (key.number == 0 ? key.text : std::to_string(key.number))};
-}
-
-auto KeptOrders::entries() const {
-    StoreKey bound = name_of({});
-    const auto first = all_->entries.lower_bound(bound);
-    ++bound.text.back();
-    return std::ranges::subrange(first, all_->entries.lower_bound(bound));
-}
-
-std::optional<KeyOrders> KeptOrders::find(const StoreKey& key) const {
-    if (all_ == nullptr) return std::nullopt;
-    const auto found = all_->entries.find(name_of(key));
-    return found == all_->entries.end() ? std::nullopt : std::optional(KeyOrders(found->second));
-}
-
-void KeptOrders::keep(const KeyOrders& orders, const StoreKey& key) const {
-    if (all_ == nullptr) return;
-    if (std::string encoded = orders.encode(); encoded.empty()) {
-        all_->entries.erase(name_of(key));
-    } else {
-        all_->entries[name_of(key)] = std::move(encoded);
-    }
-}
-
-void KeptOrders::clear() const {
-    if (all_ == nullptr) return;
-    const auto own = entries();
-    all_->entries.erase(own.begin(), own.end());
-}
-
-void KeptOrders::copy_from(const KeptOrders& other) const {
-    clear();
-    if (all_ == nullptr || !other) return;
-    for (const auto& [name, encoded] : other.entries())
-        all_->entries[name_of({0, name.text.substr(other.store_.size() + 1)})] = encoded;
-}
-
 State::State(const Shapes& shapes, TypeId its_type) : type(its_type) {
     for (const description::Part& field : shapes[type].type.parts) {
-        if (shapes[field.type].form == Form::store) stores.push_back({field.type, {}});
+        if (shapes[field.type].form == Form::store) stores.push_back({field.type, &field.name, {}});
     }
+}
+
+const Store* State::find_store(std::string_view name) const {
+    const auto found = std::ranges::find_if(stores, [&](const Store& store) { return *store.name == name; });
+    return found == stores.end() ? nullptr : &*found;
 }
 
 void State::load(const Shapes& shapes, std::string_view bytes) {
@@ -90,6 +52,24 @@ void State::save(const Shapes& shapes, abi::Output& out) const {
             write_key(shapes, store, key, out);
             detail::put_bytes(out, value.data(), value.size());
         }
+    }
+}
+
+std::string spell_entry(const Shapes& shapes, const State& state, const Store& store, const StoreKey& key) {
+    const std::string spelled = has_text_keys(shapes, store) ? spell_text(key.text) : std::to_string(key.number);
+    return shapes[state.type].type.name + "." + *store.name + "[" + spelled + "]";
+}
+
+void vet_entries(const Shapes& shapes, const State& state, const Store& store) {
+    const std::vector<description::Part>& parts = shapes[store.type].type.parts;
+    for (const auto& entry : store.entries) {
+        detail::Scratch key;
+        write_key(shapes, store, entry.first, key);
+        Misfit::within([&] { return spell_entry(shapes, state, store, entry.first); },
+                       [&] {
+                           ValueReader(shapes, key.view(), ValueReader::Purpose::vetting).read(parts[0].type);
+                           ValueReader(shapes, entry.second, ValueReader::Purpose::vetting).read(parts[1].type);
+                       });
     }
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "script/values.hpp"
 
@@ -16,37 +17,18 @@ struct StoreKey {
 };
 
 struct Store {
+    using Entries = std::map<StoreKey, std::string>;  // The values are encoded.
+
     TypeId type = 0;
-    std::map<StoreKey, std::string> entries;  // The values are encoded.
+    const std::string* name = nullptr;  // Of its field.
+    Entries entries;
 };
 
+bool has_text_keys(const Shapes& shapes, const Store& store);
 StoreKey read_key(const Shapes& shapes, const Store& store, detail::Input& in);
 void write_key(const Shapes& shapes, const Store& store, const StoreKey& key, abi::Output& out);
 
-// The entries of a process's `keyOrders` that belong to one of its Stores, or else to its other fields.
-class KeptOrders {
-public:
-    KeptOrders() = default;
-    // `all` is null if the process has no such field.
-    explicit KeptOrders(Store* all, std::string_view store = {}) : all_(all), store_(store) {}
-
-    explicit operator bool() const { return all_ != nullptr; }
-
-    // The process's other fields have the empty key.
-    [[nodiscard]] std::optional<KeyOrders> find(const StoreKey& key = {}) const;
-    void keep(const KeyOrders& orders, const StoreKey& key = {}) const;
-    void clear() const;
-    void copy_from(const KeptOrders& other) const;
-
-private:
-    [[nodiscard]] StoreKey name_of(const StoreKey& key) const;
-    [[nodiscard]] auto entries() const;
-
-    Store* all_ = nullptr;
-    std::string_view store_;
-};
-
-// The compiler puts a struct's Stores after its other fields, and `keyOrders` and `flows` after those.
+// The compiler puts a struct's Stores after its other fields, and the notes and `flows` after those.
 struct State {
     State() = default;
     // With no entries, and no `fields` yet.
@@ -59,9 +41,18 @@ struct State {
         return shapes[type].type.parts.size() - stores.size();
     }
 
+    // Null if there is none.
+    [[nodiscard]] const Store* find_store(std::string_view name) const;
+    Store* find_store(std::string_view name) { return const_cast<Store*>(std::as_const(*this).find_store(name)); }
+
     TypeId type = 0;
     std::string fields;  // All but the Stores, encoded.
     std::vector<Store> stores;
 };
+
+// Such as `Shop.orders["a"]`.
+std::string spell_entry(const Shapes& shapes, const State& state, const Store& store, const StoreKey& key);
+// Throws Misfit unless TypeScript can hold each key and each value.
+void vet_entries(const Shapes& shapes, const State& state, const Store& store);
 
 }  // namespace tandem::script

@@ -1,6 +1,6 @@
 #include <set>
 
-#include "script/values.hpp"
+#include "script/objects.hpp"
 
 namespace tandem::script {
 namespace {
@@ -29,6 +29,32 @@ bool ValueReader::was_small() const {
 }
 
 Value ValueReader::read(TypeId type, Width width) {
+    if (notes_ == nullptr || !is_of_objects(shapes_[type])) return read_bytes(type, width);
+    const Notes::Cursor::Noted noted = notes_->read_object();
+    if (engine_ == nullptr || objects_ == nullptr || (noted.id == 0 && noted.extra == nullptr))
+        return read_bytes(type, width);
+    const Value known = objects_->find_read(noted.id, type);
+    if (known == undefined) return objects_->meet(noted, type, read_bytes(type, width));
+    const Engine* const engine = std::exchange(engine_, nullptr);
+    const std::size_t before = values_;
+    checks_ = false;
+    read_bytes(type, width);
+    checks_ = true;
+    engine_ = engine;
+    engine->burn(values_ - before);
+    return known;
+}
+
+Value ValueReader::read_part(const description::Type& holder, std::size_t part, Width width) {
+    const TypeId type = holder.parts[part].type;
+    if (notes_ == nullptr || !can_hold_objects(shapes_, type)) return read_bytes(type, width);
+    Notes::Cursor* const outer = std::exchange(notes_, &notes_->within(holder, part));
+    const Value value = read(type, width);
+    notes_ = outer;
+    return value;
+}
+
+Value ValueReader::read_bytes(TypeId type, Width width) {
     ++values_;
     const Shape& shape = shapes_[type];
     switch (shape.type.kind) {
@@ -110,35 +136,43 @@ Value ValueReader::read_parts(TypeId type) {
     if (shape.type.kind == Kind::variant) {
         const std::uint64_t place = in_.varint();
         if (place >= parts.size()) throw Malformed();
-        const KeyOrders::Step step(orders_, parts[place].name);
-        return read(parts[place].type);
+        return read_part(shape.type, place);
     }
-    if (shape.type.kind == Kind::structure) {
-        const Value object = engine_ == nullptr ? undefined : (*engine_)(tandem_engine_new_object, undefined);
-        read_fields(type, parts.size(), object, /*omits_undefined=*/true);
-        return object;
-    }
+    if (shape.type.kind == Kind::structure) return read_struct(type);
     return shape.form == Form::typed_array ? read_typed_array(shapes_[parts[0].type]) : read_items(shape);
 }
 
 void ValueReader::read_fields(TypeId type, std::size_t count, Value object, bool omits_undefined) {
-    const std::vector<description::Part>& fields = shapes_[type].type.parts;
-    if (fields.empty() && in_.flag()) throw Malformed();
-    const auto define = [&](std::size_t place, Value value) {
+    const description::Type& root = shapes_[type].type;
+    if (root.parts.empty() && in_.flag()) throw Malformed();
+    for (std::size_t place = 0; place < count; ++place) {
+        const Value value =
+            Misfit::within([&] { return "." + root.parts[place].name; }, [&] { return read_part(root, place); });
         if (engine_ != nullptr && !(omits_undefined && value == undefined))
             (*engine_)(tandem_engine_define, object, shapes_.field_names[type][place], value);
-    };
-    const std::vector<std::uint32_t>& key_order =
-        orders_ == nullptr ? shapes_[type].key_order : orders_->recall(shapes_[type]);
-    std::vector<Value> values;
-    values.reserve(key_order.size());
-    for (std::size_t place = 0; place < count; ++place) {
-        const description::Part& field = fields[place];
-        const KeyOrders::Step step(orders_, field.name);
-        const Value value = Misfit::within([&] { return "." + field.name; }, [&] { return read(field.type); });
-        key_order.empty() ? define(place, value) : values.push_back(value);
     }
-    for (const std::uint32_t place : key_order) define(place, values.at(place));
+}
+
+Value ValueReader::read_struct(TypeId type) {
+    const description::Type& its = shapes_[type].type;
+    const Value object = engine_ == nullptr ? undefined : (*engine_)(tandem_engine_new_object, undefined);
+    const std::vector<std::uint32_t>* order =
+        notes_ == nullptr || its.parts.size() < 2 ? nullptr : notes_->read_order(its);
+    if (order == nullptr) order = objects_ == nullptr ? &shapes_[type].key_order : &objects_->usual_order(type).places;
+    if (order->empty() || engine_ == nullptr) {
+        read_fields(type, its.parts.size(), object, /*omits_undefined=*/true);
+        return object;
+    }
+    std::vector<Value> values;
+    values.reserve(its.parts.size());
+    for (std::size_t place = 0; place < its.parts.size(); ++place)
+        values.push_back(
+            Misfit::within([&] { return "." + its.parts[place].name; }, [&] { return read_part(its, place); }));
+    for (const std::uint32_t place : *order) {
+        if (values.at(place) != undefined)
+            (*engine_)(tandem_engine_define, object, shapes_.field_names[type][place], values[place]);
+    }
+    return object;
 }
 
 Value ValueReader::read_typed_array(const Shape& item) {
@@ -166,10 +200,9 @@ Value ValueReader::read_items(const Shape& shape) {
     const Width width = kind == Kind::list || kind == Kind::set ? Width::full : Width::compact;
     const std::size_t count = kind == Kind::tuple ? parts.size() : in_.count(1);
     for (std::size_t place = 0; place < count && in_.ok(); ++place) {
-        const KeyOrders::Step part(orders_, kind, place);
         const auto read_item = [&] {
             const char* const start = in_.position();
-            const Value item = read(parts[kind == Kind::tuple ? place : 0].type, width);
+            const Value item = kind == Kind::tuple ? read_part(shape.type, place) : read(parts[0].type, width);
             if (looks_for_repeats && !keys.emplace(start, in_.position()).second)
                 throw Misfit("unlike the others", "a repeat");
             const Value mapped = kind == Kind::map ? read(parts[1].type) : undefined;

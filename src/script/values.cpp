@@ -34,6 +34,17 @@ std::string describe_integer(const Shape& shape) {
 
 }  // namespace
 
+UsualOrder::UsualOrder(const Engine& engine, std::span<const EngineName> fields, std::vector<std::uint32_t> its_places)
+    : places(std::move(its_places)), ranks(fields.size()) {
+    std::vector<EngineName> in_order;
+    for (std::uint32_t rank = 0; rank < fields.size(); ++rank) {
+        const std::uint32_t place = places.empty() ? rank : places[rank];
+        ranks[place] = rank;
+        in_order.push_back(fields[place]);
+    }
+    if (!fields.empty()) names = engine.copy_in({reinterpret_cast<const char*>(in_order.data()), fields.size_bytes()});
+}
+
 bool Shapes::are_alike(TypeId one, TypeId other) const {
     const auto outside_of = [&](TypeId type) {
         Shape shape = list[type];

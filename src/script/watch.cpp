@@ -3,10 +3,10 @@
 namespace tandem::script {
 
 // The nearest parts come first, so that a change is blamed on the variable that leads to it most directly.
-std::uint32_t Watch::add(const Engine& engine, Value root, const Exemption& is_exempt) {
+void Watch::add(const Engine& engine, Value root, const Exemption& is_exempt) {
     engine.machine().raw()->watch = this;
     way_ = {};
-    const std::uint32_t walk = engine(tandem_engine_walk_from, root);
+    engine(tandem_engine_walk_from, root);
     for (std::size_t next = 0; next < parts_.size();) {
         const auto [address, way] = parts_[next++];
         const std::uint32_t line = is_exempt ? engine(tandem_engine_line_of_maker, address) : 0;
@@ -14,7 +14,19 @@ std::uint32_t Watch::add(const Engine& engine, Value root, const Exemption& is_e
         engine(line != 0 && is_exempt(line) ? tandem_engine_mark_part_as_scratch : tandem_engine_look_into, address);
     }
     parts_.clear();
-    return walk;
+}
+
+void Watch::add_except(const Engine& engine, Value root, const std::function<bool(Value)>& is_left_out) {
+    engine.machine().raw()->watch = this;
+    way_ = {};
+    engine(tandem_engine_walk_from, root);
+    for (std::size_t next = 0; next < parts_.size();) {
+        const auto [address, way] = parts_[next++];
+        way_ = way;
+        const Value object = engine(tandem_engine_object_at, address);
+        if (object == undefined || !is_left_out(object)) engine(tandem_engine_look_into, address);
+    }
+    parts_.clear();
 }
 
 void Watch::found_part(EngineAddress address, EngineName variable) {

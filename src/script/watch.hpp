@@ -21,8 +21,9 @@ public:
 
     // Remembers all that the value leads to, but for what is marked as scratch. Before there is an image, that includes
     // the language's own objects. Afterwards it leaves out the image, which has a Watch of its own.
-    // Returns the walk's number.
-    std::uint32_t add(const Engine& engine, Value root, const Exemption& is_exempt = {});
+    void add(const Engine& engine, Value root, const Exemption& is_exempt = {});
+    // Likewise, but it does not look into an object for which `is_left_out` holds.
+    void add_except(const Engine& engine, Value root, const std::function<bool(Value object)>& is_left_out);
 
     [[nodiscard]] std::optional<Way> find_change(const Machine& machine) const;
     // Lets Machine::has_changed look at these bytes.

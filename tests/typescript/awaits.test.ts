@@ -165,6 +165,7 @@ test("a reply that comes after its timeout goes to the handler for late ones, an
                 static async onPing(ctx: Flow<Echo>, { text }: Ping): Promise<Pong> { await ctx.sleep(500); return { text }; }
             }
             export class Deaf {
+                static options = { ignoresLate: ["Pong"] };
                 heard: string[] = [];
                 static async onGo(ctx: Flow<Deaf>, _: Go): Promise<void> {
                     await ctx.ask<Ping, Pong>("echo/1", { text: "asked" }, 1).catch(() => undefined);
@@ -238,5 +239,23 @@ test("a reply to a handler that an operator has ended is a late one", async () =
     await shops.resume("shop/1", { skip: true });
     await shops.runFor(6000);
     assert.deepEqual(await shops.state("shop/1"), { late: 1, flows: {} });
+    await shops.close();
+});
+
+test("a late reply that nothing provides for is refused by the build, or else parks its process", async () => {
+    const program = (ask: string): string => `import type { Flow } from "tandem";
+        interface Go {} interface Pay {} interface Receipt {}
+        export class Bank { static async onPay(ctx: Flow<Bank>, _: Pay): Promise<Receipt> { await ctx.sleep(5000); return {}; } }
+        export class Shop { static async onGo(ctx: Flow<Shop>, _: Go): Promise<void> { ${ask}; } }`;
+    const ask = `await ctx.ask<Pay, Receipt>("bank/1", {}, 1)`;
+    for (const goesOn of [`try { ${ask}; } catch {}`, `${ask}.catch(() => undefined)`])
+        await assert.rejects(buildText(program(goesOn)), /:4: Shop asks for Receipt, .*onLateReceipt.*ignoresLate/);
+    // This one goes on after its timeout only because an operator skips that.
+    const shops = await TestCluster.start(await buildText(program(ask)));
+    await shops.submit("shop/1", "Go");
+    await shops.runFor(2000);
+    await shops.resume("shop/1", { skip: true });
+    await shops.runFor(6000);
+    assert.match((await shops.whyParked("shop/1")) ?? "", /Receipt came after its ask had ended.*onLateReceipt/);
     await shops.close();
 });

@@ -9,8 +9,6 @@ const withBody = (body: string): string => `export class P { onGo(ctx: Context, 
 const withFlow = (body: string): string =>
     `export class P { n = 0; static async onGo(ctx: Flow<P>, go: Go) { ${body} } }`;
 
-const withJobs = (body: string): string => withFlow(body).replace("n = 0", "all: Go[] = []");
-
 /** Each program is one line, the second of its file. */
 const refused: [string, RegExp][] = [
     [withBody("go.n = 'one';"), /\(2,\d+\): error TS2322/],
@@ -42,7 +40,6 @@ const refused: [string, RegExp][] = [
     ],
     [`export class P { ${handler} onAgain(ctx: Context, go: Go) {} }`, /:2: onGo and onAgain both handle Go/],
     [withFlow("let n = 0; ctx.state((p) => { n = p.n; });"), /:2: ctx\.state changes n, which would be forgotten/],
-    [withFlow("const all: number[] = []; ctx.state((p) => all.push(p.n));"), /:2: ctx\.state changes all/],
     [withFlow("const leaked = ctx.state((p) => p);"), /:2: The result of ctx\.state cannot be stored/],
     [withField("n = 0; upgrade(old: { n: number }) {}"), /:2: this needs a named interface/],
     [`interface Old { n: number } ${withField("n = 0; upgrade(old: Old) {}")}`, /:2: .* would run at every deploy/],
@@ -64,19 +61,8 @@ const refused: [string, RegExp][] = [
         `const Base: new () => object = class { #n = 1; n() { return this.#n; } }; export class P extends Base { ${handler} }`,
         /field #n, which cannot/,
     ],
-    [withJobs("ctx.state((p) => p.all.indexOf(go));"), /:2: this compares objects by their identity/],
-    [
-        withJobs("const one = ctx.state((p) => p.all[0]); ctx.state((p) => p.all.some((each) => each !== one));"),
-        /their identity/,
-    ],
-    [withJobs("ctx.state((p) => p.all).includes(ctx.state((p) => p.all[0]!));"), /their identity/],
-    [`const usual = { n: 1 }; ${withField("x = usual; is() { return this.x === usual; }")}`, /their identity/],
     [withField("x: Record<Int, Int> = {}"), /:2: P\.x cannot be stored: an object's keys are strings/],
     [withField("x: Record<`day${number}`, Int> = {}"), /:2: P\.x cannot be stored: an object's keys are strings/],
-    [
-        `const has = (all: Go[], one: Go) => all.includes(one); ${withJobs("ctx.state((p) => has(p.all, go));")}`,
-        /their identity/,
-    ],
     ["export class P {}", /exports no class with a handler/],
 ];
 
@@ -154,17 +140,6 @@ await describe("tandem build", { concurrency: 4 }, () => {
     test("takes lodash, which reads the clock as it loads", async () => {
         write("node_modules/lodash-es/_shortOut.js", "var nativeNow = Date.now; export const stamp = nativeNow();");
         await buildText(`${head} import "lodash-es/_shortOut.js"; ${withField("")}`);
-    });
-
-    test("takes objects of classes, and comparisons of objects, that are as in JavaScript", async () => {
-        const body = `const mine = [go], areSame = (one: Go, other: Go) => one === other || one.n === other.n;
-            ctx.state((p) => p.all.some((each) => areSame(each, go)));
-            ctx.state((p) => { const first = p.all[0]!; return p.all.indexOf(first) + mine.indexOf(go); });
-            ctx.state((p) => Object.values(p.all).indexOf(p.all[0]!));
-            ctx.state((p) => { p.all.push([go].reduce((one) => one)); return p.all.indexOf(go); });
-            ctx.state((p) => { p.all.push(go); return p.all.indexOf(go); });
-            ctx.state((p) => p.all.some((each) => each.n === go.n));`;
-        await buildText(`${head} class Made { n = 1 } ${withJobs(body).replace("= []", "= [new Made()]")}`);
     });
 
     test("refuses a file that is missing", () => assert.rejects(buildFile("absent.ts"), /there is no file absent\.ts/));

@@ -1,38 +1,13 @@
 // What passes between an async handler and its process is as in JavaScript, or else it is an error.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { buildEdited, buildFile, read, TestCluster } from "./support.js";
+import { buildEdited, buildFile, TestCluster } from "./support.js";
 
 const module = await buildFile("exact.ts");
 const cluster = await TestCluster.start(module);
-const desks = await TestCluster.start(await buildFile("meddled.ts"), { boxes: 3 });
 
 async function attempt(what: string): Promise<string> {
     return (await cluster.call<{ text: string }>(`shop/${what}`, "Try", { what })).text;
-}
-
-const fields = { "in a Store": "orders", "at once": "last", "in an array": "queue", "in a Map": "notes" };
-const inOrders = [
-    "beside another change",
-    "before a wait",
-    "at once, after a wait",
-    "beside a history",
-    "after a move",
-    "in a field that has changed",
-    "in one of two places",
-];
-for (const [how, field] of Object.entries({
-    ...fields,
-    "in a date": "marks",
-    "in an item that has changed": "queue",
-    "in a list that has grown": "settings",
-    ...Object.fromEntries(inOrders.map((how) => [how, "orders"])),
-})) {
-    test(`a change to an object that the process has taken is an error if it is lost ${how}`, () =>
-        assert.rejects(
-            attempt(`lost ${how}`),
-            new RegExp(`changed after ctx.state had put it into the field ${field}`),
-        ));
 }
 
 for (const what of [
@@ -43,7 +18,6 @@ for (const what of [
     "counted in both, of which one was ahead",
     "stored again, and then changed in the process",
     "many items stored again",
-    "filled afresh for each place",
     "stored in bulk",
     "changed in both",
     "taken out first",
@@ -52,20 +26,6 @@ for (const what of [
     "exited",
 ])
     test(`a handler may change its object: ${what}`, async () => assert.equal(await attempt(what), "sent"));
-
-for (const [, what = ""] of read("meddled.ts").matchAll(/^ {4}"(.*?)": /gm)) {
-    test(`a change to an object with no id, whose copy another event has had: ${what}`, async () => {
-        const outcome = await desks.call(`desk/${what}`, "Try", { what }).then(() => "it ended", String);
-        assert.match(outcome, what.startsWith("lost") ? /changed after ctx.state had put it/ : /it ended/);
-    });
-}
-
-test("a change is an error as soon as the rest of its handler cannot store it", async () => {
-    for (const what of ["new", "paid"]) await cluster.submit(`till/${what}`, "Try", { what });
-    await cluster.runFor(3000);
-    assert.equal(await cluster.whyParked("till/new"), null);
-    assert.match((await cluster.whyParked("till/paid")) ?? "", /put it into the field open/);
-});
 
 test("a result keeps the fields that its type lacks, also through a deploy", async () => {
     await cluster.submit("shop/wider", "Try", { what: "wider" });

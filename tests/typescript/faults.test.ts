@@ -46,12 +46,11 @@ parks("probe", "borrowed", "variable seen holds was changed");
 parks("probe", "counter", "variable lastId holds was changed", 'scratchPackage("keeping")');
 parks("probe", "builtIn", `one of the language's own objects, was changed ${handler}`);
 parks("probe", "table", `a table is read-only, and was changed, ${handler}`);
-parks("probe", "wider", "Probe.link must be an object with only its declared fields", "the field weight");
-parks("probe", "stored", "a Store's value must be an object with only its declared fields", at("stored:"));
+parks("probe", "stored", 'Probe.links["a"].next must be an object, but is 5', handler);
 parks("probe", "fractional", "Probe.names must be an array and no more, but is one with the property 0.5");
 parks("probe", "negative", "the property -1, which would be forgotten");
 parks("probe", "subclass", "Probe.counts must be a Map and no more", "the property most");
-parks("probe", "label", "the property label", at("label:"));
+parks("probe", "label", "the property label", handler);
 parks("probe", "static", "'made' is read-only", at("static:"));
 parks("probe", "global", "not extensible", at("global:"));
 parks("probe", "undeclared", "not extensible", at("undeclared:"));
@@ -76,17 +75,13 @@ parks("sleeper", "state", "nothing to divide by, at helper.ts:2");
 parks("sleeper", "odd error", "no replay can throw me", at("odd error"));
 parks("sleeper", "late", "can refuse only before it first waits", at('=== "late"'));
 parks("sleeper", "leak by closure", "ctx.state changed count, which would be forgotten", at("by closure"));
-parks("sleeper", "leak by alias", "ctx.state changed rows", at("by alias"));
-parks("sleeper", "leak by argument", "ctx.state changed tally", at("by argument"));
-parks("sleeper", "leak by this", "ctx.state changed this", at("raiseIn(ctx:"));
 for (const [how, variable] of Object.entries({
-    ...{ "#private": "secret", package: "queue", generator: "numbers", iterator: "items", keys: "keys", size: "many" },
-    ...{ "foreign closure": "inner", "reused address": "inner", bytes: "bytes", date: "day", "weak set": "weak" },
+    ...{ "#private": "secret", generator: "numbers", iterator: "items", keys: "keys" },
+    ...{ "foreign closure": "inner", "reused address": "inner", "weak set": "weak" },
 })) {
     parks("sleeper", `leak by ${how}`, `ctx.state changed ${variable},`, at(`leak by ${how}`));
 }
 parks("sleeper", "leak by module", "variable inner holds was changed in ctx.state");
-parks("sleeper", "copy", "a result of ctx.state was changed, which does not change the process");
 parks("sleeper", "async", "ctx.state left a promise unfinished", at('=== "async"'));
 parks("sleeper", "rejected", "ctx.state left a promise unfinished", at('=== "rejected"'));
 

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { buildText, read, TestCluster } from "./support.js";
+import { buildText, read, TestCluster, write } from "./support.js";
 
 test("the test cluster refuses what a gateway would, such as a new union in a timer", async () => {
     const source = read("mixed.ts").replace(/class Desk.*class Meter/s, "class Meter");
@@ -26,5 +26,44 @@ test("a message that both languages take is vetted by its receiver's type", asyn
     await cluster.submit("desk/1", "Usage", usage);
     const refusal = /an input was refused.*"north"/;
     await assert.rejects(cluster.runUntilSaved(), refusal);
+    await cluster.close();
+});
+
+test("a type cannot move to TypeScript while it may be owed a reply, and can move back with shared objects", async () => {
+    const native = (ask: string): string => `#include <tandem/tandem.hpp>
+        struct Buy {}; TANDEM_FIELDS(Buy)
+        struct Pay {}; TANDEM_FIELDS(Pay)
+        struct Paid {}; TANDEM_FIELDS(Paid)
+        struct Order {}; TANDEM_FIELDS(Order)
+        struct Shop {
+            std::vector<double> open, late;
+            void on(tandem::Context& ctx, const Buy&) { ${ask}; }
+            void on(tandem::Context&, const Paid&, const Order&) {}
+            void on(tandem::Context&, tandem::Timeout, const Order&) {}
+        };
+        TANDEM_FIELDS(Shop, open, late)
+        TANDEM_MODULE(types) { types.process<Shop, Buy, Paid, Order>("shop"); }`;
+    write("asking.cpp", native(`ctx.ask("bank/1", Pay{}, std::chrono::minutes(1), Order{})`));
+    write("quiet.cpp", native("(void)ctx"));
+    const bank = `import type { Context } from "tandem";
+        interface Buy {} interface Pay {} interface Paid {} interface Order {}
+        export class Bank { onPay(ctx: Context, _: Pay) {} }`;
+    const shop = `export class Shop { open: number[] = []; late = this.open;
+        onBuy(ctx: Context, _: Buy) { this.late = this.open; } onPaid(ctx: Context, _: Paid) {} onOrder(ctx: Context, _: Order) {} }`;
+    const [asking, quiet, moved] = await Promise.all([
+        buildText(bank, "--with", "asking.cpp"),
+        buildText(bank, "--with", "quiet.cpp"),
+        buildText(bank + shop),
+    ]);
+    const cluster = await TestCluster.start(asking, { boxes: 3 });
+    await cluster.submit("shop/1", "Buy");
+    await assert.rejects(cluster.deploy(moved), /"shop" can no longer end an ask whose purpose is Order/);
+    await cluster.deploy(quiet);
+    await assert.rejects(cluster.deploy(moved), /no handler for the timeout of Order/);
+    await cluster.runFor(61_000);
+    await cluster.deploy(moved);
+    await cluster.submit("shop/1", "Buy");
+    await cluster.deploy(quiet);
+    assert.deepEqual(await cluster.state("shop/1"), { open: [], late: [] });
     await cluster.close();
 });

@@ -29,16 +29,7 @@ test("through a deploy that adds a key, and one whose hook hands a Store over", 
     assert.deepEqual([await ask("List"), (await cluster.state<{ age: number }>("ledger/1")).age], [all, 1]);
 });
 
-test("an entry's order goes with the entry", async () => {
-    const forget = async (site?: string): Promise<string[]> => {
-        await cluster.submit("ledger/1", "Forget", site ? { site } : {});
-        await cluster.runUntilSaved();
-        return Object.keys((await cluster.state<{ keyOrders: object }>("ledger/1")).keyOrders);
-    };
-    assert.deepEqual([await forget("a"), await forget()], [["/", "sites/b"], ["/"]]);
-});
-
-test("a process keeps no orders that cannot differ, or that its program cannot tell", async () => {
+test("clients do not see the notes", async () => {
     assert.equal(await ask("List", "plain/1"), "low,high");
     assert.deepEqual(Object.keys(await cluster.state("plain/1")), ["range", "unseen"]);
 });

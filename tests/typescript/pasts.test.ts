@@ -212,7 +212,7 @@ test("a handler may store one list after each step, and leave a later order in i
     await cluster.close();
 });
 
-test("a narrowed result can be stored as its type, and costs no more than what is read of it", async () => {
+test("a narrowed result can be stored as its type, and a deploy may come to use all of it", async () => {
     const program = (ending: string): Promise<string> =>
         buildText(`import type { Context, Flow } from "tandem";
             interface Copy {}
@@ -239,9 +239,9 @@ test("a narrowed result can be stored as its type, and costs no more than what i
     for (const message of ["Fill", "Peek"]) await cluster.submit("shop/2", message);
     await cluster.runFor(5000);
     assert.deepEqual((await cluster.state<{ heads: unknown }>("shop/1")).heads, [{ id: "a" }, { id: "b" }]);
-    await assert.rejects(cluster.deploy(await program("ctx.log({ ...head })")), /only a part was recorded/);
+    await cluster.deploy(await program("ctx.log(Object.keys({ ...head }).join())"));
     await cluster.skip(3_600_000);
-    assert.deepEqual(await cluster.logs("shop/2"), ["a"]);
+    assert.deepEqual(await cluster.logs("shop/2"), ["id,lines"]);
     await cluster.close();
 });
 

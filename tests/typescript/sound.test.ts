@@ -2,40 +2,12 @@
 // program is a module of its own.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { buildText, TestCluster, write, type Cluster } from "./support.js";
-
-const build = (program: string): Promise<string> =>
-    buildText(`import { Store, type Context, type Flow, type Int } from "tandem";
-        interface Go {} interface Meddle {} interface Told { text: string }
-        interface Parcel { id: string; stage: string } interface Ticket { seat: string; price: Int }
-        ${program}`);
-
-/** `onGo` runs the body, in which `meddle()` waits for the event `onMeddle`. */
-const process = (members: string, body: string, meddling = ""): string => `export class P {
-    ${members}
-    onMeddle(_: Context, __: Meddle): Go { ${meddling}; return {}; }
-    static async onGo(ctx: Flow<P>, _: Go): Promise<Told> {
-        const meddle = () => ctx.ask<Meddle, Go>(ctx.self(), {}, 5000);
-        const parcel = { id: "x", stage: "new" }, ticket = { seat: "1a", price: 5 };
-        let text = "right";
-        ${body};
-        return { text };
-    }
-}`;
+import { build, deployWhileWaiting, process, withCluster } from "./programs.js";
+import { write, type Cluster } from "./support.js";
 
 const parcels = "inbox = new Map<string, Parcel>();";
 const keepParcel = `ctx.state((p) => { p.inbox.set("x", parcel); })`;
 const reseat = "reseat(one: Ticket) { one.seat = '9z'; }";
-const shelves = (item: string): string =>
-    `shelves: { id: string; all: ${item}[] }[] = [{ id: "low", all: [] }, { id: "high", all: [] }];`;
-
-/** `onSell` has this parameter, and looks for `sell` by its JSON among the stored tickets. */
-const echoed = (parameter: string, message: string): string => `const key = (one: Ticket) => JSON.stringify(one);
-    ${process(
-        `sold: Ticket[] = [{ price: 5, seat: "1a" }];
-        onSell(_: Context, ${parameter}): Told { return { text: this.sold.map(key).includes([sell].map(key)[0]!) ? "right" : "wrong" }; }`,
-        `await meddle(); text = (await ctx.ask<Sell, Told>(ctx.self(), ${message}, 5000)).text`,
-    )}`;
 
 const sound: Record<string, string> = {
     "each object in a tuple keeps its own order of keys": process(
@@ -43,11 +15,6 @@ const sound: Record<string, string> = {
         `await meddle();
         if (ctx.state((p) => p.pairs.map(([, each]) => Object.keys(each)[0]).join()) !== "seat,price") text = "wrong"`,
         `const one = { id: "", stage: "" }; this.pairs.push([one, { seat: "", price: 1 }], [one, { price: 1, seat: "" }])`,
-    ),
-    "a stored object has the JSON of its echo": process(
-        "last: Ticket = { price: 1, seat: '' }; onTicket(_: Context, one: Ticket): Ticket { return one; }",
-        `const echo = await ctx.ask<Ticket, Ticket>("p/2", ctx.state((p) => p.last), 5000);
-        if (ctx.state((p) => JSON.stringify(p.last) !== JSON.stringify(echo))) text = "wrong"`,
     ),
     "a dropped object's id is no key of a Store to which others are moved": process(
         `${parcels} gates = new Store<"east" | "west", Parcel>();`,
@@ -188,21 +155,11 @@ const sound: Record<string, string> = {
             `const rows = Array.from({ length: 1000 }, (_, price) => ({ seat: "1a", price }));
             for (let n = 0; n < 800; n++) ctx.emit<Page>({ rows })`,
         )}`,
-    "a stored object's JSON is a key, by which its echo is found": process(
-        "last: Ticket = { price: 1, seat: '' }; onTicket(_: Context, one: Ticket): Ticket { return one; }",
-        `const seen = new Set([ctx.state((p) => JSON.stringify(p.last))]);
-        const echo = await ctx.ask<Ticket, Ticket>("p/2", ctx.state((p) => p.last), 5000);
-        if (!seen.has(JSON.stringify(echo))) text = "wrong"`,
-    ),
     "a stored object keeps its JSON, though a message's type has the same fields": `interface Sell { price: Int; seat: string }
         ${process(
             "last: Ticket = { price: 1, seat: '' }; onSell(_: Context, __: Sell) {}",
             `await meddle(); if (ctx.state((p) => JSON.stringify(p.last)) !== '{"price":1,"seat":""}') text = "wrong"`,
         )}`,
-    "a stored object has the JSON of an equal message of another type": `interface Sell extends Ticket {}
-        ${echoed("sell: Sell", "ticket")}`,
-    "a stored object has the JSON of the rest of a message": `interface Sell { to: string; seat: string; price: Int }
-        ${echoed("{ to, ...sell }: Sell", "{ to: '', ...ticket }")}`,
     "identity is left for when an object is absent, in parentheses or an assignment": `
         const same = (a?: Ticket, b?: Ticket) => (a && b) ? a.seat === b.seat : a === b;
         function alike(a?: Ticket, b?: Ticket) { let is; if (!a || !b) is = a === b; else is = a.seat === b.seat; return is; }
@@ -220,85 +177,8 @@ const sound: Record<string, string> = {
         ${process("last?: Ticket;", `if (ctx.state((p) => same(p.last, ticket))) text = "wrong"`)}`,
 };
 
-const losing: Record<string, string> = {
-    "another event has moved twice": process(
-        `${parcels} van: Parcel[] = []; done: { parcel: Parcel; at: Int }[] = [];`,
-        `${keepParcel}; await meddle(); parcel.stage = "gone"`,
-        `const it = this.inbox.get("x")!; this.inbox.clear(); this.van.push(it); this.done.push({ parcel: this.van.pop()!, at: 1 })`,
-    ),
-    "a helper has moved to another item": process(
-        shelves("Parcel"),
-        `ctx.state((p) => { p.shelves[0]!.all.push(parcel); }); await meddle(); parcel.stage = "gone"`,
-        "const lift = (from: Parcel[], to: Parcel[]) => to.push(from.pop()!); lift(this.shelves[0]!.all, this.shelves[1]!.all)",
-    ),
-    "has no id, and was moved to another item": process(
-        shelves("Ticket"),
-        "ctx.state((p) => { p.shelves[0]!.all.push(ticket); }); await meddle(); ticket.price++",
-        "this.shelves[1]!.all.push(this.shelves[0]!.all.pop()!)",
-    ),
-    "has no fixed field, in an array from which nothing is ever dropped": process(
-        `sold: Ticket[] = []; ${reseat}`,
-        "ctx.state((p) => { p.sold.push(ticket); }); await meddle(); ticket.price++",
-        "this.reseat(this.sold[0]!)",
-    ),
-    "is a list, which no other code replaces": process(
-        "seats: string[] = [];",
-        `const seats = ["1a"]; ctx.state((p) => { p.seats = seats; }); await meddle(); seats.push("2b")`,
-        `this.seats.push("3c")`,
-    ),
-    "has a twin with that change, until another event drops the twin": process(
-        "sold: Ticket[] = [];",
-        `ctx.state((p) => { p.sold.push(ticket); }); ticket.price++; ctx.state((p) => { p.sold.push({ ...ticket }); });
-        await meddle(); ctx.state((p) => p.sold.length)`,
-        "this.sold.pop()",
-    ),
-    "was stored by its place in a list, out of their order": process(
-        parcels,
-        `const load = ["a", "b", "c", "d"].map((id) => ({ id, stage: "new" }));
-        ctx.state((p) => { for (const n of [1, 3, 2]) p.inbox.set(load[n]!.id, load[n]!); });
-        await meddle(); load[3]!.stage = "gone"`,
-    ),
-    "was stored again and again in a growing list": process(
-        "van: Parcel[] = [];",
-        `const load = [parcel];
-        while (load.push({ id: String(load.length), stage: "new" }) < 5) { ctx.state((p) => { p.van = [...load]; }); await meddle(); }
-        parcel.stage = "gone"`,
-    ),
-    "was stored twice, and then under many keys of which only the first is not brought up to date": process(
-        parcels,
-        `for (const key of "xxyz") ctx.state((p) => { p.inbox.set(key, parcel); }); await meddle();
-        parcel.stage = "gone"; ctx.state((p) => { for (const key of "yz") p.inbox.set(key, parcel); })`,
-    ),
-    "another event has given a new id": process(
-        "last?: Parcel;",
-        `ctx.state((p) => { p.last = parcel; }); await meddle(); parcel.stage = "gone"`,
-        `this.last!.id = "y"`,
-    ),
-    "a later ctx.state uses only for another field": process(
-        "inbox = new Map<string, Parcel & { note: string }>(); log: string[] = [];",
-        `const noted = { ...parcel, note: "" }; ctx.state((p) => { p.inbox.set("x", noted); }); await meddle();
-        noted.stage = "gone"; ctx.state((p) => { p.log.push(noted.id); })`,
-        `this.inbox.get("x")!.note = "wet"`,
-    ),
-};
-
-async function withCluster(program: string, use: (cluster: Cluster) => Promise<void>): Promise<void> {
-    const cluster = await TestCluster.start(await build(program), { boxes: 3 });
-    try {
-        await use(cluster);
-    } finally {
-        await cluster.close();
-    }
-}
-
 async function expectRight(cluster: Cluster): Promise<void> {
     assert.deepEqual(await cluster.call("p/1", "Go"), { text: "right" });
-}
-
-async function deployWhileWaiting(cluster: Cluster, program: string): Promise<void> {
-    await cluster.submit("p/1", "Go");
-    await cluster.runUntilSaved();
-    await cluster.deploy(await build(program));
 }
 
 await describe("the checks", { concurrency: 3 }, () => {
@@ -306,62 +186,11 @@ await describe("the checks", { concurrency: 3 }, () => {
         test(`pass a sound program: ${what}`, () => withCluster(program, expectRight));
     }
 
-    for (const [what, program] of Object.entries(losing)) {
-        test(`notice a lost change to an object that ${what}`, () =>
-            withCluster(program, (cluster) => assert.rejects(cluster.call("p/1", "Go"), /changed after ctx.state/)));
-    }
-
-    test("notice a lost change to the first of two objects that were one before a deploy", () => {
-        const body = `const twin = parcel; ctx.state((p) => { p.van.push(parcel); }); ctx.state((p) => { p.van.push(twin); });
-            await ctx.sleep(60_000); parcel.stage = "gone"`;
-        const program = process("van: Parcel[] = [];", body);
-        return withCluster(program, async (cluster) => {
-            await deployWhileWaiting(cluster, program.replace("twin = parcel", "twin = { ...parcel }"));
-            await cluster.runFor(61_000);
-            await assert.rejects(cluster.call("p/1", "Meddle"), /changed after ctx.state/);
-        });
-    });
-
-    const ownFields = {
-        "is changed in a copy of a result": `const one = JSON.parse(JSON.stringify(head)); one.tags.push("own")`,
-        "only happens to equal a result's": `const one = { id: "b", tags: [] }`,
-        "is in an object that equals a result": `const one = { id: "a", tags: [] }`,
-        "has only the JSON of a result's": `const one = { id: "a", tags: Object.assign([], { toJSON: () => [], 0: "own" }) }`,
-    };
-    for (const [what, making] of Object.entries(ownFields)) {
-        const program = process(
-            "order = { id: 'a', tags: [] as string[] }; head = { id: '' };",
-            `const head = ctx.state((p): { id: string } => p.order); ${making}; ctx.state((p) => { p.head = one; ctx.log(head); })`,
-        );
-        test(`refuse to drop an undeclared field that ${what}`, () =>
-            withCluster(program, (cluster) => assert.rejects(cluster.call("p/1", "Go"), /the field tags/)));
-    }
-
     test("refuse to store an object whose class a type guard tests", async () => {
         const program = `class Lost { id = ""; stage = "" } const isLost = (it: unknown) => it instanceof Lost;
             ${process("one: Parcel = new Lost();", "", "isLost(this.one)")}`;
         await assert.rejects(build(program), /plain data.* Lost,/);
     });
-
-    test("refuse to compare objects by identity once both are known to be there", async () => {
-        const program = `function same(one?: Ticket, other?: Ticket) { if (!one || !other) return false; return one === other; }
-            ${process("last?: Ticket;", "ctx.state((p) => same(p.last, ticket))")}`;
-        await assert.rejects(build(program), /by their identity/);
-    });
-
-    const decidedByIdentity = {
-        "after a test that both are absent": "if (!a && !b) return true; return a === b",
-        "after a test that both are null": "if (a == null && b == null) return true; return a === b",
-        "after a test that either is there": "if (a || b) return a === b; return true",
-        "after a test for absence that goes on": "if (!a || !b) console.log('none'); return a === b",
-        "to leave one out of a list": "if (a === b) return []; return [a]",
-    };
-    for (const [what, body] of Object.entries(decidedByIdentity)) {
-        const program = `function judge(a?: Ticket, b?: Ticket) { ${body}; }
-            ${process("last?: Ticket;", "ctx.state((p) => { judge(p.last, ticket); })")}`;
-        test(`refuse to compare objects by identity ${what}`, () =>
-            assert.rejects(build(program), /by their identity/));
-    }
 
     for (const [what, pattern] of Object.entries({ changes: "{ fee = 7 }", drops: "{ fee: fee }" })) {
         const program = process(
@@ -394,12 +223,6 @@ await describe("the checks", { concurrency: 3 }, () => {
                 assert.rejects(deployWhileWaiting(cluster, program.replace(from, to)), /runs other code/),
             ));
     }
-
-    test("keep no order for a type whose stored objects are compared as JSON", () => {
-        const fields = "old: Ticket = { seat: '', price: 1 }; next: Ticket = { price: 1, seat: '' };";
-        const body = `if (ctx.state((p) => JSON.stringify(p.old) !== JSON.stringify(p.next))) text = "wrong"`;
-        return withCluster(process(fields, body), expectRight);
-    });
 
     test("let a deploy change a comment in a JavaScript file", () => {
         write("fare.d.ts", "export function fare(): number;");

@@ -19,6 +19,8 @@ struct DeployOrder {
     std::string module;  // Some box must have its file.
     std::vector<std::string> drops;
     bool only_check = false;
+    bool shared_objects = false;  // These two are as in schema::Confirmations.
+    bool same_numbers = false;
     Consent consent;
     // What the gateway's map said when the order was worked out. The order is void if the shards have moved on.
     std::optional<Modules> assumes;

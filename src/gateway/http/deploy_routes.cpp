@@ -10,7 +10,7 @@
 #include "module/numbered_enums.hpp"
 #include "module/schema/call_names.hpp"
 #include "module/schema/evolution.hpp"
-#include "module/schema/precautions.hpp"
+#include "module/schema/script_precautions.hpp"
 #include "module/stored_file.hpp"
 
 namespace tandem::gateway {
@@ -24,6 +24,8 @@ DeployOrder order_in(const Exchange& exchange) {
     const std::string drops = target.text("drop").value_or("");
     if (drops.size() > most_drop_bytes) throw Refusal(fmt::format("drop: at most {} bytes", most_drop_bytes));
     DeployOrder order{.only_check = target.flag("check").value_or(false), .consent = exchange.reply.consent()};
+    order.shared_objects = target.flag("shared_objects").value_or(false);
+    order.same_numbers = target.flag("same_numbers").value_or(false);
     if (!order.only_check) require_version_of_code(exchange);
     if (!drops.empty()) boost::split(order.drops, drops, [](char letter) { return letter == ','; });
     return order;
@@ -68,6 +70,11 @@ schema::Problem check_new_requests(const StoredModulePtr& running, const StoredM
     return check_new_requests_are_named(from.get(), schema::Schema(next.description));
 }
 
+schema::Problem check_confirmed(const StoredModule& running, const StoredModule& next, const DeployOrder& order) {
+    return check_confirmations(schema::Schema(running.description), schema::Schema(next.description),
+                               {order.shared_objects, order.same_numbers});
+}
+
 void deploy(Services& services, const Reply& reply, DeployOrder order, const StoredModulePtr& next,
             ModuleOrigin origin = ModuleOrigin::user) {
     order.module = next->name;
@@ -80,6 +87,11 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
     const bool is_new = origin == ModuleOrigin::user && std::ranges::count(modules.known, next->name) == 0;
     if (const schema::Problem problem = is_new ? check_new_requests(running, *next) : std::nullopt)
         return reply.problem(Status::bad_request, *problem);
+    if (const schema::Problem problem = running && is_new ? check_confirmed(*running, *next, order) : std::nullopt)
+        return reply.problem(Status::bad_request, *problem);
+    if (running)
+        order.drops =
+            with_unused_notes(schema::Schema(running->description), schema::Schema(next->description), order.drops);
     std::vector<std::string> changes;
     if (running)
         changes = schema::list_changes(schema::Schema(running->description), schema::Schema(next->description));

@@ -6,6 +6,7 @@
 
 #include "gateway/http/routes.hpp"
 #include "module/schema/calendar.hpp"
+#include "module/schema/shared_objects.hpp"
 
 namespace tandem::gateway {
 namespace {
@@ -90,6 +91,7 @@ private:
         json::object fields;
         json::object with_enums;
         for (const auto& part : type.parts) {
+            if (schema::is_notes(schema_, part)) continue;
             const std::string plain = spell(part.type);
             fields[part.name] = plain;
             if (const std::string named = spell(part.type, Enums::by_name); named != plain)

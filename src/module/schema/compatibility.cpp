@@ -5,6 +5,7 @@
 #include "module/schema/evolution.hpp"
 #include "module/schema/numbered_members.hpp"
 #include "module/schema/pairing.hpp"
+#include "module/schema/shared_objects.hpp"
 
 namespace tandem::schema {
 namespace {
@@ -83,7 +84,10 @@ bool has_plain_handler(const Schema& schema, const Process& process, const Messa
 }
 
 void list_differences(const std::vector<Difference>& found, Lines& lines) {
-    for (const Difference& difference : found) add_once(lines, difference.text);
+    for (const Difference& difference : found) {
+        if (difference.text.find(fmt::format(".{}", notes_field)) == std::string::npos)
+            add_once(lines, difference.text);
+    }
 }
 
 void list_message_changes(const Schema& running, const Process& earlier, const Schema& next, const Process& process,

@@ -2,6 +2,7 @@
 
 #include "module/schema/comparison.hpp"
 #include "module/schema/pairing.hpp"
+#include "module/schema/script_precautions.hpp"
 #include "module/schema/spent_hooks.hpp"
 #include "module/schema/walk.hpp"
 
@@ -132,6 +133,24 @@ void check_open_calls(const DeployPlan& plan, const Process& earlier, Lines& lin
     }
 }
 
+// An ask ends in the handler for its purpose. A plain handler of that message, which is all that TypeScript can have,
+// would miss the reply, and take the timeout for a message.
+void check_open_asks(const DeployPlan& plan, const Process& earlier, const Process& process, Lines& lines) {
+    const auto is_purpose = [](const Schema& schema, const Process& of, const Message& message) {
+        return std::ranges::count(schema.rules(of).purposes, message.fingerprint) != 0;
+    };
+    for_each_unhooked_message(
+        plan.running, earlier, plan.next, process, plan.drops, [&](const Message& sent, const Message* later) {
+            if (later == nullptr || !is_purpose(plan.running, earlier, sent) || !plan.running.may_send(sent) ||
+                is_purpose(plan.next, process, *later))
+                return;
+            add_once(lines, fmt::format("\"{0}\" can no longer end an ask whose purpose is {1}, and the running module "
+                                        "may still make one. First deploy a module that makes none, and let the open "
+                                        "ones end, or allow their loss with --drop {1}",
+                                        process.name, sent.name));
+        });
+}
+
 }  // namespace
 
 Problem check_precautions(const DeployPlan& plan) {
@@ -142,10 +161,12 @@ Problem check_precautions(const DeployPlan& plan) {
         if (!is_rollback) find_idle_state_hooks(plan, earlier, process, lines);
         check_unwritten_messages(plan, earlier, process, lines);
         check_open_calls(plan, earlier, lines);
+        check_open_asks(plan, earlier, process, lines);
     });
     for (const Process& process : plan.next.processes()) check_early_replies(plan, process, lines);
     if (!is_rollback) find_idle_message_hooks(plan, lines);
     check_unset_tables(plan, lines);
+    if (const Problem resets = check_resets_of_shared_objects(plan)) lines.push_back(*resets);
     return problem_of(lines);
 }
 

@@ -6,6 +6,7 @@
 #include "module/schema/comparison.hpp"
 #include "module/schema/enums.hpp"
 #include "module/schema/json.hpp"
+#include "module/schema/shared_objects.hpp"
 #include "module/schema/utf8.hpp"
 #include "module/schema/walk.hpp"
 
@@ -142,6 +143,10 @@ private:
         if (type.parts.empty() && in_.flag()) in_.fail();
         write_raw(out_, '{');
         for (const auto& field : type.parts) {
+            if (is_notes(schema_, field)) {
+                skip_value(schema_, field.type, Width::compact, in_, path_);
+                continue;
+            }
             if (&field != type.parts.data()) write_raw(out_, ',');
             member(field);
         }

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/protocol_11.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/deploy/versions.hpp"
@@ -140,8 +141,11 @@ private:
 
     schema::Problem check_handler(const ProcessType& type, std::string_view receiver, ByteView kept, ByteView message) {
         const ProcessType::Accepted& accepted = *type.find_accepted(message);
-        if (!accepted.is_only_for_asks || envelope_in(kept, Envelope::Kind::reply)) return std::nullopt;
-        if (envelope_in(kept, Envelope::Kind::timeout)) {
+        const bool is_timeout = envelope_in(kept, Envelope::Kind::timeout).has_value();
+        // A plain handler of the purpose cannot end the ask either.
+        const bool ends_ask = is_timeout && turn_.shard.protocol >= since::told_late_replies;
+        if ((!accepted.is_only_for_asks && !ends_ask) || envelope_in(kept, Envelope::Kind::reply)) return std::nullopt;
+        if (is_timeout) {
             if (type.is_purpose(accepted)) return std::nullopt;
             return fmt::format("it has no handler for the timeout of {}", accepted.name);
         }

@@ -47,7 +47,6 @@ export interface Shape {
     numberedMembers?: [name: string, number: number][];
     tag?: string;
     keyOrder?: number[];
-    keepsKeyOrder?: boolean;
 }
 
 export interface Method {
@@ -70,6 +69,7 @@ export interface ProcessPlan {
     partsOfAsks: TypeId[];
     internal: TypeId[];
     startsOn: TypeId[];
+    ignoresLate: string[];
     keepOutputSeconds: number;
     keepOutputRecords?: number;
 }
@@ -87,7 +87,10 @@ export interface Bundle {
     origins: Origin[];
 }
 
-export type OwnTypes = Record<"timer" | "asker" | "exited" | "undelivered" | "awaited" | "flows" | "keyOrders", TypeId>;
+export type OwnTypes = Record<
+    "timer" | "asker" | "exited" | "undelivered" | "awaited" | "flows" | "keyOrders" | "notes",
+    TypeId
+>;
 
 export interface Plan {
     shapes: Shape[];
@@ -199,7 +202,6 @@ class Writer {
         }
         this.text(tag);
         this.types(shape.keyOrder ?? []);
-        this.flag(shape.keepsKeyOrder);
     };
 
     method = (method: Method): void => {
@@ -217,6 +219,7 @@ class Writer {
         this.list(process.handlers, this.method);
         this.list(process.hooks, this.method);
         for (const types of [process.partsOfAsks, process.internal, process.startsOn]) this.types(types);
+        this.list(process.ignoresLate, this.text);
         this.unsigned(process.keepOutputSeconds);
         this.optional(process.keepOutputRecords);
     };
@@ -224,10 +227,10 @@ class Writer {
 
 export function encodePlan(plan: Plan, { code, files, origins }: Bundle): Buffer {
     const out = new Writer(plan.shapes);
-    const { timer, asker, exited, undelivered, awaited, flows, keyOrders } = plan.own;
+    const { timer, asker, exited, undelivered, awaited, flows, keyOrders, notes } = plan.own;
     const numbers = (...each: number[]): void => each.forEach((number) => out.unsigned(number));
     out.list(plan.shapes, out.shape);
-    numbers(timer, asker, exited, undelivered, awaited, flows, keyOrders);
+    numbers(timer, asker, exited, undelivered, awaited, flows, notes, keyOrders);
     out.list(plan.processes, out.process);
     out.types(plan.sendable);
     out.types(plan.emitted);

@@ -3,7 +3,7 @@ import type TS from "typescript";
 import type { ProcessOptions } from "../package/index.js";
 import { fieldsRewrittenBy } from "./hooks.js";
 import type { Lookalikes } from "./lookalikes.js";
-import { Kind, type Method, type OwnTypes, type ProcessPlan, type TypeId } from "./plan.js";
+import { Form, Kind, type Method, type OwnTypes, type Part, type ProcessPlan, type TypeId } from "./plan.js";
 import type { Shapes } from "./shapes.js";
 import { resultsOf, type Source } from "./source.js";
 import type { Synonyms } from "./synonyms.js";
@@ -58,7 +58,7 @@ export class Processes {
                 this.source.fail(node, `${first} and ${name} both handle ${this.shapes.at(takes).name ?? ""}`);
         }
         let state = this.shapes.root(instance, node);
-        if (this.shapes.keepsKeyOrders(state)) state = this.withOwn("keyOrders", state, node);
+        if (this.holdsObjects(state)) state = this.withOwn("notes", state, node);
         if (handlers.some((handler) => handler.isAsync)) state = this.withOwn("flows", state, node);
         const options = this.options(statics.getProperty("options"));
         const handled = (name: string): TypeId =>
@@ -74,6 +74,7 @@ export class Processes {
                 .flatMap((member) => this.hooks(member, state)),
             internal: [...(options.internal ?? []).map(handled), ...undelivered],
             startsOn: (options.startsOn ?? []).map(handled),
+            ignoresLate: options.ignoresLate ?? [],
             keepOutputSeconds: Math.ceil((options.keepOutputMs ?? 0) / 1000),
             keepOutputRecords: options.keepOutputRecords,
         };
@@ -83,15 +84,26 @@ export class Processes {
         return this.shapes.at(state).parts.some((field) => field.name === name);
     }
 
-    private withOwn(field: "keyOrders" | "flows", state: TypeId, node: TS.Node): TypeId {
+    private holdsObjects(state: TypeId): boolean {
+        const canBeObject = ({ type }: Part): boolean => {
+            const { kind, form, parts } = this.shapes.at(type);
+            if (kind === Kind.optional || kind === Kind.variant) return parts.some(canBeObject);
+            return kind > Kind.text || form === Form.date;
+        };
+        return this.shapes.at(state).parts.some(canBeObject);
+    }
+
+    /** The notes have the name of the field that 0.6.1 kept the order of keys in, so that a deploy carries that over. */
+    private withOwn(kind: "notes" | "keyOrders" | "flows", state: TypeId, node: TS.Node): TypeId {
+        const field = kind === "flows" ? kind : "keyOrders";
         const { name, parts, numberedMembers } = this.shapes.at(state);
-        const what = field === "flows" ? "waiting handlers" : "the order of objects' keys";
+        const what = field === "flows" ? "waiting handlers" : "notes on objects";
         if (this.hasField(state, field))
             this.source.fail(node, `Tandem keeps ${what} in the field \`${field}\`. Give yours another name`);
         return this.shapes.add({
             kind: Kind.structure,
             name,
-            parts: [...parts, { name: field, type: this.own[field] }],
+            parts: [...parts, { name: field, type: this.own[kind] }],
             numberedMembers,
         });
     }
@@ -142,7 +154,8 @@ export class Processes {
             this.source.fail(node, "a hook sets the fields of `this`, and returns nothing");
         const earlier = this.shapes.root(earlierType, node);
         const forms = [earlier];
-        if (!this.hasField(earlier, "keyOrders")) forms.push(this.withOwn("keyOrders", earlier, node));
+        if (!this.hasField(earlier, "keyOrders"))
+            forms.push(this.withOwn("keyOrders", earlier, node), this.withOwn("notes", earlier, node));
         forms.push(...forms.map((form) => this.withOwn("flows", form, node)));
         if (forms.some((form) => this.shapes.storeAlike(form, state))) {
             const why = "so the hook would run at every deploy. Rename the field whose meaning changed";
@@ -161,6 +174,7 @@ export class Processes {
         const isCount = (value: unknown): boolean => Number.isSafeInteger(value) && Number(value) >= 0;
         const checks: Record<string, ((value: unknown) => boolean) | undefined> = {
             name: (value) => typeof value === "string",
+            ignoresLate: (value) => Array.isArray(value) && value.every((name) => typeof name === "string"),
             ...{ startsOn: Array.isArray, internal: Array.isArray, keepOutputMs: isCount, keepOutputRecords: isCount },
         };
         const wrong = Object.entries(options ?? { options }).find(([name, value]) => !checks[name]?.(value));

@@ -151,12 +151,12 @@ export class Shapes {
         return [...own, ...parts.flatMap((part) => this.enumeratorsIn(part.type, seen))];
     }
 
-    /** Whether it can hold an object whose own order of keys is kept. */
-    keepsKeyOrders(type: TypeId, seen = new Set<TypeId>()): boolean {
-        if (seen.has(type)) return false;
-        seen.add(type);
-        const { keepsKeyOrder = false, parts } = this.at(type);
-        return keepsKeyOrder || parts.some((part) => this.keepsKeyOrders(part.type, seen));
+    /** The names of the fields of every struct that the type can hold. */
+    fieldsIn(type: TypeId): string[] {
+        const held = new Set([type]);
+        for (const holder of held) for (const part of this.at(holder).parts) held.add(part.type);
+        const structs = [...held].map((id) => this.at(id)).filter(({ kind }) => kind === Kind.structure);
+        return [...new Set(structs.flatMap(({ parts }) => parts.map(({ name }) => name)))];
     }
 
     nameOf(type: TS.Type): string | undefined {
@@ -279,7 +279,7 @@ export class Shapes {
             name: name ?? place.path.replace(/\W+/g, "_").replace(/_$/, ""),
             parts,
             numberedMembers,
-            ...this.keyOrders.of(type),
+            keyOrder: this.keyOrders.of(type),
         };
     }
 

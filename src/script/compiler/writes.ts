@@ -4,8 +4,6 @@ import type TS from "typescript";
 import { forEachNode, withoutWrappers, type Source } from "./source.js";
 import { ts } from "./tools.js";
 
-export const writingMethods = /^(push|pop|shift|unshift|splice|sort|reverse|fill|copyWithin|set|add|delete|clear)$/;
-
 /** The names and properties that a pattern such as `[a, { b: c.d }]` assigns to. */
 function targetsIn(pattern: TS.Node): TS.Node[] {
     if (ts.isArrayLiteralExpression(pattern)) return pattern.elements.flatMap(targetsIn);
@@ -28,13 +26,6 @@ export function assignedBy(node: TS.Node): TS.Node[] {
     return ts.isDeleteExpression(node) ? [node.expression] : [];
 }
 
-/** `a` for `a.b[0]!`. */
-function rootOf(wrapped: TS.Node): TS.Node {
-    const node = withoutWrappers(wrapped);
-    const isInner = ts.isPropertyAccessExpression(node) || ts.isElementAccessExpression(node);
-    return isInner ? rootOf(node.expression) : node;
-}
-
 function declarationOf(source: Source, name: TS.Node): TS.Declaration | undefined {
     if (ts.isShorthandPropertyAssignment(name))
         return source.checker.getShorthandAssignmentValueSymbol(name)?.valueDeclaration;
@@ -45,7 +36,7 @@ function functionAround(node: TS.Node): TS.Node | undefined {
     return ts.findAncestor(node.parent, ts.isFunctionLike);
 }
 
-/** The function runs once, and a replay of the handler skips it. So whatever it did to the handler would be lost. */
+/** The function runs once, and a replay of the handler skips it. The journal has what it did to objects, but not to variables. */
 export function requireNothingLeavesState(
     source: Source,
     call: TS.CallExpression,
@@ -59,9 +50,7 @@ export function requireNothingLeavesState(
     }
     if (ts.getCombinedModifierFlags(use) & ts.ModifierFlags.Async) source.fail(use, "ctx.state cannot wait");
     forEachNode(use, (node) => {
-        const callee = ts.isCallExpression(node) ? node.expression : undefined;
-        const isWriting = callee && ts.isPropertyAccessExpression(callee) && writingMethods.test(callee.name.text);
-        for (const name of (isWriting ? [callee] : assignedBy(node)).map(rootOf)) {
+        for (const name of assignedBy(node).map((target) => withoutWrappers(target))) {
             const declaration = declarationOf(source, name);
             if (!declaration || !functionAround(declaration) || ts.findAncestor(declaration, (each) => each === use))
                 continue;

@@ -33,7 +33,7 @@ foreach(source ${here}/bindings.c ${here}/heap.c ${quickjs}/cutils.c ${quickjs}/
         COMMAND ${clang} ${wasm} -fwrapv -DNDEBUG -DEMSCRIPTEN -D_GNU_SOURCE -DCONFIG_VERSION="${quickjs_version}"
                 -isystem ${quickjs} -isystem . -c ${source} -o ${name}.wasm.o
         DEPENDS ${source} ${here}/contents.h ${here}/heap.h ${here}/interface.h ${here}/parts.h
-                ${here}/copies.h ${here}/locales.h patched_quickjs.c
+                ${here}/data.h ${here}/locales.h patched_quickjs.c
         VERBATIM)
     list(APPEND wasm_objects ${name}.wasm.o)
 endforeach()

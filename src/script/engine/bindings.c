@@ -28,19 +28,20 @@ static int read_clock(struct timeval* time) {
 _Static_assert(engine_tag_int == (int)JS_TAG_INT && engine_tag_bool == (int)JS_TAG_BOOL, "");
 _Static_assert(engine_tag_null == (int)JS_TAG_NULL && engine_tag_undefined == (int)JS_TAG_UNDEFINED, "");
 _Static_assert(engine_tag_exception == (int)JS_TAG_EXCEPTION && engine_tag_object == (int)JS_TAG_OBJECT, "");
+_Static_assert(engine_tag_name == (int)JS_TAG_CATCH_OFFSET, "");
 
 static JSContext* js;
 static JSValue unhandled;  // A map from each rejected promise that has no handler to its reason.
+
+static uint64_t halves(uint32_t upper, uintptr_t lower) {
+    return (uint64_t)upper << 32 | lower;
+}
 
 #include "contents.h"
 #include "locales.h"
 #include "parts.h"
 // This one needs parts.h.
-#include "copies.h"
-
-static uint64_t halves(uint32_t upper, uintptr_t lower) {
-    return (uint64_t)upper << 32 | lower;
-}
+#include "data.h"
 
 static JSMapState* state_of(JSValue map) {
     return JS_VALUE_GET_OBJ(map)->u.map_state;
@@ -256,23 +257,12 @@ EngineValue engine_get(EngineValue object, EngineName name) {
     return JS_GetProperty(js, object, name);
 }
 
-uint32_t engine_rank_of_property(EngineValue value, EngineName name) {
-    JSObject* const object = JS_VALUE_GET_OBJ(value);
-    JSProperty* property;
-    return find_own_property(&property, object, name) == NULL ? UINT32_MAX : property - object->prop;
-}
-
 uint32_t engine_count_defined(EngineValue value) {
     const JSObject* const object = JS_VALUE_GET_OBJ(value);
     uint32_t count = 0;
     for (int place = 0; place < object->shape->prop_count; ++place)
         count += object->prop[place].u.value != JS_UNDEFINED;
     return count;
-}
-
-// A pattern's match is an array with these, and is commonly kept as a list of strings.
-static int is_property_of_match(JSAtom name) {
-    return name == JS_ATOM_index || name == JS_ATOM_input || name == JS_ATOM_groups || name == JS_ATOM_indices;
 }
 
 EngineName engine_stray_property_of(EngineValue value) {
@@ -292,8 +282,7 @@ EngineValue engine_behaviour_of(EngineValue value) {
         if ((shape->prop[place].flags & JS_PROP_TMASK) == JS_PROP_GETSET)
             return JS_AtomToString(js, shape->prop[place].atom);
     }
-    const int is_plain = shape->proto == JS_VALUE_GET_OBJ(js->class_proto[object->class_id]);
-    return is_plain ? JS_UNDEFINED : JS_GetPropertyStr(js, value, "__tandemClass");
+    return has_usual_prototype(object) ? JS_UNDEFINED : JS_GetPropertyStr(js, value, "__tandemClass");
 }
 
 EngineName engine_private_field_of(EngineValue object) {

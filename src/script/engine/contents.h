@@ -115,15 +115,15 @@ void engine_look_into(EngineAddress address) {
     mark_children(js->rt, part, report_child);
 }
 
-uint32_t engine_walk_from(EngineValue root) {
+void engine_walk_from(EngineValue root) {
     walk_note += 2;
     JS_MarkValue(js->rt, root, report_child);
     report_part(&js->header, JS_ATOM_NULL);
-    return walk_note;
 }
 
-uint32_t engine_was_found_by(EngineValue value, uint32_t walk) {
-    return JS_IsObject(value) && !is_of_image(JS_VALUE_GET_OBJ(value)) && *note_of(JS_VALUE_GET_OBJ(value)) == walk;
+EngineValue engine_object_at(EngineAddress address) {
+    const int is_object = ((JSGCObjectHeader*)address)->gc_obj_type == JS_GC_OBJ_TYPE_JS_OBJECT;
+    return is_object ? JS_MKPTR(JS_TAG_OBJECT, (void*)address) : JS_UNDEFINED;
 }
 
 void engine_mark_as_scratch(EngineValue value) {

@@ -18,6 +18,7 @@ enum {
     engine_tag_bool = 1,
     engine_tag_null = 2,
     engine_tag_undefined = 3,
+    engine_tag_name = 5,  // An EngineName, as a key in `contents_of`. No script has such a value.
     engine_tag_exception = 6
 };
 
@@ -36,6 +37,9 @@ typedef enum {
     engine_date,
     engine_typed_array,  // Plus its place in QuickJS's JSTypedArrayEnum.
 } EngineKind;
+
+// What an object is like apart from its contents: at most one of the first three, and perhaps the fourth.
+enum { engine_is_closed = 1, engine_is_sealed = 2, engine_is_frozen = 3, engine_has_no_prototype = 4 };
 
 #ifdef __wasm__
 #define EXPORT(Result, name, ...) __attribute__((export_name(#name))) Result engine_##name(__VA_ARGS__)
@@ -97,8 +101,6 @@ EXPORT(void, release_text, EngineAddress text);
 EXPORT(EngineValue, new_object, EngineValue prototype_or_undefined);
 EXPORT(void, define, EngineValue object, EngineName name, EngineValue taken);
 EXPORT(EngineValue, get, EngineValue object, EngineName name);
-// It is greater for a property that was added later, and greatest for one that the object does not have itself.
-EXPORT(uint32_t, rank_of_property, EngineValue object, EngineName name);
 EXPORT(uint32_t, count_defined, EngineValue object);  // Its own properties that are not undefined.
 // Of an array, a map, a set, a date or a typed array: a property that it has beside its contents, or zero.
 EXPORT(EngineName, stray_property_of, EngineValue object);
@@ -125,9 +127,9 @@ EXPORT(EngineValue, new_typed_array, uint32_t kind, uint32_t length);
 EXPORT(uint64_t, bytes_of, EngineValue typed_array);
 
 // A walk finds each part of the heap once. It finds none that is marked as scratch, or that was there at `settle`.
-// This begins one, with the value and with the part that holds the language's own objects. It returns its number.
-EXPORT(uint32_t, walk_from, EngineValue root);
-EXPORT(uint32_t, was_found_by, EngineValue value, uint32_t walk);  // And by no later walk.
+// This begins one, with the value and with the part that holds the language's own objects.
+EXPORT(void, walk_from, EngineValue root);
+EXPORT(EngineValue, object_at, EngineAddress part);  // It is only lent, and undefined if the part is no object.
 EXPORT(void, look_into, EngineAddress part);
 EXPORT(void, mark_as_scratch, EngineValue value);
 EXPORT(void, mark_part_as_scratch, EngineAddress part);
@@ -142,8 +144,23 @@ EXPORT(EngineValue, head_of, EngineValue string, uint32_t most);
 EXPORT(uint32_t, hash_of_code, EngineValue value, uint32_t has_only_marks);
 EXPORT(void, set_hash_of_callback, uint32_t place, uint32_t hash);  // The first time, in the order of their places.
 
-// Deep ones, of data. The order of an object's fields does not count, nor does a field that is undefined.
-EXPORT(EngineValue, copy_of, EngineValue value);
+// These take data, which is of a kind from `engine_object` on.
+// The size in the upper half, and in the lower the address, of a typed array's bytes or else of values: a date's time,
+// the items of an array or a set, or each key and then its value. They are valid until the next call. With `keeps`,
+// the caller owns the values.
+EXPORT(uint64_t, contents_of, EngineValue data, uint32_t keeps);
+EXPORT(uint32_t, hides_some, EngineValue data);  // It has a getter, a #private field or the like beside its contents.
+EXPORT(uint32_t, is_of_class, EngineValue data);
+EXPORT(uint32_t, traits_of, EngineValue data);
+EXPORT(void, set_traits, EngineValue data, uint32_t traits);
+EXPORT(uint32_t, is_bare, EngineValue collection);  // It has no traits, no class and no property but its length.
+// The key of an array's item is its place. A date has none, and a set no value.
+EXPORT(void, put, EngineValue data, EngineValue key, EngineValue value);
+EXPORT(void, remove, EngineValue data, EngineValue key);  // An array also loses all later items.
+// Zero unless the value is a plain object with no traits, whose fields are all defined, and among those names in their
+// order. The upper half then has a bit for each name that it has, and the lower the address of the values.
+EXPORT(uint64_t, usual_fields_of, EngineValue value, EngineAddress names, uint32_t count);
+// At any depth. The order of an object's fields does not count, nor does a field that is undefined.
 EXPORT(uint32_t, are_alike, EngineValue one, EngineValue other);
 
 #undef EXPORT

@@ -49,6 +49,8 @@ export interface ProcessOptions {
     startsOn?: string[];
     /** Only processes and timers can send these messages. */
     internal?: string[];
+    /** A reply of one of these types may be dropped if it comes after its ask has ended. */
+    ignoresLate?: string[];
     keepOutputMs?: number;
     keepOutputRecords?: number;
 }
@@ -156,7 +158,7 @@ export interface Context extends Basics {
 
 /** What a `static async` handler gets. It can call `reply` and `refuse` only before it first waits. */
 export interface Flow<Process> extends Basics {
-    /** Reads or changes the process, once. Only the result may leave the function, as a copy that must not be changed. */
+    /** Reads or changes the process, once. The function cannot assign to the handler's variables. */
     state<Result>(use: (process: Process, ctx: Context) => Result): Result;
     /** Sends the message, and resolves with the reply. Otherwise it rejects with an AskError. */
     ask<Message, Reply>(to: string, message: Message, timeoutMs: number): Promise<Reply>;

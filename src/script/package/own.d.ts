@@ -1,6 +1,6 @@
 // The compiler reads this with every program. It has the one global that is no part of the language, and the types that
 // Tandem itself stores.
-import type { Asker, Exited, Int, Store, Timer, Uint32, Undelivered } from "./index.js";
+import type { Asker, Exited, Int, Store, Timer, Uint, Uint8, Uint32, Undelivered } from "./index.js";
 
 declare global {
     interface Console {
@@ -24,6 +24,29 @@ export interface WaitingHandler {
     journal: string;
 }
 
+// These three are as in notes.hpp.
+export interface PlacedId {
+    place: Uint32;
+    id: Uint;
+}
+
+export interface Extra {
+    place: Uint32;
+    traits: Uint8;
+    constant: string;
+    undeclared: Uint8Array;
+    ids: Uint[];
+    hasNumbers: boolean;
+}
+
+export interface NotesAtPath {
+    orders: string[][];
+    objects: Uint32[];
+    ids: PlacedId[];
+    extras: Extra[];
+}
+
+// All that a module of 0.6.1 noted.
 export interface KeyOrdersAtPath {
     orders: string[][];
     objects: Uint32[];
@@ -38,4 +61,5 @@ export interface OwnTypes {
     awaited: AwaitEnded;
     flows: Store<Int, WaitingHandler>;
     keyOrders: Store<string, Map<string, KeyOrdersAtPath>>;
+    notes: Store<string, Map<string, NotesAtPath>>;
 }

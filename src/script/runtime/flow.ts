@@ -82,9 +82,6 @@ const contextInState = Object.freeze({
     defer: (): never => host.fail("an async handler cannot defer. Return its reply"),
 });
 
-export const isUnseenField = (name: string, value: unknown): boolean =>
-    isInFlow && replay.unseenFields.has(name, value);
-
 /** Returns the context for that handler. */
 export function enterFlow(its: Replay): object {
     replay = its;

@@ -3,7 +3,7 @@ import type { Undelivered } from "../package/index.js";
 import type { WaitingHandler } from "../package/own.js";
 import { enterFlow } from "./flow.js";
 import { host, type Outline, type TypeMark } from "./host.js";
-import type { Journal } from "./journal.js";
+import { needsSharing, type Journal } from "./journal.js";
 import { Replay, type Handler, type Rehearsal } from "./replay.js";
 
 type AsyncMethod = (ctx: object, message: unknown) => Promise<unknown>;
@@ -25,7 +25,8 @@ export class Flows {
             calls: [],
             results: [],
             hasReturned: false,
-            enumerators: [],
+            enumerators: [needsSharing],
+            endings: [],
         };
         // An id is never used again, so a timer that outlives its handler cannot wake another.
         const latest = host.storeNext(host.flowsStore(), undefined, true, true) as number | undefined;
@@ -64,6 +65,7 @@ export class Flows {
         const waiting = host.storeGet(host.flowsStore(), flow) as WaitingHandler | undefined;
         if (!waiting) return;
         host.storeDelete(host.flowsStore(), flow);
+        host.letGo(flow);
         if (waiting.asker && !(JSON.parse(waiting.journal) as Journal).hasReturned) host.endDeferral(waiting.asker);
         host.log(`${waiting.handler} has ended, since an operator skipped what it waited for`);
     };
@@ -100,6 +102,7 @@ export class Flows {
 
     #advance(replay: Replay): void {
         replay.run();
+        replay.sharing?.save();
         if (!replay.isWaiting) return void host.storeDelete(host.flowsStore(), replay.id);
         const { handler, asker, journal } = replay;
         const waiting: WaitingHandler = { handler: handler.name, asker, journal: JSON.stringify(journal) };

@@ -1,7 +1,7 @@
 // What a program gets when it imports "tandem". This runs in the engine, before the program's own files.
 import { hashConstants, offerConstants } from "./constants.js";
 import { context, type TableHandle } from "./context.js";
-import { flow, isInFlow, isUnseenField } from "./flow.js";
+import { flow, isInFlow } from "./flow.js";
 import { Flows } from "./flows.js";
 import { host, type Outline, type TypeMark } from "./host.js";
 import { Store } from "./store.js";
@@ -47,14 +47,15 @@ Object.assign(globalThis, {
 /** The bundle ends by calling this. program.cpp takes the result apart. */
 export function start(exported: Record<string, unknown>, outline: Outline): object {
     host.runJobs();
-    freezeVariables();
+    const variables = freezeVariables();
+    host.markAsScratch(variables); // Or a change would be blamed on this way to it, which has no name.
     hashConstants(outline);
     const classes = outline.processes.map((process) => exported[process.exportName]);
     const flows = new Flows(outline, classes);
     return {
         ...{ classes, context, messageHooks, openStore: Store.open.bind(Store), closeStore: Store.close.bind(Store) },
         ...{ startFlow: flows.start, resumeFlow: flows.resume, rehearseFlow: flows.rehearse },
-        isUnseenField,
+        ...{ variables, toBigint: BigInt },
         abandonFlow: flows.abandon,
         create: (Class: new () => object): object => new Class(),
     };

@@ -54,12 +54,13 @@ export function unpack(packed: Packed): unknown {
     }
 }
 
-/** The name of a field that `earlier` has somewhere, and `later` lacks there. */
-export function findLostField(earlier: Packed, later: Packed | undefined): string | undefined {
+/** The name of a field that `earlier` has somewhere, and `later` lacks there. Only those `among` count, if it is given. */
+export function findLostField(earlier: Packed, later: Packed | undefined, among?: string[]): string | undefined {
     if (typeof earlier !== "object" || earlier === null) return undefined;
     for (const [field, value] of Object.entries(earlier)) {
         const kept = (later as Record<string, Packed | undefined>)[field];
-        const lost = kept === undefined ? field : findLostField(value, kept);
+        const counts = !among || (among.includes(field) && unpack(value) !== undefined);
+        const lost = kept !== undefined ? findLostField(value, kept, among) : counts ? field : undefined;
         if (lost !== undefined) return lost;
     }
     return undefined;
@@ -81,11 +82,7 @@ export function isData(value: unknown, holders: unknown[] = []): boolean {
 }
 
 /** Gives the host's copy of a value each field that its type left out and that is wanted. Returns whether there was any. */
-export function addUndeclared(
-    copy: unknown,
-    original: unknown,
-    isWanted: (value: unknown, field: string) => boolean,
-): boolean {
+export function addUndeclared(copy: unknown, original: unknown, isWanted: (value: unknown) => boolean): boolean {
     if (typeof copy !== "object" || copy === null || ArrayBuffer.isView(copy) || copy instanceof Set) return false;
     let hasAdded = false;
     if (copy instanceof Map) {
@@ -99,7 +96,7 @@ export function addUndeclared(
         for (const [field, value] of Object.entries(original as Record<string, unknown>)) {
             if (Object.hasOwn(copy, field)) {
                 hasAdded = addUndeclared((copy as Record<string, unknown>)[field], value, isWanted) || hasAdded;
-            } else if (value !== undefined && isWanted(value, field)) {
+            } else if (value !== undefined && isWanted(value)) {
                 Object.defineProperty(copy, field, { value, enumerable: true });
                 hasAdded = true;
             }

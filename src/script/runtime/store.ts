@@ -4,23 +4,21 @@ import { protectTable } from "./variables.js";
 
 export class Store {
     #number: StoreNumber;
-    #isOfTable = false;
-    /** The objects that the handler has had. It may have changed them in place, so each is written back. */
-    #held: Map<Key, unknown> | undefined;
+    /** Only for a table's: the entries that have been read. The host keeps those of a process. */
+    #read: Map<Key, unknown> | undefined;
 
     static open(number: number, isOfTable: boolean): Store {
         const store = new Store();
         store.#number = number;
-        store.#isOfTable = isOfTable;
-        if (isOfTable) host.markAsScratch(store); // Reading an entry changes `#held`.
+        if (isOfTable) {
+            store.#read = new Map();
+            host.markAsScratch(store);
+        }
         return store;
     }
 
     static close(store: unknown): StoreNumber {
         if (!(store instanceof Store)) throw new TypeError("a field that is a Store was given something else");
-        if (store.#held && !store.#isOfTable) {
-            for (const [key, value] of store.#held) host.storeSet(store.#number, key, value);
-        }
         return store.#number;
     }
 
@@ -33,26 +31,24 @@ export class Store {
     }
 
     get(key: Key): unknown {
-        const held = this.#held?.get(key);
-        if (held !== undefined) return held;
+        const read = this.#read;
+        if (!read) return host.storeGet(this.#number, key);
+        if (read.has(key)) return read.get(key);
         const value = host.storeGet(this.#number, key);
-        if (this.#isOfTable) protectTable(value);
-        this.#hold(key, value);
+        protectTable(value);
+        if (typeof value === "object") read.set(key, value);
         return value;
     }
 
     set(key: Key, value: unknown): void {
         host.storeSet(this.#number, key, value);
-        this.#hold(key, value);
     }
 
     delete(key: Key): boolean {
-        this.#held?.delete(key);
         return host.storeDelete(this.#number, key);
     }
 
     clear(): void {
-        this.#held = undefined;
         host.storeClear(this.#number);
     }
 
@@ -72,10 +68,5 @@ export class Store {
 
     [Symbol.iterator](): Generator<[Key, unknown]> {
         return this.entries();
-    }
-
-    #hold(key: Key, value: unknown): void {
-        if (typeof value === "object" && value !== null) (this.#held ??= new Map()).set(key, value);
-        else this.#held?.delete(key);
     }
 }

@@ -4,7 +4,9 @@ import { isData, pack, unpack, type Packed } from "./packed.js";
 
 /** It is part of a journal. */
 export type Thrown =
-    { value: Packed } | { error: string; fields: [name: string, isEnumerable: boolean, value: Thrown][] };
+    | { value: Packed }
+    | { object: number }
+    | { error: string; fields: [name: string, isEnumerable: boolean, value: Thrown][] };
 
 const languages = { Error, AggregateError, EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError };
 const errorClasses = new Map<string, ErrorConstructor>(Object.entries(languages) as [string, ErrorConstructor][]);
@@ -15,28 +17,32 @@ export function noteErrorClass(name: string, value: unknown): void {
     if (isErrorClass && !errorClasses.has(name)) errorClasses.set(name, value as ErrorConstructor);
 }
 
-/** Undefined if nothing like it could be made again. */
-export function packThrown(thrown: unknown): Thrown | undefined {
-    if (!(thrown instanceof Error)) return isData(thrown) ? { value: pack(thrown) } : undefined;
+/** Undefined if nothing like it could be made again. Objects other than errors go into `shared`, or else are copied. */
+export function packThrown(thrown: unknown, shared?: object[]): Thrown | undefined {
+    if (!(thrown instanceof Error)) {
+        if (shared && typeof thrown === "object" && thrown) return { object: shared.push(thrown) - 1 };
+        return isData(thrown) ? { value: pack(thrown) } : undefined;
+    }
     const error = [...errorClasses].find(([, each]) => each.prototype === Object.getPrototypeOf(thrown))?.[0];
     const hasPrivateFields = host.partsOf(thrown).length > 2 * Object.keys(thrown).length;
     if (error === undefined || hasPrivateFields) return undefined;
     const fields: [string, boolean, Thrown][] = [];
     for (const [name, property] of Object.entries(Object.getOwnPropertyDescriptors(thrown))) {
         if (name === "stack") continue;
-        const value = "value" in property ? packThrown(property.value) : undefined;
+        const value = "value" in property ? packThrown(property.value, shared) : undefined;
         if (!value) return undefined;
         fields.push([name, property.enumerable === true, value]);
     }
     return { error, fields };
 }
 
-export function unpackThrown(thrown: Thrown, lackClass: (name: string) => never): unknown {
+export function unpackThrown(thrown: Thrown, shared: object[], lackClass: (name: string) => never): unknown {
     if ("value" in thrown) return unpack(thrown.value);
+    if ("object" in thrown) return shared[thrown.object];
     const error = Reflect.construct(Error, [], errorClasses.get(thrown.error) ?? lackClass(thrown.error));
     host.addPrivateMethods(error);
     for (const [name, enumerable, packed] of thrown.fields) {
-        const value = unpackThrown(packed, lackClass);
+        const value = unpackThrown(packed, shared, lackClass);
         Object.defineProperty(error, name, { value, enumerable, writable: true, configurable: true });
     }
     return error;

@@ -62,7 +62,8 @@ export function protectTable(value: unknown): void {
     host.watchTable(value);
 }
 
-export function freezeVariables(): void {
+/** Returns each one's name, and then its value. */
+export function freezeVariables(): unknown[] {
     const variables = files.flatMap((read) => Object.entries(read()));
     for (const [name, value] of variables) {
         noteErrorClass(name, value);
@@ -70,4 +71,5 @@ export function freezeVariables(): void {
     }
     for (const [name, value] of variables) freeze(value, name);
     Object.freeze(globalThis);
+    return variables.flat();
 }

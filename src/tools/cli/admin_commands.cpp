@@ -18,7 +18,10 @@ namespace {
 
 std::string query_of(const DeployOptions& options) {
     const std::string drops = rest::percent_encode(fmt::format("{}", fmt::join(options.drops, ",")));
-    return fmt::format("?check={}&drop={}", options.only_check, drops);
+    // A box of 0.6.1 refuses a name that it does not know.
+    return fmt::format("?check={}&drop={}{}{}", options.only_check, drops,
+                       options.shared_objects ? "&shared_objects=true" : "",
+                       options.same_numbers ? "&same_numbers=true" : "");
 }
 
 void report_deploy(const Session& session, const rest::Response& response, const DeployOptions& options,

@@ -12,6 +12,8 @@ namespace tandem::cli {
 struct DeployOptions {
     std::vector<std::string> drops;
     bool only_check = false;
+    bool shared_objects = false;
+    bool same_numbers = false;
 };
 // These return once every shard has switched.
 void deploy(Session& session, const std::filesystem::path& module, const DeployOptions& options);

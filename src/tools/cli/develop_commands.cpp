@@ -12,8 +12,9 @@
 namespace tandem::cli {
 
 void build_module(const BuildOptions& options) {
-    std::vector<std::string> words{"node", typescript_folder(installation_prefix()) / "compiler.cjs", options.source,
-                                   options.output};
+    std::vector<std::string> words{"node", typescript_folder(installation_prefix()) / "compiler.cjs"};
+    if (options.shared_objects) words.emplace_back("--shared-objects");
+    words.insert(words.end(), {options.source, options.output});
     words.insert(words.end(), options.cpp_files.begin(), options.cpp_files.end());
     std::vector<char*> arguments;
     arguments.reserve(words.size() + 1);

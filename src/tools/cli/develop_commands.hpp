@@ -9,6 +9,7 @@ struct BuildOptions {
     std::filesystem::path source;
     std::filesystem::path output;
     std::vector<std::filesystem::path> cpp_files;
+    bool shared_objects = false;
 };
 
 // `tandem build`. This program becomes the compiler.

@@ -8,6 +8,7 @@
 
 #include "module/schema/calendar.hpp"
 #include "module/schema/json.hpp"
+#include "module/schema/shared_objects.hpp"
 #include "module/schema/walk.hpp"
 
 namespace tandem {
@@ -50,6 +51,7 @@ public:
             const TypeId id = structs_[done];
             lines.insert(lines.end(), {"", fmt::format("export interface {} {{", names_[id])});
             for (const description::Part& field : schema_.type(id).parts) {
+                if (schema::is_notes(schema_, field)) continue;
                 const bool is_optional = schema_.type(field.type).kind == Kind::optional;
                 lines.push_back(
                     fmt::format("    {}{}: {};", as_property(field.name), is_optional ? "?" : "", spell(field.type)));

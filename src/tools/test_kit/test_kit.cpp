@@ -2,7 +2,7 @@
 #include <tandem/test_kit.hpp>
 
 #include "module/module.hpp"
-#include "module/schema/precautions.hpp"
+#include "module/schema/script_precautions.hpp"
 #include "protocol/notice.hpp"
 #include "tools/sim/cluster.hpp"
 
@@ -91,7 +91,8 @@ public:
     }
 
     // The steps of a gateway's Deployer. The map takes no part, since no other deploy can race this one.
-    void deploy(const std::shared_ptr<const Module>& module, const std::vector<std::string>& drops) {
+    void deploy(const std::shared_ptr<const Module>& module, const std::vector<std::string>& given) {
+        const std::vector<std::string> drops = schema::with_unused_notes(schema(), module->schema(), given);
         wait("inputs to be saved", [&] { return client.unanswered() == 0; });
         if (const schema::Problem problem = schema::check_precautions({schema(), module->schema(), drops, ran_}))
             fail("the deploy was refused: " + *problem);

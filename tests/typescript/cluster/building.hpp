@@ -16,8 +16,9 @@ inline std::filesystem::path build(const TempFolder& folder, const std::string& 
     return module;
 }
 
-// Runs the body as an async handler of a process with these fields, and inspects the process.
-inline auto inspect_shop_after(const std::string& fields, const std::string& body, const std::string& types = "") {
+// Runs the body as an async handler of a process with these fields, and inspects the process once that shows `awaited`.
+inline auto inspect_shop_after(const std::string& fields, const std::string& body, const std::string& types = "",
+                               const std::string& awaited = "") {
     const TempFolder folder;
     const std::string source = R"(
         import { Store, type Context, type Float32, type Flow, type Int } from "tandem";
@@ -26,6 +27,7 @@ inline auto inspect_shop_after(const std::string& fields, const std::string& bod
             static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> {)";
     TestCluster cluster({.module = build(folder, "shop", source + body + "}\n" + fields + "}" + types), .boxes = 3});
     cluster.send("shop/1", "Buy", "{}");
+    EXPECT_TRUE(eventually([&] { return testing::Value(cluster.tandem({"inspect", "shop/1"}), prints(awaited)); }));
     return cluster.tandem({"inspect", "shop/1"});
 }
 

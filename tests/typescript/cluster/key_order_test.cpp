@@ -1,4 +1,4 @@
-// Where a stored object's keys come in another order than in Node.
+// A stored object's keys come in the order in which they were added, as in Node. A message's come in its type's.
 #include "typescript/cluster/building.hpp"
 
 namespace tandem::support {
@@ -21,20 +21,17 @@ void expect_written_order(const std::string& members, const std::string& keys) {
     EXPECT_EQ(cluster.send("loan/1", "List", "{}").at_pointer("/reply/keys"), "fees,principal");
 }
 
-// The compiler does not see which types a type parameter stands for.
-TEST(KnownBugKeyOrder, IsKeptForAGenericFunction) {
+TEST(KeyOrder, IsKeptForAGenericFunction) {
     expect_written_order("", "keysOfAll(this.owed)");
 }
 
-// A message has its type's order, and a stored object must equal its echo.
-TEST(KnownBugKeyOrder, IsKeptThoughItsJsonIsComparedWithAMessages) {
+TEST(KeyOrder, IsKeptThoughItsJsonIsComparedWithAMessages) {
     expect_written_order(
         "onDebt(ctx: Context, debt: Debt) { if (JSON.stringify(debt) === JSON.stringify(this.owed[0])) ctx.exit(); }",
         "Object.keys(this.owed[0]!)");
 }
 
-// The compiler cannot tell that the message never becomes a text.
-TEST(KnownBugKeyOrder, IsKeptInJsonThoughAMessageHasTheSameFields) {
+TEST(KeyOrder, IsKeptInJsonThoughAMessageHasTheSameFields) {
     const std::string body = R"(
         ctx.state((shop) => { shop.last = { price: 1, seat: "" }; });
         ctx.state((shop) => { shop.outcome = "starts with " + JSON.stringify(shop.last).slice(2, 7); });)";
@@ -44,49 +41,46 @@ TEST(KnownBugKeyOrder, IsKeptInJsonThoughAMessageHasTheSameFields) {
                 prints("starts with price"));
 }
 
-// Their fields differ, so the message is not taken for an echo.
-TEST(KnownBugKeyOrder, OfAStoredObjectIsThatOfAMessageWithoutItsOptionalField) {
+TEST(KeyOrder, OfAMessageIsItsTypesWhateverTheClientWrote) {
     const TempFolder folder;
     const std::string source = R"(
         import type { Context } from "tandem";
         interface Slot { day: number; room: string; note?: string }
-        interface Book { day: number; room: string } interface Booked { isTaken: boolean }
-        const key = (slot: Slot) => JSON.stringify(slot);
+        interface Book { day: number; room: string } interface Booked { keys: string }
         export class Hotel {
             slots: Slot[] = [];
             onBook(_: Context, book: Book): Booked {
-                const isTaken = this.slots.map(key).includes(key(book));
-                this.slots.push({ room: book.room, day: book.day });
-                return { isTaken };
+                this.slots.push({ room: book.room, day: book.day }, book);
+                return { keys: this.slots.slice(0, 2).map((slot) => Object.keys(slot)).join(" ") };
             }
         })";
     TestCluster cluster({.module = build(folder, "hotel", source), .boxes = 3});
-    cluster.send("hotel/1", "Book", R"({"room":"a","day":1})");
-    EXPECT_EQ(cluster.send("hotel/1", "Book", R"({"room":"a","day":1})").at_pointer("/reply/isTaken"), true);
+    for (int event = 0; event < 2; ++event) {
+        EXPECT_EQ(cluster.send("hotel/1", "Book", R"({"room":"a","day":1})").at_pointer("/reply/keys"),
+                  "room,day day,room");
+    }
 }
 
-// The echo has its type's order, and the stored object its own.
-TEST(KnownBugKeyOrder, OfAStoredObjectIsThatOfItsEcho) {
+TEST(KeyOrder, OfAnEchoIsItsTypes) {
     const TempFolder folder;
     const std::string source = R"(
         import type { Context, Flow } from "tandem";
         interface Debt { principal: number; fees: number }
-        interface Compare {} interface Compared { agrees: boolean }
+        interface Compare {} interface Compared { keys: string }
         export class Loan {
             owed: Debt = { fees: 1, principal: 2 };
             onDebt(_: Context, echo: Debt): Compared {
-                return { agrees: Object.values(echo).join() === Object.values(this.owed).join() };
+                return { keys: Object.keys(echo) + " " + Object.keys(this.owed) };
             }
             static async onCompare(ctx: Flow<Loan>, _: Compare): Promise<Compared> {
                 return ctx.ask<Debt, Compared>(ctx.self(), ctx.state((loan) => loan.owed), 60_000);
             }
         })";
     TestCluster cluster({.module = build(folder, "loan", source), .boxes = 3});
-    EXPECT_EQ(cluster.send("loan/1", "Compare", "{}").at_pointer("/reply/agrees"), true);
+    EXPECT_EQ(cluster.send("loan/1", "Compare", "{}").at_pointer("/reply/keys"), "principal,fees fees,principal");
 }
 
-// Nothing is noted for an object that has its type's order.
-TEST(KnownBugKeyOrder, OutlastsADeployThatReordersTheFields) {
+TEST(KeyOrder, OutlastsADeployThatReordersTheFields) {
     const TempFolder folder;
     const auto build_loan = [&](const std::string& first, const std::string& second) {
         return build(folder, first, "interface Debt { " + first + ": number; " + second + R"(: number }

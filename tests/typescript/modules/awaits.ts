@@ -30,6 +30,7 @@ async function totalOf(ctx: Flow<Desk>, meter: string): Promise<Int> {
 }
 
 export class Desk {
+    static options = { ignoresLate: ["Total", "Receipt"] };
     quotes: Int = 0;
     lucky = 0;
 

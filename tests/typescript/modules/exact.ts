@@ -29,64 +29,6 @@ async function withContacts(ctx: Flow<Shop>) {
 }
 
 const attempts: Record<string, Attempt> = {
-    "lost in a Store": async (ctx, order) => { keep(ctx, order); await ctx.sleep(1); await ctx.sleep(1); order.status = "paid"; },
-    "lost at once": async (ctx, order) => { ctx.state((shop) => (shop.last = order)); order.status = "paid"; },
-    "lost in an array": async (ctx, order) => {
-        const basket = { orders: new Map([[1, order]]) };
-        const add = (shop: Shop) => shop.queue.push(...basket.orders.values());
-        ctx.state((shop) => add(shop));
-        await ctx.sleep(1);
-        ctx.state((shop) => shop.queue.unshift({ id: "b", status: "new", tries: 0 }));
-        order.status = "paid";
-    },
-    "lost in a Map": async (ctx) => {
-        const notes = ["a"];
-        ctx.state((shop) => { shop.notes.set(5n, { notes }); });
-        await ctx.sleep(1);
-        notes.push("b");
-    },
-    "lost beside another change": async (ctx, order) => {
-        keep(ctx, order);
-        ctx.state((shop) => shop.orders.get("a")!.tries++);
-        await ctx.sleep(1);
-        order.status = "paid";
-    },
-    "lost in a date": async (ctx) => {
-        const marks = { at: new Date(0), seen: new Set([1]), bytes: new Uint8Array(2), byName: new Map([["a", [1]]]) };
-        ctx.state((shop) => { shop.marks = marks; });
-        await ctx.sleep(1);
-        marks.at.setTime(1);
-    },
-    "lost before a wait": async (ctx, order) => { keep(ctx, order); order.status = "paid"; await ctx.sleep(1); await ctx.sleep(1); },
-    "lost in an item that has changed": async (ctx, order) => {
-        ctx.state((shop) => shop.queue.push(order));
-        ctx.state((shop) => shop.queue[0]!.tries++);
-        order.status = "paid";
-    },
-    "lost in a field that has changed": async (ctx, order) => {
-        keep(ctx, order);
-        ctx.state((shop) => (shop.orders.get("a")!.status = "held"));
-        await ctx.sleep(1);
-        order.status = "paid";
-    },
-    "lost in a list that has grown": async (ctx) => { (await withContacts(ctx)).push({ name: "c" }); },
-    "lost at once, after a wait": async (ctx, order) => { await ctx.sleep(1); keep(ctx, order); order.status = "paid"; },
-    "lost beside a history": async (ctx, order) => {
-        for (; order.tries < 2; order.tries++) ctx.state((shop) => shop.queue.push(order));
-        keep(ctx, order);
-        order.status = "paid";
-    },
-    "lost after a move": async (ctx, order) => {
-        for (const id of ["a", "b"]) { order.id = id; ctx.state((shop) => { shop.orders.clear(); shop.orders.set(id, order); }); }
-        order.status = "paid";
-    },
-    "lost in one of two places": async (ctx, order) => {
-        keep(ctx, order);
-        order.status = "paid";
-        await ctx.sleep(1);
-        ctx.state((shop) => { shop.last = order; });
-    },
-
     "stored again after waits": async (ctx, order) => {
         keep(ctx, order);
         for (; order.tries < 3; order.tries++) await ctx.sleep(1);
@@ -127,17 +69,6 @@ const attempts: Record<string, Attempt> = {
         for (const each of all) each.status = "sent";
         await ctx.sleep(1);
         return ctx.state((shop) => (shop.queue = [...all])[0]!.status);
-    },
-    "filled afresh for each place": async (ctx, order) => {
-        const item = { ...order };
-        for (const id of ["a", "b", "c"]) {
-            keep(ctx, order);
-            ctx.state((shop) => shop.queue.push(item));
-            order.id = item.id = id + id;
-            await ctx.sleep(1);
-        }
-        const ids = ctx.state((shop) => [...shop.orders.values(), ...shop.queue].map((each) => each.id).join());
-        return ids === "a,aa,bb,a,aa,bb" ? "sent" : ids;
     },
     "stored in bulk": async (ctx, order) => {
         const all = Array.from({ length: 20_000 }, (_, id) => ({ ...order, id: String(id) }));
@@ -211,31 +142,15 @@ const attempts: Record<string, Attempt> = {
 };
 
 export class Shop {
+    static options = { ignoresLate: ["Order"] };
     orders = new Store<string, Order>();
     queue: Order[] = [];
     notes = new Map<bigint, { notes: string[] }>();
     last?: Order;
-    marks?: { at: Date; seen: Set<number>; bytes: Uint8Array; byName: Map<string, number[]> };
     settings: Settings = { floor: 0, onLifeSupport: true, contacts: [{ name: "a", phone: "1" }] };
 
     static async onTry(ctx: Flow<Shop>, { what }: Try): Promise<Done> {
         return { text: String(await attempts[what]!(ctx, { id: "a", status: "new", tries: 0 })) };
-    }
-}
-
-export class Till {
-    open?: Order;
-    days = 0;
-
-    static async onTry(ctx: Flow<Till>, { what }: Try): Promise<void> {
-        const order = { id: "a", status: "new", tries: 0 };
-        ctx.state((till) => { till.open = order; });
-        order.tries++;
-        await ctx.sleep(1);
-        ctx.state((till) => { till.open = order; });
-        order.status = what;
-        await ctx.sleep(86_400_000);
-        ctx.state((till) => till.days++);
     }
 }
 

@@ -27,8 +27,8 @@ class Secret {
 function* countUp() { for (let number = 0; ; ) yield number++; }
 
 function makeBox() {
-    const inner: { text?: string } = { text: undefined };
-    return { put: (text: string) => void (inner.text = text), take() { const { text } = inner; inner.text = undefined; return text; } };
+    let inner: string | undefined;
+    return { put: (text: string) => void (inner = text), take() { const text = inner; inner = undefined; return text; } };
 }
 
 const [ownSecret, ownQueue, ownNumbers, ownBox, letters] = [new Secret(), new Queue(), countUp(), makeBox(), /\w/g];
@@ -52,8 +52,7 @@ const attempts: Record<string, (probe: Probe, ctx: Context) => unknown> = {
     counter: () => uniqueId(),
     builtIn: () => ((Array.prototype as any).last = 1),
     table: (_, ctx) => (ctx.table(curve).points[0] = 5),
-    wider: (probe) => (probe.link = { ...{ next: undefined, weight: 5 } }),
-    stored: (probe) => probe.links.set("a", { ...{ next: {}, weight: 5 } }),
+    stored: (probe) => probe.links.set("a", { next: 5 as Link }),
     fractional: (probe) => (probe.names[0.5] = "a"),
     negative: (probe) => (probe.names[-1] = "a"),
     subclass: (probe) => (probe.counts = new (class extends Map<string, Int> { most = 5; })()),
@@ -100,6 +99,7 @@ export class Probe {
 }
 
 export class Sleeper {
+    static options = { ignoresLate: ["Done"] };
     names: string[] = [];
 
     static async onTry(ctx: Flow<Sleeper>, { what }: Try): Promise<void> {
@@ -112,7 +112,6 @@ export class Sleeper {
         if (what.startsWith("leak")) leak(ctx, what);
         if (what === "reads") readMuch(ctx);
         if (what === "uses") await useAll(ctx);
-        if (what === "copy") ctx.state((sleeper) => sleeper.names).push("a");
         if (what === "async") ctx.state((sleeper) => { void Promise.resolve().then(() => sleeper.names.push("a")); });
         if (what === "rejected") ctx.state(() => { void Promise.reject(new Error("nobody sees me")); });
         await ctx.sleep(10);
@@ -123,37 +122,27 @@ export class Sleeper {
 class Tally {
     count = 0;
     raise() { this.count++; }
-    raiseIn(ctx: Flow<Sleeper>) { ctx.state(() => this.raise()); }
 }
 
 function leak(ctx: Flow<Sleeper>, how: string): void {
     let count = 0;
-    const rows = [{ tags: new Set<string>() }];
     const tally = new Tally();
     const raise = () => count++;
     function raiseTwice() { raise(); raise(); }
     if (how === "leak by closure") ctx.state(() => raiseTwice());
-    if (how === "leak by alias") ctx.state(() => { for (const row of rows) row.tags.add("a"); });
-    if (how === "leak by argument") ctx.state(() => { Object.assign(tally, { count: 1 }); });
-    if (how === "leak by this") tally.raiseIn(ctx);
 
-    const [secret, queue, numbers, box, bytes, day] = [new Secret(), new Queue(), countUp(), makeBox(), new Uint8Array(50_000), new Date(0)];
+    const [secret, numbers, box] = [new Secret(), countUp(), makeBox()];
     const [items, keys, weak] = [[1, 2].values(), new Set([1, 2]).keys(), new WeakSet()];
-    const many = Array.from({ length: 20_000 }, () => new Tally());
-    const [setByte, remember] = [() => void (bytes[49_999] = 1), () => void weak.add(tally)];
+    const remember = () => void weak.add(tally);
     numbers.next();
     keys.next();
     box.put("a".repeat(20));
     if (how === "leak by #private") ctx.state(() => secret.raise());
-    if (how === "leak by package") ctx.state(() => queue.enqueue(1));
     if (how === "leak by generator") ctx.state(() => void numbers.next());
     if (how === "leak by iterator") ctx.state(() => void items.next());
     if (how === "leak by keys") ctx.state(() => void keys.next());
     if (how === "leak by foreign closure") ctx.state(() => box.put("b"));
     if (how === "leak by reused address") ctx.state(() => { box.take(); box.put("b".repeat(20)); });
-    if (how === "leak by size") ctx.state(() => many[19_999].raise());
-    if (how === "leak by bytes") ctx.state(() => setByte());
-    if (how === "leak by date") ctx.state(() => day.setTime(5));
     if (how === "leak by weak set") ctx.state(() => remember());
     if (how === "leak by module") { ctx.state(() => ownBox.put("a")); ownBox.take(); }
 }

@@ -27,6 +27,10 @@ void add_deploy_and_rescue_commands(CommandLine& line, AdminArguments& given) {
     CLI::App& deploy = line.remote(line.root(), "deploy", "Switch every process to new code, keeping its state",
                                    [&](Session& session) { cli::deploy(session, given.path, given.deploy); });
     deploy.add_option("FILE", given.path, "The module")->required();
+    deploy.add_flag("--shared-objects", given.deploy.shared_objects,
+                    "Confirm that a TypeScript program no longer counts on the copies of objects that 0.6 kept");
+    deploy.add_flag("--same-numbers", given.deploy.same_numbers,
+                    "Confirm that no member of an enum has another number than in the running module of 0.6.0");
     CLI::App& rollback = line.remote(line.root(), "rollback", "Deploy the module that ran before this one",
                                      [&](Session& session) { cli::rollback(session, given.deploy); });
     for (CLI::App* const either : {&deploy, &rollback}) {

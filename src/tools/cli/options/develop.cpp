@@ -34,6 +34,8 @@ void add_project_commands(CommandLine& line, DevelopArguments& given) {
     build.add_option("--with", given.build.cpp_files, "A C++ file whose types join the module. One has TANDEM_MODULE")
         ->type_name("FILE")
         ->allow_extra_args(false);
+    build.add_flag("--shared-objects", given.build.shared_objects,
+                   "Confirm, once, that a project made for Tandem 0.6 no longer counts on copies of objects");
     line.remote(line.root(), "schema", "Show the running module's types",
                 [&](Session& session) { print_schema(session, given.as_typescript); })
         .add_flag("--typescript", given.as_typescript, "As a file of types for the TypeScript client");

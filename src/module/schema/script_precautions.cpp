@@ -1,0 +1,125 @@
+#include "module/schema/script_precautions.hpp"
+
+#include <set>
+#include <tandem/encoding.hpp>
+
+#include "module/schema/comparison.hpp"
+#include "module/schema/conversions.hpp"
+#include "module/schema/numbered_members.hpp"
+#include "module/schema/pairing.hpp"
+#include "module/schema/shared_objects.hpp"
+
+namespace tandem::schema {
+namespace {
+
+// script/compiler/project.ts has the same list.
+constexpr std::string_view patterns_of_copies =
+    "the running module keeps copies of TypeScript's objects, and this one shares them, as Node does. Look for four "
+    "patterns in the program:\n"
+    "  1. It changes a stored object, and makes the same change again inside ctx.state. That now counts twice.\n"
+    "  2. It keeps a result of ctx.state to compare with a later one. The result now follows the process.\n"
+    "  3. It fills one object afresh for each entry of a collection. All entries are now that one object.\n"
+    "  4. It puts one object, or a module's constant, in two places, and changes one. Both now change, or the write "
+    "throws.\n"
+    "Where the program meant a copy, make one, as in { ...order }. Also, a stored object now keeps its own order of "
+    "keys,\nwhile a message has that of its type, so compare their fields and not their JSON. A handler that is "
+    "already\nwaiting ends with copies. Then deploy with --shared-objects (over HTTP, shared_objects=true)";
+
+// Every module with TypeScript describes Tandem's own structs, whether or not it uses them.
+bool describes(const Schema& schema, std::string_view name) {
+    description::Module module;
+    return decode_value(schema.encoded(), module) && std::ranges::count(module.types, name, &Type::name) != 0;
+}
+
+bool is_from_typescript(const Schema& schema) {
+    return describes(schema, "WaitingHandler") && describes(schema, "AwaitEnded");
+}
+
+bool stores_bare_members(const Schema& schema) {
+    return std::ranges::any_of(schema.remarks(), [&](const description::Part& remark) {
+        return remark.name == numbered_member_remark ||
+               (remark.name == description::remark::number_choice && schema.enum_of(remark.type) == nullptr);
+    });
+}
+
+bool has_notes(const Schema& schema, const Process& process) {
+    return std::ranges::any_of(schema.type(process.state).parts,
+                               [&](const auto& field) { return is_notes(schema, field); });
+}
+
+bool holds_objects(const Schema& schema, TypeId id) {
+    const Type& type = schema.type(id);
+    if (type.kind != Kind::optional) return type.kind > Kind::text || !type.name.empty();  // A Date has a unit.
+    return holds_objects(schema, type.parts[0].type);
+}
+
+void find_resets(const DeployPlan& plan, TypeId from_id, TypeId to_id, std::set<std::pair<TypeId, TypeId>>& seen,
+                 Lines& lines) {
+    const Type& from = plan.running.type(from_id);
+    const Type& to = plan.next.type(to_id);
+    if (!seen.emplace(from_id, to_id).second) return;
+    if (to.kind == Kind::optional && from.kind != to.kind)
+        return find_resets(plan, from_id, to.parts[0].type, seen, lines);
+    for (std::size_t place = 0; place < from.parts.size(); ++place) {
+        const description::Part& part = from.parts[place];
+        const description::Part* const later = !part.name.empty()        ? find_field(to, part.name)
+                                               : place < to.parts.size() ? &to.parts[place]
+                                                                         : nullptr;
+        if (later == nullptr) continue;
+        if (!is_dropped(plan.drops, from, part.name) || !holds_objects(plan.running, part.type)) {
+            find_resets(plan, part.type, later->type, seen, lines);
+        } else if (std::ranges::any_of(differences(plan.running, part.type, plan.next, later->type, {}),
+                                       [](const Difference& one) { return one.effect >= Difference::Effect::loss; })) {
+            add_once(lines, fmt::format("{0}.{1} cannot be reset, because other places may share its objects. Give the "
+                                        "field a new name, and keep --drop {0}.{1}",
+                                        from.name, part.name));
+        }
+    }
+}
+
+}  // namespace
+
+Problem check_confirmations(const Schema& running, const Schema& next, Confirmations confirmed) {
+    if (!is_from_typescript(running)) return std::nullopt;
+    Lines lines;
+    if (!confirmed.shared_objects && !describes(running, notes_struct) && describes(next, notes_struct))
+        lines.emplace_back(patterns_of_copies);
+    const bool tells_numbers =
+        std::ranges::count(running.remarks(), tells_number_choices_remark, &description::Part::name) != 0;
+    if (!confirmed.same_numbers && !tells_numbers && stores_bare_members(next)) {
+        lines.emplace_back(
+            "the running module was built with 0.6.0, and does not say which members of enums it stores by number: as "
+            "the keys of a Record, or in a union. See that no such member has another number now, and that no number "
+            "in a message has become a union of numbers. Then deploy with --same-numbers (over HTTP, "
+            "same_numbers=true)");
+    }
+    return problem_of(lines);
+}
+
+Problem check_resets_of_shared_objects(const DeployPlan& plan) {
+    Lines lines;
+    std::set<std::pair<TypeId, TypeId>> seen;
+    for_each_shared_type(plan.running, plan.next, [&](const Process& earlier, const Process& later) {
+        if (!plan.drops.empty() && has_notes(plan.running, earlier) && has_notes(plan.next, later) &&
+            !find_upgrade_hook(plan.running, earlier.state, plan.next, later))
+            find_resets(plan, earlier.state, later.state, seen, lines);
+    });
+    return problem_of(lines);
+}
+
+std::vector<std::string> with_unused_notes(const Schema& running, const Schema& next, Drops drops) {
+    Lines all(drops.begin(), drops.end());
+    for_each_shared_type(running, next, [&](const Process& earlier, const Process& later) {
+        // A way back over a hook takes any drop in the state for the operator's consent.
+        if (!has_notes(running, earlier) || has_notes(next, later) ||
+            find_upgrade_hook(running, earlier.state, next, later) ||
+            check_rollback(running, earlier, next, later, drops))
+            return;
+        if (find_field(next.type(later.state), notes_field) == nullptr)
+            return add_once(all, fmt::format("{}.{}", running.type(earlier.state).name, notes_field));
+        for (const char* const field : {"ids", "extras"}) add_once(all, fmt::format("{}.{}", notes_struct, field));
+    });
+    return all;
+}
+
+}  // namespace tandem::schema

@@ -1,0 +1,189 @@
+#include "script/contents.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <unordered_map>
+
+namespace tandem::script {
+namespace {
+
+constexpr std::size_t fuel_for_a_copy = 20;
+
+// Two equal strings, or bigints, may lie in different places.
+bool is_same(const Engine& engine, Value one, Value other) {
+    const bool is_counted = static_cast<std::int64_t>(one) < 0 && !is_object(one);
+    return one == other || (is_counted && engine(tandem_engine_is_same, one, other) != 0);
+}
+
+void edit_entries(const Engine& engine, const Contents& earlier, const Contents& later, Edit& edit) {
+    const std::size_t width = later.width();
+    auto next = later.parts.begin();
+    for (std::size_t place = 0; place < earlier.parts.size(); place += width) {
+        if (next == later.parts.end() || !is_same(engine, earlier.parts[place], *next)) {
+            edit.removed.push_back(earlier.parts[place]);
+            continue;
+        }
+        if (width == 2 && !is_same(engine, earlier.parts[place + 1], next[1]))
+            edit.added.insert(edit.added.end(), next, next + 2);
+        next += static_cast<std::ptrdiff_t>(width);
+    }
+    edit.added.insert(edit.added.end(), next, later.parts.end());
+}
+
+void edit_items(const Engine& engine, const std::vector<Value>& earlier, const std::vector<Value>& later, Edit& edit) {
+    std::unordered_map<Value, std::size_t> places;
+    std::size_t from = 0;
+    const auto is_at = [&](std::size_t place, Value item) {
+        return place < earlier.size() && is_same(engine, earlier[place], item);
+    };
+    // An item that is not where it was has most often moved by one, as in a queue.
+    const auto find = [&](Value item) -> std::optional<std::size_t> {
+        for (const std::size_t near : {from, from + 1, from - 1}) {
+            if (is_at(near, item)) return near;
+        }
+        if (!is_object(item)) return std::nullopt;
+        for (std::size_t place = places.empty() ? earlier.size() : 0; place-- > 0;) places[earlier[place]] = place;
+        const auto found = places.find(item);
+        return found == places.end() ? std::nullopt : std::optional(found->second);
+    };
+    for (const Value item : later) {
+        const std::optional<std::size_t> found = find(item);
+        const Edit::Run* const last = edit.runs.empty() ? nullptr : &edit.runs.back();
+        if (last == nullptr || (last->from ? found != *last->from + last->count : found.has_value()))
+            edit.runs.push_back({found, 0});
+        ++edit.runs.back().count;
+        if (!found) edit.added.push_back(item);
+        from = found.value_or(from) + 1;
+    }
+}
+
+void edit_bytes(std::string_view earlier, std::string_view later, Edit& edit) {
+    if (earlier.size() != later.size()) throw Trap("a typed array that is shared has changed its length");
+    edit.offset = std::ranges::mismatch(earlier, later).in1 - earlier.begin();
+    std::size_t end = later.size();
+    while (end > edit.offset && earlier[end - 1] == later[end - 1]) --end;
+    edit.bytes = later.substr(edit.offset, end - edit.offset);
+}
+
+bool apply_runs(const Engine& engine, const Edit& edit, Value array) {
+    const Contents earlier(engine, array);
+    std::size_t added = 0;
+    for (const auto& [from, count] : edit.runs) {
+        if (from && *from + std::size_t{count} > earlier.parts.size()) return false;
+        if (!from) added += count;
+    }
+    if (added != edit.added.size() || !edit.removed.empty()) return false;
+    auto next = edit.added.begin();
+    std::uint32_t place = 0;
+    for (const auto& [from, count] : edit.runs) {
+        for (std::uint32_t done = 0; done < count && from != place; ++done) {
+            const Value item = from ? earlier.parts[*from + done] : *next++;
+            engine(tandem_engine_put, array, tagged(engine_tag_int, place + done), item);
+        }
+        place += count;
+    }
+    if (place < earlier.parts.size()) engine(tandem_engine_remove, array, tagged(engine_tag_int, place));
+    return true;
+}
+
+bool apply_entries(const Engine& engine, const Edit& edit, Value data, std::uint32_t kind) {
+    const std::size_t width = kind == engine_set ? 1 : 2;
+    const auto is_key = [&](Value key) { return has_tag(key, engine_tag_name) == (kind == engine_object); };
+    bool fits = edit.runs.empty() && edit.added.size() % width == 0 && std::ranges::all_of(edit.removed, is_key);
+    for (std::size_t place = 0; fits && place < edit.added.size(); place += width) fits = is_key(edit.added[place]);
+    if (!fits) return false;
+    for (const Value key : edit.removed) engine(tandem_engine_remove, data, key);
+    for (std::size_t place = 0; place < edit.added.size(); place += width)
+        engine(tandem_engine_put, data, edit.added[place], edit.added[place + width - 1]);
+    return true;
+}
+
+bool apply_bytes(const Engine& engine, const Edit& edit, Value array) {
+    const std::uint64_t bytes = engine(tandem_engine_bytes_of, array);
+    if (edit.offset + edit.bytes.size() > bytes >> 32U || !edit.added.empty()) return false;
+    engine.machine().write(static_cast<EngineAddress>(bytes) + edit.offset, edit.bytes);
+    return true;
+}
+
+}  // namespace
+
+Contents::Contents(const Engine& engine, Value data)
+    : kind(engine.kind_of(data)), traits(engine(tandem_engine_traits_of, data)) {
+    const std::string_view listed = engine.bytes_at(engine(tandem_engine_contents_of, data, /*keeps=*/1));
+    engine.burn(fuel_for_a_copy + listed.size() / machine_bytes_for_a_unit_of_fuel);
+    if (kind >= engine_typed_array) {
+        bytes = listed;
+    } else if (!listed.empty()) {
+        parts.resize(listed.size() / sizeof(Value));
+        std::memcpy(parts.data(), listed.data(), listed.size());
+    }
+}
+
+bool Contents::is_still_that_of(const Engine& engine, Value data) const {
+    if (engine(tandem_engine_traits_of, data) != traits) return false;
+    const std::string_view listed = engine.bytes_at(engine(tandem_engine_contents_of, data, /*keeps=*/0));
+    engine.burn(listed.size() / machine_bytes_for_a_unit_of_fuel);
+    if (kind >= engine_typed_array) return listed == bytes;
+    return listed == std::string_view(reinterpret_cast<const char*>(parts.data()), parts.size() * sizeof(Value));
+}
+
+Edit edit_between(const Engine& engine, const Contents& earlier, const Contents& later) {
+    if (earlier.kind != later.kind) throw Trap("an object that is shared is now of two different kinds");
+    engine.burn(fuel_for_a_copy + earlier.parts.size() + later.parts.size());
+    Edit edit{.traits = later.traits};
+    if (later.has_keys()) {
+        edit_entries(engine, earlier, later, edit);
+    } else if (later.kind == engine_array) {
+        edit_items(engine, earlier.parts, later.parts, edit);
+    } else if (later.kind == engine_date) {
+        edit.added = later.parts;
+    } else {
+        edit_bytes(earlier.bytes, later.bytes, edit);
+    }
+    return edit;
+}
+
+bool apply(const Engine& engine, const Edit& edit, Value data) {
+    const std::uint32_t kind = engine.kind_of(data);
+    if (kind < engine_object) return false;
+    const std::uint32_t traits = engine(tandem_engine_traits_of, data);
+    if (traits != 0) engine(tandem_engine_set_traits, data, 0);
+    bool fits = false;
+    if (kind == engine_date) {
+        fits = edit.added.size() == 1 && engine.kind_of(edit.added[0]) == engine_number;
+        if (fits) engine(tandem_engine_put, data, undefined, edit.added[0]);
+    } else if (kind >= engine_typed_array) {
+        fits = apply_bytes(engine, edit, data);
+    } else {
+        fits = kind == engine_array ? apply_runs(engine, edit, data) : apply_entries(engine, edit, data, kind);
+    }
+    if (const std::uint32_t now = fits ? edit.traits : traits; now != 0) engine(tandem_engine_set_traits, data, now);
+    return fits;
+}
+
+void fill(const Engine& engine, Value data, const Contents& contents) {
+    if (!apply(engine, edit_between(engine, Contents(engine, data), contents), data))
+        throw Trap("an object that is shared cannot take what was stored of it");
+}
+
+Value make_empty(const Engine& engine, std::uint32_t kind, std::size_t bytes) {
+    // As QuickJS's JSTypedArrayEnum lists them.
+    constexpr auto sizes_of_items = std::to_array<std::size_t>({1, 1, 1, 2, 2, 4, 4, 8, 8, 4, 8});
+    if (kind == engine_object) return engine(tandem_engine_new_object, undefined);
+    if (kind == engine_date) return engine(tandem_engine_new_date, 0);
+    if (kind < engine_typed_array) return engine(tandem_engine_new_collection, kind);
+    const std::size_t length = bytes / sizes_of_items.at(kind - engine_typed_array);
+    return Engine::checked(engine(tandem_engine_new_typed_array, kind, length));
+}
+
+void require_plain(const Engine& engine, Value object, std::string_view what) {
+    const char* const found = engine.kind_of(object) < engine_object           ? "a function, a promise or the like"
+                              : engine(tandem_engine_is_of_class, object) != 0 ? "an object of a class"
+                              : engine(tandem_engine_hides_some, object) != 0
+                                  ? "an object with a getter or a hidden property"
+                                  : nullptr;
+    if (found != nullptr) throw Trap(std::string(what).append(" must be plain data, but holds ").append(found));
+}
+
+}  // namespace tandem::script

@@ -1,0 +1,140 @@
+#include "script/note_store.hpp"
+
+#include <charconv>
+
+namespace tandem::script {
+namespace {
+
+constexpr unsigned bits_of_a_letter = 6;
+constexpr std::string_view no_notes("\0", 1);
+
+// The count of its digits comes first, so that texts have the order of their numbers, and none begins with another.
+std::string spell_id(std::uint64_t number) {
+    std::string digits;
+    for (; number != 0; number >>= bits_of_a_letter)
+        digits.insert(digits.begin(), static_cast<char>('0' + number % (1U << bits_of_a_letter)));
+    return static_cast<char>('0' + digits.size()) + digits;
+}
+
+ObjectId id_at_start_of(std::string_view text) {
+    ObjectId id = 0;
+    for (const char digit : text.substr(1, text.at(0) - '0')) id = id << bits_of_a_letter | (digit - '0');
+    return id;
+}
+
+StoreKey key_for(char kind, ObjectId id, std::string_view rest = {}) {
+    return {0, (kind + spell_id(id)).append(rest)};
+}
+
+}  // namespace
+
+std::string NoteStore::unit_name(std::string_view store, const StoreKey& key) {
+    return std::string(store).append("/").append(key.number == 0 ? key.text : std::to_string(key.number));
+}
+
+StoreKey NoteStore::key_of(std::string_view unit, bool is_text) {
+    const std::string_view text = unit.substr(unit.find('/') + 1);
+    if (is_text) return {0, std::string(text)};
+    StoreKey key;
+    std::from_chars(text.data(), text.data() + text.size(), key.number);
+    return key;
+}
+
+auto NoteStore::with_prefix(std::string prefix) const {
+    const auto first = entries_->lower_bound({0, prefix});
+    ++prefix.back();
+    return std::ranges::subrange(first, entries_->lower_bound({0, prefix}));
+}
+
+bool NoteStore::has_prefix(std::string_view prefix) const {
+    const auto first = entries_->lower_bound({0, std::string(prefix)});
+    return first != entries_->end() && first->first.text.starts_with(prefix);
+}
+
+NotesByPath NoteStore::find(std::string_view unit) const {
+    if (entries_->empty()) return {};
+    const auto found = entries_->find({0, std::string(unit)});
+    return found == entries_->end() ? NotesByPath() : decode_notes(found->second);
+}
+
+void NoteStore::keep(std::string_view unit, const NotesByPath& notes) {
+    if (entries_->empty() && notes.empty()) return;
+    StoreKey key{0, std::string(unit)};
+    const auto found = entries_->find(key);
+    const std::string_view earlier = found == entries_->end() ? std::string_view() : found->second;
+    std::string encoded = notes.empty() ? std::string() : encode_value(notes);
+    if (encoded == earlier) return;
+    if (unit != plain_fields) {
+        for (const ObjectId id : ids_in(decode_notes(earlier))) entries_->erase(key_for('#', id, unit));
+        for (const ObjectId id : ids_in(notes)) entries_->try_emplace(key_for('#', id, unit), no_notes);
+    }
+    if (notes.empty()) {
+        entries_->erase(found);
+    } else {
+        entries_->insert_or_assign(std::move(key), std::move(encoded));
+    }
+}
+
+std::vector<std::string> NoteStore::units_in(std::string_view store) const {
+    std::vector<std::string> units;
+    for (const auto& [key, notes] : with_prefix(unit_name(store, {}))) units.push_back(key.text);
+    return units;
+}
+
+std::vector<std::string> NoteStore::units() const {
+    std::vector<std::string> units;
+    for (const auto& [key, notes] : *entries_) {
+        if (key.text.find_first_of("#&%=!") != 0) units.push_back(key.text);
+    }
+    return units;
+}
+
+bool NoteStore::any_unit_of(ObjectId id, const std::function<bool(std::string_view)>& holds) const {
+    const StoreKey start = key_for('#', id);
+    for (auto each = entries_->lower_bound(start); each != entries_->end(); ++each) {
+        const std::string_view key = each->first.text;
+        if (!key.starts_with(start.text)) break;
+        if (holds(key.substr(start.text.size()))) return true;
+    }
+    return false;
+}
+
+ObjectId NoteStore::last_id() const {
+    ObjectId last = 0;
+    for (const char* const kind : {"#", "%"}) {
+        if (const auto all = with_prefix(kind); !all.empty())
+            last = std::max(last, id_at_start_of(std::string_view(std::prev(all.end())->first.text).substr(1)));
+    }
+    return last;
+}
+
+bool NoteStore::is_held(ObjectId id) const {
+    return has_prefix(key_for('%', id).text);
+}
+
+void NoteStore::hold(std::int64_t handler, std::vector<PlacedId> objects) {
+    if (objects.empty()) return;
+    const std::string name = spell_id(handler);
+    for (const PlacedId& each : objects) entries_->try_emplace(key_for('%', each.id, name), no_notes);
+    NotesByPath notes;
+    notes[""].ids = std::move(objects);
+    entries_->insert_or_assign(key_for('&', handler), encode_value(notes));
+}
+
+std::vector<PlacedId> NoteStore::let_go(std::int64_t handler) {
+    const auto list = entries_->extract(key_for('&', handler));
+    if (list.empty()) return {};
+    const std::string name = spell_id(handler);
+    std::vector<PlacedId> objects = std::move(decode_notes(list.mapped())[""].ids);
+    for (const PlacedId& each : objects) entries_->erase(key_for('%', each.id, name));
+    return objects;
+}
+
+void NoteStore::copy_holds_to(NoteStore& other) const {
+    for (const char* const kind : {"&", "%", "!"}) {
+        const auto all = with_prefix(kind);
+        other.entries_->insert(all.begin(), all.end());
+    }
+}
+
+}  // namespace tandem::script

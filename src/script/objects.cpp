@@ -1,0 +1,228 @@
+// Loading. objects_saving.cpp has the rest.
+#include "script/objects.hpp"
+
+#include "script/program.hpp"
+
+namespace tandem::script {
+namespace {
+
+constexpr std::size_t fuel_for_an_id = 60;
+
+}  // namespace
+
+Objects::Objects(const Program& program, const Engine& engine, State& state, const Layout& layout,
+                 const std::unordered_set<Value>& of_tables)
+    : program_(program), engine_(engine), of_tables_(of_tables) {
+    bind(state, layout);
+}
+
+void Objects::bind(State& state, const Layout& layout) {
+    state_ = &state;
+    layout_ = &layout;
+    Store* const notes = program_.notes_of(state);
+    notes_ = NoteStore(notes == nullptr ? no_notes_ : *notes);
+    earlier_orders_.clear();
+    for (auto& [type, places] : layout.earlier_orders(notes_))
+        earlier_orders_.try_emplace(type, engine_, program_.shapes.field_names[type], std::move(places));
+}
+
+const UsualOrder& Objects::usual_order(TypeId type) const {
+    const auto earlier = earlier_orders_.find(type);
+    return earlier == earlier_orders_.end() ? program_.shapes.usual_orders[type] : earlier->second;
+}
+
+// While a hook runs, the Stores of the later state have no notes yet, and may have the names of earlier ones.
+std::string Objects::name_of(const Store& store, const StoreKey& key) const {
+    return NoteStore::unit_name(state_->find_store(*store.name) == &store ? *store.name : "~" + *store.name, key);
+}
+
+std::vector<std::string> Objects::unloaded_units_of(ObjectId id) const {
+    std::vector<std::string> units;
+    std::ignore = notes_.any_unit_of(id, [&](std::string_view unit) {
+        if (!loaded_.contains(unit)) units.emplace_back(unit);
+        return false;
+    });
+    return units;
+}
+
+bool Objects::lies_elsewhere(ObjectId id) const {
+    return notes_.any_unit_of(id, [&](std::string_view unit) { return !loaded_.contains(unit); });
+}
+
+void Objects::read_plain_fields(Value process) {
+    const Shapes& shapes = program_.shapes;
+    Notes notes(notes_.find(NoteStore::plain_fields));
+    ValueReader reader(shapes, state_->fields, engine_, notes.start(), this);
+    Misfit::within([&] { return shapes[state_->type].type.name; },
+                   [&] { reader.read_fields(state_->type, state_->field_count(shapes), process); });
+    settle();
+}
+
+// Null if there is no such unit.
+const Objects::Unit* Objects::load(const std::string& name) {
+    if (const auto found = loaded_.find(name); found != loaded_.end()) return &found->second;
+    Notes notes(notes_.find(name));
+    if (NoteStore::store_of(name) == NoteStore::untyped) {
+        if (notes.paths.empty()) return nullptr;
+        const Value holder = engine_(tandem_engine_new_object, undefined);
+        add_untyped_fields(notes.paths[""].extras.at(0), holder);
+        return &loaded_.try_emplace(name, Unit{nullptr, {}, holder}).first->second;
+    }
+    Store* const store = state_->find_store(NoteStore::store_of(name));
+    if (store == nullptr) return nullptr;
+    const auto entry = store->entries.find(NoteStore::key_of(name, has_text_keys(program_.shapes, *store)));
+    if (entry == store->entries.end()) return nullptr;
+    const Value value = ValueReader(program_.shapes, entry->second, engine_, notes.start(), this)
+                            .read_whole(program_.shapes[store->type].type.parts[1].type);
+    return &loaded_.try_emplace(name, Unit{store, entry->first, value}).first->second;
+}
+
+Value Objects::get(Store& store, const StoreKey& key) {
+    const TypeId type = program_.shapes[store.type].type.parts[1].type;
+    const bool is_plain = !can_hold_objects(program_.shapes, type);
+    if (const Unit* const unit = is_plain ? nullptr : load(name_of(store, key))) {
+        settle();
+        return engine_.keep(unit->value);
+    }
+    const auto entry = store.entries.find(key);
+    return entry == store.entries.end() ? undefined
+                                        : ValueReader(program_.shapes, entry->second, engine_).read_whole(type);
+}
+
+void Objects::set(Store& store, const StoreKey& key, Value value) {
+    if (!can_hold_objects(program_.shapes, program_.shapes[store.type].type.parts[1].type))
+        return write({&store, key, value}, nullptr);
+    std::string name = name_of(store, key);
+    rescue(name);
+    store.entries.try_emplace(key);
+    loaded_.insert_or_assign(std::move(name), Unit{&store, key, engine_.keep(value)});
+}
+
+bool Objects::erase(Store& store, const StoreKey& key) {
+    const std::string name = name_of(store, key);
+    rescue(name);
+    loaded_.erase(name);
+    notes_.keep(name, {});
+    return store.entries.erase(key) != 0;
+}
+
+void Objects::clear(Store& store) {
+    const std::vector<std::string> noted = notes_.units_in(NoteStore::store_of(name_of(store, {})));
+    for (const std::string& name : noted) rescue(name);
+    for (const std::string& name : noted) notes_.keep(name, {});
+    std::erase_if(loaded_, [&](const auto& each) { return each.second.store == &store; });
+    store.entries.clear();
+}
+
+// The unit is about to go, and may have the last copy of an object that a waiting handler has.
+void Objects::rescue(const std::string& name) {
+    if (!notes_.is_any_held() || loaded_.contains(name)) return;
+    if (std::ranges::none_of(ids_in(notes_.find(name)), [&](ObjectId id) { return notes_.is_held(id); })) return;
+    load(name);
+    settle();
+}
+
+void Objects::take_back(const std::vector<PlacedId>& held, const std::vector<Value>* numbered) {
+    for (const auto& [number, id] : held) {
+        if (numbered != nullptr) know(id, {numbered->at(number), std::nullopt, /*is_empty=*/true});
+    }
+    // The survey makes these anew if they are still needed.
+    for (const auto& [number, id] : held)
+        load(NoteStore::unit_name(NoteStore::untyped, {static_cast<std::int64_t>(id), {}}));
+}
+
+Objects::Known& Objects::know(ObjectId id, const Known& known) {
+    engine_.burn(fuel_for_an_id);
+    ids_.emplace(engine_.keep(known.object), id);
+    unsettled_.push_back(id);
+    return known_.emplace(id, known).first->second;
+}
+
+Value Objects::find_read(ObjectId id, TypeId type) {
+    const auto found = known_.find(id);
+    return found == known_.end() || found->second.type != type ? undefined : engine_.keep(found->second.object);
+}
+
+Value Objects::meet(Notes::Cursor::Noted noted, TypeId type, Value fresh) {
+    if (const Extra* const extra = noted.extra) {
+        if (!extra->undeclared.empty()) add_untyped_fields(*extra, fresh);
+        if (extra->traits != 0) engine_(tandem_engine_set_traits, fresh, extra->traits);
+        // After a deploy that has changed the constant, the process keeps the value that it had.
+        const Value constant = program_.constants.find(extra->constant);
+        if (constant != undefined && engine_(tandem_engine_are_alike, constant, fresh) != 0)
+            return engine_.keep(constant);
+    }
+    if (noted.id == 0) return fresh;
+    const auto found = known_.find(noted.id);
+    if (found == known_.end()) return know(noted.id, {fresh, type}).object;
+    Known& known = found->second;
+    if (known.type) {
+        add_new_fields(known.object, type, fresh);
+    } else {
+        fill(engine_, known.object, Contents(engine_, fresh));
+        known = {known.object, type};
+    }
+    engine_.release(fresh);
+    return engine_.keep(known.object);
+}
+
+void Objects::add_untyped_fields(const Extra& extra, Value object) {
+    Untyped::read(program_, engine_, extra, object, [&](ObjectId id, Value fresh) {
+        const auto found = known_.find(id);
+        Known& known = found != known_.end() ? found->second : know(id, {fresh, std::nullopt, /*is_empty=*/true});
+        return std::pair(known.object, std::exchange(known.is_empty, false));
+    });
+}
+
+// The object lies in places of two types, and a deploy may have added a field to only one of them.
+void Objects::add_new_fields(Value object, TypeId type, Value fresh) {
+    const Shapes& shapes = program_.shapes;
+    Edit edit{.traits = engine_(tandem_engine_traits_of, object)};
+    for (std::size_t place = 0; place < shapes.field_names[type].size(); ++place) {
+        const EngineName name = shapes.field_names[type][place];
+        const Shape& field = shapes[shapes[type].type.parts[place].type];
+        const bool may_be_absent = field.type.kind == Kind::optional && field.form != Form::null;
+        if (!may_be_absent && engine_.get(object, name) == undefined)
+            edit.added.insert(edit.added.end(), {tagged(engine_tag_name, name), engine_.get(fresh, name)});
+    }
+    if (!edit.added.empty()) std::ignore = apply(engine_, edit, object);
+}
+
+// Ends a load, before any script sees what it has brought.
+void Objects::settle() {
+    // NOLINTNEXTLINE(modernize-loop-convert): The list grows.
+    for (std::size_t next = 0; next < unsettled_.size(); ++next) {
+        const Known& known = known_.at(unsettled_[next]);
+        if (known.type || process_ != undefined) continue;
+        // Only a typed copy is converted by a deploy.
+        for (const std::string& name : unloaded_units_of(unsettled_[next])) {
+            if (!known.type) load(name);
+        }
+    }
+    for (const ObjectId id : std::exchange(unsettled_, {})) {
+        if (lies_elsewhere(id)) watch(id);
+    }
+}
+
+void Objects::watch(ObjectId id) {
+    for (std::vector<Value> left{known_.at(id).object}; !left.empty();) {
+        const Value object = left.back();
+        left.pop_back();
+        for (const Value part : watched_.emplace_back(Watched{object, id, Contents(engine_, object)}).contents.parts) {
+            const bool is_own = is_object(part) && !ids_.contains(part) && name_of_constant(part) == nullptr;
+            if (is_own && engine_.kind_of(part) >= engine_object && owners_.emplace(part, id).second)
+                left.push_back(part);
+        }
+    }
+}
+
+const std::string* Objects::name_of_constant(Value object) const {
+    return program_.constants.name_of(object);
+}
+
+std::uint32_t Objects::traits_of(Value object) const {
+    const std::uint32_t traits = engine_(tandem_engine_traits_of, object);
+    return traits != 0 && of_tables_.contains(object) ? 0 : traits;
+}
+
+}  // namespace tandem::script

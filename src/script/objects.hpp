@@ -1,0 +1,133 @@
+// The objects of one process during one event. As in JavaScript, an object that lies in two places is one object.
+//
+// Each unit holds a whole typed copy of all that it reaches, so the node can show and convert it without the engine.
+// An object that is reached in two ways has an id in the notes of each of its units. An event makes one object for each
+// id, and loads the other units of that id only if it must write a change into them. So a Store stays outside the
+// engine. A waiting handler keeps only the ids of its objects.
+#pragma once
+
+#include <unordered_set>
+
+#include "script/layout.hpp"
+#include "script/object_counts.hpp"
+#include "script/untyped.hpp"
+
+namespace tandem::script {
+
+class Objects {
+public:
+    // An object of a table is frozen only so that a write has a line, and what a process keeps of it is a copy.
+    Objects(const Program& program, const Engine& engine, State& state, const Layout& layout,
+            const std::unordered_set<Value>& of_tables);
+    Objects(const Objects&) = delete;
+    Objects& operator=(const Objects&) = delete;
+    ~Objects() = default;
+
+    void read_plain_fields(Value process);
+    // An object that the script has had stays here until `save`, since it may be changed in place.
+    Value get(Store& store, const StoreKey& key);
+    void set(Store& store, const StoreKey& key, Value value);
+    bool erase(Store& store, const StoreKey& key);
+    void clear(Store& store);
+
+    // The id of each object that the handler had, by its number. Call `take_back` next.
+    std::vector<PlacedId> let_go(std::int64_t handler) { return notes_.let_go(handler); }
+    // Before the plain fields are read. Unless `numbered` is null, each id goes to the object of that number, which is
+    // then brought up to date.
+    void take_back(const std::vector<PlacedId>& held, const std::vector<Value>* numbered);
+    // A save is this, then perhaps `hold`, and then `save`.
+    void survey(Value process);
+    // Whether the process, or another handler, can reach it.
+    [[nodiscard]] bool is_shared(Value object) const;
+    void hold(std::int64_t handler, std::vector<std::pair<std::uint32_t, Value>> numbered);
+    void save();
+
+    // After a hook has run on this state: from now on the objects are those of the later one. `sources` has, for each
+    // of its Stores, the earlier one that it was given, or null.
+    void pass_to(State& later, const Layout& layout, std::span<Store* const> sources);
+
+    // For the reader and the writer.
+    [[nodiscard]] const UsualOrder& usual_order(TypeId type) const;
+    // Undefined unless this copy of the object has nothing to add.
+    Value find_read(ObjectId id, TypeId type);
+    // Returns the object that takes the place of the one that was read.
+    Value meet(Notes::Cursor::Noted noted, TypeId type, Value fresh);
+
+    struct Written {
+        Value object;
+        TypeId type;
+        const std::string* constant;
+        std::uint32_t traits;
+        bool is_wider;  // It has fields that its type does not describe.
+    };
+    [[nodiscard]] const std::string* name_of_constant(Value object) const;
+    [[nodiscard]] std::uint32_t traits_of(Value object) const;
+    // In the survey. False if all that the object holds has been counted already.
+    bool count(const Written& written, bool is_in_constant);
+    void need_notes() { needs_notes_ = true; }
+    void note(const Written& written, Notes::Cursor& cursor);
+
+private:
+    struct Known {
+        Value object;
+        std::optional<TypeId> type;  // Of the copy that has filled it. An untyped copy gives way to any typed one.
+        bool is_empty = false;       // No copy has filled it.
+    };
+    struct Unit {
+        Store* store;  // Null if it has no type.
+        StoreKey key;
+        Value value;
+    };
+    struct Watched {
+        Value object;
+        ObjectId owner;
+        Contents contents;
+    };
+
+    void bind(State& state, const Layout& layout);
+    [[nodiscard]] std::string name_of(const Store& store, const StoreKey& key) const;
+    [[nodiscard]] std::vector<std::string> unloaded_units_of(ObjectId id) const;
+    [[nodiscard]] bool lies_elsewhere(ObjectId id) const;
+    const Unit* load(const std::string& name);
+    Known& know(ObjectId id, const Known& known);
+    void add_untyped_fields(const Extra& extra, Value object);
+    void add_new_fields(Value object, TypeId type, Value fresh);
+    void settle();
+    void watch(ObjectId id);
+    void rescue(const std::string& name);
+    void pull_in(ObjectId id);
+    void house(Value object);
+    void count_untyped(const Untyped& untyped);
+    void describe(const Untyped& untyped, Extra& extra);
+    void give_ids();
+    void write_plain_fields(Notes* notes);
+    void write(const Unit& unit, Notes* notes);
+
+    const Program& program_;
+    const Engine& engine_;
+    const std::unordered_set<Value>& of_tables_;
+    State* state_ = nullptr;
+    const Layout* layout_ = nullptr;
+    Store no_notes_;  // For a class that can hold no object.
+    NoteStore notes_{no_notes_};
+    std::map<TypeId, UsualOrder> earlier_orders_;
+
+    std::map<std::string, Unit, std::less<>> loaded_;
+    std::map<ObjectId, Known> known_;
+    std::unordered_map<Value, ObjectId> ids_;
+    std::vector<ObjectId> unsettled_;
+    // Each object that also lies in a unit which is not loaded, and all within it that has no id.
+    std::vector<Watched> watched_;
+    std::unordered_map<Value, ObjectId> owners_;  // Of those within.
+
+    Value process_ = undefined;  // From the survey on.
+    ObjectCounts counts_;
+    std::int64_t handler_ = 0;
+    std::vector<std::pair<std::uint32_t, Value>> held_;
+    std::vector<std::pair<Value, Value>> homeless_;  // Each, and the object that stands for its untyped unit.
+    bool needs_notes_ = false;
+    bool has_untyped_numbers_ = false;
+    bool is_after_hook_ = false;
+};
+
+}  // namespace tandem::script

@@ -1,0 +1,226 @@
+// A save first surveys all that is loaded. That is its only pass unless some object needs a note.
+#include <set>
+
+#include "script/objects.hpp"
+#include "script/program.hpp"
+
+namespace tandem::script {
+namespace {
+
+constexpr TypeId no_type = UINT32_MAX;
+
+// Two alike types have the same structs in the same places.
+void copy_orders(const Shapes& shapes, TypeId from, TypeId to, const std::map<TypeId, UsualOrder>& earlier,
+                 EarlierOrders& later, std::set<TypeId>& seen) {
+    if (!seen.insert(to).second) return;
+    if (const auto found = earlier.find(from); found != earlier.end()) later.emplace(to, found->second.places);
+    for (std::size_t part = 0; part < shapes[to].type.parts.size(); ++part)
+        copy_orders(shapes, shapes[from].type.parts[part].type, shapes[to].type.parts[part].type, earlier, later, seen);
+}
+
+}  // namespace
+
+bool Objects::count(const Written& written, bool is_in_constant) {
+    if (written.object == process_) throw Misfit("plain data", "the process itself. Store a copy of its fields");
+    needs_notes_ |= written.constant != nullptr || written.traits != 0 || written.is_wider;
+    if (is_in_constant) return true;
+    ObjectCounts::Count& count = counts_[written.object];
+    const bool is_first = count.times++ == 0;
+    needs_notes_ |= !is_first;
+    if (std::exchange(count.type, written.type) == written.type && !is_first) return false;
+    if (written.is_wider)
+        count_untyped(Untyped(program_, engine_, written.object, program_.shapes.field_names[written.type], false));
+    return true;
+}
+
+void Objects::count_untyped(const Untyped& untyped) {
+    needs_notes_ = true;
+    for (const Value object : untyped.objects()) {
+        ObjectCounts::Count& count = counts_[object];
+        if (count.times++ == 0) count.type = no_type;
+    }
+}
+
+void Objects::note(const Written& written, Notes::Cursor& cursor) {
+    const ObjectId id = counts_.find(written.object).id;
+    if (written.constant == nullptr && written.traits == 0 && !written.is_wider) return cursor.write_object(id);
+    Extra extra{.traits = static_cast<std::uint8_t>(written.traits)};
+    if (written.constant != nullptr) extra.constant = *written.constant;
+    if (written.is_wider)
+        describe(Untyped(program_, engine_, written.object, program_.shapes.field_names[written.type], false), extra);
+    cursor.write_object(id, std::move(extra));
+}
+
+void Objects::describe(const Untyped& untyped, Extra& extra) {
+    untyped.write(
+        extra, [&](Value object) { return counts_.find(object).id; }, [&](Value object) { return traits_of(object); });
+    has_untyped_numbers_ |= extra.has_numbers;
+}
+
+// With no notes, these two only survey.
+void Objects::write_plain_fields(Notes* notes) {
+    const Shapes& shapes = program_.shapes;
+    detail::Scratch out;
+    ValueWriter writer(shapes, out, engine_, notes == nullptr ? nullptr : &notes->at({}), this);
+    Misfit::within([&] { return shapes[state_->type].type.name; },
+                   [&] { writer.write_root(state_->type, state_->field_count(shapes), process_); });
+    state_->fields = out.view();
+}
+
+void Objects::write(const Unit& unit, Notes* notes) {
+    const Shapes& shapes = program_.shapes;
+    if (unit.store == nullptr) {
+        const Untyped untyped(program_, engine_, unit.value, {}, /*forgets_classes=*/true);
+        return notes == nullptr ? count_untyped(untyped) : describe(untyped, notes->paths[""].extras.emplace_back());
+    }
+    const auto path = [&] { return spell_entry(shapes, *state_, *unit.store, unit.key); };
+    detail::Scratch out;
+    ValueWriter writer(shapes, out, engine_, notes == nullptr ? nullptr : &notes->at({}), this);
+    Misfit::within(path, [&] { writer.write(shapes[unit.store->type].type.parts[1].type, unit.value); });
+    unit.store->entries[unit.key] = out.view();
+}
+
+void Objects::pull_in(ObjectId id) {
+    for (const std::string& name : unloaded_units_of(id)) {
+        const Unit* const unit = load(name);
+        if (unit != nullptr && process_ != undefined) write(*unit, nullptr);
+    }
+    settle();
+}
+
+void Objects::survey(Value process) {
+    std::set<ObjectId> changed;
+    for (const auto& [object, owner, contents] : watched_) {
+        if (!contents.is_still_that_of(engine_, object)) changed.insert(owner);
+    }
+    for (const ObjectId id : changed) pull_in(id);
+    process_ = process;
+    std::erase_if(loaded_, [&](const auto& each) {
+        if (each.second.store == nullptr) notes_.keep(each.first, {});
+        return each.second.store == nullptr;
+    });
+    write_plain_fields(nullptr);
+    for (const auto& [name, unit] : loaded_) write(unit, nullptr);
+    if (known_.empty() || !notes_.is_any_held()) return;
+    for (const auto& [id, known] : known_) {
+        if (!notes_.is_held(id)) continue;
+        const std::size_t before = homeless_.size();
+        house(known.object);
+        if (is_after_hook_ && known.type && homeless_.size() > before) {
+            throw Trap(
+                "the hook drops or replaces an object that a waiting handler has, whose later changes to it would be "
+                "lost. Change that object in place, or let the handler end first");
+        }
+    }
+}
+
+// A handler has the object, so it must lie in some unit.
+void Objects::house(Value object) {
+    const auto id = ids_.find(object);
+    if (counts_.find(object).times > 0 || (id != ids_.end() && lies_elsewhere(id->second))) return;
+    const Value holder = engine_(tandem_engine_new_object, undefined);
+    engine_(tandem_engine_add, holder, engine_.string(""), engine_.keep(object));
+    write({nullptr, {}, holder}, nullptr);
+    homeless_.emplace_back(object, holder);
+}
+
+bool Objects::is_shared(Value object) const {
+    if (counts_.find(object).times > 0 || owners_.contains(object)) return true;
+    const auto id = ids_.find(object);
+    return id != ids_.end() && lies_elsewhere(id->second);
+}
+
+void Objects::hold(std::int64_t handler, std::vector<std::pair<std::uint32_t, Value>> numbered) {
+    handler_ = handler;
+    held_ = std::move(numbered);
+    for (const auto& [number, object] : held_) {
+        house(object);
+        counts_[object].is_held = needs_notes_ = true;
+    }
+}
+
+void Objects::give_ids() {
+    // An object that gains an id must gain it in each copy of the object that holds it. That one may be left only in
+    // units that are not loaded, as after `store.set(key, { ...holder })`.
+    for (std::size_t before = SIZE_MAX; !owners_.empty() && std::exchange(before, loaded_.size()) != loaded_.size();) {
+        std::set<ObjectId> owners;
+        for (const ObjectCounts::Count& count : counts_.all) {
+            const auto owner = owners_.find(count.object());
+            if (owner == owners_.end()) continue;
+            if (count.times > 1 || count.is_held || counts_.find(known_.at(owner->second).object).times == 0)
+                owners.insert(owner->second);
+        }
+        for (const ObjectId id : owners) pull_in(id);
+    }
+    ObjectId last = std::max(notes_.last_id(), known_.empty() ? 0 : known_.rbegin()->first);
+    const bool is_any_held = notes_.is_any_held();
+    for (ObjectCounts::Count& count : counts_.all) {
+        const bool needs_one = count.times > 1 || count.is_held;
+        const auto had = ids_.empty() ? ids_.end() : ids_.find(count.object());
+        if (had == ids_.end()) {
+            count.id = needs_one ? ++last : 0;
+        } else if (needs_one || lies_elsewhere(had->second) || (is_any_held && notes_.is_held(had->second))) {
+            count.id = had->second;
+        }
+    }
+}
+
+void Objects::save() {
+    const bool has_notes = needs_notes_ || !known_.empty();
+    if (has_notes) give_ids();
+    for (const auto& [object, holder] : homeless_) {
+        const StoreKey key{static_cast<std::int64_t>(counts_.find(object).id), {}};
+        loaded_.insert_or_assign(NoteStore::unit_name(NoteStore::untyped, key), Unit{nullptr, {}, holder});
+    }
+    std::vector<PlacedId> held;
+    held.reserve(held_.size());
+    for (const auto& [number, object] : held_) held.push_back({number, counts_.find(object).id});
+    notes_.hold(handler_, std::move(held));
+
+    Notes of_plain_fields;
+    if (has_notes) write_plain_fields(&of_plain_fields);
+    notes_.keep(NoteStore::plain_fields, of_plain_fields.paths);
+    for (const auto& [name, unit] : loaded_) {
+        Notes notes;
+        if (has_notes) write(unit, &notes);
+        notes_.keep(name, notes.paths);
+    }
+    layout_->mark(notes_, has_untyped_numbers_);
+}
+
+void Objects::pass_to(State& later, const Layout& layout, std::span<Store* const> sources) {
+    std::map<std::string_view, Store*> heirs;
+    EarlierOrders orders;
+    std::set<TypeId> seen;
+    for (std::size_t place = 0; place < sources.size(); ++place) {
+        if (sources[place] == nullptr) continue;
+        if (!heirs.emplace(*sources[place]->name, &later.stores[place]).second)
+            throw Trap("the hook gives the Store " + *sources[place]->name + " to two fields");
+        clear(later.stores[place]);
+        copy_orders(program_.shapes, sources[place]->type, later.stores[place].type, earlier_orders_, orders, seen);
+    }
+    for (Store& store : std::span(state_->stores).first(program_.count_declared_stores(*state_))) {
+        if (!heirs.contains(*store.name)) clear(store);
+    }
+
+    Store renamed;
+    NoteStore notes(renamed);
+    notes_.copy_holds_to(notes);
+    for (const std::string& name : notes_.units_in(NoteStore::untyped)) notes.keep(name, notes_.find(name));
+    for (const auto& [earlier, heir] : heirs) {
+        for (const std::string& name : notes_.units_in(earlier))
+            notes.keep(*heir->name + name.substr(earlier.size()), notes_.find(name));
+        heir->entries = std::move(state_->find_store(earlier)->entries);
+    }
+    for (auto& [name, unit] : std::exchange(loaded_, {})) {
+        if (const auto heir = heirs.find(NoteStore::store_of(name)); heir != heirs.end()) unit.store = heir->second;
+        loaded_.emplace(unit.store == nullptr ? name : NoteStore::unit_name(*unit.store->name, unit.key), unit);
+    }
+    layout.set_orders(notes, orders);
+    Store* const later_notes = program_.notes_of(later);
+    (later_notes == nullptr ? no_notes_ : *later_notes).entries = std::move(renamed.entries);
+    bind(later, layout);
+    is_after_hook_ = true;
+}
+
+}  // namespace tandem::script

@@ -1,0 +1,81 @@
+// How a waiting handler, which each event replays from its start, has the very same objects as its process.
+//
+// A replay skips the function of each `ctx.state`, and works on objects of its own. So the journal has an exchange for
+// each such call, and for each wait: the way to each object of the handler's that the process came to know, the objects
+// that the process handed over, and what it did to either kind. Once the replay has caught up, the process is loaded
+// around those objects, and from then on there is one of each.
+#pragma once
+
+#include <deque>
+
+#include "script/objects.hpp"
+#include "script/watch.hpp"
+
+namespace tandem::script {
+
+class Sharing {
+public:
+    Sharing(const Program& program, const Engine& engine) : program_(program), engine_(engine) {}
+
+    // Does to the handler's objects what the exchange records, and returns its result. `use` is the function that is
+    // skipped, if any. These two throw std::invalid_argument if the handler no longer has such objects.
+    Value replay(std::string_view exchange, Value use, bool is_rehearsal);
+    // If the handler shares any objects, this calls `load_process`, and makes an exchange of what other events did.
+    bool rejoin(Objects& objects, std::int64_t handler, const std::function<void()>& load_process);
+
+    // Begins an exchange, before the function runs. The Watch covers all that it must not change.
+    Watch begin_call(Value use);
+    void end_call(Value process);
+    // Adds a result to the latest exchange.
+    void hand_over(Value result);
+
+    // Saves the process for a handler that goes on waiting. Returns this event's exchanges, and a last one that a
+    // replay needs at the point where the event ended. One that has nothing to say is empty.
+    std::vector<std::string> save(Objects& objects, std::int64_t handler, Value process);
+    [[nodiscard]] bool has_had_objects() const { return has_had_objects_; }
+
+private:
+    // An object that the handler can reach. Only the end of the event shows whether the journal needs it.
+    struct Node {
+        Value object;
+        Contents contents;        // As they were when it was last looked at. A function has none.
+        Node* holder = nullptr;   // Null for the call's function.
+        Value label = undefined;  // Where it lies in that: a place among its contents, or a label of `parts_of`.
+        std::optional<std::uint32_t> number;
+        std::size_t watched_in = 0;  // The count of exchanges when a Watch last took it.
+        bool is_opaque = false;      // It holds more than its contents,
+        bool hides_objects = false;  // and `parts_of` can list that: variables, or #private fields.
+        bool is_constant = false;
+        bool is_needed = false;
+        bool is_held = false;
+    };
+    struct Exchange {
+        std::vector<Node*> found;
+        std::vector<Node*> made;
+        std::vector<std::pair<Node*, Edit>> edits;
+        std::optional<Value> result;
+    };
+
+    Node& add_node(Value object);
+    [[nodiscard]] Node* find_node(Value object) const;
+    void look(Value use);
+    void look_into(Node* holder, Value object);
+    void record_changes(bool has_watched_opaque);
+    void share(std::vector<Value> values);
+    std::vector<std::pair<std::uint32_t, Value>> number_nodes(const Objects& objects);
+    [[nodiscard]] std::string encode(const Exchange& exchange) const;
+    void follow_ways(ItemReader& in, Value use);
+
+    const Program& program_;
+    const Engine& engine_;
+    std::vector<Value> numbered_;
+    // These are of the present event.
+    std::deque<Node> nodes_;
+    std::unordered_map<Value, Node*> nodes_by_object_;
+    std::unordered_set<Value> unnamed_;  // The engine's own walk has found these, and no way that a replay can follow.
+    std::vector<Exchange> exchanges_;
+    Value process_ = undefined;
+    bool has_had_objects_ = false;
+};
+
+}  // namespace tandem::script

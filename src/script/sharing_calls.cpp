@@ -1,0 +1,116 @@
+// The calls by which an async handler reaches its process.
+#include "script/calls.hpp"
+#include "script/errors.hpp"
+
+namespace tandem::script {
+
+class Event::SharingCall : Call {
+public:
+    using Call::Call;
+
+    static std::span<const Entry> entries() {
+        static constexpr std::array all = std::to_array<Entry>({
+            {"replayExchange", &run<SharingCall, &SharingCall::replay_exchange>},
+            {"rejoin", &run<SharingCall, &SharingCall::rejoin>},
+            {"callWithProcess", &run<SharingCall, &SharingCall::call_with_process>},
+            {"handOver", &run<SharingCall, &SharingCall::hand_over>},
+            {"saveToWait", &run<SharingCall, &SharingCall::save_to_wait>},
+            {"saveProcess", &run<SharingCall, &SharingCall::save_process>},
+            {"hasHadObjects", &run<SharingCall, &SharingCall::has_had_objects>},
+            {"letGo", &run<SharingCall, &SharingCall::let_go>},
+            {"callWithCopies", &run<SharingCall, &SharingCall::call_with_copies>},
+        });
+        return all;
+    }
+
+private:
+    Sharing& sharing() {
+        return event_.sharing_ ? *event_.sharing_ : event_.sharing_.emplace(event_.program_, engine_);
+    }
+    std::int64_t next_handler() { return static_cast<std::int64_t>(next_number()); }
+
+    Value process() {
+        if (event_.process_ == undefined) event_.process_ = event_.read_process(*event_.state_, 0, event_.class_);
+        return event_.process_;
+    }
+
+    Value replay_exchange() {
+        const std::string exchange = from_letters(next_text());
+        engine_.burn(exchange.size() / 2);
+        return sharing().replay(exchange, next(), /*is_rehearsal=*/event_.node_ == nullptr);
+    }
+
+    Value rejoin() {
+        return tagged(engine_tag_bool, sharing().rejoin(event_.objects(), next_handler(), [&] { process(); }) ? 1 : 0);
+    }
+
+    // A replay skips the function, so it must leave no trace that the journal lacks. The module's variables are checked
+    // on both sides, since a value could pass through one that is as it was by the end of the event.
+    Value call_watched(Value call_it, const Watch& in_reach) {
+        const std::uint64_t promises = engine_(tandem_engine_unfinished_promises);
+        const Value result = engine_.call(call_it, undefined, process());
+        event_.require_variables_unchanged("ctx.state");
+        if (const auto way = in_reach.find_change(engine_.machine())) {
+            const std::string what =
+                way->variable == 0 ? "more than an object's plain fields" : name_of(engine_, way->variable);
+            throw Trap("ctx.state changed " + what + ", which would be forgotten at the next await. Return the value");
+        }
+        if (engine_(tandem_engine_unfinished_promises) != promises)
+            throw Trap("ctx.state left a promise unfinished, whose work would be forgotten. It cannot wait");
+        return result;
+    }
+
+    Value call_with_process() {
+        const Value use = next();
+        event_.require_variables_unchanged("an async handler");
+        const Value result = call_watched(next(), sharing().begin_call(use));
+        sharing().end_call(process());
+        return result;
+    }
+
+    Value call_with_copies() {
+        event_.require_variables_unchanged("an async handler");
+        Watch in_reach;
+        in_reach.add(engine_, next());
+        return call_watched(next(), in_reach);
+    }
+
+    Value hand_over() {
+        sharing().hand_over(next());
+        return undefined;
+    }
+
+    Value save_to_wait() {
+        const Value exchanges = engine_(tandem_engine_new_collection, engine_array);
+        if (event_.process_ == undefined) return exchanges;
+        event_.close_stores(*event_.state_, event_.process_);
+        for (const std::string& exchange : sharing().save(event_.objects(), next_handler(), event_.process_))
+            engine_(tandem_engine_add, exchanges, engine_.string(to_letters(exchange)), undefined);
+        return exchanges;
+    }
+
+    // A handler that began with copies gets new ones in its next call.
+    Value save_process() {
+        if (event_.process_ == undefined) return undefined;
+        event_.take_state(*event_.state_, event_.process_);
+        event_.process_ = undefined;
+        event_.objects_.reset();
+        return undefined;
+    }
+
+    Value has_had_objects() { return tagged(engine_tag_bool, sharing().has_had_objects() ? 1 : 0); }
+
+    Value let_go() {
+        const std::vector<PlacedId> held = event_.objects().let_go(next_handler());
+        if (held.empty()) return undefined;
+        event_.objects().take_back(held, nullptr);
+        process();
+        return save_process();
+    }
+};
+
+std::span<const Event::Call::Entry> Event::Call::of_sharing() {
+    return SharingCall::entries();
+}
+
+}  // namespace tandem::script

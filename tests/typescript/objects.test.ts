@@ -1,0 +1,295 @@
+// A process and its waiting handlers have the very same objects, as in Node. generated.test.ts tries random programs.
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { describe, test } from "node:test";
+import { loadInNode } from "./in_node.js";
+import { build, deployWhileWaiting, process, withCluster, withModule, withTypes } from "./programs.js";
+import type { Cluster } from "./support.js";
+
+const inbox = "inbox = new Store<string, Parcel>();";
+const keep = `ctx.state((p) => { p.inbox.set("x", parcel); })`;
+const tellStage = `text = ctx.state((p) => p.inbox.get("x")!.stage)`;
+const rows = (count: number): string => `Array.from({ length: ${count} }, (_, price) => ({ seat: "", price }))`;
+
+const asInNode: Record<string, string> = {
+    "a change after others have moved the object twice": process(
+        `${inbox} van: Parcel[] = []; done: { parcel: Parcel }[] = [];`,
+        `${keep}; await meddle(); parcel.stage = "gone"; await ctx.sleep(1); text = ctx.state((p) => JSON.stringify(p.done))`,
+        `this.van.push(this.inbox.get("x")!); this.inbox.clear(); this.done.push({ parcel: this.van.pop()! })`,
+    ),
+    "a change on each side, and a result that follows the process": process(
+        "last = { seat: '', price: 0 };",
+        `const before = ctx.state((p) => p.last); before.price++; await meddle(); ctx.state((p) => p.last.price++);
+        await ctx.sleep(1); text = before.price + " " + ctx.state((p) => p.last === before)`,
+        "this.last.price += 10",
+    ),
+    "a twin, and a successor with the same id, are other objects": process(
+        "van: Parcel[] = [];",
+        `ctx.state((p) => p.van.push(parcel, { ...parcel })); await meddle(); parcel.stage = "gone";
+        text = ctx.state((p) => JSON.stringify(p.van) + p.van.indexOf(parcel) + new Set(p.van).has(parcel))`,
+        "this.van[0] = { ...this.van[0]! }",
+    ),
+    "a list within an object that was spread": process(
+        "order = { id: '', lines: [''] };",
+        `const order = { id: "draft", lines: ["tea"] }; ctx.state((p) => { p.order = order; }); await meddle();
+        order.lines.push("coffee"); order.id = "late"; await ctx.sleep(1); text = ctx.state((p) => JSON.stringify(p.order))`,
+        `this.order = { ...this.order, id: "a" }`,
+    ),
+    "ctx.state changes its handler's own data": process(
+        "n = 4;",
+        `class Tally { count = 0; raise() { this.count++; } }
+        const [seen, tally, bytes, day] = [[] as number[], new Tally(), new Uint8Array(9), new Date(0)];
+        ctx.state((p) => { seen.push(p.n); tally.raise(); bytes[7] = p.n; day.setTime(p.n); ticket.price = p.n; });
+        await meddle(); await meddle(); text = JSON.stringify([seen, tally, bytes, day, ticket])`,
+    ),
+    "fields that a type lacks, or that are undefined, and a way back to their object": process(
+        "heads: { id: string; note?: string }[] = [];",
+        `const head = { id: "a", note: undefined, cents: 5n, tags: new Set(["\\ud800"]) }; Object.assign(head, { self: head });
+        ctx.state((p) => p.heads.push({ ...head })); await meddle();
+        text = ctx.state((p) => { const it = p.heads[0] as typeof head & { self: { self: object } };
+            return [Object.keys(it), it.cents, [...it.tags][0]!.charCodeAt(0), it.self === it.self.self].join(); })`,
+    ),
+    "a frozen object, and one with no prototype": process(
+        "last?: Ticket; counts: Record<string, Int> = Object.create(null); said = '';",
+        `ctx.state((p) => { p.last = Object.freeze(ticket); }); await meddle();
+        text = ctx.state((p) => p.said + ("toString" in p.counts)) + Object.isFrozen(ticket)`,
+        `try { this.last!.price++; } catch { this.said = "threw"; }`,
+    ),
+    "a module's constant, also within a list or an undeclared field": `const plans = new Map([["usual", { seat: "", price: 1 }]]);
+        const usual = plans.get("usual")!;
+        ${process(
+            "plan = usual; all = [usual]; head = { id: '' };",
+            `const got = ctx.state((p) => p.plan); await meddle();
+            text = ctx.state((p) => [got, p.plan, p.all[0], Reflect.get(p.head, "usual")].map((it) => it === usual).join())`,
+            "Object.assign(this.head, { usual })",
+        )}`,
+    "a loop over a Map that others change while it waits": process(
+        "jobs = new Map([[1, 'a'], [2, 'b'], [3, 'c']]);",
+        "text = ''; for (const [, job] of ctx.state((p) => p.jobs)) { text += job; await meddle(); }",
+        "this.jobs.delete(2); this.jobs.set(4, 'd')",
+    ),
+    "an object that lies in a #private field": `class Safe { #it = { seat: "", price: 1 }; get it() { return this.#it; } }
+        ${process(
+            "last?: Ticket;",
+            `const safe = new Safe(); ctx.state((p) => { p.last = safe.it; }); await meddle(); await meddle(); text = String(safe.it.price)`,
+            "this.last!.price++",
+        )}`,
+    "twenty thousand objects that a handler holds while it waits": process(
+        "sold: Ticket[] = [];",
+        `const all = ${rows(20_000)}; ctx.state((p) => { p.sold = all; }); await meddle(); await meddle(); text = String(all[19_999]!.price)`,
+        "this.sold[19_999]!.price++",
+    ),
+    "twenty thousand that it was given, and that the process drops": process(
+        `sold: Ticket[] = ${rows(20_000)};`,
+        "const all = ctx.state((p) => p.sold); await meddle(); await meddle(); text = String(all[19_999]!.price)",
+        "this.sold[19_999]?.price && this.sold[19_999].price++; this.sold = []",
+    ),
+};
+
+const parking: Record<string, [program: string, why: RegExp]> = {
+    "shares an object that only a bound function has": [
+        process(
+            "last?: Ticket;",
+            "const get = ((it: Ticket) => it).bind(null, ticket); ctx.state((p) => { p.last = get(); }); await meddle()",
+        ),
+        /a replay could not find it again/,
+    ],
+    "gets an object of a class": [
+        `class Free { seat = ""; price = 0 } ${process("", "text = ctx.state((): Ticket => new Free()).seat")}`,
+        /must be plain data, but holds an object of a class/,
+    ],
+    "gets the process itself": [
+        process("n = 0;", "text += ctx.state((p): { n: number } => p).n"),
+        /the process itself/,
+    ],
+    "stores a function in a field that its type lacks": [
+        process("last?: Ticket;", "ctx.state((p) => { p.last = { ...ticket, ...{ sell() {} } }; })"),
+        /does not declare must be plain data, but holds a function/,
+    ],
+    "changes a module's constant through a field": [
+        `const usual = { n: 0 }; ${process("limits = usual;", "ctx.state((p) => p.limits.n++)")}`,
+        /read-only/,
+    ],
+};
+
+async function answerOfNode(program: string): Promise<unknown> {
+    const P = loadInNode(withTypes(program), "P");
+    const p = new P();
+    const ctx = {
+        self: () => "p/1",
+        emit: () => undefined,
+        sleep: () => Promise.resolve(),
+        ask: () => Promise.resolve().then(() => p.onMeddle?.(ctx, {})),
+        state: (use: (it: object) => unknown) => use(p),
+    };
+    return await P.onGo?.(ctx, {});
+}
+
+async function textsAfterTheWait(cluster: Cluster): Promise<string[]> {
+    await cluster.runFor(65_000);
+    assert.equal(await cluster.whyParked("p/1"), null);
+    return (await cluster.output<{ text: string }>("p/1", "Told")).map(({ text }) => text);
+}
+
+/** Its handlers begin as those of 0.6.1 did, with no `endings` in their journals. */
+async function buildWithCopies(program: string): Promise<string> {
+    const module = await build(program);
+    const bytes = readFileSync(module, "latin1");
+    assert.ok(bytes.includes("endings: []"));
+    writeFileSync(module, bytes.replace("endings: []", "unnamed: []"), "latin1");
+    return module;
+}
+
+await describe("objects", { concurrency: 3 }, () => {
+    for (const [what, program] of Object.entries(asInNode)) {
+        test(`are as in Node: ${what}`, () =>
+            withCluster(program, async (cluster) =>
+                assert.deepEqual(await cluster.call("p/1", "Go"), await answerOfNode(program)),
+            ));
+    }
+
+    for (const [what, [program, why]] of Object.entries(parking)) {
+        test(`park a handler that ${what}`, () =>
+            withCluster(program, (cluster) => assert.rejects(cluster.call("p/1", "Go"), why)));
+    }
+
+    test("cost a journal only what has changed", () => {
+        const body = `const all = ctx.state((p) => p.sold); for (let n = 0; n < 400; n++) await meddle();
+            text = String(all.length); await ctx.sleep(60_000)`;
+        const program = process(`sold: Ticket[] = ${rows(50)};`, body, "this.sold.push({ seat: '', price: 1 })");
+        return withCluster(program, async (cluster) => {
+            await cluster.submit("p/1", "Go");
+            await cluster.runFor(30_000);
+            const { flows } = await cluster.state<{ flows: object }>("p/1");
+            const size = JSON.stringify(flows, ["journal", ...Object.keys(flows)]).length;
+            assert.ok(size > 400 * 50 && size < 400 * 300, String(size));
+            assert.deepEqual(await textsAfterTheWait(cluster), ["450"]);
+        });
+    });
+
+    test("are copies to the end for a handler that began with them, and shared by the next", async () => {
+        const body = `${keep}; const seen = ctx.state((p) => p.inbox.get("x")!); await ctx.sleep(60_000);
+            parcel.stage += "+own"; ctx.state((p) => { p.inbox.get("x")!.stage += "+stored"; }); await ctx.sleep(1);
+            ${tellStage} + " " + seen.stage`;
+        const program = process(inbox, body);
+        await withModule(await buildWithCopies(program), async (cluster) => {
+            await deployWhileWaiting(cluster, program);
+            assert.deepEqual(await textsAfterTheWait(cluster), ["new+stored new"]);
+            await cluster.submit("p/1", "Go");
+            assert.equal((await textsAfterTheWait(cluster))[1], "new+own+stored new+own+stored");
+        });
+    });
+
+    test("that are copies still cannot be changed by a handler that began with them", async () => {
+        const program = process("van: Parcel[] = [];", "ctx.state((p) => p.van).push(parcel)");
+        await withModule(await buildWithCopies(program), (cluster) =>
+            assert.rejects(cluster.call("p/1", "Go"), /a result of ctx.state was changed/),
+        );
+    });
+
+    const waiting = process(inbox, `${keep}; await ctx.sleep(60_000); parcel.stage = "gone"; ${tellStage}`);
+    const hooked = (hook: string): string =>
+        `interface Earlier { inbox: Store<string, Parcel> }
+        ${waiting.replace(inbox, `${inbox} age = 0; upgrade(old: Earlier) { ${hook} }`)}`;
+
+    test("stay one through a hook that moves them", () =>
+        withCluster(waiting, async (cluster) => {
+            await deployWhileWaiting(cluster, hooked("for (const [key, it] of old.inbox) this.inbox.set(key, it)"));
+            assert.deepEqual(await textsAfterTheWait(cluster), ["gone"]);
+        }));
+
+    test("that a handler has cannot be replaced by a hook", () =>
+        withCluster(waiting, (cluster) =>
+            assert.rejects(
+                deployWhileWaiting(
+                    cluster,
+                    hooked("for (const [key, it] of old.inbox) this.inbox.set(key, { ...it })"),
+                ),
+                /the hook drops or replaces an object that a waiting handler has/,
+            ),
+        ));
+
+    test("in a Store that a hook hands over must fit their type", () => {
+        const program = (stages: string, more = ""): string =>
+            `type Stage = ${stages}; interface Earlier { all: Store<string, { stage: Stage }> }
+            ${process(`all = new Store<string, { stage: Stage }>(); ${more}`, "", `this.all.set("a", { stage: "lost" as Stage })`)}`;
+        return withCluster(program(`"new" | "lost" | "gone"`), async (cluster) => {
+            await cluster.call("p/1", "Meddle");
+            const later = program(`"new" | "gone"`, "age = 0; upgrade(old: Earlier) { this.all = old.all; }");
+            await assert.rejects(cluster.deploy(await build(later)), /P.all\["a"\].stage must be "gone" or "new"/);
+        });
+    });
+
+    test("keep a Map from becoming a Store while a handler has that very Map", () => {
+        const program = process(
+            "all = new Map<string, Int>();",
+            "const own = new Map<string, Int>(); ctx.state((p) => { Object.assign(p, { all: own }); }); await ctx.sleep(60_000)",
+        );
+        return withCluster(program, (cluster) =>
+            assert.rejects(
+                deployWhileWaiting(cluster, program.replace("all = new Map", "all = new Store")),
+                /all cannot become a Store/,
+            ),
+        );
+    });
+
+    test("of a dropped field are not those of a later field of its name", () => {
+        const program = (field: string): string =>
+            process(
+                `${field} kept = { n: 0 };`,
+                "text = ctx.state((p) => JSON.stringify(p))",
+                "this.kept.n = 7; Reflect.set(this, 'first', this.kept)",
+            );
+        return withCluster(program("first = { n: 0 };"), async (cluster) => {
+            await cluster.call("p/1", "Meddle");
+            await cluster.deploy(await build(program("")), ["P.first"]);
+            await cluster.deploy(await build(program("first = { n: 1 };")));
+            assert.deepEqual(await cluster.call("p/1", "Go"), { text: '{"first":{"n":1},"kept":{"n":7}}' });
+        });
+    });
+
+    test("keep a deploy from resetting their field", () => {
+        const program = process("first = { n: 0 }; kept = this.first;", "");
+        return withCluster(program, async (cluster) => {
+            const retyped = program.replace(
+                "first = { n: 0 }; kept = this.first",
+                "first = { n: '' }; kept = { n: 0 }",
+            );
+            await assert.rejects(cluster.deploy(await build(retyped), ["P.first"]), /P.first cannot be reset/);
+        });
+    });
+
+    test("get a field that a deploy adds to only one of their types", () => {
+        const program = process(
+            "head = { id: '' }; all = new Store<Int, Parcel>();",
+            "text = ctx.state((p) => JSON.stringify([p.all.get(1), p.head === p.all.get(1)]))",
+            "const it = { id: 'a', stage: 'new' }; this.head = it; this.all.set(1, it as never)",
+        );
+        return withCluster(program, async (cluster) => {
+            await cluster.call("p/1", "Meddle");
+            await cluster.deploy(await build(program.replace("Int, Parcel>", "Int, Parcel & { fee: Int }>")));
+            assert.deepEqual(await cluster.call("p/1", "Go"), { text: '[{"id":"a","stage":"new","fee":0},true]' });
+        });
+    });
+
+    test("keep an enum's numbers while one may lie in a field that no type declares", () => {
+        const program = `enum Mode { off, on }
+            ${process("mode: Mode = Mode.off; head = { id: '' };", "", "Object.assign(this.head, { mode: Mode.on })")}`;
+        return withCluster(program, async (cluster) => {
+            await cluster.call("p/1", "Meddle");
+            await assert.rejects(
+                cluster.deploy(await build(program.replace("off, on", "on, off"))),
+                /must keep its member/,
+            );
+        });
+    });
+
+    test("keep the value of a constant that a deploy changes", () => {
+        const program = `const usual = { n: 101 }; ${process("plan = usual;", "text = ctx.state((p) => p.plan.n + ' ' + (p.plan === usual))")}`;
+        return withCluster(program, async (cluster) => {
+            assert.deepEqual(await cluster.call("p/1", "Go"), { text: "101 true" });
+            await cluster.deploy(await build(program.replace("101", "202")));
+            assert.deepEqual(await cluster.call("p/1", "Go"), { text: "101 false" });
+        });
+    });
+});
