@@ -37,7 +37,11 @@ void transcribe(const Shapes& shapes, ValueReader& reader, TypeId id, Notes::Cur
         to.write_object(its_id, extra == nullptr ? std::nullopt : std::optional(*extra));
     }
     if (type.parts.empty() || shape.form == Form::typed_array) return void(reader.read(id, width));
-    if (type.kind == Kind::structure && type.parts.size() > 1) to.write_order(type, from.read_order(type));
+    if (type.kind == Kind::structure && type.parts.size() > 1) {
+        const Notes::Cursor::Order* const order = from.read_order(type);
+        to.write_order(
+            type, order == nullptr ? std::span<const std::uint32_t>() : std::span(order->places).first(order->named));
+    }
     const auto enter = [&](std::size_t part) {
         const Width its_width = type.kind == Kind::list || type.kind == Kind::set ? Width::full : Width::compact;
         transcribe(shapes, reader, type.parts.at(part).type, from.within(type, part), to.within(type, part), its_width);

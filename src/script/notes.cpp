@@ -41,26 +41,35 @@ void Notes::Cursor::write_object(ObjectId id, std::optional<Extra> extra) {
     if (extra) written().extras.emplace_back(std::move(*extra)).place = place;
 }
 
-const std::vector<std::uint32_t>* Notes::Cursor::read_order(const description::Type& type) {
+Notes::Cursor::Order* Notes::Cursor::read_order(const description::Type& type) {
     const std::size_t place = structs_++;
     const std::uint32_t number = noted_ == nullptr || place >= noted_->objects.size() ? 0 : noted_->objects[place];
     if (number == 0 || number > noted_->orders.size()) return nullptr;
-    std::vector<std::uint32_t>& order = read_orders_[{&type, number}];
-    if (order.empty()) order = places_of(type, noted_->orders[number - 1]);
-    return &order;
+    const auto [known, is_new] = read_orders_.try_emplace({&type, number});
+    if (is_new) {
+        const std::vector<std::string>& names = noted_->orders[number - 1];
+        known->second.places = places_of(type, names);
+        known->second.named = std::ranges::count_if(
+            type.parts, [&](const description::Part& field) { return std::ranges::count(names, field.name) != 0; });
+    }
+    return &known->second;
 }
 
-void Notes::Cursor::write_order(const description::Type& type, const std::vector<std::uint32_t>* order) {
+void Notes::Cursor::write_order(const description::Type& type, std::span<const std::uint32_t> places) {
     const std::size_t place = structs_++;
-    if (order == nullptr) return;
+    if (places.empty()) return;
     NotesAtPath& noted = written();
-    const auto [known, is_new] = written_orders_.try_emplace({&type, *order}, noted.orders.size() + 1);
-    if (is_new) {
-        std::vector<std::string>& names = noted.orders.emplace_back();
-        for (const std::uint32_t field : *order) names.push_back(type.parts[field].name);
+    if (latest_ == nullptr || latest_->first.first != &type || !std::ranges::equal(latest_->first.second, places)) {
+        const auto [known, is_new] =
+            written_orders_.try_emplace({&type, {places.begin(), places.end()}}, noted.orders.size() + 1);
+        latest_ = &*known;
+        if (is_new) {
+            std::vector<std::string>& names = noted.orders.emplace_back();
+            for (const std::uint32_t field : places) names.push_back(type.parts[field].name);
+        }
     }
     noted.objects.resize(place);
-    noted.objects.push_back(known->second);
+    noted.objects.push_back(latest_->second);
 }
 
 std::vector<std::uint32_t> places_of(const description::Type& type, const std::vector<std::string>& names) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "script/plan.hpp"
 
@@ -23,7 +24,7 @@ struct Extra {
     std::uint32_t place = 0;
     std::uint8_t traits = 0;    // As in engine/interface.h.
     std::string constant;       // Its name, if the object is one of the module's.
-    std::string undeclared;     // The fields that its type lacks, and those that are undefined. See untyped.hpp.
+    std::string undeclared;     // The fields that its type lacks. See untyped.hpp.
     std::vector<ObjectId> ids;  // Within those.
     bool has_numbers = false;   // Likewise. A number may be a member of an enum.
 };
@@ -54,6 +55,12 @@ public:
             const Extra* extra = nullptr;
         };
 
+        struct Order {
+            std::vector<std::uint32_t> places;  // Of all the struct's fields.
+            std::size_t named = 0;              // The object had so many of the first of those.
+            std::uint64_t sample = 0;           // For the reader: an object with just those keys.
+        };
+
         Cursor(Notes& notes, std::string path);
         // For that part of a struct, a variant or a tuple.
         Cursor& within(const description::Type& holder, std::size_t part);
@@ -61,10 +68,9 @@ public:
         Noted read_object();
         void write_object(ObjectId id, std::optional<Extra> extra = {});
 
-        // These are for each struct that has more than one field. An order lists places of its fields, and null stands
-        // for the usual one. An order that is read has every field.
-        const std::vector<std::uint32_t>* read_order(const description::Type& type);
-        void write_order(const description::Type& type, const std::vector<std::uint32_t>* order);
+        // These are for each struct that has more than one field. Null, or no places, stands for the usual order.
+        Order* read_order(const description::Type& type);
+        void write_order(const description::Type& type, std::span<const std::uint32_t> places);
 
     private:
         NotesAtPath& written();
@@ -76,8 +82,10 @@ public:
         std::uint32_t objects_ = 0;
         std::size_t structs_ = 0;
         // This work burns no fuel, so each order is worked out once. A dot in a name can give two types one path.
-        std::map<std::pair<const description::Type*, std::vector<std::uint32_t>>, std::uint32_t> written_orders_;
-        std::map<std::pair<const description::Type*, std::uint32_t>, std::vector<std::uint32_t>> read_orders_;
+        using Written = std::map<std::pair<const description::Type*, std::vector<std::uint32_t>>, std::uint32_t>;
+        Written written_orders_;
+        const Written::value_type* latest_ = nullptr;
+        std::map<std::pair<const description::Type*, std::uint32_t>, Order> read_orders_;
     };
 
     explicit Notes(NotesByPath its_paths = {}) : paths(std::move(its_paths)) {}

@@ -52,6 +52,7 @@ bool Objects::lies_elsewhere(ObjectId id) const {
 void Objects::read_plain_fields(Value process) {
     const Shapes& shapes = program_.shapes;
     Notes notes(notes_.find(NoteStore::plain_fields));
+    had_plain_notes_ = !notes.paths.empty();
     ValueReader reader(shapes, state_->fields, engine_, notes.start(), this);
     Misfit::within([&] { return shapes[state_->type].type.name; },
                    [&] { reader.read_fields(state_->type, state_->field_count(shapes), process); });
@@ -74,7 +75,7 @@ const Objects::Unit* Objects::load(const std::string& name) {
     if (entry == store->entries.end()) return nullptr;
     const Value value = ValueReader(program_.shapes, entry->second, engine_, notes.start(), this)
                             .read_whole(program_.shapes[store->type].type.parts[1].type);
-    return &loaded_.try_emplace(name, Unit{store, entry->first, value}).first->second;
+    return &loaded_.try_emplace(name, Unit{store, entry->first, value, !notes.paths.empty()}).first->second;
 }
 
 Value Objects::get(Store& store, const StoreKey& key) {
@@ -91,7 +92,7 @@ Value Objects::get(Store& store, const StoreKey& key) {
 
 void Objects::set(Store& store, const StoreKey& key, Value value) {
     if (!can_hold_objects(program_.shapes, program_.shapes[store.type].type.parts[1].type))
-        return write({&store, key, value}, nullptr);
+        return void(write({&store, key, value}, /*takes_notes=*/false));
     std::string name = name_of(store, key);
     rescue(name);
     store.entries.try_emplace(key);

@@ -62,6 +62,7 @@ public:
     };
     [[nodiscard]] const std::string* name_of_constant(Value object) const;
     [[nodiscard]] std::uint32_t traits_of(Value object) const;
+    [[nodiscard]] bool is_surveying() const { return is_surveying_; }
     // In the survey. False if all that the object holds has been counted already.
     bool count(const Written& written, bool is_in_constant);
     void need_notes() { needs_notes_ = true; }
@@ -77,6 +78,8 @@ private:
         Store* store;  // Null if it has no type.
         StoreKey key;
         Value value;
+        bool had_notes = false;
+        NotesByPath orders;  // As the survey has found them, if it had any notes.
     };
     struct Watched {
         Value object;
@@ -100,8 +103,8 @@ private:
     void count_untyped(const Untyped& untyped);
     void describe(const Untyped& untyped, Extra& extra);
     void give_ids();
-    void write_plain_fields(Notes* notes);
-    void write(const Unit& unit, Notes* notes);
+    NotesByPath write_plain_fields(bool takes_notes);
+    NotesByPath write(const Unit& unit, bool takes_notes);
 
     const Program& program_;
     const Engine& engine_;
@@ -121,11 +124,14 @@ private:
     std::unordered_map<Value, ObjectId> owners_;  // Of those within.
 
     Value process_ = undefined;  // From the survey on.
+    bool had_plain_notes_ = false;
+    NotesByPath plain_orders_;
     ObjectCounts counts_;
     std::int64_t handler_ = 0;
     std::vector<std::pair<std::uint32_t, Value>> held_;
     std::vector<std::pair<Value, Value>> homeless_;  // Each, and the object that stands for its untyped unit.
-    bool needs_notes_ = false;
+    bool is_surveying_ = true;
+    bool needs_notes_ = false;  // More than the survey has written.
     bool has_untyped_numbers_ = false;
     bool is_after_hook_ = false;
 };

@@ -1,4 +1,5 @@
-// A save first surveys all that is loaded. That is its only pass unless some object needs a note.
+// A save first surveys all that is loaded. That is its only pass unless some object needs more of a note than the
+// order of its keys, or is the first in its unit to need that.
 #include <set>
 
 #include "script/objects.hpp"
@@ -57,33 +58,37 @@ void Objects::describe(const Untyped& untyped, Extra& extra) {
     has_untyped_numbers_ |= extra.has_numbers;
 }
 
-// With no notes, these two only survey.
-void Objects::write_plain_fields(Notes* notes) {
+NotesByPath Objects::write_plain_fields(bool takes_notes) {
     const Shapes& shapes = program_.shapes;
     detail::Scratch out;
-    ValueWriter writer(shapes, out, engine_, notes == nullptr ? nullptr : &notes->at({}), this);
+    Notes notes;
+    ValueWriter writer(shapes, out, engine_, takes_notes ? &notes.at({}) : nullptr, this);
     Misfit::within([&] { return shapes[state_->type].type.name; },
                    [&] { writer.write_root(state_->type, state_->field_count(shapes), process_); });
     state_->fields = out.view();
+    return std::move(notes.paths);
 }
 
-void Objects::write(const Unit& unit, Notes* notes) {
+NotesByPath Objects::write(const Unit& unit, bool takes_notes) {
     const Shapes& shapes = program_.shapes;
+    Notes notes;
     if (unit.store == nullptr) {
         const Untyped untyped(program_, engine_, unit.value, {}, /*forgets_classes=*/true);
-        return notes == nullptr ? count_untyped(untyped) : describe(untyped, notes->paths[""].extras.emplace_back());
+        is_surveying_ ? count_untyped(untyped) : describe(untyped, notes.paths[""].extras.emplace_back());
+        return std::move(notes.paths);
     }
-    const auto path = [&] { return spell_entry(shapes, *state_, *unit.store, unit.key); };
     detail::Scratch out;
-    ValueWriter writer(shapes, out, engine_, notes == nullptr ? nullptr : &notes->at({}), this);
-    Misfit::within(path, [&] { writer.write(shapes[unit.store->type].type.parts[1].type, unit.value); });
+    ValueWriter writer(shapes, out, engine_, takes_notes ? &notes.at({}) : nullptr, this);
+    Misfit::within([&] { return spell_entry(shapes, *state_, *unit.store, unit.key); },
+                   [&] { writer.write(shapes[unit.store->type].type.parts[1].type, unit.value); });
     unit.store->entries[unit.key] = out.view();
+    return std::move(notes.paths);
 }
 
 void Objects::pull_in(ObjectId id) {
     for (const std::string& name : unloaded_units_of(id)) {
         const Unit* const unit = load(name);
-        if (unit != nullptr && process_ != undefined) write(*unit, nullptr);
+        if (unit != nullptr && process_ != undefined) write(*unit, /*takes_notes=*/false);
     }
     settle();
 }
@@ -99,8 +104,8 @@ void Objects::survey(Value process) {
         if (each.second.store == nullptr) notes_.keep(each.first, {});
         return each.second.store == nullptr;
     });
-    write_plain_fields(nullptr);
-    for (const auto& [name, unit] : loaded_) write(unit, nullptr);
+    plain_orders_ = write_plain_fields(had_plain_notes_);
+    for (auto& [name, unit] : loaded_) unit.orders = write(unit, unit.had_notes);
     if (known_.empty() || !notes_.is_any_held()) return;
     for (const auto& [id, known] : known_) {
         if (!notes_.is_held(id)) continue;
@@ -120,7 +125,7 @@ void Objects::house(Value object) {
     if (counts_.find(object).times > 0 || (id != ids_.end() && lies_elsewhere(id->second))) return;
     const Value holder = engine_(tandem_engine_new_object, undefined);
     engine_(tandem_engine_add, holder, engine_.string(""), engine_.keep(object));
-    write({nullptr, {}, holder}, nullptr);
+    write({nullptr, {}, holder}, /*takes_notes=*/false);
     homeless_.emplace_back(object, holder);
 }
 
@@ -177,14 +182,11 @@ void Objects::save() {
     for (const auto& [number, object] : held_) held.push_back({number, counts_.find(object).id});
     notes_.hold(handler_, std::move(held));
 
-    Notes of_plain_fields;
-    if (has_notes) write_plain_fields(&of_plain_fields);
-    notes_.keep(NoteStore::plain_fields, of_plain_fields.paths);
-    for (const auto& [name, unit] : loaded_) {
-        Notes notes;
-        if (has_notes) write(unit, &notes);
-        notes_.keep(name, notes.paths);
-    }
+    is_surveying_ = false;
+    notes_.keep(NoteStore::plain_fields,
+                has_notes ? write_plain_fields(/*takes_notes=*/true) : std::move(plain_orders_));
+    for (auto& [name, unit] : loaded_)
+        notes_.keep(name, has_notes ? write(unit, /*takes_notes=*/true) : std::move(unit.orders));
     layout_->mark(notes_, has_untyped_numbers_);
 }
 

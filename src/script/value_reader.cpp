@@ -1,3 +1,4 @@
+#include <array>
 #include <set>
 
 #include "script/objects.hpp"
@@ -155,22 +156,47 @@ void ValueReader::read_fields(TypeId type, std::size_t count, Value object, bool
 
 Value ValueReader::read_struct(TypeId type) {
     const description::Type& its = shapes_[type].type;
-    const Value object = engine_ == nullptr ? undefined : (*engine_)(tandem_engine_new_object, undefined);
-    const std::vector<std::uint32_t>* order =
-        notes_ == nullptr || its.parts.size() < 2 ? nullptr : notes_->read_order(its);
-    if (order == nullptr) order = objects_ == nullptr ? &shapes_[type].key_order : &objects_->usual_order(type).places;
-    if (order->empty() || engine_ == nullptr) {
-        read_fields(type, its.parts.size(), object, /*omits_undefined=*/true);
-        return object;
+    const std::size_t count = its.parts.size();
+    Notes::Cursor::Order* const noted = notes_ == nullptr || count < 2 ? nullptr : notes_->read_order(its);
+    if (count == 0 && in_.flag()) throw Malformed();
+    constexpr std::size_t few = 16;
+    std::array<Value, 2 * few> room;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+    std::vector<Value> more(count > few ? 2 * count : 0);
+    const std::span<Value> values(count > few ? more.data() : room.data(), count);
+    for (std::size_t place = 0; place < count; ++place)
+        values[place] =
+            Misfit::within([&] { return "." + its.parts[place].name; }, [&] { return read_part(its, place); });
+    if (engine_ == nullptr) return undefined;
+
+    const Engine& engine = *engine_;
+    const std::vector<EngineName>& names = shapes_.field_names[type];
+    const UsualOrder& usual = objects_ == nullptr ? shapes_.usual_orders[type] : objects_->usual_order(type);
+    const std::vector<std::uint32_t>& order = noted == nullptr ? usual.places : noted->places;
+    const auto place_of = [&](std::size_t rank) { return order.empty() ? rank : order[rank]; };
+    // A field that a note names was there, even if it is undefined.
+    const std::size_t named = noted == nullptr ? 0 : noted->named;
+    const std::span<Value> present(values.data() + count, count);
+    std::size_t given = 0;
+    for (std::size_t rank = 0; rank < count; ++rank) {
+        if (rank < named || values[place_of(rank)] != undefined) present[given++] = values[place_of(rank)];
     }
-    std::vector<Value> values;
-    values.reserve(its.parts.size());
-    for (std::size_t place = 0; place < its.parts.size(); ++place)
-        values.push_back(
-            Misfit::within([&] { return "." + its.parts[place].name; }, [&] { return read_part(its, place); }));
-    for (const std::uint32_t place : *order) {
-        if (values.at(place) != undefined)
-            (*engine_)(tandem_engine_define, object, shapes_.field_names[type][place], values[place]);
+    if (given == (noted == nullptr ? count : named)) {
+        if (noted != nullptr && noted->sample == 0) {
+            noted->sample = engine(tandem_engine_new_object, undefined);
+            for (std::size_t rank = 0; rank < named; ++rank)
+                engine(tandem_engine_define, noted->sample, names[order[rank]], undefined);
+        }
+        const std::uint64_t made = engine(tandem_engine_new_like, noted == nullptr ? usual.sample : noted->sample);
+        engine.machine().write(static_cast<EngineAddress>(made),
+                               {reinterpret_cast<const char*>(present.data()), given * sizeof(Value)});
+        engine.burn(2 * count);
+        return tagged(engine_tag_object, made >> 32U);
+    }
+    const Value object = engine(tandem_engine_new_object, undefined);
+    for (std::size_t rank = 0; rank < count; ++rank) {
+        const std::size_t place = place_of(rank);
+        if (rank < named || values[place] != undefined)
+            engine(tandem_engine_define, object, names[place], values[place]);
     }
     return object;
 }

@@ -35,12 +35,13 @@ std::string describe_integer(const Shape& shape) {
 }  // namespace
 
 UsualOrder::UsualOrder(const Engine& engine, std::span<const EngineName> fields, std::vector<std::uint32_t> its_places)
-    : places(std::move(its_places)), ranks(fields.size()) {
+    : places(std::move(its_places)), ranks(fields.size()), sample(engine(tandem_engine_new_object, undefined)) {
     std::vector<EngineName> in_order;
     for (std::uint32_t rank = 0; rank < fields.size(); ++rank) {
         const std::uint32_t place = places.empty() ? rank : places[rank];
         ranks[place] = rank;
         in_order.push_back(fields[place]);
+        engine(tandem_engine_define, sample, fields[place], undefined);
     }
     if (!fields.empty()) names = engine.copy_in({reinterpret_cast<const char*>(in_order.data()), fields.size_bytes()});
 }

@@ -77,6 +77,16 @@ uint64_t engine_usual_fields_of(EngineValue value, EngineAddress names, uint32_t
     return halves(present, (uintptr_t)object->prop);
 }
 
+uint64_t engine_new_like(EngineValue sample) {
+    const JSValue made = JS_NewObjectFromShape(js, js_dup_shape(JS_VALUE_GET_OBJ(sample)->shape), JS_CLASS_OBJECT);
+    return halves((uintptr_t)JS_VALUE_GET_OBJ(made), (uintptr_t)JS_VALUE_GET_OBJ(made)->prop);
+}
+
+uint32_t engine_have_same_keys(EngineValue one, EngineValue other) {
+    const JSObject *const first = JS_VALUE_GET_OBJ(one), *const second = JS_VALUE_GET_OBJ(other);
+    return first->shape == second->shape && first->extensible == second->extensible;
+}
+
 static JSValue* listed;  // Room for the contents of one object.
 
 static uint32_t list_contents(JSValueConst value) {

@@ -160,6 +160,11 @@ EXPORT(void, remove, EngineValue data, EngineValue key);  // An array also loses
 // Zero unless the value is a plain object with no traits, whose fields are all defined, and among those names in their
 // order. The upper half then has a bit for each name that it has, and the lower the address of the values.
 EXPORT(uint64_t, usual_fields_of, EngineValue value, EngineAddress names, uint32_t count);
+// A new object with the sample's keys: its address in the upper half, and in the lower that of its values, which the
+// caller must write at once.
+EXPORT(uint64_t, new_like, EngineValue sample);
+// Whether two objects have the same class, traits and keys, in the same order. It may deny that of two that have.
+EXPORT(uint32_t, have_same_keys, EngineValue one, EngineValue other);
 // At any depth. The order of an object's fields does not count, nor does a field that is undefined.
 EXPORT(uint32_t, are_alike, EngineValue one, EngineValue other);
 
