@@ -55,3 +55,5 @@ A model testing the last two exceptions found three more changes that are lost i
 | An array's item has no `id`, and a `Float32` that is rounded when it is stored | The copy differs in a fixed field, so it looks like another object |
 
 **Test.** `tests/typescript/exact.test.ts`: the cases "that has changed" and "that has grown", and "a change to an object with no id". `sound.test.ts` has the programs that the first form got wrong. `KnownBugStoredObject.That*` and `KnownBugReplacedObject.*` show what is left.
+
+Since 0.7.0 [objects have a real identity](../shared-objects.md), and the checks that this page describes are gone.

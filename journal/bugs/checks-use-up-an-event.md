@@ -58,3 +58,5 @@ A note does not say whether the later call replaced the earlier copy, moved it o
 
 **Test.** `tests/typescript/sound.test.ts`: "as often as 0.6.0 could", "eight hundred objects", "ten at a time", "five hundred objects with no id", "sixteen thousand names", "eight hundred times" and "two thousand keys".
 `KnownBugWorkLimit.*` shows both lists and the changed object.
+
+Since 0.7.0 [objects have a real identity](../shared-objects.md), and the checks that this page describes are gone.

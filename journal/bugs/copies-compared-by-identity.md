@@ -19,3 +19,5 @@ And `flatMap((each) => { if (each === job) return []; ... })` removed nothing. A
 The build also refuses sound code that 0.6.0 built: a helper that gets an optional stored object, and compares its parameter with that parameter's default. That is wrong only if the process has stored the default itself, which the compiler cannot rule out. Nothing was tried.
 
 **Test.** `tests/typescript/build.test.ts`: the programs made by `withJobs`. `sound.test.ts`: "refuse to compare objects by identity". `KnownBugStoredObject.IsFound*` and `KnownBugIdentity.*` show what is left.
+
+Since 0.7.0 [objects have a real identity](../shared-objects.md), and the checks that this page describes are gone.

@@ -22,3 +22,5 @@ A model testing that stored an order, looked at it through a narrow type, and th
 **Still open.** Storing a deep copy parks the process. Any rule that goes by value would drop a field of the handler's own that happens to be equal. "Refuse to drop an undeclared field" in `tests/typescript/sound.test.ts` guards against that.
 A copy by a spread, as in `{ ...result, id }`, works, since the fields are known one by one. But a number or a string has no identity. So one of the handler's own, with the name and the value of such a field, is dropped where 0.6.0 parks.
 No fix was tried for that, since knowing the result itself by its identity would park the spread. `KnownBugNarrowedResult.*` shows both.
+
+Since 0.7.0 [objects have a real identity](../shared-objects.md), and the checks that this page describes are gone.

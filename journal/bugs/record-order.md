@@ -40,3 +40,5 @@ Two such texts still differ if they are compared by way of a helper or a hash, a
 **Cost.** After a rebuild such a loop runs in the written order. A waiting handler's own copies keep their order. But one that steps through the stored object by position, across that deploy, can meet a key twice. Nothing refuses that, and the changelog names it.
 
 **Test.** `a Record's keys, a class's name and a default of 0 are as in Node`, in `tests/typescript/node.test.ts`, all of `orders.test.ts`, and the tuple, the two echoes, "has the same fields", "of another type" and "the rest of a message" in `sound.test.ts`.
+
+Since 0.7.0 [objects have a real identity](../shared-objects.md), and the checks that this page describes are gone.
