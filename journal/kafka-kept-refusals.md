@@ -12,6 +12,7 @@ So it held the position back, asked after each parked process every second, swep
 | A page on request | A stream | A lane serves 64 streams, and each asks every shard 10 times a second. A partition asks every 10 s, or each second for 10 minutes after a refusal or a parked process |
 | The input is kept with its refusal | The number alone | The position no longer holds Kafka's record, which retention or compaction may delete first |
 | A full queue pushes back its producer | Holding the processes that fed it | New processes would escape that, and other producers would suffer |
+| It keeps only the refusals of its owner's inputs | Any of that producer's | The first version let a token ask for another's producer with a tiny quota, which would have stopped that producer at its first refusal |
 
 A refusal that comes as an answer is still copied at once, since the record is at hand. The bridge remembers its offset until the queue shows it too, so it is copied once unless a bridge dies.
 

@@ -28,3 +28,26 @@ CTest runs each case as a program, so a broker for each would have tripled the t
 
 A lost tail is made by killing the broker and truncating its file, retention by deleting records, and an outage by freezing it. The mock is left with three cases, which answer one request with a chosen error.
 The tests have one broker, so elections among several were checked only by the model's scripts.
+
+## The model's scripts, on the new bridges
+
+Of its twelve scripts, eight pass as they are. Four count a topic's records by its end offset, which now counts markers, or time a kill by that. They pass in copies with these changes:
+
+| Script | Change |
+|---|---|
+| `batch_over_topic_limit`, `scram_refused_by_kafka_4` | They count committed records. Unchanged, they saw 50,009 offsets for 50,000 records, and 3 for 2 |
+| `out_compacted_topic_goes_back`, `out_blind_behind_transaction` | They also leave records committed and unacknowledged by a token that may not acknowledge. Their paused broker no longer gets any record, since a transaction must first name its partitions |
+
+With a reader of committed records, its load on three brokers decided each of 234,600 readings once and in order, through kills and freezes of bridges and brokers. So did 38,600 through too few replicas, moved partitions and the death of all brokers.
+The new bridges also took over from those of 0.6.1 on a cluster of 0.6.1, with 26,300 readings decided once. Three more scripts of `out` use a broker of the model's own that has no transactions, so they can show nothing now.
+
+Its measure of speed ran once for each version, one after the other, on a machine with twice as much work as cores. So only large differences mean anything.
+
+| | 0.6.1 | Now |
+|---|---|---|
+| `in`, records a second for each core of the bridge, of 40 bytes and of 10 kB | 469,000 and 16,700 | 418,000 and 13,600 |
+| `out`, the same | 172,000 and 17,400 | 212,000 and 13,400 |
+| Median from a reading to the writing of its decision, at ten a second, in two runs | 59 and 28 ms | 30 and 368 ms |
+| Of 32 readings after a lull, those that took over 0.5 s | 3 | 3 |
+
+The two runs of the new bridges had the same settings, and the slow one was not traced. A reader of committed records waits for the commit as well, which that measure leaves out.

@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
 
 namespace tandem {
@@ -18,10 +19,10 @@ inline std::string name_of_refusal_queue(ProducerId producer) {
 
 // A queue's prefix is this, and then the prefix of the processes whose refusals it keeps. No process has such a name.
 // As a request's `reach`, it finds only that owner's queue.
-inline std::string mark_of_queue_owner(std::uint64_t hash_of_owner) {
-    return fmt::format("#{:016x}", hash_of_owner);
+inline std::string mark_of_queue_owner(OwnerId owner) {
+    return fmt::format("#{:08x}", static_cast<std::uint32_t>(owner));
 }
-inline constexpr std::size_t queue_owner_mark_size = 17;
+inline constexpr std::size_t queue_owner_mark_size = 9;
 
 // The message of a KeptRecord, whose number is the input's.
 struct QueuedRefusal {

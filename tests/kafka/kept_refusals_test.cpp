@@ -85,5 +85,17 @@ TEST_F(KeptRefusals, HoldUpOnlyTheirOwnProducerWhileTheyFillTheirQuota) {
     EXPECT_EQ(cluster.state("shop/a").at("cents"), 7);
 }
 
+TEST_F(KeptRefusals, ThatAnotherTokenAsksForNeitherShowNorHoldUpTheProducer) {
+    ClusterFile access = cluster.cluster_file();
+    access.token =
+        cluster.client().ask({"POST", "/v1/tokens", R"({"name":"other","role":"send"})"}).at("token").as_string();
+    rest::Client stranger(access);
+    stranger.ask({"PUT", refusals_path, R"({"quota_bytes":1})"});
+    cluster.client().ask(sale("a", 1, 0));
+    cluster.client().ask(sale("a", 2, 5));
+    EXPECT_EQ(cluster.state("shop/a").at("cents"), 5);
+    EXPECT_THAT(stranger.get(refusals_path).at("refusals").as_array(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tandem::support

@@ -323,13 +323,12 @@ TEST_F(KafkaLateRefusals, StayWithTheirOwnerWhenABridgeGetsAnotherToken) {
         return access;
     };
     kafka.write("sales", {sale("burnt", 0), sale("burnt", 1)});
-    const ClusterFile first = access_of(R"({"name":"old","role":"send"})");
-    auto bridge = start_with(first);
+    auto bridge = start_with(access_of(R"({"name":"old","role":"send"})"));
     ASSERT_NO_FATAL_FAILURE(wait_until_all_are_answered());
     ASSERT_NO_FATAL_FAILURE(stop(*bridge));
     run(cluster, {"resume", "shop/burnt", "--skip"});
     EXPECT_THAT(expect_failure(*start_with(access_of(R"({"name":"other","role":"send"})"))), HasSubstr("token"));
-    bridge = start_with(first);
+    bridge = start_with(access_of(R"({"name":"new","role":"send","as":"old"})"));
     ASSERT_TRUE(eventually([&] { return kafka.count("bad") != 0; }));
     EXPECT_THAT(copied_offsets(), ElementsAre(0));
 }

@@ -24,7 +24,7 @@ std::string queue_in(const Exchange& exchange) {
 }
 
 std::string owner_mark_of(const Grant& token) {
-    return mark_of_queue_owner(hash64(token.owner));
+    return mark_of_queue_owner(owner_id(token.owner));
 }
 
 void answer_no_queue(const Reply& reply) {

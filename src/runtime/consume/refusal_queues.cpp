@@ -14,6 +14,10 @@ Consumer* find_refusal_queue(ShardState& shard, ProducerId producer) {
     return has_any ? find_consumer(shard, name_of_refusal_queue(producer)) : nullptr;
 }
 
+bool is_queue_of(OwnerId owner, const Consumer& queue) {
+    return queue.spec.prefix.starts_with(mark_of_queue_owner(owner));
+}
+
 }  // namespace
 
 void serve_refusal_queue(Turn& turn, Subscriber client, const request::PutConsumer& put) {
@@ -42,14 +46,17 @@ void queue_refusal(Turn& turn, const Process& process, const Event& input, Queue
     if (queue == nullptr ||
         !process.name().starts_with(std::string_view(queue->spec.prefix).substr(queue_owner_mark_size)))
         return;
+    const OwnerId owner = process.producers.owner(input.producer);  // Nobody's, if it was sent before the upgrade.
+    if (owner != OwnerId::nobody && !is_queue_of(owner, *queue)) return;
     queue->latest = std::max(queue->latest + 1, stamp_at(*queue, turn.shard.now));
     const std::string refusal = wire::encode(QueuedRefusal{cause, reason, input.message});
     queue->backlog.append(block_site(turn), {wire::Fixed64{queue->latest}, process.name(), input.seq, refusal});
 }
 
-bool has_full_refusal_queue(const Turn& turn, ProducerId producer) {
+bool has_full_refusal_queue(const Turn& turn, ProducerId producer, OwnerId sender) {
     const Consumer* const queue = find_refusal_queue(turn.shard, producer);
-    return queue != nullptr && queue->backlog.bytes() >= share_of(queue->spec, turn.layout(), turn.shard.id);
+    return queue != nullptr && queue->backlog.bytes() >= share_of(queue->spec, turn.layout(), turn.shard.id) &&
+           is_queue_of(sender, *queue);
 }
 
 void drop_refusal_queue(ShardState& shard, ProducerId producer) {

@@ -121,7 +121,7 @@ private:
         }
         if (process_ != nullptr && process_->has_holds()) query_holds(turn_, *process_);
         if (is_overloaded() || has_inputs_ahead() || must_await_switch(shard_, input_)) return answer::Busy{};
-        if (shard_.consumers && has_full_refusal_queue(turn_, input_.producer)) return answer::Busy{};
+        if (shard_.consumers && has_full_refusal_queue(turn_, input_.producer, notes_.owner())) return answer::Busy{};
         if (!is_ready_for(shard_, process_, input_.message)) {
             if (shard_.consumers && would_feed_full_backlog()) return answer::Busy{};
             if (schema::Problem problem = check_input(turn_, input_)) return refusal(std::move(*problem));
