@@ -100,19 +100,21 @@ RealKafka::RealKafka(const KafkaTopics& topics) {
     static int cases = 0;
     brokers_ = broker().address();
     suffix_ = fmt::format("-{}", ++cases);
-    admin_ = make_writer_with(settings());
     for (const auto& [topic, partitions] : topics) create(topic, partitions);
 }
 
-// Its caller waits for the effect, so the answer is not read.
+// Its caller waits for the effect, so the answer is not read. A handle that has known a deleted topic of the same name
+// can wait for its leader for good, so each call has a new one.
 void RealKafka::administer(const std::function<void(rd_kafka_t*, rd_kafka_queue_t*)>& send) const {
-    const kafka::Queue queue(rd_kafka_queue_new(admin_.get()));
-    send(admin_.get(), queue.get());
+    const kafka::Handle admin = make_writer_with(settings());
+    const kafka::Queue queue(rd_kafka_queue_new(admin.get()));
+    send(admin.get(), queue.get());
     rd_kafka_event_destroy(rd_kafka_queue_poll(queue.get(), kafka_patience_ms));
 }
 
 void RealKafka::await_partitions(const std::string& topic, int partitions) const {
-    if (!eventually([&] { return kafka::describe_topic(admin_, name(topic), waiter()).partitions == partitions; }))
+    const kafka::Handle admin = make_writer_with(settings());
+    if (!eventually([&] { return kafka::describe_topic(admin, name(topic), waiter()).partitions == partitions; }))
         throw std::runtime_error(topic + " has not got its partitions");
     std::ignore = offsets_of(topic, partitions - 1);
 }

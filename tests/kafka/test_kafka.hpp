@@ -71,8 +71,6 @@ public:
 private:
     void administer(const std::function<void(rd_kafka_t*, rd_kafka_queue_t*)>& send) const;
     void await_partitions(const std::string& topic, int partitions) const;
-
-    kafka::Handle admin_;
 };
 
 // Only for errors that a real broker cannot be made to answer with. It has one broker, and keeps no transaction apart.
