@@ -7,9 +7,10 @@ namespace tandem::bench {
 static_assert(national::reports_per_decision == national::meters_per_transformer,
               "A storm must yield one decision for each transformer.");
 
-NationalAccounts::NationalAccounts(Range feeders, std::string district, std::vector<std::uint32_t> storms)
+NationalAccounts::NationalAccounts(Range feeders, std::string district, std::vector<std::uint32_t> storms, bool grouped)
     : feeders_(feeders),
       district_(std::move(district)),
+      grouped_(grouped),
       storms_(std::move(storms)),
       sent_(meters()),
       seen_(feeders.count) {
@@ -25,10 +26,15 @@ Range NationalAccounts::meters_under(std::uint32_t process) const {
 }
 
 std::string NationalAccounts::name(std::uint32_t process) const {
-    if (process < meters()) return national::meter_name(district_, first_meter() + process);
+    const auto placed = [&](std::string name, std::uint32_t meter) {
+        return grouped_ ? national::in_group(std::move(name), meter / national::meters_per_feeder) : std::move(name);
+    };
+    if (const std::uint32_t meter = first_meter() + process; process < meters())
+        return placed(national::meter_name(district_, meter), meter);
     const Range under = meters_under(process);
+    const std::uint32_t meter = first_meter() + under.first;
     const auto name_of = process < process_of_feeder(0) ? national::transformer_name : national::feeder_name;
-    return name_of(district_, (first_meter() + under.first) / under.count);
+    return placed(name_of(district_, meter / under.count), meter);
 }
 
 std::uint32_t NationalAccounts::first_feeder_in(std::uint32_t region) const {
@@ -88,7 +94,7 @@ void NationalAccounts::saw_decision(std::uint32_t feeder, std::uint64_t record, 
 std::string NationalAccounts::describe_awaited() const {
     if (awaited_.empty()) return "All of those are the storms'.";
     const auto [meter, reading] = awaited_.begin()->first;
-    return fmt::format("One is for reading {} of {}.", reading, national::meter_name(district_, meter));
+    return fmt::format("One is for reading {} of {}.", reading, name(meter - first_meter()));
 }
 
 national::Sum NationalAccounts::sent_to(Range meters) const {

@@ -13,7 +13,7 @@ namespace tandem::bench {
 class NationalAccounts {
 public:
     // Each of the storms, which are given by their regions, must come before the audit.
-    NationalAccounts(Range feeders, std::string district, std::vector<std::uint32_t> storms);
+    NationalAccounts(Range feeders, std::string district, std::vector<std::uint32_t> storms, bool grouped = false);
 
     [[nodiscard]] std::uint32_t meters() const { return feeders_.count * national::meters_per_feeder; }
     [[nodiscard]] std::uint32_t processes() const { return feeders_.count * national::processes_per_feeder; }
@@ -51,6 +51,7 @@ private:
 
     Range feeders_;
     std::string district_;
+    bool grouped_;
     std::vector<std::uint32_t> storms_;
     std::vector<Meter> sent_;
     std::vector<Feeder> seen_;

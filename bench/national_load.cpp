@@ -27,12 +27,13 @@ public:
         : driver_(driver),
           options_(driver.options()),
           feeders_(driver.share(substations_of(options_))),
-          accounts_(feeders_, options_.district, regions_of_storms(options_)),
+          accounts_(feeders_, options_.district, regions_of_storms(options_), options_.grouped),
           popularity_(substations_of(options_), feeders_, options_.skew, options_.seed),
           lively_(popularity_, accounts_.meters(),
                   static_cast<std::uint32_t>(std::lround(lively_share(options_) * accounts_.meters())),
                   driver.random()) {
-        driver.name_busiest(national::feeder_name(options_.district, popularity_.busiest()));
+        const std::string busiest = national::feeder_name(options_.district, popularity_.busiest());
+        driver.name_busiest(options_.grouped ? national::in_group(busiest, popularity_.busiest()) : busiest);
     }
 
     void run() {

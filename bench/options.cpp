@@ -257,7 +257,8 @@ void check(const Options& options) {
     const bool is_national = options.load == Load::national;
     const bool is_tree = options.load == Load::grid || options.load == Load::relay;
     require(options.rate > 0 || options.load != Load::grid, "--rate", "the grid is an open loop and needs a rate");
-    require(!options.grouped || is_tree, "--grouped", "only the grid and the relay are trees");
+    require(!options.grouped || is_tree || is_national, "--grouped",
+            "only the grid, the relay and the national load are trees");
     require(options.kills == 1 || options.fault == Fault::kill || options.fault == Fault::zone, "--kills",
             "goes with --fault kill or zone");
     require(options.fault != Fault::zone || options.zones >= 3, "--zones", "it takes three zones to outlive one");

@@ -40,6 +40,14 @@ inline std::string feeder_name(std::string_view district, std::uint32_t feeder) 
     return prefix_of("feeder", district, region_of(feeder)) + std::to_string(feeder);
 }
 
+// In a grouped load each name ends with its feeder's number in braces, so that a feeder's tree lies in one shard.
+inline std::string in_group(std::string name, std::uint32_t feeder) {
+    name += '{';
+    name += std::to_string(feeder);
+    name += '}';
+    return name;
+}
+
 // What woke a meter.
 struct Cause {
     std::uint32_t meter = 0;

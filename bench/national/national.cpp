@@ -28,6 +28,12 @@ Key key_of(const tandem::Context& ctx) {
     return key;
 }
 
+// The receiver is in the sender's own tree, and so in its group if it has one.
+void send_up(tandem::Context& ctx, std::string&& receiver, const Report& report) {
+    if (ctx.self().ends_with('}')) receiver += ctx.self().substr(ctx.self().rfind('{'));
+    ctx.send(receiver, report);
+}
+
 microseconds random_part_of(tandem::Context& ctx, microseconds whole) {
     return microseconds(ctx.random() % static_cast<std::uint64_t>(whole.count()));
 }
@@ -152,8 +158,8 @@ private:
         const Key key = key_of(ctx);
         cause.meter = key.number;
         books.taken.add({1, amount});
-        ctx.send(transformer_name(key.district, key.number / meters_per_transformer),
-                 Report{cause, {1, amount}, static_cast<std::uint16_t>(books.taken.count)});
+        send_up(ctx, transformer_name(key.district, key.number / meters_per_transformer),
+                Report{cause, {1, amount}, static_cast<std::uint16_t>(books.taken.count)});
     }
 };
 TANDEM_FIELDS(Meter, books, readings, watchdog, watchdog_due, settlement, is_in_phase, history, checksum)
@@ -170,8 +176,8 @@ struct Transformer {
         take_report(books, serials[report.cause.meter % meters_per_transformer], report);
         unreported.add(report.sum);
         if (!report.cause.yields_summary()) return;
-        ctx.send(feeder_name(key_of(ctx).district, report.cause.meter / meters_per_feeder),
-                 Report{report.cause, std::exchange(unreported, {}), ++reports});
+        send_up(ctx, feeder_name(key_of(ctx).district, report.cause.meter / meters_per_feeder),
+                Report{report.cause, std::exchange(unreported, {}), ++reports});
     }
 
     void on(tandem::Context& ctx, const Audit& /*audit*/) const {

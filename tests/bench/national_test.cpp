@@ -32,6 +32,13 @@ TEST_F(NationalChecker, NamesEachProcessByItsRegion) {
     EXPECT_EQ(accounts.meters_in(4), 0);
 }
 
+TEST(NationalGroups, HoldOneFeedersTreeEach) {
+    const NationalAccounts accounts{{12, 2}, "", {}, /*grouped=*/true};
+    EXPECT_EQ(accounts.name(1999), "meter/313999{13}");
+    EXPECT_EQ(accounts.name(accounts.meters()), "transformer/2300{12}");
+    EXPECT_EQ(accounts.name(accounts.process_of_feeder(1)), "feeder/313{13}");
+}
+
 TEST_F(NationalChecker, AwaitsEachDecisionOnce) {
     EXPECT_EQ(accounts.awaited(), 1 + 25);
     accounts.saw_decision(0, 1, decide(decisive));

@@ -17,7 +17,6 @@
 #include "module/module.hpp"
 #include "protocol/heap_shelf.hpp"
 #include "protocol/input_notes.hpp"
-#include "protocol/parcel.hpp"
 #include "protocol/transcript.hpp"
 #include "runtime/node_core.hpp"
 
@@ -31,6 +30,7 @@ constexpr std::uint32_t beats_per_second = 1s / beat;
 constexpr std::uint32_t beats_per_confirmation = 11;
 constexpr std::uint32_t beats_in_flight = 4;
 constexpr std::uint32_t one_lively_in = 25;
+constexpr double events_of_report = 2 + 1.0 / national::reports_per_summary;
 constexpr ModuleHash national_hash{1};
 
 struct Shape {
@@ -39,6 +39,7 @@ struct Shape {
     std::uint32_t state_bytes = 100;
     std::uint32_t seconds = 10;
     std::uint32_t storms = 2;
+    bool grouped = false;
     std::string module = NATIONAL_MODULE;
 };
 
@@ -92,12 +93,14 @@ public:
         for (std::uint32_t meter = 0; meter < shape_.meters; ++meter) {
             send_to_meter(meter, install);
             if (meter % national::meters_per_transformer == 0)
-                send(national::transformer_name("", meter / national::meters_per_transformer), 1, install);
+                send(placed(national::transformer_name("", meter / national::meters_per_transformer), meter), 1,
+                     install);
             if (meter % national::meters_per_feeder == 0)
-                send(national::feeder_name("", meter / national::meters_per_feeder), 1, install);
+                send(placed(national::feeder_name("", meter / national::meters_per_feeder), meter), 1, install);
             if (meter % installs_per_beat == 0) run_beat();
         }
         run_beat();
+        events_ += shape_.meters;
     }
 
     // Readings go on throughout. `each_beat(nth)` adds to them.
@@ -136,11 +139,12 @@ public:
         send("control/room", ++announcements_,
              national::Announce{national::prefix_of("meter", "", region), {region, now() + delay}, delay != 0s});
     }
-    // The events of broadcasts and timers are in no entry.
-    void count_a_region() { events_ += shape_.meters / national::regions; }
+    // Events are counted by their causes, since those of broadcasts, timers and groups are in no entry.
+    void count_forecasts() { events_ += static_cast<double>(shape_.meters) / national::regions; }
+    void count_outages() { events_ += events_of_report * shape_.meters / national::regions; }
 
     void report(std::string_view phase) {
-        const auto events = static_cast<double>(std::exchange(events_, 0));
+        const double events = std::exchange(events_, 0);
         fmt::print("{:<22}{:>10.0f}{:>12.0f}{:>12.0f}{:>14}\n", phase, events, primary_.take_nanoseconds() / events,
                    backup_.take_nanoseconds() / events, bytes_in_use() / shape_.meters / 2);
     }
@@ -194,18 +198,21 @@ private:
     void add(ShardId to, const auto& event) { wire::put_frame<event::Any>(shards_[to].events, event); }
 
     void send_reading(std::uint32_t meter, bool is_lively) {
+        events_ += events_of_report;
         send_to_meter(meter, national::Reading{++meters_[meter].readings, static_cast<std::uint8_t>(random_()),
                                                is_lively, now()});
     }
     void send_to_meter(std::uint32_t meter, const auto& input) {
-        send(national::meter_name("", meter), ++meters_[meter].inputs, input);
+        send(placed(national::meter_name("", meter), meter), ++meters_[meter].inputs, input);
+    }
+    [[nodiscard]] std::string placed(const std::string& name, std::uint32_t meter) const {
+        return shape_.grouped ? national::in_group(name, meter / national::meters_per_feeder) : name;
     }
     void send(const std::string& name, std::uint64_t seq, const auto& input) {
         Buffer request;
         wire::put_frame<request::Any>(request, request::Input{name, producer_id("p"), seq, encode_message(input)});
         InputNotes{.caller = input_note::ByAdmin::name, .limits = ByteView()}.put(request);
         add(first_shard_of(name, shape_.shards), event::Request{{}, ++requests_, request.view()});
-        ++events_;
     }
 
     void run_beat() {
@@ -237,7 +244,6 @@ private:
             const auto route = [&](const output::Send& send) {
                 add(send.to, event::Message{executed.shard, send.number, send.payload});
                 shards_[executed.shard].last_sent.back() = send.number;
-                events_ += Parcel::open(send.payload).count;
             };
             wire::for_each_frame<output::Any>(executed.outputs, wire::Overloaded{route, ignore});
             const ByteView lines = wire::Reader(executed.transcripts).get<Transcript>().lines;
@@ -264,7 +270,7 @@ private:
     std::uint64_t lively_turn_ = 0;
     std::uint64_t announcements_ = 0;
     std::uint64_t requests_ = 0;
-    std::uint64_t events_ = 0;
+    double events_ = 0;
 };
 
 // Each is a function of its own, which a profiler can select.
@@ -275,22 +281,23 @@ private:
 
 [[gnu::noinline]] void measure_inputs(Country& country, std::uint32_t region) {
     country.storm_of_inputs(region);
+    country.count_outages();
     country.report("storm of inputs");
 }
 
 [[gnu::noinline]] void measure_broadcast(Country& country, std::uint32_t region) {
     country.announce(region, 0s);
-    country.count_a_region();
+    country.count_outages();
     country.pass(1);
     country.report("storm by broadcast");
 }
 
 [[gnu::noinline]] void measure_timers(Country& country, std::uint32_t region) {
     country.announce(region, 5s);
-    country.count_a_region();
+    country.count_forecasts();
     country.pass(5);
     country.report("its forecast");
-    country.count_a_region();
+    country.count_outages();
     country.pass(1);
     country.report("storm of timers");
 }
@@ -324,6 +331,7 @@ int main(int argc, char** argv) {
     app.add_option("--state-bytes", shape.state_bytes, "The size of a meter's state");
     app.add_option("--seconds", shape.seconds, "Of steady load");
     app.add_option("--storms", shape.storms, "Of each kind");
+    app.add_flag("--grouped", shape.grouped, "Keep each feeder's tree in one shard");
     app.add_option("--module", shape.module, "Another build of national.so");
     CLI11_PARSE(app, argc, argv);
     tandem::measure(shape);
