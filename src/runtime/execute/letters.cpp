@@ -76,7 +76,14 @@ bool receive_lone_message(Turn& turn) {
     turn.shard.local_letters.clear();
     if (turn.shard.broadcasts) [[unlikely]]
         catch_up_within_run(turn, message.to);
+    // The sender has just run, and then the receiver has. Were that ever wrong, it would only spoil a guess.
+    ShardState& shard = turn.shard;
+    const std::size_t sender = shard.last_active - std::size_t{1};
+    turn.addressee_place = shard.processes.likely_receiver_of(sender);
     receive(turn, message);
+    if (const std::size_t receiver = shard.last_active - std::size_t{1};
+        receiver != turn.addressee_place && receiver != sender)
+        shard.processes.note_receiver(sender, receiver);
     return true;
 }
 

@@ -111,6 +111,14 @@ void Worklist::begin_fetching(const ShardState& shard, std::size_t event_bytes) 
     }
 }
 
+void Worklist::fetch_receivers_ahead_of(const Item* item, const ProcessTable& processes) {
+    const auto receiver = [&](std::size_t lead) { return processes.likely_receiver_of(item[lead].place); };
+    processes.prefetch_receiver_of(item[home_lead].place);
+    processes.prefetch_home_at(receiver(record_lead));
+    processes.prefetch(receiver(state_lead));
+    processes.prefetch_state(receiver(vectors_lead));
+}
+
 void Worklist::search_for_vectors(const Instance& instance) {
     states_seen_ = 0;
     const ProcessType& type = instance.type();

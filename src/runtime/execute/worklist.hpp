@@ -44,6 +44,7 @@ public:
         processes.prefetch_state(item[state_lead].place);
         if (const Process* const process = processes.awake_at(item[vectors_lead].place))
             prefetch_short_vectors(process->instance);
+        if (processes.knows_receivers()) fetch_receivers_ahead_of(item, processes);
     }
 
     // An entry of a few events is over before anything that it asks for could arrive. So the entries that a node wakes
@@ -88,6 +89,7 @@ private:
                                                               : ByteView();
     }
     void search_for_vectors(const Instance& instance);
+    static void fetch_receivers_ahead_of(const Item* item, const ProcessTable& processes);
     void fetch_those_on_disk(const ProcessTable& processes);
 
     template <class NoteParcel>

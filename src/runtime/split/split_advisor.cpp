@@ -15,7 +15,8 @@ std::uint64_t bytes_at(const ProcessTable& processes, std::size_t place) {
     constexpr std::uint64_t beside_the_state = 128;
     if (processes.is_unsettled(place)) return beside_the_state + processes.awake_at(place)->audited_size;
     if (processes.rests(place)) return std::max<std::uint64_t>(processes.record_size_at(place), beside_the_state);
-    return beside_the_state + processes.settled_bytes_at(place);
+    constexpr std::uint64_t rest_of_a_record = 96;  // So that it weighs about what it would at rest.
+    return std::max(rest_of_a_record + processes.settled_bytes_at(place), beside_the_state);
 }
 
 struct Weights {

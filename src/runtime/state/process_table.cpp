@@ -87,6 +87,12 @@ void ProcessTable::free_awake(std::size_t place) {
     forget_unsettled(place);
 }
 
+void ProcessTable::note_receiver(std::size_t sender, std::size_t receiver) {
+    if (sender >= size()) return;
+    if (sender >= receivers_.size()) receivers_.resize(homes_.capacity(), Directory::nowhere);
+    receivers_[sender] = static_cast<std::uint32_t>(receiver);
+}
+
 void ProcessTable::reserve(std::size_t count) {
     homes_.reserve(count);
     names_.reserve(count);
@@ -203,6 +209,7 @@ void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_mo
     const PlaceSet unsettled = unsettled_;
     const LeastTree ranks = std::exchange(timer_ranks_, {});
     in_order_.reset();
+    receivers_ = std::vector<std::uint32_t>();
     unsettled_ = {};
     awake_count_ = unsettled_count_ = awake_bytes_ = 0;
     woken_.clear();

@@ -184,9 +184,23 @@ public:
     void prefetch_slot(std::uint64_t hash) const { names_.prefetch_slot(hash); }
     [[nodiscard, gnu::always_inline]] std::size_t prefetch_home(std::uint64_t hash) const {
         const std::size_t place = names_.guess(hash);
-        prefetch_line(reinterpret_cast<std::uintptr_t>(homes_.data()) + place * sizeof(Home));
+        prefetch_home_at(place);
         return place;
     }
+
+    // A letter within a group runs at once, too soon for any of those steps. But most processes keep writing to the
+    // same one, so its place is remembered as a guess. A shard that has no such letters keeps none.
+    [[nodiscard]] bool knows_receivers() const { return !receivers_.empty(); }
+    [[nodiscard]] std::size_t likely_receiver_of(std::size_t place) const {
+        return place < receivers_.size() ? receivers_[place] : Directory::nowhere;
+    }
+    void prefetch_receiver_of(std::size_t place) const {
+        if (place < receivers_.size()) prefetch_lines<1>(&receivers_[place]);
+    }
+    void prefetch_home_at(std::size_t place) const {
+        prefetch_line(reinterpret_cast<std::uintptr_t>(homes_.data()) + place * sizeof(Home));
+    }
+    void note_receiver(std::size_t sender, std::size_t receiver);
 
     void watch_changes(ChangeWatcher* watcher) { watcher_ = watcher; }
     void prefetch_head() const { prefetch_lines<2>(this); }
@@ -279,7 +293,8 @@ private:
 
     std::vector<Home> homes_;  // By place. Each owns its process.
     Directory names_;
-    std::uint32_t round_ = 1;  // Of noting changes. Never zero.
+    std::uint32_t round_ = 1;               // Of noting changes. Never zero.
+    std::vector<std::uint32_t> receivers_;  // By place. They are not kept up to date when processes move.
     PlaceSet changes_;
     PlaceSet unsettled_;  // Of those that are awake.
     std::size_t unsettled_count_ = 0;

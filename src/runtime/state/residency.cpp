@@ -124,7 +124,8 @@ bool Residency::choose_form(std::size_t place, bool is_quiet, RecordStore& store
 
 void Residency::recount(RecordStore& store) {
     ProcessTable& table = shard_.processes;
-    const std::size_t homes = table.homes_.capacity() * sizeof(ProcessTable::Home);
+    const std::size_t homes =
+        table.homes_.capacity() * sizeof(ProcessTable::Home) + table.receivers_.capacity() * sizeof(std::uint32_t);
     table.records_.recount(store, table.awake_bytes_ + bytes_of_each_awake * table.awake_count_,
                            table.names_.bytes() + homes + table.timer_ranks_.bytes());
 }
