@@ -1,5 +1,6 @@
 #include "runtime/execute/flat_loop.hpp"
 
+#include "runtime/execute/inputs.hpp"
 #include "runtime/execute/letters.hpp"
 #include "runtime/execute/routine.hpp"
 #include "runtime/flow/pressure.hpp"
@@ -54,6 +55,7 @@ bool run_letters_and_requests(Turn& turn, wire::Reader& events) {
     const std::size_t unread = events.rest().size();
     const std::span<Item> items = worklist.read_stretch(events, shard);
     if (!items.empty()) worklist.begin_fetching(shard, unread);
+    InputsOfEntry inputs;
     for (Item& item : items) {
         worklist.fetch_ahead_of(&item, shard);
         turn.addressee_place = item.place;
@@ -63,11 +65,12 @@ bool run_letters_and_requests(Turn& turn, wire::Reader& events) {
             if (turn.is_full) [[unlikely]]
                 begin_trial(turn, shard.processes.find_or_add(letter.to));
             receive_message(turn, letter);
-        } else if (item.kind == Item::Kind::request) {
+        } else if (item.kind != Item::Kind::other_letter) {
             if (shard.broadcasts || may_have_backlog(shard, item)) [[unlikely]]
                 catch_up_before_request(turn, item.body);
             begin_logged_run(turn, item.to, item.body.size());
-            serve(turn, {item.origin, item.request, item.body});
+            const event::Request request{item.origin, item.request, item.body};
+            item.kind == Item::Kind::input ? inputs.take(turn, request) : serve(turn, request);
         } else {
             run_other_letter(turn, item.body);
         }

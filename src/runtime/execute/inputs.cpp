@@ -20,6 +20,7 @@
 #include "runtime/flow/pressure.hpp"
 #include "runtime/outside/positions.hpp"
 #include "runtime/serve/erasing.hpp"
+#include "runtime/serve/serving.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -66,13 +67,15 @@ bool is_final(const Objection& objection) {
 
 class Arrival {
 public:
-    Arrival(Turn& turn, Subscriber client, const request::Input& input, const InputNotes& notes)
+    [[gnu::always_inline]] Arrival(Turn& turn, Subscriber client, const request::Input& input, const InputNotes& notes,
+                                   OwnerId owner)
         : turn_(turn),
           shard_(turn.shard),
           transcriber_(turn.workspace.transcriber),
           client_(client),
           input_(input),
           notes_(notes),
+          owner_(owner),
           line_(shard_, client.gateway, input.process, notes.in_batch),
           process_(shard_.processes.find(input.process, turn.addressee_place)),
           key_(notes.key == KeyId{} ? KeyId{input.producer} : notes.key),
@@ -383,7 +386,7 @@ private:
         return std::nullopt;
     }
 
-    void use_up_number() {
+    [[gnu::always_inline]] void use_up_number() {
         Producers& producers = process_->producers;
         const Numbering before = producers.numbering(input_.producer);
         if (is_unvouched() && before.seq > 1)
@@ -453,7 +456,7 @@ private:
     const request::Input& input_;
     const InputNotes& notes_;
     ByteView limits_ = notes_.limits.value_or(ByteView());
-    OwnerId owner_ = notes_.owner();
+    OwnerId owner_;
     BatchLine line_;
     Process* process_;
     bool had_slow_inputs_ = process_ != nullptr && process_->has_slow_inputs();
@@ -475,14 +478,33 @@ void take_input(Turn& turn, Subscriber client, const request::Input& input, Byte
         read.outdated = problem;
         if (!message.empty()) chosen.message = message;
     }
-    Arrival(turn, client, chosen, read).take();
+    Arrival(turn, client, chosen, read, read.owner()).take();
+}
+
+// False if they are malformed, or depend on which module is running.
+bool InputsOfEntry::keep_notes(ByteView notes) {
+    InputNotes read;
+    if (!read.read(notes) || read.alternative.module != ModuleHash{}) return false;
+    bytes_ = notes;
+    notes_ = read;
+    owner_ = read.owner();
+    return true;
+}
+
+void InputsOfEntry::take(Turn& turn, const event::Request& request) {
+    wire::Reader reader(request.payload.substr(1));
+    const auto input = reader.get<request::Input>();
+    const bool is_usual = reader.ok() && !turn.shard.hold && !turn.shard.is_settling;
+    if (!is_usual || !(reader.rest() == bytes_ || keep_notes(reader.rest()))) [[unlikely]]
+        return serve(turn, request);
+    Arrival(turn, {request.origin, request.id}, input, notes_, owner_).take();
 }
 
 void take_held_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes) {
     InputNotes read;
     if (!notes.empty() && !read.read(notes)) return turn.answer(client, answer::Held{});
     if (!read.even_if_held || !can_be_told_while_held(turn.shard))
-        return Arrival(turn, client, input, read).answer_held();
+        return Arrival(turn, client, input, read, read.owner()).answer_held();
     turn.shard.is_settling = true;
     take_input(turn, client, input, notes);
 }

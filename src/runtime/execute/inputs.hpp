@@ -12,6 +12,20 @@ void take_input(Turn& turn, Subscriber client, const request::Input& input, Byte
 // an erased one.
 void take_held_input(Turn& turn, Subscriber client, const request::Input& input, ByteView notes);
 
+// Takes the inputs of one entry as `serve` would. Most have the same notes as the one before, and it reads those once.
+class InputsOfEntry {
+public:
+    // The request's payload must begin with the tag of a request::Input, and must outlast this object.
+    void take(Turn& turn, const event::Request& request);
+
+private:
+    [[nodiscard]] bool keep_notes(ByteView notes);
+
+    ByteView bytes_;
+    InputNotes notes_;
+    OwnerId owner_ = notes_.owner();
+};
+
 // Why no process of this shard can have that name, whatever the module.
 [[nodiscard]] schema::Problem check_name(const Turn& turn, std::string_view name);
 

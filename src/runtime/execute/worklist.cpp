@@ -71,10 +71,11 @@ template <class NoteParcel>
             reader.bytes(1);
             const auto request = reader.get<event::Request>();
             if (!reader.ok()) break;
-            Item& item = add(processes, Item::Kind::request, addressee_of(request.payload), request.payload);
+            goes_on = begins_with<request::Any, request::Input>(request.payload);
+            const Item::Kind kind = goes_on ? Item::Kind::input : Item::Kind::other_request;
+            Item& item = add(processes, kind, addressee_of(request.payload), request.payload);
             item.origin = request.origin;
             item.request = request.id;
-            goes_on = begins_with<request::Any, request::Input>(request.payload);
         } else {
             break;
         }

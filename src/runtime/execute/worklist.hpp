@@ -15,7 +15,7 @@ namespace tandem::runtime {
 class Worklist {
 public:
     struct Item {
-        enum class Kind : std::uint8_t { message, other_letter, request };
+        enum class Kind : std::uint8_t { message, other_letter, input, other_request };
 
         ByteView to;
         ByteView from;
