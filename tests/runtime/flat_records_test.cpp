@@ -178,14 +178,10 @@ TEST_F(FlatRecords, SettledProcessesRestOnceTheNodeIsShortOfMemory) {
     EXPECT_EQ(barks(), count);
 }
 
-TEST_F(FlatRecords, AWatchdogThatIsPutOffAsksForNoTickAndFiresOnTime) {
+TEST_F(FlatRecords, AWatchdogThatIsPutOffFiresOnceAndOnTime) {
     for (int second = 0; second < 20; ++second) {
         send_to_all("text", Rearm{5});
-        for (int beat = 0; beat < 10; ++beat) {
-            roomy.now = cold.now += 100ms;
-            log(event::UseProtocol{newest_protocol});
-            ASSERT_GT(roomy.parent.timers.next_due(), roomy.now);
-        }
+        pass(1s);
     }
     pass(3750ms);
     EXPECT_EQ(barks(), 0);

@@ -156,7 +156,6 @@ void Residency::tend(RecordStore& store) {
     if (table.woken_.capacity() > 16 * limits::kib) table.woken_.shrink_to_fit();
     if (is_time_to_look || is_out_of_memory(store)) look_at_awake(store, shard_.now);
 
-    if (is_time_to_look) shard_.timers.put_right_soon_after(shard_.now);
     if (is_time_to_look && table.any_is_on_disk()) shard_.timers.prefetch_until(shard_.now + 3 * between_looks);
 
     // Runs also empty when a shard that shared them since a split has left the node.

@@ -76,20 +76,6 @@ void TimerQueue::visit_fetched(std::span<const std::uint32_t> places, const auto
     }
 }
 
-void TimerQueue::put_right_soon_after(WallTime now) {
-    using namespace std::chrono_literals;
-    constexpr std::size_t most = 4096;  // Under a millisecond. More than that are probably a storm of true ranks.
-    constexpr std::size_t fewest_worth_it = 64;
-    if (now + 200ms < put_right_until_ || processes_.timer_ranks_.count() < fewest_worth_it) return;
-    put_right_until_ = now + 600ms;
-    const std::uint64_t bound = rank_of(TimerKey::last_at(put_right_until_));
-    visit_fetched(processes_.timer_ranks_.places_up_to(bound, most), [&](std::size_t place) {
-        if (processes_.rests(place)) return;
-        Process& process = processes_.at_to_read(place);
-        set_rank(process, std::max(process.timers.queued_rank, earliest_rank_of(process.timers)));
-    });
-}
-
 std::vector<Process*> TimerQueue::take_due(TimerKey last) {
     const std::vector<std::uint32_t> places = processes_.timer_ranks_.places_up_to(rank_of(last));
     if (processes_.any_is_on_disk()) {

@@ -26,9 +26,6 @@ public:
     // A `last` that lets at most that many processes through. Empty if the queue has no more. To be quick, it may
     // leave out timers that are due after `horizon`.
     [[nodiscard]] std::optional<TimerKey> cut(std::size_t most, WallTime horizon) const;
-    // Call often. Puts right the ranks that would soon come up, of processes that are awake. A watchdog's is nearly
-    // always too low, and many cost far less at once than one by one, each in a Tick.
-    void put_right_soon_after(WallTime now);
     // Starts to read the processes whose timers are due by then, unless they are very many.
     void prefetch_until(WallTime time);
     [[nodiscard]] std::uint64_t insertions() const { return insertions_; }
@@ -54,7 +51,6 @@ private:
     ProcessTable& processes_;
     std::uint64_t insertions_ = 0;
     std::uint64_t prefetched_rank_ = 0;
-    WallTime put_right_until_;
 };
 
 }  // namespace tandem::runtime
