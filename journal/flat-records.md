@@ -32,14 +32,16 @@ One index, the `Directory`, leads from a name to a *place*, and the place's *hom
 |---|---|---|
 | Awake | It has lately changed, or has ties, an output or further producers | Read it |
 | Awake and *settled* | It is plain and quiet. It stays where it is, and its next event costs what any other does | Pass it by, from one bit |
-| At rest, as saved bytes in memory or on disk | It is quiet, and either the node is short of memory or saving gains much: it has ended, is not plain, or has maps or sets | As before |
+| At rest, as saved bytes in memory or on disk | It is quiet, and either the node is short of memory or resting gains much. It does for a small one that has ended, is not plain, has maps, sets or nested lists, or has had one event and set no timer | As before |
+
+The last case keeps an import of ten million idle processes as small as it was. Such a process wakes once, and then stays.
 
 ## The interface
 
 | Need | Use |
 |---|---|
-| Changing a process | `ProcessTable::find`, `at` and `find_in`. Each passes `note_change` first, which tells snapshots and cuts while the process is still as it was. Nothing else hands out a process to be changed, and removing one passes there too |
-| Undoing entries | Add a watcher there, and forget the noted places with each entry. `write_record` and `read_body` then put a process of any form back. To find what cut entries touched, keep the index of the entry by place, beside the homes |
+| Changing a process | `ProcessTable::find`, `at` and `find_at`. Each passes `note_change` first, which tells snapshots and cuts while the process is still as it was. Nothing else hands out a process to be changed, and removing one passes there too |
+| Undoing entries | Add a watcher there, and begin a round of noting with each entry, which is one increment. `write_record` and `read_body` then put a process of any form back. Each home has the round of its last change, so with a round for each entry a scan of the homes finds what cut entries touched |
 | Loading | `read_body` fills a record, and the state is loaded once. Nothing is packed again |
 | A producer's owner, and further clients | They are private to `Producers`. It must stay within 40 bytes |
 | Queries | `ProcessTable::peek` and `Process::save_state` give the saved state in any form and change nothing, and the schema finds fields in that |
@@ -57,3 +59,67 @@ Snapshots, digests, timers' ids and random streams stay as protocol 10 has them,
 | The node's `malloc` lays a state's vectors inside the record | Reasoned. It saves no byte for a meter, a state that changes shape must be laid out again, and an overrun would damage the next process's numbers unnoticed |
 | Records with no pointers, which a load copies | Users' structs hold pointers, so only saved bytes can be that |
 | **`Process` is the record, and stays where it is** | Chosen |
+
+## What each change gained
+
+The machine was shared, so each variant ran at the same time as the whole, with only that change switched off. These are the medians of three runs, in ns for an event on the primary and on the backup. Runs of one variant differed by up to 15%.
+
+| Without | Steady | Storm of inputs | Bytes for a copy |
+|---|---|---|---|
+| Nothing | 742; 638 | 616; 553 | 478 |
+| Staying awake, so that quiet meters rest as they did | 866; 761 | **1,402; 1,327** | **338** |
+| Settling, so that sweeps and reviews read every record | **1,025; 877** | 744; 672 | 478 |
+| Sharing timers' messages | 925; 679 | 678; 609 | **621** |
+| Nothing, in a second set of runs | 779; 675 | 715; 640 | 478 |
+| Fetching the ends of the outbox, the digests and the recent inputs ahead | 855; 736 | 736; 665 | 478 |
+| Fetching a state's short vectors. A meter's lies just behind its object, so this gains it little | 801; 690 | 689; 629 | 478 |
+| Nothing, with `--grouped` | 974; 899 | 1,060; 1,005 | 501 |
+| The guess at a letter's receiver, with `--grouped` | 1,089; 1,024 | 1,114; 1,061 | 497 |
+
+`callgrind` counted the instructions of an event on one copy. The record alone, with its one index, took them from 3,886 to 3,454 in the steady state, and from 5,423, 6,362 and 6,363 to 2,810, 3,715 and 3,221 in the three storms.
+
+| Later change | Instructions saved, for a steady event |
+|---|---|
+| A type remembers at which words its vectors lie, so that only one state in 61 is searched | About 140 |
+| A struct of a few numbers is written and read without calls | About 50 |
+| An entry's inputs share the reading of their notes | About 95 |
+
+## Other loads
+
+These also ran side by side with 0.6.1, three times. The figures are the medians for the primary and the backup, in ns.
+
+| Load | 0.6.1 | Now |
+|---|---|---|
+| Meters of 2 KiB, steady | 5,293; 1,836 | 1,209; 682 |
+| In a storm of inputs | 3,285; 885 | 929; 544 |
+| Their bytes for a copy | 2,591 | 2,448 |
+| A meter in TypeScript with a watchdog, steady | 8,958; 8,470 | 8,743; 8,379 |
+| In a storm of inputs | 7,924; 7,807 | 8,026; 7,813 |
+
+Those shards of 2 KiB were large enough to ask for a split, and 0.6.1's primary weighed every process for that. The TypeScript meter, which 0.6.1 had built, still rests.
+
+## What failed, and wrong guesses
+
+- *That waking was most of a steady event too.* Staying awake gains only an eighth there, since lively meters were awake already. The rest is spread thin: no function has a seventh of it.
+- *That staying awake costs nothing while nothing happens.* Sweeps, the reviews for splits and the search for idle processes all skipped what rested, and would now have read every record. Hence *settled*.
+- *That one bit for each place is always in the cache.* The bit that said whether a change had been noted was the loop's worst stall, at 5% of a node. It now lies in the home, which the lookup has just fetched.
+- *That stale ranks of watchdogs are dear because they come up one by one.* Putting them right in batches, twice a second, gained nothing once the queue fetched ahead (763 and 630 ns without it). It was taken out again, and no wheel of timers was built. The queue still has about 5% of a node.
+- *That whole handlers can be inlined.* `[[gnu::flatten]]` on the delivery saves 200 instructions of 3,040. But a handler that uses a `std::regex` compiled in 11 s without it, and had not finished after 100 s with it. An author who wants it can put the attribute on a handler.
+- *That a letter within a group is the cheaper kind.* It costs the lanes nothing, but it runs at once, so its lookup was four cache misses in a row and a fifth of the node's time. The guess removes half of that, and none for a meter's first letter. A grouped event still costs a node a third more than an ungrouped one.
+
+## What it costs
+
+**A quiet meter of 100 bytes takes 478 bytes on each copy, where it took 324 to 343.** The record is 192, the object 128 and its vector 80, and the index, the second copy of the name, the home and the rank are 58. So the target of no more memory for a meter is missed.
+It is the price of objects: even the experiment's 351 bytes were more than resting took. A node that is short of memory packs quiet processes as before, and `memory_bytes` chooses that.
+Saving a meter takes about 600 ns, where copying its resting record took 350. Loading one takes 1,200 to 1,350 ns, down from 1,500 to 1,700, so a copy of 213,000 takes 0.27 core-seconds before its replay.
+
+## What is left
+
+| Step | Reasoned gain |
+|---|---|
+| Bundles of inputs, with one reading of their notes and one answer | An input's way to its handler is still about 800 instructions, against 250 for a message |
+| Meters that reply, emit or have several producers still rest and wake. Smaller `Producers::Other` and `OutputLog` would let them stay | Their storms cost what they did |
+| States with maps and sets likewise. The node's `malloc` could measure what a type really takes, in place of the rule on its schema | The same |
+| Names only in the record while a process is awake; the object in the record's block; `Instance` in 16 bytes; one pointer for ties and output | 20, 16, 8 and 8 bytes |
+| A snapshot's record in fixed columns, behind a protocol | A fifth of saving and loading is varints, and a tenth hashes each record twice or more |
+| The module's own part, which is about 900 of an event's instructions, with 170 for one temporary name | It is the load's, and stays |

@@ -245,7 +245,8 @@ private:
                 add(send.to, event::Message{executed.shard, send.number, send.payload});
                 shards_[executed.shard].last_sent.back() = send.number;
             };
-            wire::for_each_frame<output::Any>(executed.outputs, wire::Overloaded{route, ignore});
+            const auto expect_saved = [](const output::Answer& answer) { TANDEM_CHECK(answer.acknowledges); };
+            wire::for_each_frame<output::Any>(executed.outputs, wire::Overloaded{route, expect_saved, ignore});
             const ByteView lines = wire::Reader(executed.transcripts).get<Transcript>().lines;
             backup_.order(to_node::Execute{shards_[executed.shard].entry, lines});
         };
