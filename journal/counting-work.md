@@ -38,6 +38,9 @@ Five idle boxes took 0.26, 0.21 and 0.24 cores, and those of 0.6.1 took 0.25, 0.
 On [rough machines](rough-machines.md), the oldest input in a gateway's line for credit was between 10.0 and 10.3 s old in all six runs, which is a gateway's patience. In the one run whose whole table was kept, the slowest acknowledgements took 46 to 48 s, and no queue on their way was half as old.
 So those inputs do not wait in one place. By the code, the gateway gives such an input up, its client sends it again, and it joins the back of the line. That would explain old readings that wait for as long as the overload lasts, while newer ones are served. It has not been proved by changing it.
 
+The first such table from 24 machines shows the same. The slowest acknowledgement took 20.0 s, and its gateway's line for that shard reached 10.0 s. The shard's primary had lost 2.2 of its 8 cores, where the median box lost 0.25. No commit, letter or stream on its way was a third as old.
+That run also showed two faults of the table, which are mended. It ignored the queues of boxes that died later. And it explained only the boxes that drained last after the storm, though in another run the longest wait began 12 s later, at another box.
+
 ## What is still not seen
 
 - The wait inside a client, which shows only as the part that no box accounts for. The client library could keep the age of its oldest unsent input.

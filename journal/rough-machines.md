@@ -73,10 +73,28 @@ Here is the sixth beside the one traced run of 0.6.1 at full size on 24 machines
 | Why the last were last | All were behind | All were behind. The last three lost no core, and each was taken down two to four times |
 | The oldest input at a gateway; at a primary; the oldest commit; letter; stream, s | Not timed | 10.2; 8.8; 13.9; 21.4; 20.0 |
 
+## What the roughness does by itself
+
+These are single runs on another such machine, each with a seed of its own. "Smooth" has the same boxes, cores and round trips, but wide links, no short boxes and no stalls. "Newer" is 0.7.0 as it stood when the row was added.
+
+| | 0.6.1, smooth | 0.6.1, half the rate | The same again | Newer, half the rate | Newer |
+|---|---|---|---|---|---|
+| Longest wait, s | **0.88** | 11.4 | Over 18, and stopped | 1.39 | **0.87** |
+| Before the storm: p50; p99, ms | 84; 217 | 88; 201 | 90; 442 | 80; 184 | 84; 352 |
+| Sound boxes taken down | 0 | 6 | 15 | 1 | 1 |
+| Loads after a cut of the log: before the storm; after it | 0; 0 | 16; 20 | 0; 95 | 0; 0 | 0; 0 |
+| Cores stolen from the survivors in the storm's second | 0% | 1% | 0% | 16% | 5% |
+| Bytes for an event: calm; in the storm's second | 255; 138 | 263; 182 | 360; 151 | 200; 84 | 132; 76 |
+| The generator was late by at most, ms | 35 | 24 | 19 | 14 | 17 |
+
+So the cores alone are enough for 0.6.1, and all of its collapse comes from the three troubles. We had expected the lack of cores to be a large part. The three were not tried one by one.
+At half the rate, 0.6.1 waited 11 and over 18 s here, and from 4 to 16 s on 24 machines. The generator keeps up with the whole storm when the cluster does.
+
 ## Where they differ
 
-- **`rough` is harsher.** On 24 machines, two unpatched runs of 0.6.1 were calm before the storm, with a p99 of 0.4 and 1.9 s, and had longest waits of 20 and 27 s, though their load ended 20 s after it. Here three of six were seconds behind before the storm. One short box is a ninth of this cluster, and more than half of all shards have a copy on it.
+- **`rough` is harsher on 0.6.1.** On 24 machines, two unpatched runs of 0.6.1 were calm before the storm, with a p99 of 0.4 and 1.9 s, and had longest waits of 20 and 27 s, though their load ended 20 s after it. Here three of six were seconds behind before the storm. One short box is a ninth of this cluster, and more than half of all shards have a copy on it.
 - **Sending is cheap in cores.** There is no tunnel, so a change that saves packets gains only link time here, and will gain more on such machines. A box also has 8 peers and not 23.
 - **Nine boxes share one disk and one page cache.** Its syncs took up to 285 ms while they read 2 GB a second.
 - **A stopped box's kernel still acknowledges packets,** where a stalled virtual machine's does not. A short box's scheduler also sees its thief, and can move threads away from it.
-- **The generator has five cores.** In these runs it handed inputs to its clients up to 8 to 23 s late. It stops at two million open inputs for each thread, which would explain that, but no run has shown that it keeps up with the whole storm. The table's row for this must be small before a wait of a second is believed.
+- **It was kinder to newer code.** About the same code waited 0.87 s here and 9.2 s on 24 machines, once each. There a machine lost three of its eight cores 12 s after the storm, with spares still waking. With 16 survivors, one is nearly always short. Here both short boxes can be in the dead site.
+  So the seed matters, as the slower run at half the rate shows. Judge a change by several runs, and do not take a second here for a second there.

@@ -177,7 +177,7 @@ class Report:
                                     f'From 0 to {self.run.load_ended:.0f} s': moves(self.after)})
 
     def sightings(self, span: Span) -> list[Sighting]:
-        return [each for box in self.run.boxes for each in box.sightings(span)]
+        return [each for box in self.run.all_boxes for each in box.sightings(span)]
 
     def typical_ms(self, queue: str, span: Span) -> float:
         ages = [row['waits'].get(queue, {}).get('oldest_ms', 0) for box in self.run.boxes
@@ -194,22 +194,34 @@ class Report:
                              f'{oldest.at:.1f}', oldest.box, oldest.shard, oldest.awaits))
         print_table(rows)
 
-    def trail_of(self, reading: Json) -> str:
-        """The queues in which the reading's shards had their box's oldest item while it waited."""
-        seen = self.sightings((reading['due'], reading['due'] + reading['ms'] / 1000 + STEP))
-        at_gateway = [each for each in seen if each.box == reading['box'] and each.queue in GATEWAY_QUEUES]
+    def sightings_on_way(self, reading: Json) -> list[Sighting]:
+        """The queues in which the reading's shards had their box's oldest item while it waited, the oldest first."""
+        seen = self.sightings(span_of(reading))
         on_way = [each for each in seen if each.shard in reading['shards']
                   and each.queue not in (*GATEWAY_QUEUES, 'backup', 'load')]
-        on_way += [each for each in at_gateway if each.shard == reading['shards'][0]]
+        on_way += [each for each in seen if each.shard == reading['shards'][0] and each.box == reading['box']
+                   and each.queue in GATEWAY_QUEUES]
         boxes = {reading['box']} | {each.box for each in on_way if each.queue != 'letters'}
         on_way += [each for each in seen if each.queue in BOX_QUEUES and each.box in boxes]
         oldest = {(each.queue, each.box, each.shard): each for each in sorted(on_way, key=lambda each: each.ms)}
-        named = sorted(oldest.values(), key=lambda each: -each.ms)[:5]
+        return sorted(oldest.values(), key=lambda each: -each.ms)[:5]
+
+    def trail_of(self, reading: Json) -> str:
+        on_way = self.sightings_on_way(reading)
         words = [f'{each.queue} on {each.box}' + ('' if each.shard is None else f' for shard {each.shard}') +
-                 (f', awaiting {each.awaits}' if each.awaits else '') + f': {each.ms:,}' for each in named]
-        if max((each.ms for each in on_way + at_gateway), default=0) < reading['ms'] / 2:
-            words.insert(0, '**no queue of a box was half as old, so it waited in its client, or in several in turn**')
+                 (f', awaiting {each.awaits}' if each.awaits else '') + f': {each.ms:,}' for each in on_way]
+        # Another shard's older request can hide the reading at its gateway.
+        hiding = [each for each in self.sightings(span_of(reading))
+                  if each.box == reading['box'] and each.queue in GATEWAY_QUEUES]
+        if max((each.ms for each in on_way + hiding), default=0) < 0.6 * reading['ms']:
+            words.insert(0, '**no queue was nearly as old, so it waited in its client or in several in turn**')
         return '; '.join(words)
+
+    def readings(self, kind: str, span: Span) -> list[Json]:
+        """The slowest of each first shard, with the slowest of all first."""
+        each = [slot[kind] | {'due': slot['at']} for slot in self.run.slots(span) if slot[kind]['shards']]
+        by_shard = {reading['shards'][0]: reading for reading in sorted(each, key=itemgetter('ms'))}
+        return sorted(by_shard.values(), key=itemgetter('ms'), reverse=True)
 
     def print_slowest(self) -> None:
         """For each kind, the slowest before 0, and the slowest of three different shards after it."""
@@ -217,28 +229,36 @@ class Report:
                                          'Oldest items on its way, ms')]
         for kind in ('acknowledgement', 'record'):
             for span, count in (((self.run.began, -1), 1), ((-1, self.run.load_ended), 3)):
-                readings = [slot[kind] | {'due': slot['at']} for slot in self.run.slots(span) if slot[kind]['shards']]
-                by_shard = {reading['shards'][0]: reading for reading in sorted(readings, key=itemgetter('ms'))}
                 rows += [(kind, f'{reading["due"]:.1f}', reading['ms'], reading['box'], reading['shards'],
                           self.trail_of(reading) if self.run.has_work else '')
-                         for reading in sorted(by_shard.values(), key=itemgetter('ms'), reverse=True)[:count]]
+                         for reading in self.readings(kind, span)[:count]]
         print_table(rows)
 
-    def print_boxes(self, count: int) -> None:
-        def row(box: Machine) -> Sequence[object]:
-            cores, work = box.cores(self.busy), box.work.growth(self.busy)
+    def print_boxes(self, title: str, boxes: Iterable[Machine], span: Span) -> None:
+        def cells(box: Machine) -> list[float]:
+            cores, work = box.cores(span), box.work.growth(span)
             events = work['inputs'] + work['letters']
-            own = [box.name, cores['stolen'], cores['idle'], cores['nodes'], box.sent(self.busy)['bytes'] / 1e6,
+            own = [cores['stolen'], cores['idle'], cores['nodes'], box.sent(span)['bytes'] / 1e6,
                    sum(name == box.name for name, _ in self.run.failovers)]
-            return own + ([self.drained[box.name], box.work.nearest(1.5)['copies']['primary'], events / 1e6,
-                           1000 * work['node_ms.leading'] / max(events, 1), round(sum(under(work, 'loads.').values()))]
-                          if box.work.rows else [''] * 5)
+            if not box.work.rows:
+                return own
+            return [*own, self.drained[box.name], box.work.nearest(sum(span) / 2)['copies']['primary'], events / 1e6,
+                    1000 * work['node_ms.leading'] / max(events, 1), round(sum(under(work, 'loads.').values()))]
 
+        heads = ['Stolen cores', 'Idle', "Nodes'", 'MB/s', 'Taken down in the run', 'Drained, s', 'Primaries',
+                 'Million events', 'µs to lead one', 'Loads']
+        rows = [(box.name, *cells(box)) for box in boxes]
+        rows.append(('The median of each column', *(spread(each)[0] for each in zip(*map(cells, self.run.boxes)))))
+        print_table([(f'{title}, from {span[0]:.1f} to {span[1]:.1f} s', *heads[:len(rows[-1]) - 1]), *rows])
+
+    def print_last_boxes(self, count: int) -> None:
         boxes = sorted(self.run.boxes, key=lambda box: (-self.drained[box.name], box.cores(self.busy)['idle']))
-        middle = boxes[len(boxes) // 2]
-        print_table([('The last boxes, up to the 90%', 'Stolen cores', 'Idle', "Nodes'", 'MB/s', 'Taken down',
-                      'Drained, s', 'Primaries', 'Million events', 'µs to lead one', 'Loads'),
-                     *map(row, boxes[:count]), (f'{middle.name}, the median', *row(middle)[1:])])
+        self.print_boxes('The last boxes', boxes[:count], self.busy)
+        # The longest wait can come long after those have drained.
+        for slowest in self.readings('acknowledgement', (self.run.began, self.run.load_ended))[:1]:
+            names = {each.awaits or each.box for each in self.sightings_on_way(slowest)}
+            if awaited := [box for box in self.run.boxes if box.name in names]:
+                self.print_boxes('The boxes that the slowest acknowledgement awaited', awaited, span_of(slowest))
 
     def print_slots(self) -> None:
         rows: list[Sequence[object]] = [('s', 'p50, ms', 'Longest', 'Million inputs/s', 'Primaries', 'Loading',
@@ -256,6 +276,10 @@ class Report:
                          dict(collections.Counter({f'{queue}@{each.box}': each.ms
                                                    for queue, each in oldest.items()}).most_common(4))))
         print_table(rows)
+
+
+def span_of(reading: Json) -> Span:
+    return reading['due'], reading['due'] + reading['ms'] / 1000 + STEP
 
 
 def is_slow(slot: Json) -> bool:
@@ -288,7 +312,7 @@ def print_run(files: list[Path], options: argparse.Namespace) -> None:
         report.print_moves()
         report.print_queues()
     report.print_slowest()
-    report.print_boxes(len(report.run.boxes) if options.boxes else 3)
+    report.print_last_boxes(len(report.run.boxes) if options.boxes else 3)
     if options.slots:
         report.print_slots()
 

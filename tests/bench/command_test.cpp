@@ -195,8 +195,9 @@ TEST(Bench, TellsWhereAReadingWaitedForAPausedBox) {
                                "--fault=pause", "--fault-seconds=1", "--stall-every=2", "--where"});
     ASSERT_EQ(run.status, 0) << run;
     EXPECT_EQ(run.json().at("ok"), true);
-    for (const char* const row : {"3 of 4 boxes lived", "| Audits passed | 1 of 1 |", "| Primaries are taken over |",
-                                  "take_over ", "| commit |", "| acknowledgement |", "| record |", ", the median |"})
+    for (const char* const row :
+         {"3 of 4 boxes lived", "| Audits passed | 1 of 1 |", "| Primaries are taken over |", "take_over ",
+          "| commit |", "| acknowledgement |", "| record |", "| The median of each column |"})
         EXPECT_THAT(run.err, HasSubstr(row));
 }
 
