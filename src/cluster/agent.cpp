@@ -319,8 +319,9 @@ void Agent::on_frame(BoxId from, ByteView frame, Instant now) {
     parts_->on_frames(from, frame, now);
 }
 
-void Agent::on_link_broke(BoxId box, Instant /*now*/) {
+void Agent::on_link_broke(BoxId box, Instant now) {
     parts_->detector_.on_link_broke(box);
+    parts_->coordinator_.on_link_broke(box, now);
 }
 
 void Agent::on_lane_report(LaneId lane, LaneReport report, Instant now) {

@@ -76,11 +76,7 @@ void Lane::sweep() {
     lane_.sweep_full_disks();
     lane_.relays.sweep();
     lane_.own_disk.ask_if_due();
-    const auto is_catching_up = [](const Membership* each) {
-        const Replica::State state = each->replica.state();
-        return state == Replica::State::opening || (state == Replica::State::live && each->replica.lags());
-    };
-    lane_.is_loading = lane_.downloads != 0 || std::ranges::any_of(memberships_, is_catching_up);
+    lane_.is_catching_up = std::ranges::any_of(memberships_, &Membership::is_catching_up);
     const std::vector<bool> late = find_late_nodes(memberships_, lane_.figures.nodes.size(), lane_.tuning.lag_of_many);
     lane_.headroom.judge(late, lane_.now);
     const auto pushes_back = [](const Membership* each) { return each->primary && each->primary->pushes_back(); };
@@ -204,6 +200,11 @@ void Lane::look_at_watched_commit() {
     if (!watched) return;
     const Replica* const replica = replica_of(watched->shard);
     beat_vote_.look(replica != nullptr && replica->transcripts().committed_through() >= watched->index, lane_.now);
+}
+
+bool Lane::is_loading() const {
+    return lane_.is_catching_up ||
+           std::ranges::any_of(memberships_, [](const Membership* each) { return each->replica.is_waking(); });
 }
 
 bool Lane::awaits_commits() const {

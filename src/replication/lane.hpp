@@ -80,7 +80,7 @@ public:
     [[nodiscard]] bool is_copying() const {
         return lane_.downloads + lane_.checkpoint_downloads > 0 || !uploads_.empty();
     }
-    [[nodiscard]] bool is_loading() const { return lane_.is_loading; }
+    [[nodiscard]] bool is_loading() const;
     // The lanes with which this one shares a shard.
     [[nodiscard]] const std::vector<Endpoint>& partners() const { return lane_.peers.partners(); }
     // Some shard has only just lost its primary, so every delay of a turn is a client's wait.

@@ -210,6 +210,12 @@ bool Membership::awaits_its_disk() const {
     return claim_ || (is_reading && (primary || !has_two_live_copies()));
 }
 
+bool Membership::is_catching_up() const {
+    if (replica.state() == Replica::State::opening) return true;
+    if (!replica.executes() || replica.is_waking()) return false;
+    return download_ || (replica.state() == Replica::State::live && replica.lags());
+}
+
 bool Membership::tend_role() {
     if (claim_ && !primary && !voter_.misses_primary()) end_claim();
     if (primary) tend_primary();

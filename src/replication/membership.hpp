@@ -50,6 +50,8 @@ public:
     [[nodiscard]] bool awaits_turn_to_wake() const;
     [[nodiscard]] bool has_two_live_copies() const;
     [[nodiscard]] bool awaits_its_disk() const;
+    // As after a restart. Spares do not count, since their repair yields to whatever this box is handed.
+    [[nodiscard]] bool is_catching_up() const;
     // How long its node has owed the results of some entry.
     [[nodiscard]] Duration node_lag() const;
 

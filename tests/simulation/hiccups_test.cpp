@@ -90,6 +90,28 @@ TEST(Hiccups, AreForgottenAndADeathIsThenNoticedAsQuicklyAsEver) {
     EXPECT_LT(time_to_replace_primary(story, {story.member(0)}), 60ms);
 }
 
+TEST(Hiccups, OfUnderHalfASecondTakeNoBoxDownWhileItsShardsHaveTwoSpares) {
+    Story story(three_near_sites(), {.cells = 100, .gap = 15ms});
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    cluster.run_for(1s);
+    for (int round = 0; round < 4; ++round) hiccup(cluster, Stalled::box, 400ms);
+    EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
+}
+
+TEST(Hiccups, DoNotDelayTheVerdictOnAResetOrOnASilentSite) {
+    Story story(three_near_sites());
+    Cluster& cluster = story.cluster;
+    cluster.crash(8);
+    cluster.run_for(60ms);
+    EXPECT_THAT(story.boxes_ever_down(), testing::ElementsAre(8));
+    cluster.start(8);
+    story.settle();
+    for (const BoxId box : {1, 4, 7}) cluster.power_off(box);
+    cluster.run_for(300ms);
+    EXPECT_THAT(story.boxes_ever_down(), testing::ElementsAre(1, 4, 7, 8));
+}
+
 // Its own gateway gives it an input before it has heard of its successor.
 TEST(DeposedPrimary, RunsNothingOnWakingAndKeepsItsState) {
     for (std::uint64_t seed = 1; seed <= 10; ++seed) {
@@ -154,6 +176,25 @@ TEST(FullLinks, RelieveTheirBoxOfItsPrimariesAndDoNotTakeItDown) {
     EXPECT_EQ(cluster.loads(), loads);
     cluster.network().heal_all();
     EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }, 10s));
+}
+
+TEST(FullLinks, RelieveTheirBoxThoughEveryOtherIsRebuildingSpares) {
+    Story story(three_near_sites(), {.cells = 100, .gap = 15ms, .ballast = 2000});
+    Cluster& cluster = story.cluster;
+    constexpr BoxId full = 4;
+    const auto is_full = [](BoxId box) { return box == full; };
+    story.workload.start();
+    cluster.run_for(3s);
+    for (const BoxId box : box_ids(boxes_in_three_sites)) cluster.network().set_weather(box, {.garble = 1});
+    for (const BoxId box : {0, 3, 6}) cluster.power_off(box);
+    cluster.run_for(13s);  // No copy ends.
+    ASSERT_GT(shards_led_by(cluster, is_full), 0);
+    for (Duration queue = 2ms; queue <= 100ms; queue += 2ms) {
+        cluster.network().set_weather(full, {.delay = queue, .garble = 1});
+        cluster.run_for(50ms);
+    }
+    cluster.run_for(3s);
+    EXPECT_EQ(shards_led_by(cluster, is_full), 0);
 }
 
 }  // namespace

@@ -154,7 +154,8 @@ std::vector<Condition> Diagnosis::judge(const Map& map, Instant now) {
         if (witness.silent_since == far_ahead) continue;
         // Nothing waits for the verdict on a box that every shard can do without.
         const bool can_wait = is_slow || (many_return && !is_relied_on(map, box, now));
-        const Duration delay = can_wait ? tuning_.silence_if_noisy - tuning_.silence : Duration{};
+        const Duration when_calm = may_only_stall(map, box, now) ? tuning_.stall : tuning_.silence;
+        const Duration delay = (can_wait ? tuning_.silence_if_noisy : when_calm) - tuning_.silence;
         // A silence that gets no verdict explains no stall, or a lossy box would never be taken down for either.
         if (!witness.is_down && now - witness.silent_since < delay) continue;
         witness.was_silent = now;
@@ -210,15 +211,21 @@ bool Diagnosis::is_ailing(BoxId box, Instant now) const {
     return witness.silent_since != far_ahead || now - witness.stood_aside < tuning_.out_of_touch;
 }
 
-// Whether a shard that it holds would have too few sound holders without it.
-bool Diagnosis::is_relied_on(const Map& map, BoxId box, Instant now) const {
+// A silent box is given as long as a stuck lane is, if its shards would hide a further death meanwhile.
+bool Diagnosis::may_only_stall(const Map& map, BoxId box, Instant now) const {
+    return map.spares == most_spares && now - witnesses_[box].was_reset > tuning_.out_of_touch &&
+           !zone_verdict_.finds(map.boxes[box], BoxFault::silent) && !is_relied_on(map, box, now, copies_per_shard + 1);
+}
+
+// Whether a shard that it holds has fewer than so many other sound holders.
+bool Diagnosis::is_relied_on(const Map& map, BoxId box, Instant now, std::size_t others) const {
     const auto stands_in = [&](Member other) {
         return other.box != box && other.has_held && !is_ailing(other.box, now);
     };
     return std::ranges::any_of(map.shards, [&](const ShardPlan& plan) {
         const Member* member = plan.find(box);
         return member != nullptr && member->has_held &&
-               std::cmp_less(std::ranges::count_if(plan.members(), stands_in), copies_per_shard);
+               std::cmp_less(std::ranges::count_if(plan.members(), stands_in), others);
     });
 }
 

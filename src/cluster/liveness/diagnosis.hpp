@@ -36,6 +36,7 @@ public:
     // True if the report has anything in it that may call for a new map soon.
     bool take(BoxId from, agent_frame::Report report, Instant now);
     void take_stuck(const std::vector<ShardId>& shards, Instant now);
+    void note_reset(BoxId box, Instant now) { witness_of(box).was_reset = now; }
     void on_new_map(const Map* before, const Map& map, Instant now);
     // Stalls of links, and absences, count only from now: they may stem from this box's own pause.
     void start_afresh(Instant now) { calm_since_ = now; }
@@ -62,6 +63,7 @@ private:
         Instant at_fault = long_ago;
         Instant silent_since = far_ahead;
         Instant was_silent = long_ago;
+        Instant was_reset = long_ago;     // Its link to this box, which no stall does.
         Instant disk_stalled = long_ago;  // The stall of its disk has grown since then.
         Instant lane_stalled = long_ago;
         Duration longest_lately{};  // Of its lanes' stalls.
@@ -86,7 +88,9 @@ private:
     [[nodiscard]] bool has_reported_lately(const Witness& witness, Instant now) const;
     [[nodiscard]] bool is_overloaded(const Map& map, Instant now) const;
     [[nodiscard]] bool is_ailing(BoxId box, Instant now) const;
-    [[nodiscard]] bool is_relied_on(const Map& map, BoxId box, Instant now) const;
+    [[nodiscard]] bool is_relied_on(const Map& map, BoxId box, Instant now,
+                                    std::size_t others = copies_per_shard) const;
+    [[nodiscard]] bool may_only_stall(const Map& map, BoxId box, Instant now) const;
     [[nodiscard]] std::vector<BoxId> fit_to_return(const Map& map, const std::vector<Condition>& conditions) const;
     void judge_zones(const Map& map, std::vector<Condition>& conditions, Duration patience, Instant now);
     [[nodiscard]] bool is_silent(BoxId box, const Map& map, const std::vector<Condition>& conditions,

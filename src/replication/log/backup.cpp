@@ -117,7 +117,7 @@ void Backup::report_status(std::optional<Instant> missed) {
                               .committed = log.committed(),
                               .executed = std::min(replica_.executed(), log.committed()),
                               .readiness = reported_,
-                              .lacks_room = lane_.is_loading || lane_.own_links.stands_aside() ||
+                              .lacks_room = lane_.is_catching_up || lane_.own_links.stands_aside() ||
                                             lane_.peers.is_strained() ||
                                             !lane_.headroom.has_room_on(replica_.node(), lane_.now),
                               .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
