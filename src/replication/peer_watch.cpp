@@ -313,9 +313,9 @@ void PeerWatch::look_at_zones(Instant now) {
 }
 
 // Boxes stall one by one, so a zone's silence is evidence that one box's is not.
-Duration PeerWatch::patience_with(BoxId box) const {
+Duration PeerWatch::patience_with(BoxId box, int factor) const {
     const Peer& peer = of(box);
-    const Duration patience = std::max(patience_, peer.patience);
+    const Duration patience = factor * std::max(patience_, peer.patience);
     if (!peer.is_partner) return patience;
     const Zone& zone = zones_[peer.zone];
     return zone.silence >= zone.patience ? std::min(patience, zone.patience) : patience;

@@ -63,7 +63,8 @@ public:
     [[nodiscard]] bool loses_packets_to(BoxId box) const { return of(box).loses_packets; }
     // What the lateness of most partners calls for.
     [[nodiscard]] Duration patience() const { return patience_; }
-    [[nodiscard]] Duration patience_with(BoxId box) const;
+    // The factor does not apply while its whole zone is silent.
+    [[nodiscard]] Duration patience_with(BoxId box, int factor = 1) const;
     // This lane, or most of its links, have been late for a good part of the last second. Others see one late partner.
     [[nodiscard]] bool is_strained() const;
     [[nodiscard]] std::uint64_t map_version_of(BoxId box) const { return of(box).map_version; }

@@ -71,14 +71,25 @@ TEST(Hiccups, ThatGrowLongerThanACalmClustersSilenceTakeNoBoxDown) {
     EXPECT_THAT(story.boxes_ever_down(), IsEmpty());
 }
 
+// The mean of several runs, since the moment of the deaths matters by a heartbeat and a turn to claim.
+Duration time_to_replace_a_site(int hiccups) {
+    constexpr int runs = 4;
+    Duration sum{};
+    for (std::uint64_t seed = 1; seed <= runs; ++seed) {
+        Story story(three_near_sites(seed), {.cells = 100, .gap = 5ms});
+        story.workload.start();
+        story.cluster.run_for(1s);
+        for (int round = 0; round < hiccups; ++round) hiccup(story.cluster, Stalled::box, 120ms);
+        std::vector<BoxId> site;
+        for (BoxId box = story.member(0) % 3; box < boxes_in_three_sites; box += 3) site.push_back(box);
+        sum += time_to_replace_primary(story, site);
+    }
+    return sum / runs;
+}
+
+// The boxes' stalls alone would have earned 240 ms.
 TEST(Hiccups, DoNotDelayTheTakeOverFromASilentSite) {
-    Story story(three_near_sites(), {.cells = 100, .gap = 5ms});
-    story.workload.start();
-    story.cluster.run_for(1s);
-    for (int round = 0; round < 4; ++round) hiccup(story.cluster, Stalled::box, 120ms);
-    const BoxId primary = story.member(0);
-    const auto site = static_cast<BoxId>(primary % 3);
-    EXPECT_LT(time_to_replace_primary(story, {site, static_cast<BoxId>(site + 3), static_cast<BoxId>(site + 6)}), 80ms);
+    EXPECT_LT(time_to_replace_a_site(3), time_to_replace_a_site(0) + 20ms);
 }
 
 TEST(Hiccups, AreForgottenAndADeathIsThenNoticedAsQuicklyAsEver) {

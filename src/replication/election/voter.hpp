@@ -39,7 +39,7 @@ public:
 
 private:
     [[nodiscard]] Duration patience() const {
-        return backoff() * lane_.peers.patience_with(leader_.value_or(lane_.self.box));
+        return lane_.peers.patience_with(leader_.value_or(lane_.self.box), backoff());
     }
     [[nodiscard]] bool misses_primary(Duration patience) const;
     [[nodiscard]] int recent_changes() const;
