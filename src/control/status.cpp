@@ -95,6 +95,7 @@ public:
                 {"can_lose_zone", can_lose_zone()},
                 {"longest_wait_ms", whole_ms(longest_wait_)},
                 {"replay_since_ms", replay_since_ms_},
+                {"latest_erasure", latest_erasure()},
                 {"failovers", map_.failovers},
                 {"takeovers", map_.takeovers},
                 {"processes", total(&TypeCensus::processes)},
@@ -112,6 +113,10 @@ public:
     }
 
 private:
+    [[nodiscard]] ErasureNumber latest_erasure() const {
+        return map_.erasures.empty() ? 0 : std::ranges::max(map_.erasures, {}, &Erasure::number).number;
+    }
+
     void add_box(BoxId box, const BoxFigures& figures) {
         longest_wait_ = std::max(longest_wait_, figures.oldest_request);
         replay_since_ms_ = std::max(replay_since_ms_, replay_since_ms(figures));

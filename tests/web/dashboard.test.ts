@@ -115,6 +115,25 @@ test("the table sorts by the column that is pressed, and both it and the output 
     await page.sees("#output", /^2 Note/);
 });
 
+test("a change of the map that erases nothing does not end a hold", async () => {
+    await client.send("tally/steady", "Note", { text: "before" });
+    await page.enter("#prefix", "tally/steady");
+    await page.sees("#output", /^1 Note/);
+    await page.sees("#listing", "tally/steady");
+    await page.click("#hold-process");
+    await page.click("#hold-listing");
+    await client.send("tally/steady", "Note", { text: "after" });
+    await client.send("tally/steady-too", "Note", { text: "after" });
+    await makeReadToken("passer-by");
+    await sleep(4000);
+    assert.doesNotMatch(await page.sees("#process", "before"), /after/);
+    assert.doesNotMatch(await page.sees("#listing"), /steady-too/);
+    await page.click("#hold-process");
+    await page.click("#hold-listing");
+    await page.sees("#output", /^2 Note/);
+    await page.sees("#listing", "tally/steady-too");
+});
+
 test("an erased process's records leave the page, and all of them count as no longer kept", async () => {
     await Promise.all(Array.from({ length: 120 }, () => client.send("tally/erased", "Note", { text: "private" })));
     await page.enter("#prefix", "tally/erased");

@@ -212,6 +212,8 @@ export interface Status {
     module: string | null;
     deploying: string | null;
     restore: "unfinished" | "held" | null;
+    /** A box of 0.6.1 leaves it out. */
+    latest_erasure?: number;
     failovers: number;
     processes: number;
     parked: number;

@@ -29,6 +29,11 @@ function endpointsOf(status: Status): string[] {
     return [...new Set([...(status.in_touch ? heard : boxes).map(endpointOf), location.origin])];
 }
 
+/** A box of 0.6.1 gives only a bound on that number, which rises with every change of the map. */
+function latestErasure({ latest_erasure, boxes }: Status): number {
+    return latest_erasure ?? Math.max(0, ...boxes.map((box) => box.figures?.erased_through ?? 0));
+}
+
 /** Only a refusal of the token signs out. Trouble in the cluster is when the page is needed most. */
 function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): void {
     const rates = new Rates();
@@ -68,7 +73,7 @@ function watchCluster({ token, endpoints }: Credentials, signal: AbortSignal): v
             answeredAt = performance.now();
             endpoints = endpointsOf(last);
             rates.add(last);
-            erasedThrough = Math.max(erasedThrough, ...last.boxes.map((box) => box.figures?.erased_through ?? 0));
+            erasedThrough = Math.max(erasedThrough, latestErasure(last));
             void history.refresh(client, last.now_ms, signal);
             void parked.refresh(client, last.parked, erasedThrough, signal);
             void fallbacks.check(last);
