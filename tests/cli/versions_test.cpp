@@ -38,6 +38,7 @@ private:
             if (request.method() != http::verb::get) {
                 const std::string version(request[http::field::if_match]);
                 response.result(version == R"("unknown")" ? http::status::precondition_failed : http::status::conflict);
+                response.set(http::field::content_type, "application/problem+json");
                 response.set(http::field::etag, R"("7")");
                 response.body() =
                     version == R"("7")" ? R"({"detail":"it named version 7"})" : R"({"detail":"it did not"})";
