@@ -1,4 +1,4 @@
-tandem_test(backup tandem_test_cluster tandem_client CORES 3)
+tandem_test(backup tandem_control tandem_test_cluster tandem_client CORES 3)
 
 tandem_add_module(bank bank.cpp)
 tandem_add_module(dues dues.cpp)

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "backup/fixture.hpp"
+#include "support/settled.hpp"
 
 namespace tandem::support {
 namespace {
@@ -26,6 +27,7 @@ TEST(CallingOff, ReachesEveryProcessBeforeItsTimerFires) {
     EXPECT_THAT(fresh.tandem({"send", "invoice/untold", "CallOff", "{}", "--token", sender, "--timeout", "1"}),
                 fails_with("tandem release"));
     EXPECT_THAT(fresh.tandem({"send", "invoice/told", "CallOff", R"({"way":7})"}), fails_with("way"));
+    wait_settled(fresh);
     for (const char* answer : {"saved", "duplicate"})
         EXPECT_THAT(fresh.tandem({"send", "invoice/told", "CallOff", "{}", "--key", "k"}),
                     AllOf(prints(answer), prints("held")));

@@ -1,4 +1,5 @@
 #include "support/outcomes.hpp"
+#include "support/settled.hpp"
 #include "support/test_cluster.hpp"
 
 namespace tandem::support {
@@ -19,6 +20,7 @@ protected:
 };
 
 TEST_F(Commands, SendAppliesEachInputOnce) {
+    wait_settled(cluster);
     EXPECT_THAT(add("tally/a", 1), prints("saved, reply: {total: 1}"));
     EXPECT_THAT(add("tally/a", 10, {"--key", "k"}), prints("saved"));
     EXPECT_THAT(add("tally/a", 10, {"--key", "k"}), prints("duplicate"));
@@ -149,6 +151,7 @@ TEST_F(Commands, ATokenAllowsWhatItWasMadeForUntilRevoked) {
 }
 
 TEST_F(Commands, AProducerPassesOnlyToTokensThatAreMadeToStandForItsOwner) {
+    wait_settled(cluster);
     const auto make_token = [&](const std::string& name, std::vector<std::string> words = {}) {
         words.insert(words.begin(), {"token", "create", name, "--role", "send"});
         const Outcome made = cluster.tandem(words);

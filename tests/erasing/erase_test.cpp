@@ -3,6 +3,7 @@
 #include "erasing/fixture.hpp"
 #include "storage/search.hpp"
 #include "support/repeated_input.hpp"
+#include "support/settled.hpp"
 
 namespace tandem::support {
 namespace {
@@ -130,6 +131,7 @@ TEST_F(HeldRepeat, IsPurgedFromARestoredCluster) {
     ASSERT_THAT(cluster.tandem({"backup", "--to", backup.path()}), prints());
     const TestCluster restored({.module = CUSTOMERS, .boxes = 3});
     ASSERT_THAT(restored.tandem({"restore", "--from", backup.path()}), prints());
+    wait_settled(restored);
     // The token is an admin's, so the held cluster answers it, as the repeat that it is.
     ASSERT_THAT(restored.call(0, keyed_input()).body, testing::HasSubstr("duplicate"));
     ASSERT_THAT(restored.tandem({"release"}), prints());

@@ -10,8 +10,6 @@
 #include "base/os/child.hpp"
 #include "base/os/file.hpp"
 #include "cluster/map/map_codec.hpp"
-#include "cluster/placement/placement.hpp"
-#include "cluster/tuning.hpp"
 #include "control/map_journal.hpp"
 #include "io/storage/block.hpp"
 #include "io/storage/folder.hpp"
@@ -20,6 +18,7 @@
 #include "support/eventually_answered.hpp"
 #include "support/outcomes.hpp"
 #include "support/repeated_input.hpp"
+#include "support/settled.hpp"
 #include "support/test_cluster.hpp"
 
 namespace tandem::support {
@@ -195,7 +194,7 @@ protected:
 
     // Also once they have been upgraded and started again.
     void expect_all_that_was_saved() {
-        ASSERT_TRUE(eventually([&] { return cluster().is_healthy() && is_every_primary_at_home(); }));
+        ASSERT_TRUE(eventually([&] { return cluster().is_healthy() && is_every_primary_at_home(cluster()); }));
         if (cluster().size() == boxes) {
             EXPECT_EQ(client().get("/v1/shards").at("splits").as_array().size(), is_of_0_4() ? 0U : 1U);
         }
@@ -224,22 +223,6 @@ protected:
     }
 
     MapPtr stored_map(BoxId box) { return decode_map(read_journaled_map(cluster().data(box))); }
-
-    // Until then primaries move, and a repeat that meets a move is answered `saved`.
-    bool is_every_primary_at_home() {
-        const MapPtr map = stored_map(0);
-        Placement placement(ClusterTuning{}.scatter_width);
-        while (!placement.follow(*map)) continue;
-        return std::ranges::all_of(cluster().boxes(), [&](BoxId box) {
-            ClusterFile only_this_box = cluster().cluster_file();
-            only_this_box.endpoints = {cluster().endpoint(box)};
-            const json::value members = rest::Client(only_this_box, patience).get("/v1/shards").at("shards");
-            for (ShardId shard = 0; shard < map->shard_count(); ++shard) {
-                if (members.at(shard).at(0).as_string() != cluster().name(placement.home(shard))) return false;
-            }
-            return true;
-        });
-    }
 
 private:
     void write_configuration_of_release(BoxId box) {

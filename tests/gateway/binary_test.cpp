@@ -4,6 +4,7 @@
 #include "module/schema/schema.hpp"
 #include "protocol/client_frames.hpp"
 #include "speaker.hpp"
+#include "support/settled.hpp"
 #include "tally.hpp"
 
 // Add, as a client that was built from another version has it.
@@ -53,6 +54,7 @@ TEST_F(Binary, RefusesADescriptionThatWouldTakeLongToSearch) {
 }
 
 TEST_F(Binary, CarriesInputsRecordsAndReadsInOnePipeline) {
+    support::wait_settled(cluster);
     Speaker client(connect(), admin_token());
     const std::string seven = encode_message(Add{7});
     client.say(from_client::Subscribe{9, "tally/a", 0}, from_client::Input{1, "tally/a", 1, seven},

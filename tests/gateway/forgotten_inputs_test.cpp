@@ -1,6 +1,7 @@
 // How HTTP tells a client what a shard no longer knows.
 #include "fixture.hpp"
 #include "gateway/http/accept.hpp"
+#include "support/settled.hpp"
 
 namespace tandem {
 namespace {
@@ -21,6 +22,7 @@ protected:
 };
 
 TEST_F(ForgottenInputs, AnOldNumberIsComparedOrElseTheAnswerSaysSo) {
+    support::wait_settled(cluster);
     for (int seq = 1; seq <= 4; ++seq)
         ASSERT_EQ(add_as("exact", seq, 1, {{"Tandem-Acknowledged", seq < 3 ? "0" : "2"}}).status, 200);
     std::string flood;

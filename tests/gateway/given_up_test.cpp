@@ -3,6 +3,7 @@
 
 #include "base/os/file.hpp"
 #include "fixture.hpp"
+#include "support/settled.hpp"
 
 namespace tandem {
 namespace {
@@ -144,6 +145,7 @@ TEST_F(GivenUp, ARaiseOfAPositionDoesNotKeepOutASkipOfAll) {
 }
 
 TEST_F(GivenUp, TheMarkOfAKillWithoutAKeyIsNoInputsKey) {
+    support::wait_settled(cluster);
     cluster.send("tally/a", "Add", "{}");
     ASSERT_EQ(insist({"DELETE", "/v1/processes/tally/a"}).status, 200);
     const rest::Request input{"POST", "/v1/processes/tally/a/inputs/Add", "{}", {{"Idempotency-Key", "bare kill"}}};

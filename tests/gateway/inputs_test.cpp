@@ -1,4 +1,5 @@
 #include "fixture.hpp"
+#include "support/settled.hpp"
 
 namespace tandem {
 namespace {
@@ -19,6 +20,7 @@ std::vector<std::string> statuses(const rest::Response& response) {
 }
 
 TEST_F(Inputs, CountOnceWhicheverBoxTakesThem) {
+    support::wait_settled(cluster);
     const std::string reply = R"("reply":{"total":9007199254740993},"reply_type":"Total"})";
     EXPECT_EQ(add(1, R"({"amount":9007199254740993})").body, R"({"status":"saved",)" + reply + "\n");
     gateway = 1;
@@ -56,6 +58,7 @@ TEST_F(Inputs, ABlankUsesUpANumberAndAppliesNothing) {
 }
 
 TEST_F(Inputs, ANumberUsedForAnotherInputIsRefused) {
+    support::wait_settled(cluster);
     const auto batch = [&](std::string_view key, std::vector<int> amounts) {
         std::string lines;
         for (std::uint64_t seq = 1; seq <= amounts.size(); ++seq) {
@@ -80,6 +83,7 @@ TEST_F(Inputs, ANumberUsedForAnotherInputIsRefused) {
 }
 
 TEST_F(Inputs, AKeyUsedForAnotherInputIsRefused) {
+    support::wait_settled(cluster);
     const auto keyed = [&](const std::string& message, std::string body, Headers headers) {
         return call("POST", "/v1/processes/tally/k/inputs/" + message, std::move(body), std::move(headers));
     };
@@ -96,6 +100,7 @@ TEST_F(Inputs, AKeyUsedForAnotherInputIsRefused) {
 }
 
 TEST_F(Inputs, ARetryAcrossADeployGetsTheFirstAnswer) {
+    support::wait_settled(cluster);
     const auto say = [&](std::uint64_t seq) {
         return call("POST", "/v1/processes/tally/a/inputs/Echo", R"({"bytes":2,"remark":"dropped later"})",
                     {{"Tandem-Producer", "p"}, {"Tandem-Seq", std::to_string(seq)}});
@@ -182,6 +187,7 @@ TEST_F(Inputs, NamesAndPayloadsStayText) {
 }
 
 TEST_F(Inputs, ABatchAnswersEachLineInOrder) {
+    support::wait_settled(cluster);
     const std::string batch = "\xEF\xBB\xBF" + line("a", 1) + "\r\n\r\n  \n" + line("a", 1) + "\nnot json\n" +
                               line("a", 2, R"({"amont":1})") + "\n" + line("a", 3) + "\n" + line("b", 1) + "\n" +
                               R"({"to":"tally/a","type":"Add","body":{},"producer":"p","sequence":2})" + "\n" +

@@ -5,6 +5,7 @@
 
 #include "kafka/plant_rig.hpp"
 #include "support/outcomes.hpp"
+#include "support/settled.hpp"
 
 namespace plant_client {
 
@@ -66,6 +67,7 @@ struct PlantCluster : testing::Test {
 };
 
 TEST_F(PlantCluster, TakesAnInputThatSkipsNumbersOnlyIfItHasMissedNone) {
+    support::wait_settled(cluster);
     const auto send = [&](int seq, int after, int position) {
         const std::string line = fmt::format(
             R"({{"to":"home/a","type":"Reading","body":{{"watt_hours":{0}}},"producer":"log","seq":{0},"after":{1},"position":{2}}})",
@@ -97,6 +99,7 @@ TEST_F(PlantCluster, TakesAnInputThatSkipsNumbersOnlyIfItHasMissedNone) {
 }
 
 TEST_F(PlantCluster, HoldsAnInputThatSkipsNumbersToTheRulesForAllOthers) {
+    support::wait_settled(cluster);
     const auto send = [&](std::string_view producer, std::uint64_t seq) {
         const std::string line = fmt::format(
             R"({{"to":"home/a","type":"Reading","body":{{}},"producer":"{}","seq":{},"after":0}})", producer, seq);
