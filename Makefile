@@ -23,7 +23,7 @@ To keep a cluster running, and give it a reading:
 endef
 export NEXT_STEPS
 
-.PHONY: all engine librdkafka servers typescript demo simulate check test test-all test-release test-sanitize soak lint previous install package clean
+.PHONY: all engine librdkafka servers typescript demo simulate quick check test test-all test-release test-sanitize soak lint previous install package clean
 .NOTPARALLEL:
 
 all:
@@ -57,6 +57,10 @@ simulate:
 	cmake -G Ninja -B $(RELEASE)
 	cmake --build $(RELEASE) --parallel $(JOBS) --target tandem-simulate
 	$(RELEASE)/bin/tandem-simulate --from 0 --seeds $(SEEDS) --seconds 3600
+
+quick:
+	scripts/install-packages build test
+	scripts/gate/quick.py --jobs $(JOBS)
 
 check: engine librdkafka
 	scripts/install-packages $(GATE_PACKAGES)
