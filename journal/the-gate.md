@@ -150,3 +150,58 @@ Only the last comes near 20 minutes. It needs many clean runs on an idle machine
 The gate passed whole at a129a7a, in 29:19 with a warm cache. The next run failed `InARecord.IsReportedAtOnceAndALaterKillContradictsNothing`, whose process never parked. That came back in 12 of 1,267 further runs.
 In all twelve, one backup named the culprit and the other a bystander. A primary logs one byte of each event's digest, so each backup misses the right event once in 256, and a process parks only if both name it.
 That predicts 0.8%, and the byte is as old as the digests. Other tests that wait for such a parking run the same risk. [A second byte](digests.md#the-second-byte) has since made it one in 30,000.
+
+## Less work, and fewer ways to fail by chance
+
+The gate had refused three of five commits. With 5,369 tests, a cold cache and other work beside it, it took 69 minutes. The aim is now 15 minutes with a warm cache.
+That is 480 core-minutes, and the gate used or reserved an estimated 920, so no schedule could be enough.
+
+**The whole gate was not run for this entry,** because the machine's load was between 50 and 100. The gains below are estimates from the earlier runs and from counts of tests. The last column is what was seen.
+
+| Change | Estimated core-minutes | Seen |
+|---|---|---|
+| Cluster tests other than the fault scenarios run under sanitizers only in `make test-all` | 379 to about 150 | The sanitized schedule keeps its 18 scenarios |
+| So do the stories of 20 s or more | 130 to 65, for all tests with no cluster | |
+| Their programs are not built under sanitizers, nor are two benchmarks and `tandem-simulate` | 140 to about 110, for both builds | Twelve test programs go. Without them and their modules, the build has 450 steps and not 544 |
+| clang-tidy's passes are remembered | 62 to under 10, if nothing has changed | One small file, with CMake's run: 5.6 s, and then 2.0 s |
+
+This is a real loss of checking between releases. None of the 491 recorded bugs credits a sanitizer's report, which is why these runs were chosen.
+A program with any case that needs no cluster is still built whole, since its cases share their objects.
+One core in place of two for light cluster tests would save about 25 core-minutes more. It was left out, because it changes the conditions of those tests and could not be tried on a quiet machine.
+
+The list of long tests now decides which stories leave the sanitized run. A run that rewrote the list from its own times would see only their short plain runs, drop them, and so bring them back. A story therefore keeps its line until a sanitized run has timed it.
+
+### The record of clang-tidy
+
+The key is a hash of the options, the compile commands, the tools, and the whole text of every file that `clang -M` lists. A hash of the preprocessor's output would miss `NOLINT` comments, and a stored list of headers would miss a new one that hides another.
+Only passes are kept. In a trial, a copy of the checkout in another folder reused the first one's pass. Removing a `NOLINT` from a header brought the finding back, twice in a row, and so did a changed `.clang-tidy`.
+
+### Free disk
+
+The gate asked for 34 GiB, but a box changes its retention below a fifth of the disk, which was 50 GiB. And the gate told of a lack only after the tests.
+
+| Option | Verdict |
+|---|---|
+| Ask for a fifth of the disk, and the tests' data besides | A large disk would need hundreds of GiB that no test uses |
+| A setting in the product | Operators would get a way to blind a box |
+| Preload a `statvfs` that lies about every disk | Tests of full disks, and the test that looks for room in `/dev/shm`, need the truth |
+| Preload one that lies only about the temporary folder's device | Chosen |
+
+AddressSanitizer refuses to start after another preloaded library, unless it is told not to check. Saying so in `ASAN_OPTIONS` would have been a silent mistake: the tests of containment set a small quarantine there only if the variable is empty. The library defines `__asan_default_options` instead.
+The sizes that the gate asks for are rounded up from earlier runs. The smaller sanitized build has not been measured.
+
+### `make quick`
+
+It ran 1,444 cases in 89 s on six cores of the loaded machine, with nothing to compile. Its first run found a story that was failing on all its eight seeds.
+
+### Causes of failures by chance
+
+| Failure | Cause | Cure |
+|---|---|---|
+| The dashboard showed a new record during "Hold still" | The page redraws after an erasure, and took a box's `erased_through` for the latest erasure's number. With nothing to erase, that figure follows the map's version | The status has `latest_erasure`. A new test makes a token during a hold. It failed before the fix, and passes after it |
+| A repeat was answered `saved`, and the test demanded `duplicate` | A cluster is healthy while its primaries still move | Fourteen tests first wait until every box sees every primary at home. One such wait had no visible cost: 1.7 s for the test, before and after. The failure itself was not reproduced |
+| In `faults.cold_guild_faults`, a reader's own process stood still for 6.5 s | Probably other work on the machine | None. The gate needs an idle machine |
+
+A test of the command line also ran for minutes, because its scripted box sent refusals with no content type, and the client retried them as a proxy's. It now takes 0.2 s.
+
+Still open: cluster tests share one disk, whose stalls can fail a test that has a time limit. Tests with no fault could keep their data in memory, and the gate could record the disk's sync times beside each failure.
