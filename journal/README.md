@@ -30,6 +30,10 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A sick box stands aside by itself](standing-aside.md)
 - [Splitting in place](splitting-in-place.md)
 - [Thin channels](thin-channels.md)
+- [A deposed primary keeps its state](deposed-primaries.md)
+- [Waking spares without slowing readings](waking-spares.md)
+- [The live code keeps two protocols](old-rules.md)
+- [Opening old data without the old rules](migration.md)
 
 ## Finding faults
 
@@ -42,6 +46,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Links between lanes](links.md)
 - [What a failover must not depend on](surroundings.md)
 - [Timers after the clocks step back](clock-steps.md)
+- [Suspecting rightly](suspecting.md)
 
 ## The map and etcd
 
@@ -99,6 +104,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Noticing what a TypeScript handler would forget](typescript-forgetting.md)
 - [What is kept of a process that has ended](what-has-ended.md)
 - [An input reaches its handler whole, or is refused](inputs-arrive-whole.md)
+- [TypeScript's objects have a real identity](shared-objects.md)
 
 ## Deploys
 
@@ -141,6 +147,13 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Telling of overload and outages](telling-of-overload.md)
 - [A shard never answers as if it knew what it has forgotten](what-is-forgotten.md)
 - [When a revocation is confirmed](revoking-everywhere.md)
+- [Keys in the client libraries](keys-in-libraries.md)
+- [Every numbered input has an owner, and an old repeat needs its sender's word](owners.md)
+- [The safe way is the default](safe-defaults.md)
+- [Kafka: a pinned library, and Apache's own broker in the tests](kafka-library-and-broker.md)
+- [Kafka: fencing the writer with transactions](kafka-fencing.md)
+- [Kafka: knowing that an offset still means the same record](kafka-same-log.md)
+- [Kafka: refusals that the cluster keeps](kafka-kept-refusals.md)
 
 ## Speed and scale
 
@@ -172,6 +185,11 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Winning back the wait](the-wait.md)
 - [What stands between 0.6.0 and its targets for speed](what-stands-in-the-way.md)
 - [What the fixes of 0.6.1 cost](cost-of-the-fixes-of-0.6.1.md)
+- [Where the time goes on 24 machines](where-the-time-goes.md)
+- [Each box counts its own work, and one table shows where the time goes](counting-work.md)
+- [A benchmark with the trouble of real machines](rough-machines.md)
+- [A compact form for entries and frames](compact-form.md)
+- [A small process runs in its record](flat-records.md)
 
 ## Checking
 
@@ -669,17 +687,27 @@ An entry says so if a part of its bug is still open.
 - [`recover` missed a living majority after a change of the map, or beside a slow etcd](bugs/knock-lost-beside-a-swap.md)
 - [`kafka in` stored no marks, and did not stop, while its partition was held up](bugs/kafka-marks-while-held-up.md)
 
+## Bugs that 0.7.0 fixes
+
+Most went with a mechanism that is listed above. These have an entry of their own:
+
+- [A Record's keys came back in an order that nobody had written](bugs/record-order.md)
+- [A lost change went unnoticed if the stored copy had changed too](bugs/alias-after-another-change.md)
+- [`jobs.indexOf(job)` removed another client's job](bugs/copies-compared-by-identity.md)
+- [`kafka in` only logs the refusal of a record that waited while its token changed](bugs/kafka-refusal-after-a-change-of-token.md)
+- [`kafka in` only logs waiting records whose refusals pass 16 MiB](bugs/kafka-refusals-beyond-what-is-kept.md)
+- [`kafka in` took a handler's refusal for an operator's drop](bugs/kafka-refusal-taken-for-a-drop.md)
+- [`kafka in` copies late refusals one by one if their records were written apart](bugs/kafka-scattered-late-refusals.md)
+
 ## Bugs that are open
 
 The README has [the whole list](../README.md#known-issues). These have an entry of their own:
 
 - [Converting one large state can stop its shard for over 5 s](bugs/large-state-whose-struct-changes.md)
 - [Etcd can lose its quorum to a restart, or be founded from an old map](bugs/etcd-needs-absent-boxes.md)
-- [A Record's keys came back in an order that nobody had written](bugs/record-order.md)
 - [A crash beside two silent boxes of five ends etcd's quorum](bugs/crash-beside-two-silent-boxes.md)
 - [A few seeds with shrunken bounds wait over 5 s](bugs/slow-seeds-of-0.6.0.md)
 - [A large state that was read is taken back if its handler is not deterministic](bugs/read-state-is-taken-back.md)
-- [A lost change went unnoticed if the stored copy had changed too](bugs/alias-after-another-change.md)
 - [A package that fills a cache parks its process](bugs/package-fills-a-cache.md)
 - [After a restore, a new call without a name can get the key of an undone one](bugs/unnamed-call-after-a-restore.md)
 - [After an outage of an operator's etcd, four boxes wait for a dead one](bugs/etcd-outage-needs-a-dead-box.md)
@@ -689,15 +717,10 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 - [Plain ids fall when an operator returns to a majority that was wrongly named as gone](bugs/ids-fall-in-a-kept-majority.md)
 - [Two kinds of late repeat stay in the journals](bugs/repeats-that-are-not-purged.md)
 - [What a restore cannot know](bugs/what-a-restore-cannot-know.md)
-- [`jobs.indexOf(job)` removed another client's job](bugs/copies-compared-by-identity.md)
 - [A change of mode during a blackout gives readers a needless `reset`](bugs/chmod-resets-readers.md)
 - [Copies differ after beginning from different snapshots of 0.4.0](bugs/copies-differ-after-snapshots-of-0-4.md)
-- [`kafka in` only logs the refusal of a record that waited while its token changed](bugs/kafka-refusal-after-a-change-of-token.md)
 - [Asks with one name timed out at a sound service](bugs/asks-with-one-name-back-off.md)
 - [After `recover`, a consumer's reader skips records that only the surviving copy had](bugs/recovered-tail-is-skipped.md)
 - [After `recover`, one plain id stands for two records](bugs/recovered-tail-keeps-its-plain-ids.md)
 - [Seven new seeds failed just before 0.6.1](bugs/failed-seeds-of-0.6.1.md)
 - [A reader with an id of the cluster's twin skips a backlog](bugs/twin-id-skips-a-backlog.md)
-- [`kafka in` only logs waiting records whose refusals pass 16 MiB](bugs/kafka-refusals-beyond-what-is-kept.md)
-- [`kafka in` took a handler's refusal for an operator's drop](bugs/kafka-refusal-taken-for-a-drop.md)
-- [`kafka in` copies late refusals one by one if their records were written apart](bugs/kafka-scattered-late-refusals.md)
