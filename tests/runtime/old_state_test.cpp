@@ -113,6 +113,16 @@ TEST_F(KnownBugLateRepeats, OfAnErasureFromBeforeTheUpgradeNeedAPurge) {
     EXPECT_EQ(wire::Reader(rig.heard.back().payload).varint(), (wire::tag_of<answer::Any, answer::NeedsPurge>));
 }
 
+TEST_F(KnownBugLateRepeats, AKeyIsAppliedOnceHoweverLateItsRepeatIs) {
+    Rig fresh;
+    const std::string message = encode_message(Script{{{add, 1}}});
+    const request::Input keyed{a, fresh.fresh_key(), 0, message};
+    fresh.ask(keyed);
+    fresh.serve(26h);
+    fresh.ask(keyed);
+    EXPECT_EQ(fresh.state(a).total, 1);
+}
+
 using KnownBugRepeatedErasure = OldErasure;
 
 // With a later mark, a recovery would erase the life that has begun since.

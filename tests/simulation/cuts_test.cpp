@@ -128,7 +128,7 @@ TEST_P(Cuts, ABackupRunsOnInAClusterOfAnotherSizeOnceItIsReleased) {
     restored.settle();
     cluster.run_for(1s);
     const std::string first = bank::account_name(0);
-    EXPECT_TRUE(restored.is_answered<answer::Held>(cluster.shard_of(first), request::Kill{first}));
+    EXPECT_TRUE(restored.is_answered<answer::Held>(cluster.shard_of(first), request::Resume{first}));
     for (const auto& [name, account] : restored.scan().accounts) {
         EXPECT_EQ(encode_message(account), encode_message(held.accounts.at(name))) << name << " has run while held";
     }
