@@ -218,6 +218,37 @@ TEST_F(KafkaWriters, FenceOneThatWasFrozenWithRecordsInItsQueueWhichStandsByUnti
     expect_each_once_in_order(1, 6);
 }
 
+// A part's stream ends if another reader's acknowledgement overtakes it. That is a race, so the box here is a mock.
+TEST_F(KafkaWriters, WhoseStreamIsLeftBehindStandByIfTheyAreFencedAndOtherwiseEnd) {
+    std::atomic<bool> is_left_behind = false;
+    std::array<std::atomic<int>, 2> openings{};  // By the bridge's token.
+    const HttpService box([&](const ServiceRequest& request) {
+        if (request.target.find("/output") == std::string::npos) return ServiceResponse{200, "{}"};
+        ++openings.at(request.authorization.ends_with('1') ? 1 : 0);
+        std::string events = "id: 1\n\n";
+        if (is_left_behind) events += "event: refused\ndata: {\"status\":409,\"detail\":\"it fell behind\"}\n\n";
+        return ServiceResponse{200, events, "Content-Type: text/event-stream\r\n"};
+    });
+    // The mock ends each stream at once, and a bridge opens only a few before it has taken over.
+    const auto keeps_reading = [&](std::size_t token) {
+        const int before = openings.at(token);
+        return eventually([&] { return openings.at(token) > before + 10; });
+    };
+    const auto start_with = [&](std::size_t token) {
+        const std::string access = fmt::format(R"({{"endpoints":["{}"],"token":"{}"}})", box.url(), token);
+        auto bridge = start_bridge(tandem_program(), kafka.file_with(access), kafka,
+                                   {"out", "--consumer", "any", "--topic", "orders"});
+        EXPECT_TRUE(keeps_reading(token));
+        return bridge;
+    };
+    const auto fenced = start_with(0);
+    const auto latest = start_with(1);
+    is_left_behind = true;
+    EXPECT_THAT(expect_failure(*latest), HasSubstr("it fell behind"));
+    EXPECT_TRUE(keeps_reading(0));
+    stop(*fenced);
+}
+
 TEST_F(KafkaWriters, ThatAreStartedTogetherAndKilledInMidStreamWriteEachRecordOnce) {
     make_anew(3);
     std::array bridges{start(), start()};

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <boost/json/value.hpp>
 #include <charconv>
 #include <thread>
 
@@ -39,6 +40,16 @@ std::optional<Event> read_event(std::string_view& text) {
     return event;
 }
 
+[[noreturn]] void throw_refusal(const std::string& problem) {
+    constexpr unsigned conflict = 409;
+    const Response response{.body = problem};
+    boost::system::error_code error;
+    const boost::json::value document = response.json();
+    const boost::json::value* const status = document.find_pointer("/status", error);
+    if (status != nullptr && *status == conflict) throw LeftBehind(response.problem());
+    throw std::runtime_error(response.problem());
+}
+
 }  // namespace
 
 std::optional<Event> take_event(std::string& text) {
@@ -70,7 +81,7 @@ std::optional<Event> OutputReader::next(Duration timeout) {
             note_history(event->history);
             if (event->id) position_ = event->id;
             if (!event->whole_id.empty()) last_id_ = event->whole_id;
-            if (event->name == "refused") throw std::runtime_error(Response{.body = event->data}.problem());
+            if (event->name == "refused") throw_refusal(event->data);
             if (event->name != "alive" && !event->data.empty()) return event;
         }
         if (steady_now() >= deadline) return std::nullopt;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <string>
 
 #include "client/rest/connection.hpp"
@@ -21,6 +22,11 @@ struct Event {
 
 // Removes the first whole event from `text`, if it holds one.
 std::optional<Event> take_event(std::string& text);
+
+// A consumer's stream has ended, since another reader has acknowledged records that it had yet to give.
+struct LeftBehind : std::runtime_error {
+    using std::runtime_error::runtime_error;
+};
 
 class OutputReader {
 public:

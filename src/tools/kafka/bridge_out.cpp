@@ -53,9 +53,19 @@ std::optional<rest::Event> next_event(rest::OutputReader& reader, bool may_wait 
     return event;
 }
 
+// For a bridge that only looks at the stream. That of a part ends when the writer acknowledges what it has yet to give.
+std::optional<rest::Event> watch_next_event(const OutOptions& options, rest::OutputReader& reader) {
+    try {
+        return next_event(reader);
+    } catch (const rest::LeftBehind&) {
+        reader = read_from_acknowledgement(options);
+        return std::nullopt;
+    }
+}
+
 std::string find_any_id(const OutOptions& options, PatientClient& client) {
     rest::OutputReader reader = read_from_acknowledgement(options);
-    for (; reader.last_id().empty(); client.pause({})) next_event(reader);
+    for (; reader.last_id().empty(); client.pause({})) watch_next_event(options, reader);
     return reader.last_id();
 }
 
@@ -65,7 +75,7 @@ void stand_by(const OutOptions& options, Progress& progress, Duration patience, 
     for (std::string waiting; waiting.empty() || progress.is_written(waiting);) {
         waiting.clear();
         for (rest::OutputReader reader = read_from_acknowledgement(options); waiting.empty(); client.pause({})) {
-            const std::optional<rest::Event> event = next_event(reader);
+            const std::optional<rest::Event> event = watch_next_event(options, reader);
             if (event && event->name.empty() && !progress.is_written(event->whole_id)) waiting = event->whole_id;
         }
         // Two bridges that have fenced each other must not both come back at once.
@@ -91,6 +101,16 @@ public:
     // Throws KafkaError, or Stopped if Kafka takes too long over the last commit.
     void run() {
         take_over();
+        try {
+            write_until_stopped();
+        } catch (const rest::LeftBehind&) {
+            commit();  // A successor fences before it acknowledges. If this succeeds, the other reader is no bridge.
+            throw;
+        }
+    }
+
+private:
+    void write_until_stopped() {
         rest::OutputReader reader = read_from_acknowledgement(options_);
         log("Writing the records of {} to {}.", options_.consumer, options_.topic);
         while (!is_interrupted()) {
@@ -110,7 +130,6 @@ public:
         if (acknowledging_.valid()) acknowledging_.get();
     }
 
-private:
     [[nodiscard]] Settings with_batch_size() const {
         Settings settings = options_.settings;
         settings["batch.size"] = std::to_string(batching_.most_bytes);
