@@ -14,11 +14,16 @@
 
 The last two now cost a load only in a stall that is over twice as long as any of late, or longer than 0.6 s. Neither cure changes a rule of commit or election: one only delays an order to the node, and the other only sends entries sooner.
 
+In [the simulator's 96 stalls](suspecting.md#measured), suspecting rightly cuts the loads from 74 to 6. Without it, running nothing on waking cuts them only from 81 to 74, and with it that gains nothing measurable.
+Code takes no time there, so those loads mostly follow stalls of links. Each of the two cures has a story that counts a load without it.
+
+Decisions by the clock can still make a copy load again, if it ran ahead of the transcripts. None of the runs here counted such a load.
+
 ## Options
 
 | Option | Verdict |
 |---|---|
-| Always run only committed entries | Nothing is ever dropped, but each hop needs a second commit, for its transcript |
+| Always run only committed entries | Built, as `Tuning::runs_only_committed`, and off. In [the simulator's 96 stalls](suspecting.md#measured) it left no load, where there are 6. But each hop needs a second commit, for its transcript, and the longest calm wait rose from 27 to 47 ms. It was not measured on real processes, where the beat would add more |
 | Ship a draft before the node runs it | Reasoned: it doubles the log's packets, and does not help when the links stall |
 | Let a claim wait for the old primary's promise, which carries its tail | Reasoned: a dead primary looks the same, so every death would wait. For a hand-over it would do, but each repeat of the claim would bring the tail again over a full link |
 | Undo: keep what each uncommitted entry overwrote | Not built. It costs every event a copy, a large process a save, and each table of the shard a way back |

@@ -10,6 +10,20 @@ Spares also woke with no fault at all, because their checkpoints were late.
 | Loads and checkpoints began in the storm's own second | A pressed lane puts both off for up to 5 s, and then goes on regardless. That is their least share |
 | A spare woke after 15 s without a checkpoint, whatever the cause | Only if the members disagree or an erasure waits. Lateness alone must last over three minutes |
 
+## Measured
+
+These were measured only together, and with [the other changes](suspecting.md#measured). On one rough machine a site's loss woke just the 45 spares that it needs, where it had woken 59 and 70.
+On 24 machines, in one run, no copy was loaded before the storm. In the first 3.5 s after the loss a survivor read 58 MB/s, and spent 0.13 cores on loading and replaying.
+But half of the survivors were still loading after 26 s and the last after 55 s, where the aim is 15 s. They woke spares and fetched new ones meanwhile, and nobody has timed the two apart.
+
+A test of the store reads one of 20 shards in under a quarter of the journal's bytes.
+
+## What is left
+
+- A box sends a copy as fast as it is asked to, however pressed it is itself. Only the box that fetches yields.
+- The coordinator begins to replace a lost site's spares after 10 s, whatever the load. That raised a box's copying from 18 to 30 MB/s.
+- A snapshot is still parsed process by process, and a spare's replay is bounded only while its checkpoints come.
+
 ## Options
 
 | Option | Verdict (reasoned) |

@@ -61,6 +61,11 @@ struct Tuning {
     // where cores matter more than waits, and in the simulator, which keeps no beat (journal/the-wait.md).
     bool batches_every_spare_off_the_beat = true;
 
+    // A primary never runs an entry before its commit, so no take-over costs a load. It is off since each hop then
+    // needs a second commit, and the inputs' allowance no longer sees a late node. It is worth turning on only where
+    // stalls are frequent and loads take many seconds (journal/deposed-primaries.md).
+    bool runs_only_committed = false;
+
     // In place of `kept_bytes`, for members that have given way to others on full links.
     [[nodiscard]] std::size_t most_kept_bytes() const { return 8 * kept_bytes; }
 };

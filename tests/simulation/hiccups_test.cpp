@@ -145,6 +145,17 @@ TEST(DeposedPrimary, RunsNothingOnWakingAndKeepsItsState) {
     }
 }
 
+TEST(DeposedPrimary, ThatRunsOnlyCommittedEntriesKeepsItsStateThoughItsLinksStall) {
+    Options options = three_near_sites();
+    options.lane_tuning.runs_only_committed = true;
+    Story story(options, {.cells = 100, .gap = 15ms});
+    story.workload.start();
+    story.cluster.run_for(1s);
+    for (int round = 0; round < 6; ++round) hiccup(story.cluster, Stalled::links, 400ms);
+    EXPECT_GT(story.cluster.map().takeovers, 0);
+    EXPECT_EQ(story.cluster.loads(work::LoadCause::log_cut), 0);
+}
+
 TEST(DeposedPrimary, ThatHandsOverAmidABurstKeepsItsState) {
     const ExpectRarePath rare_path("a successor is sent the rest of the log");
     Options options = with_spares(2, with_boxes(5));

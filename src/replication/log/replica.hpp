@@ -236,7 +236,9 @@ private:
     // `stored` is the entries that lie between the snapshot and the log.
     void load(Position position, const BinPtr& snapshot, std::span<const ByteView> stored = {});
     void settle_transcripts();
-    [[nodiscard]] bool is_lead_in_doubt() const { return log_.committed() < lead_proved_by_; }
+    [[nodiscard]] bool is_lead_in_doubt() const {
+        return log_.committed() < lead_proved_by_ || lane_.tuning.runs_only_committed;
+    }
     [[nodiscard]] LogIndex runnable() const;
     void feed();
     void give_due(std::size_t most_bytes = std::numeric_limits<std::size_t>::max());
