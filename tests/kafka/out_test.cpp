@@ -140,6 +140,23 @@ TEST_F(KafkaWrites, KeepEachKeyToItsPartitionUntilTheyAreToldToUseAddedOnes) {
     expect_each_once_in_order(20, 3);
 }
 
+TEST_F(KafkaWrites, UseNoPartitionThatIsAddedAfterTheyWereToldTo) {
+    const auto bridge = start_at(cluster, {"--use-added-partitions"});
+    give_orders(cluster, 20);
+    ASSERT_TRUE(is_acknowledged());
+    kafka.grow("orders", 2);
+    // Another writes meanwhile, so the first must take over anew.
+    bridge->signal(SIGSTOP);
+    const auto other = start();
+    give_orders(cluster, 20);
+    ASSERT_TRUE(is_acknowledged());
+    stop(*other);
+    bridge->signal(SIGCONT);
+    give_orders(cluster, 20);
+    expect_each_once_in_order(20, 3);
+    EXPECT_EQ(kafka.offsets_of("orders", 1).end, 0);
+}
+
 TEST_F(KafkaWrites, GoInSmallerBatchesIfTheTopicTakesNoLargeOnes) {
     make_anew(1, {{"max.message.bytes", "20000"}});
     give_orders(cluster, 10, 500);

@@ -95,8 +95,9 @@ struct Batching {
 // One term as the writer, from fencing the earlier ones until it is stopped or Kafka fails it.
 class ConsumerWriter {
 public:
-    ConsumerWriter(const OutOptions& options, Progress& progress, Batching& batching)
-        : options_(options), progress_(progress), batching_(batching) {}
+    // It clears `may_add_partitions` once it has, since the operator's word does not cover the topic's next growth.
+    ConsumerWriter(const OutOptions& options, Progress& progress, Batching& batching, bool& may_add_partitions)
+        : options_(options), progress_(progress), batching_(batching), may_add_partitions_(may_add_partitions) {}
 
     // Throws KafkaError, or Stopped if Kafka takes too long over the last commit.
     void run() {
@@ -150,8 +151,9 @@ private:
         }
         const std::int32_t all = progress_.count_partitions();
         const std::int32_t earlier = std::max(note_.partitions, progress_.most_partitions_in_notes());
-        note_.partitions = earlier == 0 || options_.uses_added_partitions ? all : std::min(all, earlier);
+        note_.partitions = earlier == 0 || may_add_partitions_ ? all : std::min(all, earlier);
         if (earlier != 0 && note_.partitions != earlier) commit();
+        may_add_partitions_ = false;
         if (note_.partitions == all) return;
         log("{} has grown to {} partitions. The bridge keeps to the first {}, so that no record overtakes an earlier "
             "one "
@@ -218,6 +220,7 @@ private:
     const OutOptions& options_;
     Progress& progress_;
     Batching& batching_;
+    bool& may_add_partitions_;
     Partitioner partitioner_ = partitioner_in(options_.settings);
     std::string source_ = options_.part.empty() ? options_.consumer : options_.consumer + " " + options_.part;
     PatientClient kafka_waits_{options_.cluster, 0, after_grace(time_to_settle, is_interrupted)};
@@ -249,6 +252,7 @@ void bridge_out(const OutOptions& options) {
     client.ask({.target = "/v1/consumers/" + rest::percent_encode(options.consumer)});
     Duration patience = shortest_standing_by;
     bool is_fenced = false;
+    bool may_add_partitions = options.uses_added_partitions;
     start_again_after_passing_errors([&] {
         Progress progress(options, find_any_id(options, client), client);
         std::ignore = progress.count_partitions();
@@ -257,7 +261,7 @@ void bridge_out(const OutOptions& options) {
         const Instant began = steady_now();
         batching.records_in_transaction = 0;
         try {
-            ConsumerWriter(options, progress, batching).run();
+            ConsumerWriter(options, progress, batching, may_add_partitions).run();
         } catch (const KafkaError& error) {
             if (error.is_about_size() && batching.records_in_transaction > 1 && batching.most_bytes > 1)
                 return log("Kafka refuses a batch, so the next have up to {} bytes.", batching.most_bytes /= 2);
