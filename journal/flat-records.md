@@ -32,7 +32,7 @@ One index, the `Directory`, leads from a name to a *place*, and the place's *hom
 |---|---|---|
 | Awake | It has lately changed, or has ties, an output or further producers | Read it |
 | Awake and *settled* | It is plain and quiet. It stays where it is, and its next event costs what any other does | Pass it by, from one bit |
-| At rest, as saved bytes in memory or on disk | It is quiet, and either the node is short of memory or resting gains much. It does for a small one that has ended, is not plain, has maps, sets or nested lists, or has had one event and set no timer | As before |
+| At rest, as saved bytes in memory or on disk | It is quiet, and either the node is short of memory or resting gains much. It does for a small one that has ended, is not plain, has maps, sets or nested lists, has long timers' messages, has allocated 640 bytes in one step, or has had one event and set no timer | As before |
 
 The last case keeps an import of ten million idle processes as small as it was. Such a process wakes once, and then stays.
 
@@ -84,6 +84,24 @@ The machine was shared, so each variant ran at the same time as the whole, with 
 | A struct of a few numbers is written and read without calls | About 50 |
 | An entry's inputs share the reading of their notes | About 95 |
 
+## On a cluster
+
+Commit `180ef68a` and 0.6.1 ran in turn on a quiet EPYC of 32 cores, and every audit passed. That commit also has compact entries and cheaper moves, so only the nodes' cores and the memory belong to this change.
+
+| | 0.6.1, in three runs | Now |
+|---|---|---|
+| `10-million`: events for each core-second | 136,000; 152,000; 157,000 | **184,000; 184,000; 195,000** |
+| The nodes' cores | 9.2; 8.6; 8.4 | **5.9; 5.9; 5.7** |
+| The hosts' cores | 6.4; 5.4; 5.1 | 5.6; 5.6; 5.2 |
+| The longest wait of an ordinary reading in the storms, ms | 1,415; 843; 1,004 | **186; 151; 276** |
+| Bytes for a meter | 1,419; 1,480; 1,478 | **1,790; 1,780; 1,792** |
+| The full grid for 5 s with no fault: the nodes' cores | 5.2; 4.7; 4.6 | 4.4; 4.6; 4.6 |
+| Its p99, ms | 102; 72; 78 | 311; 80; 94 |
+| Its memory, GiB | 19.7; 19.5; 19.4 | 19.5; 19.4; 19.4 |
+
+So an event is 1.2 times cheaper, where the target is 2.5, and the storms' waits are a fifth of what they were. The grid's cores are unchanged. Its p99 was higher in each pair of runs, and nobody has found out why the first was so high.
+A node now takes 0.9 µs for an event on each copy, against a floor of 0.4. The hosts take as much as the nodes, so with free nodes the gain would be 2.5 times.
+
 ## Other loads
 
 These also ran side by side with 0.6.1, three times. The figures are the medians for the primary and the backup, in ns.
@@ -105,6 +123,8 @@ Those shards of 2 KiB were large enough to ask for a split, and 0.6.1's primary 
 - *That one bit for each place is always in the cache.* The bit that said whether a change had been noted was the loop's worst stall, at 5% of a node. It now lies in the home, which the lookup has just fetched.
 - *That stale ranks of watchdogs are dear because they come up one by one.* Putting them right in batches, twice a second, gained nothing once the queue fetched ahead (763 and 630 ns without it). It was taken out again, and no wheel of timers was built. The queue still has about 5% of a node.
 - *That whole handlers can be inlined.* `[[gnu::flatten]]` on the delivery saves 200 instructions of 3,040. But a handler that uses a `std::regex` compiled in 11 s without it, and had not finished after 100 s with it. An author who wants it can put the attribute on a handler.
+- *That a type with few blocks takes about its saved size.* A model testing memory had handlers fill a vector with 32 KiB and clear it, or set a timer with so long a message. Resting had freed or counted that, and now a node took 507 MiB with a budget of 64.
+  So timers' messages are counted, and the node's `malloc` counts what each step allocates. A small process that has had a large step rests as before.
 - *That a letter within a group is the cheaper kind.* It costs the lanes nothing, but it runs at once, so its lookup was four cache misses in a row and a fifth of the node's time. The guess removes half of that, and none for a meter's first letter. A grouped event still costs a node a third more than an ungrouped one.
 
 ## What it costs
@@ -119,7 +139,7 @@ Saving a meter takes about 600 ns, where copying its resting record took 350. Lo
 |---|---|
 | Bundles of inputs, with one reading of their notes and one answer | An input's way to its handler is still about 800 instructions, against 250 for a message |
 | Meters that reply, emit or have several producers still rest and wake. Smaller `Producers::Other` and `OutputLog` would let them stay | Their storms cost what they did |
-| States with maps and sets likewise. The node's `malloc` could measure what a type really takes, in place of the rule on its schema | The same |
+| States with maps and sets likewise. With `free` counted too, the node could measure what a type really takes, in place of the rule on its schema | The same |
 | Names only in the record while a process is awake; the object in the record's block; `Instance` in 16 bytes; one pointer for ties and output | 20, 16, 8 and 8 bytes |
 | A snapshot's record in fixed columns, behind a protocol | A fifth of saving and loading is varints, and a tenth hashes each record twice or more |
 | The module's own part, which is about 900 of an event's instructions, with 170 for one temporary name | It is the load's, and stays |

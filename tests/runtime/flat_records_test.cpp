@@ -21,11 +21,22 @@ TANDEM_FIELDS(Fill, bytes, replies)
 
 struct Rearm {
     std::int64_t seconds = 0;
+    std::uint32_t text_bytes = 0;
 };
-TANDEM_FIELDS(Rearm, seconds)
+TANDEM_FIELDS(Rearm, seconds, text_bytes)
 
-struct Bark {};
-TANDEM_FIELDS(Bark)
+struct Bark {
+    std::string text;
+};
+TANDEM_FIELDS(Bark, text)
+
+// Of the copy with room. Its handlers count what they reserve, as a real node's allocator would.
+const Activity* counting_activity = nullptr;
+
+struct Reserve {
+    std::uint32_t bytes = 0;
+};
+TANDEM_FIELDS(Reserve, bytes)
 
 template <class Contents>
 struct Kennel {
@@ -39,7 +50,11 @@ struct Kennel {
     }
     void on(Context& context, const Rearm& rearm) {
         context.cancel(watchdog);
-        watchdog = context.after(std::chrono::seconds(rearm.seconds), Bark{});
+        watchdog = context.after(std::chrono::seconds(rearm.seconds), Bark{std::string(rearm.text_bytes, 'x')});
+    }
+    void on(Context& /*context*/, const Reserve& reserve) {
+        if constexpr (std::is_same_v<Contents, std::string>) contents.reserve(reserve.bytes);
+        counting_activity->allocated_bytes += reserve.bytes;
     }
     void on(Context& /*context*/, const Bark& /*bark*/) { ++barks; }
 };
@@ -51,9 +66,9 @@ TANDEM_FIELDS(TreeKennel, contents, watchdog, barks)
 TANDEM_FIELDS(ListsKennel, contents, watchdog, barks)
 
 void define_kennels(Types& types) {
-    types.process<TextKennel, Fill, Rearm, Bark>("text");
-    types.process<TreeKennel, Fill, Rearm, Bark>("tree");
-    types.process<ListsKennel, Fill, Rearm, Bark>("lists");
+    types.process<TextKennel, Fill, Rearm, Bark, Reserve>("text");
+    types.process<TreeKennel, Fill, Rearm, Bark, Reserve>("tree");
+    types.process<ListsKennel, Fill, Rearm, Bark, Reserve>("lists");
 }
 
 class FlatRecords : public testing::Test {
@@ -62,6 +77,7 @@ protected:
 
     FlatRecords() {
         static const ModuleHash kennels = add_test_module(&module_entry<define_kennels>);
+        counting_activity = &roomy.workspace.activity;
         log(event::UseProtocol{newest_protocol});
         request(request::Prepare{kennels, 1});
         request(request::Switch{kennels, 1});
@@ -165,6 +181,27 @@ TEST_F(FlatRecords, StatesWithManyBlocksRest) {
     for (const std::string_view type : {"tree", "lists"}) send_to_all(type, Rearm{900});
     pass(20s);
     EXPECT_EQ(resting(), 2 * count);
+}
+
+TEST_F(FlatRecords, AStateThatMayHaveReservedMuchRestsUntilItHasRunWithout) {
+    send_to_all("text", Rearm{900});
+    send_to_all("text", Reserve{32'768});
+    pass(20s);
+    EXPECT_EQ(resting(), count);
+    send_to_all("text", Reserve{100});
+    pass(20s);
+    EXPECT_EQ(resting(), 0);
+}
+
+TEST_F(FlatRecords, TheMessagesOfTimersCountTowardsTheBudget) {
+    constexpr std::uint32_t long_text = 32'768;
+    send_to_all("text", Rearm{900, long_text});
+    pass(20s);
+    EXPECT_EQ(resting(), count);
+    send_to_all("text", Fill{1000});
+    send_to_all("text", Fill{1000});
+    pass(1s);
+    EXPECT_GT(memory().resident(), count * long_text);
 }
 
 TEST_F(FlatRecords, SettledProcessesRestOnceTheNodeIsShortOfMemory) {

@@ -149,6 +149,13 @@ bool is_user_code_running() {
            heaps.activity->running.load(std::memory_order_relaxed) != tandem::Activity::Running::runtime;
 }
 
+// False if it is the runtime that allocates.
+bool count_for_user_code(std::size_t size) {
+    if (!is_user_code_running()) return false;
+    heaps.activity->allocated_bytes += size;
+    return true;
+}
+
 // It goes on beyond the size that was asked for, since `realloc` can later make those bytes part of the block.
 void* zero_from(std::size_t offset, void* block) {
     if (block != nullptr) std::memset(static_cast<char*>(block) + offset, 0, ::malloc_usable_size(block) - offset);
@@ -160,7 +167,7 @@ void* system_calloc(std::size_t count, std::size_t size) noexcept {
 }
 
 void* system_malloc(std::size_t size) noexcept {
-    if (!is_user_code_running()) return next_definition<malloc>("malloc")(size);
+    if (!count_for_user_code(size)) return next_definition<malloc>("malloc")(size);
     // `calloc` leaves fresh pages untouched, but passes by the cache of small blocks.
     constexpr std::size_t large = std::size_t{64} << 10U;
     if (size >= large) return system_calloc(1, size);
@@ -170,7 +177,7 @@ void* system_malloc(std::size_t size) noexcept {
 void* system_realloc(void* block, std::size_t size) noexcept {
     const std::size_t kept = std::min(size, ::malloc_usable_size(block));
     void* const moved = next_definition<realloc>("realloc")(block, size);
-    return is_user_code_running() ? zero_from(kept, moved) : moved;
+    return count_for_user_code(size) ? zero_from(kept, moved) : moved;
 }
 
 // Looking `free` up frees the text of an earlier look-up's error, if a preloaded library has left one. That is leaked.
@@ -236,12 +243,13 @@ void free(void* block) noexcept {
 void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
     if (is_for_module(__builtin_return_address(0))) return heaps.filling->allocate(size, alignment);
     void* const block = next_definition<aligned_alloc>("aligned_alloc")(alignment, size);
-    return is_user_code_running() ? zero_from(0, block) : block;
+    return count_for_user_code(size) ? zero_from(0, block) : block;
 }
 
 void* calloc(std::size_t count, std::size_t size) noexcept {
     std::size_t total = 0;
     if (!is_for_module(__builtin_return_address(0)) || __builtin_mul_overflow(count, size, &total)) {
+        count_for_user_code(count * size);
         return system_calloc(count, size);
     }
     return heaps.filling->allocate(total, 1);

@@ -24,7 +24,7 @@ inline bool holds(std::span<const Pages> ranges, const void* address) {
 }
 
 // From now on, whatever is allocated while user code runs starts as zeros. A handler that reads memory which it has not
-// written then does the same on every copy.
+// written then does the same on every copy. The activity also counts those bytes.
 void zero_allocations_of(const Activity& activity);
 
 class ModuleHeap {

@@ -53,6 +53,8 @@ struct Activity {
     std::atomic<std::uint64_t> serial = 0;  // Tells one step or chore from the next.
     std::atomic<Running> running = Running::runtime;
     std::size_t state_bytes = 0;  // Being destroyed, loaded or saved, which earns more time and memory.
+    mutable std::size_t allocated_bytes =
+        0;  // By the latest step or chore, freed or not. Only a real node counts them.
     Duration cpu_limit = usual_cpu_limit;
     const std::atomic<std::size_t>* unspilled_bytes = nullptr;  // Kept for a full disk, and so not charged to a step.
 

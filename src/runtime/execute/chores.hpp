@@ -26,6 +26,7 @@ public:
         if (is_outermost_) {
             activity.chore = chore;
             activity.state_bytes = state_bytes;
+            activity.allocated_bytes = 0;
             activity.enter(Activity::Running::chore);
         } else {
             activity.state_bytes = std::max(activity.state_bytes, state_bytes);

@@ -44,6 +44,7 @@ void try_saving_if_distrusted(const Process& process);
     const std::optional<abi::Status> status = is_saved
                                                   ? call_undoably(turn, process, step, context, event.message, handled)
                                                   : call_handler(workspace, process, context, event.message);
+    process.instance.note_allocations(workspace.activity);
     call.throw_node_error();
     if (!status) return handled;
     if (status == abi::Status::threw) [[unlikely]]

@@ -25,7 +25,7 @@ public:
         activity_.step = turn.take_step(subject);
         activity_.process = subject.name;
         activity_.doing = doing;
-        activity_.state_bytes = 0;
+        activity_.state_bytes = activity_.allocated_bytes = 0;
         activity_.enter(Activity::Running::step);
     }
     RunningStep(const RunningStep&) = delete;

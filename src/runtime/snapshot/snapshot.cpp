@@ -166,8 +166,10 @@ void load_process(ShardState& shard, wire::Reader& in, std::span<const ModuleHas
     };
     read_body(process, in, std::cref(type_in), &workspace.spill);
     enrol(shard, process);
-    if (!in.ok() || !shard.residency.rest_if_idle(process.place, workspace.records))
-        process.instance.load_borrowed_bytes();
+    const std::size_t place = process.place;
+    if (in.ok() && shard.residency.rest_if_idle(place, workspace.records)) return;
+    process.instance.load_borrowed_bytes();
+    if (in.ok() && process.instance.may_hold_spare_memory()) shard.residency.rest_if_idle(place, workspace.records);
 }
 
 void save_record(const Process& process, std::span<const ModuleHash> modules, Buffer& out, bool* is_loadable) {

@@ -27,6 +27,7 @@ Instance& Instance::operator=(Instance&& other) noexcept {
     type_ = std::exchange(other.type_, nullptr);
     size_ = other.size_;
     has_run_ = other.has_run_;
+    has_allocated_much_ = other.has_allocated_much_;
     form_ = other.form_;
     return *this;
 }
@@ -44,6 +45,8 @@ schema::Problem Instance::start(const ProcessType& type) {
         type_ = &type;
         size_ = 0;
         form_ = Form::object;
+        has_allocated_much_ = false;
+        note_allocations(type.chores->activity);
     }
     return problem;
 }
@@ -56,6 +59,7 @@ schema::Problem Instance::migrate(const ProcessType& type, ByteView state, const
         note_run();
         problem = type.program->module().load_earlier_state(*type.description, data_, earlier.program->schema(),
                                                             *earlier.description, state, rules);
+        note_allocations(type.chores->activity);
     }
     if (problem) reset();
     return problem;
@@ -71,6 +75,7 @@ schema::Problem Instance::load(const Saved& saved) {
         if (problem) return problem;
         size_ = saved.state.size();
         problem = attempt([&](abi::Output* error) { return type.code.load(data_, to_abi(saved.state), error); });
+        note_allocations(type.chores->activity);
     }
     if (problem) reset();
     return problem;

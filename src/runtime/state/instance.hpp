@@ -57,6 +57,16 @@ public:
     [[nodiscard]] bool has_run_since_saved() const { return object() != nullptr && has_run_; }
     void note_run() { has_run_ = true; }
 
+    // A saved size does not show what an object has reserved, as a vector has that was filled and cleared. Only one for
+    // which little was ever allocated at a time is known to be small. Execution must not depend on this either.
+    [[nodiscard]] bool may_hold_spare_memory() const { return object() != nullptr && has_allocated_much_; }
+    // After user code has worked on the object.
+    void note_allocations(const Activity& activity) {
+        constexpr std::size_t much = 640;  // An empty std::deque takes this.
+        if (activity.allocated_bytes >= much) [[unlikely]]
+            has_allocated_much_ = true;
+    }
+
 private:
     enum class Form : std::uint8_t { object, kept_bytes, borrowed_bytes };
 
@@ -64,8 +74,9 @@ private:
 
     void* data_ = nullptr;
     const ProcessType* type_ = nullptr;
-    mutable std::uint64_t size_ : 48 = 0;  // Of the bytes. For an object, as it was last saved or loaded.
+    mutable std::uint64_t size_ : 40 = 0;  // Of the bytes. For an object, as it was last saved or loaded.
     mutable bool has_run_ = false;
+    bool has_allocated_much_ = false;
     Form form_ : 8 = Form::object;
 };
 

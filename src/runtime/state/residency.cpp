@@ -58,9 +58,11 @@ bool is_small(const Process& process) {
 // Resting would save less than half of its memory, and it is likely to run again. One that has only been given its
 // state, as millions are by an import, may never do so.
 bool is_better_awake(const Process& process) {
+    constexpr std::size_t largest_annex = 512;
     const std::size_t timers = process.timers.size();
-    return process.is_plain() && process.instance.type().is_compact && timers <= TimerSet::slots &&
-           (timers != 0 || process.events > 1);
+    if (!process.is_plain() || (timers == 0 && process.events <= 1)) return false;
+    return process.instance.type().is_compact && !process.instance.may_hold_spare_memory() &&
+           timers <= TimerSet::slots && process.timers.own_annex_bytes() <= largest_annex;
 }
 
 // Other tables point to the rest, or count on finding them awake.
@@ -101,7 +103,6 @@ bool Residency::rest(Process& process, RecordStore& store) {
 void Residency::keep_awake(Process& process, bool may_settle) {
     constexpr std::size_t largest_settled = 16 * limits::kib;  // A sample of those that are settled stands for all.
     ProcessTable& table = shard_.processes;
-    if (may_settle) process.timers.share_annex(annexes_);
     ProcessTable::Home& home = table.homes_[process.place];
     const std::uint32_t bytes = memory_of(process);
     table.awake_bytes_ += std::uint64_t{bytes} - home.awake_bytes();
@@ -114,6 +115,7 @@ void Residency::keep_awake(Process& process, bool may_settle) {
 // For one that is awake. True if it now rests.
 bool Residency::choose_form(std::size_t place, bool is_quiet, RecordStore& store) {
     Process& process = *shard_.processes.homes_[place].process();
+    if (is_quiet) process.timers.share_annex(annexes_);
     const bool is_wanted = should_rest(process, is_quiet, store);
     const bool rests = is_wanted && can_rest(process) && rest(process, store);
     // A shard that grows will want the others to rest.

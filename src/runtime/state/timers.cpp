@@ -64,6 +64,13 @@ void TimerSet::share_annex(Annexes& annexes) {
     *std::ranges::min_element(annexes.known_, {}, users) = annex_;
 }
 
+std::size_t TimerSet::own_annex_bytes() const {
+    if (!annex_ || annex_->use_count() != 1) return 0;
+    std::size_t bytes = sizeof(Annex);
+    for (const std::string& message : annex_->messages) bytes += message.capacity();
+    return bytes;
+}
+
 std::optional<std::size_t> TimerSet::slot_of(std::uint64_t id) const {
     for (std::size_t slot = 0; annex_ && slot < slots; ++slot) {
         if (key_in(slot).id == id) return slot;

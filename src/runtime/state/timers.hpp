@@ -138,7 +138,7 @@ public:
 
     // These two concern only memory. The first gives up the set's annex for one of those, or offers it there.
     void share_annex(Annexes& annexes);
-    [[nodiscard]] std::size_t own_annex_bytes() const { return annex_ && annex_->use_count() == 1 ? sizeof(Annex) : 0; }
+    [[nodiscard]] std::size_t own_annex_bytes() const;
 
     // The TimerQueue's rank of the process. It has a copy here, so that setting a later timer need not look there.
     std::uint64_t queued_rank = ~std::uint64_t{0};
