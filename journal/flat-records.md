@@ -115,6 +115,7 @@ These also ran side by side with 0.6.1, three times. The figures are the medians
 | In a storm of inputs | 7,924; 7,807 | 8,026; 7,813 |
 
 Those shards of 2 KiB were large enough to ask for a split, and 0.6.1's primary weighed every process for that. The TypeScript meter, which 0.6.1 had built, still rests.
+A grid of 1,500 states of 256 KiB on five boxes took its nodes 0.26 to 0.28 cores in 0.6.1, and 0.26 to 0.27 now. States that change shape were not timed. They are ordinary objects, and nothing lays them out again.
 
 ## What failed, and wrong guesses
 
@@ -141,5 +142,5 @@ Saving a meter takes about 600 ns, where copying its resting record took 350. Lo
 | Meters that reply, emit or have several producers still rest and wake. Smaller `Producers::Other` and `OutputLog` would let them stay | Their storms cost what they did |
 | States with maps and sets likewise. With `free` counted too, the node could measure what a type really takes, in place of the rule on its schema | The same |
 | Names only in the record while a process is awake; the object in the record's block; `Instance` in 16 bytes; one pointer for ties and output | 20, 16, 8 and 8 bytes |
-| A snapshot's record in fixed columns, behind a protocol | A fifth of saving and loading is varints, and a tenth hashes each record twice or more |
+| A snapshot's record in fixed columns, behind a protocol | A fifth of saving and loading is varints, and a tenth is checksums |
 | The module's own part, which is about 900 of an event's instructions, with 170 for one temporary name | It is the load's, and stays |
