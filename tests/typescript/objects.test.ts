@@ -272,6 +272,21 @@ await describe("objects", { concurrency: 3 }, () => {
         });
     });
 
+    test("get null in place of undefined when a deploy changes an optional field so", () => {
+        const program = (field: string, none: string): string =>
+            process(
+                `lone: { ${field} } = { fee: 1 }; wide: { id: string; ${field} } = { id: "", fee: 1 };`,
+                "text = ctx.state((p) => JSON.stringify(p))",
+                `this.lone.fee = this.wide.fee = ${none}; Object.assign(this.wide, { more: "kept" })`,
+            );
+        return withCluster(program("fee?: Int", "undefined"), async (cluster) => {
+            await cluster.call("p/1", "Meddle");
+            await cluster.deploy(await build(program("fee: Int | null", "null")));
+            const text = '{"lone":{"fee":null},"wide":{"id":"","fee":null,"more":"kept"}}';
+            assert.deepEqual(await cluster.call("p/1", "Go"), { text });
+        });
+    });
+
     test("keep an enum's numbers while one may lie in a field that no type declares", () => {
         const program = `enum Mode { off, on }
             ${process("mode: Mode = Mode.off; head = { id: '' };", "", "Object.assign(this.head, { mode: Mode.on })")}`;
