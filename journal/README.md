@@ -399,6 +399,7 @@ An entry says so if a part of its bug is still open.
 - [A Disconnect arrived as a Connect](bugs/lookalike-messages.md)
 - [A Park hit another event than the one that had failed](bugs/park-hits-another-event.md)
 - [A TypeScript process could not learn of a reply after its timeout](bugs/late-reply-in-typescript.md)
+- [A deploy left TypeScript's objects other than they should be](bugs/objects-after-a-deploy.md)
 - [A `Cancelled` was emitted as `Paid`](bugs/message-under-two-names.md)
 - [A `Record<Int, T>` arrived as `{}`](bugs/record-arrives-empty.md)
 - [A `kafka out` that woke after it was replaced wrote every record twice](bugs/kafka-out-wakes-after-its-successor.md)

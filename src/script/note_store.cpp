@@ -112,22 +112,22 @@ bool NoteStore::is_held(ObjectId id) const {
     return has_prefix(key_for('%', id).text);
 }
 
-void NoteStore::hold(std::int64_t handler, std::vector<PlacedId> objects) {
-    if (objects.empty()) return;
+void NoteStore::hold(std::int64_t handler, NotesAtPath held) {
+    if (held.ids.empty()) return;
     const std::string name = spell_id(handler);
-    for (const PlacedId& each : objects) entries_->try_emplace(key_for('%', each.id, name), no_notes);
+    for (const PlacedId& each : held.ids) entries_->try_emplace(key_for('%', each.id, name), no_notes);
     NotesByPath notes;
-    notes[""].ids = std::move(objects);
+    notes[""] = std::move(held);
     entries_->insert_or_assign(key_for('&', handler), encode_value(notes));
 }
 
-std::vector<PlacedId> NoteStore::let_go(std::int64_t handler) {
+NotesAtPath NoteStore::let_go(std::int64_t handler) {
     const auto list = entries_->extract(key_for('&', handler));
     if (list.empty()) return {};
     const std::string name = spell_id(handler);
-    std::vector<PlacedId> objects = std::move(decode_notes(list.mapped())[""].ids);
-    for (const PlacedId& each : objects) entries_->erase(key_for('%', each.id, name));
-    return objects;
+    NotesAtPath held = std::move(decode_notes(list.mapped())[""]);
+    for (const PlacedId& each : held.ids) entries_->erase(key_for('%', each.id, name));
+    return held;
 }
 
 void NoteStore::copy_holds_to(NoteStore& other) const {

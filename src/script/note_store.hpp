@@ -3,7 +3,8 @@
 //   "/", "orders/a"  The notes of the plain fields, and of that entry of a Store.
 //   "@/" id          An object that only waiting handlers still have. It is a unit with no type.
 //   "#" id unit      The index: that unit has the object. Every event loads the plain fields, so they are left out.
-//   "&" handler      The id of each object that the handler shares, by the number that its journal gives it.
+//   "&" handler      The id of each object that the handler shares, by the number that its journal gives it. Its
+//                    `objects` and `orders` have the keys of those that the handler made. See Sharing::list_keys.
 //   "%" id handler   The same, the other way round.
 //   "=" and "!"      See layout.hpp.
 #pragma once
@@ -36,8 +37,8 @@ public:
 
     [[nodiscard]] bool is_any_held() const { return has_prefix("%"); }
     [[nodiscard]] bool is_held(ObjectId id) const;
-    void hold(std::int64_t handler, std::vector<PlacedId> objects);
-    std::vector<PlacedId> let_go(std::int64_t handler);
+    void hold(std::int64_t handler, NotesAtPath held);
+    NotesAtPath let_go(std::int64_t handler);
     // Gives another state's Store all but the units and the layout.
     void copy_holds_to(NoteStore& other) const;
 

@@ -30,8 +30,8 @@ public:
     bool erase(Store& store, const StoreKey& key);
     void clear(Store& store);
 
-    // The id of each object that the handler had, by its number. Call `take_back` next.
-    std::vector<PlacedId> let_go(std::int64_t handler) { return notes_.let_go(handler); }
+    // The id of each object that the handler had, by its number, and the `keys` of `hold`. Call `take_back` next.
+    NotesAtPath let_go(std::int64_t handler) { return notes_.let_go(handler); }
     // Before the plain fields are read. Unless `numbered` is null, each id goes to the object of that number, which is
     // then brought up to date.
     void take_back(const std::vector<PlacedId>& held, const std::vector<Value>* numbered);
@@ -39,7 +39,7 @@ public:
     void survey(Value process);
     // Whether the process, or another handler, can reach it.
     [[nodiscard]] bool is_shared(Value object) const;
-    void hold(std::int64_t handler, std::vector<std::pair<std::uint32_t, Value>> numbered);
+    void hold(std::int64_t handler, std::vector<std::pair<std::uint32_t, Value>> numbered, NotesAtPath keys);
     void save();
 
     // After a hook has run on this state: from now on the objects are those of the later one. `sources` has, for each
@@ -129,6 +129,7 @@ private:
     ObjectCounts counts_;
     std::int64_t handler_ = 0;
     std::vector<std::pair<std::uint32_t, Value>> held_;
+    NotesAtPath notes_of_held_;
     std::vector<std::pair<Value, Value>> homeless_;  // Each, and the object that stands for its untyped unit.
     bool is_surveying_ = true;
     bool needs_notes_ = false;  // More than the survey has written.

@@ -135,8 +135,9 @@ bool Objects::is_shared(Value object) const {
     return id != ids_.end() && lies_elsewhere(id->second);
 }
 
-void Objects::hold(std::int64_t handler, std::vector<std::pair<std::uint32_t, Value>> numbered) {
+void Objects::hold(std::int64_t handler, std::vector<std::pair<std::uint32_t, Value>> numbered, NotesAtPath keys) {
     handler_ = handler;
+    notes_of_held_ = std::move(keys);
     held_ = std::move(numbered);
     for (const auto& [number, object] : held_) {
         house(object);
@@ -177,10 +178,8 @@ void Objects::save() {
         const StoreKey key{static_cast<std::int64_t>(counts_.find(object).id), {}};
         loaded_.insert_or_assign(NoteStore::unit_name(NoteStore::untyped, key), Unit{nullptr, {}, holder});
     }
-    std::vector<PlacedId> held;
-    held.reserve(held_.size());
-    for (const auto& [number, object] : held_) held.push_back({number, counts_.find(object).id});
-    notes_.hold(handler_, std::move(held));
+    for (const auto& [number, object] : held_) notes_of_held_.ids.push_back({number, counts_.find(object).id});
+    notes_.hold(handler_, std::exchange(notes_of_held_, {}));
 
     is_surveying_ = false;
     notes_.keep(NoteStore::plain_fields,

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "script/digest.hpp"
+#include "script/errors.hpp"
 
 namespace tandem::script {
 namespace {
@@ -23,6 +24,12 @@ bool goes_by_places(std::uint32_t kind) {
 
 Value parts_of(const Engine& engine, Value holder) {
     return engine(tandem_engine_parts_of, holder, 0, INT32_MAX, /*opens_image=*/0);
+}
+
+std::vector<Value> keys_in(const Contents& object) {
+    std::vector<Value> keys;
+    for (std::size_t place = 0; place < object.parts.size(); place += 2) keys.push_back(object.parts[place]);
+    return keys;
 }
 
 }  // namespace
@@ -93,17 +100,64 @@ Sharing::Node* Sharing::find_node(Value object) const {
 }
 
 bool Sharing::rejoin(Objects& objects, std::int64_t handler, const std::function<void()>& load_process) {
-    const std::vector<PlacedId> held = objects.let_go(handler);
-    for (const auto& [number, id] : held) {
+    const NotesAtPath held = objects.let_go(handler);
+    for (const auto& [number, id] : held.ids) {
         if (number >= numbered_.size() || find_node(numbered_[number]) != nullptr) stray();
         add_node(numbered_[number]).number = number;
     }
     if (nodes_.empty()) return false;
-    objects.take_back(held, &numbered_);
+    objects.take_back(held.ids, &numbered_);
     load_process();
     exchanges_.emplace_back();
+    for (std::size_t place = 0; place < held.objects.size(); ++place) {
+        Node& node = nodes_.at(place);
+        node.is_own = held.objects[place] != 0;
+        if (node.is_own) keep_added_fields(node, held.orders.at(held.objects[place] - 1));
+    }
+    for (std::size_t place = held.ids.size(); place < nodes_.size(); ++place)
+        look_into(&nodes_[place], nodes_[place].object);
     record_changes(/*has_watched_opaque=*/false);
     return true;
+}
+
+// The keys of the handler's own objects, as it begins to wait. They tell a field that a deploy adds to its code from
+// one that another event deletes. An object with many keys is a dictionary, which no code spells out.
+NotesAtPath Sharing::list_keys(const std::vector<std::pair<std::uint32_t, Value>>& held) const {
+    constexpr std::size_t most_keys = 100;
+    NotesAtPath notes;
+    std::map<std::vector<Value>, std::uint32_t> lists;
+    for (std::size_t place = 0; place < held.size(); ++place) {
+        const Node& node = *find_node(held[place].second);
+        if (!node.is_own || node.contents.kind != engine_object || node.contents.parts.size() > 2 * most_keys) continue;
+        const auto [list, is_new] = lists.try_emplace(keys_in(node.contents), lists.size() + 1);
+        notes.objects.resize(place);
+        notes.objects.push_back(list->second);
+        if (!is_new) continue;
+        std::vector<std::string>& names = notes.orders.emplace_back();
+        for (const Value key : list->first) names.push_back(name_of(engine_, static_cast<EngineName>(key)));
+    }
+    return notes;
+}
+
+// The object has just been filled from the process, which lacks such a field unless the deploy gave it a default.
+void Sharing::keep_added_fields(Node& node, const std::vector<std::string>& earlier_keys) {
+    const std::vector<Value>& replayed = node.contents.parts;
+    if (node.contents.kind != engine_object || replayed.size() <= 2 * earlier_keys.size()) return;
+    const Contents filled(engine_, node.object);
+    const std::vector<Value> filled_keys = keys_in(filled);
+    Edit edit{.traits = filled.traits};
+    std::size_t kept_keys = 0;
+    for (std::size_t place = 0; place < replayed.size(); place += 2) {
+        if (std::ranges::count(earlier_keys, name_of(engine_, static_cast<EngineName>(replayed[place]))) != 0) {
+            ++kept_keys;
+        } else if (std::ranges::count(filled_keys, replayed[place]) == 0) {
+            edit.added.insert(edit.added.end(), {replayed[place], replayed[place + 1]});
+        }
+    }
+    // A key that is now spelled in another way must not count twice.
+    if (kept_keys != earlier_keys.size() || !apply(engine_, edit, node.object)) return;
+    for (std::size_t place = 0; place < edit.added.size(); place += 2)
+        add_if_new(&node, edit.added[place], edit.added[place + 1]);
 }
 
 // Notes the way to each object that the function can reach, or that the handler has put into one that has a node.
@@ -123,30 +177,30 @@ void Sharing::look(Value use) {
     }
 }
 
+void Sharing::add_if_new(Node* holder, Value label, Value part) {
+    const bool is_new = is_object(part) && static_cast<EngineAddress>(part) > program_.end_of_image &&
+                        find_node(part) == nullptr && engine_(tandem_engine_is_scratch, part) == 0;
+    if (!is_new) return;
+    Node& node = add_node(part);
+    node.holder = holder;
+    node.label = label;
+    node.is_own = true;
+    exchanges_.back().found.push_back(&node);
+}
+
 void Sharing::look_into(Node* holder, Value object) {
-    const auto is_new = [&](Value part) {
-        return is_object(part) && static_cast<EngineAddress>(part) > program_.end_of_image &&
-               find_node(part) == nullptr && engine_(tandem_engine_is_scratch, part) == 0;
-    };
-    const auto add = [&](Value label, Value part) {
-        Node& node = add_node(part);
-        node.holder = holder;
-        node.label = label;
-        exchanges_.back().found.push_back(&node);
-    };
     const bool has_places = holder != nullptr && goes_by_places(holder->contents.kind);
     if (has_places || (holder != nullptr && !holder->is_opaque)) {
         const std::vector<Value>& parts = holder->contents.parts;
         for (std::size_t place = 0; place < parts.size(); ++place) {
-            if (is_new(parts[place])) add(has_places ? tagged(engine_tag_int, place) : parts[place - 1], parts[place]);
+            if (is_object(parts[place]))
+                add_if_new(holder, has_places ? tagged(engine_tag_int, place) : parts[place - 1], parts[place]);
         }
         return;
     }
     const Value labelled = parts_of(engine_, object);
     const std::vector<Value> parts = Contents(engine_, labelled).parts;
-    for (std::size_t place = 0; place < parts.size(); place += 2) {
-        if (is_new(parts[place + 1])) add(parts[place], parts[place + 1]);
-    }
+    for (std::size_t place = 0; place < parts.size(); place += 2) add_if_new(holder, parts[place], parts[place + 1]);
     engine_.release(labelled);
 }
 
@@ -286,7 +340,8 @@ std::vector<std::string> Sharing::save(Objects& objects, std::int64_t handler, V
     objects.survey(process);
     const auto is_lost = [&](Value object) { return find_node(object) == nullptr && objects.is_shared(object); };
     if (std::ranges::count_if(unnamed_, is_lost) != 0) throw Trap(std::string(unnamed_object));
-    objects.hold(handler, number_nodes(objects));
+    const std::vector<std::pair<std::uint32_t, Value>> held = number_nodes(objects);
+    objects.hold(handler, held, list_keys(held));
     objects.save();
     std::vector<std::string> encoded;
     encoded.reserve(exchanges_.size());

@@ -46,6 +46,7 @@ private:
         bool is_opaque = false;      // It holds more than its contents,
         bool hides_objects = false;  // and `parts_of` can list that: variables, or #private fields.
         bool is_constant = false;
+        bool is_own = false;  // The handler's code makes it in each replay, so a deploy may give it more fields.
         bool is_needed = false;
         bool is_held = false;
     };
@@ -60,6 +61,9 @@ private:
     [[nodiscard]] Node* find_node(Value object) const;
     void look(Value use);
     void look_into(Node* holder, Value object);
+    void add_if_new(Node* holder, Value label, Value part);
+    [[nodiscard]] NotesAtPath list_keys(const std::vector<std::pair<std::uint32_t, Value>>& held) const;
+    void keep_added_fields(Node& node, const std::vector<std::string>& earlier_keys);
     void record_changes(bool has_watched_opaque);
     void share(std::vector<Value> values);
     std::vector<std::pair<std::uint32_t, Value>> number_nodes(const Objects& objects);

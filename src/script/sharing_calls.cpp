@@ -101,7 +101,7 @@ private:
     Value has_had_objects() { return tagged(engine_tag_bool, sharing().has_had_objects() ? 1 : 0); }
 
     Value let_go() {
-        const std::vector<PlacedId> held = event_.objects().let_go(next_handler());
+        const std::vector<PlacedId> held = event_.objects().let_go(next_handler()).ids;
         if (held.empty()) return undefined;
         event_.objects().take_back(held, nullptr);
         process();

@@ -111,7 +111,8 @@ void Untyped::read(const Program& program, const Engine& engine, const Extra& ex
     for (std::size_t place = 0; place + 1 < typed.size(); place += 2) values[typed[place]] = typed[place + 1];
     for (std::size_t place = 0; place + 1 < fields.size(); place += 2) {
         // An `undefined` says only that the key was there, so it gives way to a `null` that a deploy has made of it.
-        if (fields[place + 1] != undefined || !values.contains(fields[place])) values[fields[place]] = fields[place + 1];
+        if (fields[place + 1] != undefined || !values.contains(fields[place]))
+            values[fields[place]] = fields[place + 1];
     }
     const auto add = [&](Value key) {
         if (const auto found = values.extract(key)) whole.parts.insert(whole.parts.end(), {key, found.mapped()});

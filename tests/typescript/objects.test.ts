@@ -272,6 +272,26 @@ await describe("objects", { concurrency: 3 }, () => {
         });
     });
 
+    for (const [where, meddling] of Object.entries({ stored: "", removed: "this.all.clear()" })) {
+        test(`that are ${where} keep the fields that a deploy adds to their handler, but not a deleted one`, () => {
+            const program = (more: string, use: string): string =>
+                process(
+                    "all = new Store<Int, { id: string; note?: string; tries?: Int }>();",
+                    `const job = { id: "a", note: "n"${more} }; ctx.state((p) => p.all.set(1, job)); await meddle();
+                    await ctx.sleep(60_000); ctx.state((p) => p.all.set(2, job)); ${use}`,
+                    `delete this.all.get(1)?.note; ${meddling}`,
+                );
+            const use = `const { steps } = job.log; job.tries++; await ctx.sleep(1); steps.push("paid"); await ctx.sleep(1);
+                text = ctx.state((p) => JSON.stringify(p.all.get(2)))`;
+            return withCluster(program("", ""), async (cluster) => {
+                await deployWhileWaiting(cluster, program(", tries: 4, log: { steps: ['new'] }", use));
+                assert.deepEqual(await textsAfterTheWait(cluster), [
+                    '{"id":"a","tries":5,"log":{"steps":["new","paid"]}}',
+                ]);
+            });
+        });
+    }
+
     test("get null in place of undefined when a deploy changes an optional field so", () => {
         const program = (field: string, none: string): string =>
             process(

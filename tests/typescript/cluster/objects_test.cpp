@@ -254,5 +254,15 @@ TEST(WorkLimit, AllowsALargeListToBeStoredAfterEachWait) {
     EXPECT_THAT(inspect(), prints("all stored"));
 }
 
+// Each typed array is stored with bytes of its own.
+TEST(KnownBugTypedArray, ThatIsAViewOfAnotherSharesItsBytes) {
+    const std::string body = R"(
+        ctx.state((shop) => { shop.head = shop.whole.subarray(0, 2); });
+        await ctx.sleep(1);
+        ctx.state((shop) => { shop.whole[0] = 9; shop.outcome = "ended as " + shop.head[0]; });)";
+    const std::string fields = "whole = new Uint8Array(4); head = new Uint8Array(0); outcome = '';";
+    EXPECT_THAT(inspect_shop_after(fields, body, "", "ended as"), prints("ended as 9"));
+}
+
 }  // namespace
 }  // namespace tandem::support

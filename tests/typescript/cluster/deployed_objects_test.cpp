@@ -1,0 +1,117 @@
+// Objects that a deploy leaves other than they should be. journal/bugs/objects-after-a-deploy.md has the causes.
+#include "typescript/cluster/building.hpp"
+
+namespace tandem::support {
+namespace {
+
+struct ShopVersion {
+    std::string types;
+    std::string members;
+    std::string prepare;  // The body of an event before the deploy.
+    std::string check;    // A condition that an event after it tests.
+};
+
+std::filesystem::path build_shop_version(const TempFolder& folder, const std::string& name, const ShopVersion& shop) {
+    const std::string start = R"(
+        import { Store, type Asker, type Context, type Flow, type Int } from "tandem";
+        interface Prepare {} interface Check {})";
+    const std::string prepare = "onPrepare(ctx: Context, _: Prepare) {" + shop.prepare + "}";
+    const std::string check = "onCheck(ctx: Context, _: Check) { this.verdict = (" + shop.check + ") ? 'yes' : 'no'; }";
+    return build(folder, name,
+                 start + shop.types + "\nexport class Shop { verdict = '';" + shop.members + prepare + check + "}");
+}
+
+void deploy_shop_version(TestCluster& cluster, const std::filesystem::path& module, const std::string& drop) {
+    EXPECT_THAT(drop.empty() ? cluster.tandem({"deploy", module}) : cluster.tandem({"deploy", module, "--drop", drop}),
+                prints());
+}
+
+void expect_check_after_deploy(const ShopVersion& earlier, const ShopVersion& later, const std::string& drop = "") {
+    const TempFolder folder;
+    TestCluster cluster({.module = build_shop_version(folder, "earlier", earlier), .boxes = 3});
+    cluster.send("shop/1", "Prepare", "{}");
+    deploy_shop_version(cluster, build_shop_version(folder, "later", later), drop);
+    cluster.send("shop/1", "Check", "{}");
+    EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), prints("yes"));
+}
+
+TEST(KnownBugAddedField, SharesWhatItsInitialiserShares) {
+    expect_check_after_deploy({"", "", "", "true"},
+                              {"", "main = { n: 0 }; all = [this.main];", "", "this.all[0] === this.main"});
+}
+
+TEST(KnownBugAddedField, HoldsTheConstantThatItsInitialiserNames) {
+    expect_check_after_deploy({"", "", "", "true"},
+                              {"const nobody = { id: '' };", "owner = nobody;", "", "this.owner === nobody"});
+}
+
+TEST(KnownBugRenamedConstant, IsStillTheObjectThatAFieldHolds) {
+    const auto shop = [](const std::string& name) {
+        return ShopVersion{"const " + name + " = { id: '' };", "owner = " + name + ";", "", "this.owner === " + name};
+    };
+    expect_check_after_deploy(shop("none"), shop("nobody"));
+}
+
+// Its order lies in a Store, and in a field whose type has only the id.
+ShopVersion shop_with_narrow_field(const std::string& field, const std::string& value, const std::string& check) {
+    return {"interface Order { id: string; " + field + " }",
+            "latest?: { id: string }; orders = new Store<Int, Order>();",
+            "const order = { id: 'a', " + value + " }; this.orders.set(1, order); this.latest = order;", check};
+}
+
+TEST(KnownBugNarrowerPlace, LetsADeployConvertAField) {
+    expect_check_after_deploy(shop_with_narrow_field("cents: Int", "cents: 5", "true"),
+                              shop_with_narrow_field("cents: bigint", "cents: 5n", "this.orders.get(1)!.cents === 5n"));
+}
+
+TEST(KnownBugNarrowerPlace, LetsADeployDropAField) {
+    expect_check_after_deploy(shop_with_narrow_field("card: string", "card: '4111'", "true"),
+                              shop_with_narrow_field("", "", "!('card' in this.orders.get(1)!)"), "Order.card");
+}
+
+// Its handler makes `order`, stores it and waits, while `meanwhile` runs. It then tests `check`.
+ShopVersion shop_that_waits(const std::string& fields, const std::string& making, const std::string& meanwhile,
+                            const std::string& check) {
+    const std::string members = R"(
+        orders: { n: Int }[] = [];
+        gate?: Asker;
+        onOpen(ctx: Context, _: Open) { ctx.replyTo<Done>(this.gate!, {}); }
+        onHold(ctx: Context, _: Hold) { this.gate = ctx.defer(); )" +
+                                meanwhile + R"( }
+        static async onBuy(ctx: Flow<Shop>, _: Buy): Promise<void> { )" +
+                                making + R"(;
+            ctx.state((shop) => { shop.orders.push(order); });
+            await ctx.ask<Hold, Done>(ctx.self(), {}, 600_000);
+            ctx.state((shop) => { shop.verdict = "ended " + ()" +
+                                check + R"(); });
+        })";
+    return {"interface Buy {} interface Hold {} interface Open {} interface Done {}", fields + members, "", "true"};
+}
+
+void expect_check_after_wait(const ShopVersion& earlier, const ShopVersion& later, const std::string& drop = "") {
+    const TempFolder folder;
+    TestCluster cluster({.module = build_shop_version(folder, "earlier", earlier), .boxes = 3});
+    cluster.send("shop/1", "Buy", "{}");
+    deploy_shop_version(cluster, build_shop_version(folder, "later", later), drop);
+    cluster.send("shop/1", "Open", "{}");
+    ASSERT_TRUE(eventually([&] { return testing::Value(cluster.tandem({"inspect", "shop/1"}), prints("ended ")); }));
+    EXPECT_EQ(cluster.state("shop/1").at("verdict"), "ended true");
+}
+
+TEST(KnownBugWaitingHandler, KeepsItsObjectInARequiredFieldThatADeployAdds) {
+    ShopVersion later =
+        shop_that_waits("", "const tally = { n: 0 }, order = { n: 1, tally }", "", "shop.orders[0]!.tally === tally");
+    const std::string type = "orders: { n: Int";
+    later.members.insert(type.size() + later.members.find(type), "; tally: { n: Int }");
+    expect_check_after_wait(shop_that_waits("", "const order = { n: 1 }", "", "true"), later);
+}
+
+TEST(KnownBugWaitingHandler, SeesAChangeToItsObjectThoughADeployDropsItsOnlyPlace) {
+    const std::string making = "const order = { n: 1 }";
+    const std::string moving = "const it = this.orders.pop()!; it.n = 9; this.done.push(it);";
+    expect_check_after_wait(shop_that_waits("done: { n: Int }[] = [];", making, moving, "order.n === 9"),
+                            shop_that_waits("", making, "", "order.n === 9"), "Shop.done");
+}
+
+}  // namespace
+}  // namespace tandem::support
