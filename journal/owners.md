@@ -16,6 +16,7 @@ Protocol 10 met this with rules on tokens' limits and a `Tenure`, which told onl
 An input already carries its token's name, so only a token that was made with `--as` adds a note. The map resolves a chain of `--as` when the token is made, so revoking a link in it changes nothing.
 
 A position has an owner too, or any token could raise it and make a bridge skip records. That owner is stored as one more position, so backups, restores and deletions needed no change.
+Two tokens that raised a new position at once could each win some shards, and then both got 403 for ever. So shard 0 now takes a raise before the others, which adds one commit to its time.
 
 `--as` needs protocol 11, because a coordinator of 0.6.1 would drop it from the map. Twins that take turns must therefore share one token through the upgrade. If they do not, the second gets 403 and nothing is lost.
 Putting the owner into the token's secret would have worked before the upgrade. But the list of tokens could not show it, and a later `--as` could not follow the chain.

@@ -1,5 +1,6 @@
 // Every kind of token tries every route and frame on what belongs to another token, the victim.
 #include <boost/algorithm/string/replace.hpp>
+#include <future>
 
 #include "gateway/http/routes.hpp"
 #include "speaker.hpp"
@@ -279,6 +280,22 @@ TEST_F(Rights, ATokenThatNamesItsMessagesGoesOnFromTheSharedPositionWithItsOwn) 
     EXPECT_THAT(send_at(901), HasSubstr("gap"));
     EXPECT_THAT(send_at(900), HasSubstr("saved"));
     EXPECT_EQ(insist({"GET", position, "", showing(issue("anew", kinds.at('m')))}).json().at("position"), 900);
+}
+
+TEST_F(Rights, OneOfTwoTokensThatRaceForAPositionOwnsIt) {
+    const std::array rivals{issue("one", R"("role":"send")"), issue("other", R"("role":"send")")};
+    for (int round = 0; round < 60; ++round) {
+        const std::string target = fmt::format("/v1/producers/race-{}/position", round);
+        const auto raise_by = [&](BoxId rival) {
+            return rest::Request{"PUT", target, R"({"from":0,"to":5})", showing(rivals.at(rival))};
+        };
+        ASSERT_TRUE(insist({"GET", target, "", showing(rivals[0])}).ok());
+        auto racing = std::async(std::launch::async, [&] { return cluster.call(1, raise_by(1)); });
+        std::ignore = cluster.call(0, raise_by(0));
+        racing.get();
+        const std::array statuses{insist(raise_by(0)).status, insist(raise_by(1)).status};
+        ASSERT_THAT(statuses, testing::UnorderedElementsAre(200, 403)) << round;
+    }
 }
 
 TEST_F(Rights, ATokenWithOtherMessagesDoesNotTakeAPositionsProducerForNew) {

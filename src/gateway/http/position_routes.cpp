@@ -58,7 +58,11 @@ void ask_for_position(Calls& calls, const Reply& reply, const request::Any& requ
     const auto* const raise = own != nullptr ? &own->raise : std::get_if<request::RaisePosition>(&request);
     if (raise == nullptr) return ask_shards(calls, every_shard(calls), request, on_answer, on_end);
     command_shards(calls,
-                   {.request = request, .subject = raise->to.producer, .consent = consent, .is_outdated = is_outdated},
+                   {.request = request,
+                    .subject = raise->to.producer,
+                    .consent = consent,
+                    .is_outdated = is_outdated,
+                    .shard_0_decides = own != nullptr},
                    on_answer, on_end);
 }
 
