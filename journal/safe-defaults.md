@@ -26,6 +26,7 @@ An earlier trial ran an admin's inputs while the cluster was held, and their mes
 Running that mail first is not enough. The input may go to an order, which tells an invoice on another shard, whose timer is due. One roll call covers one such step.
 So the gateway that releases puts every shard into *settling*, in which mail and messages run and timers, calls and clients wait. It ends that when two looks in a row find every shard idle with the same last send.
 Processes can pass messages for ever, so it also ends after 10 s, and the answer says so. A cluster that was told nothing skips all this.
+A backup of the held cluster at first had the mail, but not that it must spread, so its restore paid 31 of the 45 invoices that had been called off. A model testing inputs found that, and the backup now carries the mark.
 
 Only an admin's input is kept, and the gateway says which those are by a note. It adds that note only in a cluster that has been restored, so no other pays a byte for it.
 

@@ -132,9 +132,12 @@ struct Waiting {
     ByteView state;  // Its State or Fields item, which no page boundary then parts from this. Empty if it has none.
 };
 
+// In the backup of a shard that is settling, or will be on its release (runtime/cut/hold.hpp).
+struct Unsettled {};
+
 using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
                          ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts, CallKeyBasis,
-                         LeastProtocol, IdsAbove, ClockSteps, Recoveries, Waiting>;
+                         LeastProtocol, IdsAbove, ClockSteps, Recoveries, Waiting, Unsettled>;
 
 }  // namespace item
 

@@ -54,5 +54,30 @@ TEST(CallingOff, ReachesEveryProcessBeforeItsTimerFires) {
     EXPECT_TRUE(eventually([&] { return fresh.status().at("restore").is_null(); }));
 }
 
+TEST(CallingOff, StillComesFirstInABackupOfTheHeldCluster) {
+    using namespace std::chrono_literals;
+    const TempFolder first;
+    const TempFolder second;
+    {
+        TestCluster old({.module = DUES, .boxes = 3});
+        for (const char* name : {"invoice/far", "invoice/untold"}) old.send(name, "Schedule", R"({"seconds":15})");
+        ASSERT_THAT(old.tandem({"backup", "--to", first.path()}), prints("Backed up"));
+    }
+    const auto all_due = std::chrono::steady_clock::now() + 15s;
+    {
+        TestCluster held({.boxes = 3});
+        ASSERT_THAT(held.tandem({"restore", "--from", first.path()}), prints("nothing runs"));
+        const char* const long_way = R"({"way":["invoice/far","invoice/d","invoice/c","invoice/b"]})";
+        ASSERT_THAT(held.tandem({"send", "invoice/a", "CallOff", long_way}), prints("saved"));
+        ASSERT_THAT(held.tandem({"backup", "--to", second.path()}), prints("Backed up"));
+    }
+    TestCluster fresh({.boxes = 3, .shards = 9});
+    ASSERT_THAT(fresh.tandem({"restore", "--from", second.path()}), prints("nothing runs"));
+    std::this_thread::sleep_until(all_due);
+    ASSERT_THAT(fresh.tandem({"release"}), prints("Released"));
+    EXPECT_TRUE(eventually([&] { return fresh.state("invoice/untold").at("outcome") == "paid"; }));
+    EXPECT_EQ(fresh.state("invoice/far").at("outcome"), "called off");
+}
+
 }  // namespace
 }  // namespace tandem::support

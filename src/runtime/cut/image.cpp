@@ -183,6 +183,7 @@ void Image::write_tables(Buffer& out) const {
     put_table_items(shard_, out);
     put_item(out, item::Clock{shard_.now});
     if (shard_.clock_stepped != Duration{}) put_item(out, item::ClockSteps{shard_.clock_stepped});
+    if (shard_.is_settling) put_item(out, item::Unsettled{});
     for (const EarlierRun& run : shard_.earlier_runs) put_item(out, item::EventHadRun{run.process});
 }
 

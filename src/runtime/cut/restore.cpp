@@ -76,6 +76,11 @@ public:
         return true;
     }
 
+    bool operator()(const item::Unsettled& /*mark*/) {
+        shard_.is_settling = true;
+        return true;
+    }
+
     bool operator()(const item::Clock& clock) {
         shard_.skip_to(bounded(clock.now));
         // A backup does not say which expired producers its cluster had dropped.
