@@ -20,6 +20,10 @@ A key says nothing about order, and the libraries promise order for each process
 - The binary protocol has no batches' order, so C++ has one keyed input under way for each process. That is one commit for each input to a single process, and no limit across processes. Giving a connection a `BatchOrder` would lift it.
 - A numbered input that was given up can still arrive. So blanks take such numbers before a keyed input leaves, as they do before a numbered one.
 
+At first a batch went on after a refused key. A model testing inputs sent `Count`, `Open`, `Count` to a type that starts on `Open`, and lost the answer. The repeat found the process running, so the first input was applied last and reported as saved.
+A refused number leaves a gap that stops those behind it, and a key leaves none. So now the line stays open, and later ones to its process are `unknown` until the client sends them without it. Each refusal costs a round trip, as a blank does.
+A shard of protocol 10 must replay as 0.6.1 does, so before `tandem upgrade` the gateway passes on one keyed line for each process from a batch.
+
 ## What a key cannot do
 
 No blank can take a key's place, since a key that was refused must stay free for the mended input. So a keyed input that is refused after a copy of it went unanswered is reported as `unknown`. Its sender may simply send it again.

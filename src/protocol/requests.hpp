@@ -55,6 +55,9 @@ struct Input {
     ProducerId producer{};
     std::uint64_t seq = 0;  // From 1. Zero means that `producer` is the hash of an idempotency key.
     ByteView message;       // If empty, the number is used up and nothing is applied.
+
+    // One that only asks for its refusal has neither a number nor a producer.
+    [[nodiscard]] bool has_key() const { return seq == 0 && producer != ProducerId{}; }
 };
 
 // Answered by State or NotFound; by Refused if the state is too large to send; by Busy among many large answers.

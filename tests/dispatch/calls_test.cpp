@@ -145,6 +145,39 @@ TEST_F(CallsTest, ALineOfABatchNamesTheOpenLineBeforeItAndIsGivenUpWithIt) {
     EXPECT_THAT(outcomes->seen, ElementsAre("1 saved", "2 unknown", "3 unknown"));
 }
 
+struct KeyedLines : CallsTest {
+    void begin_batch(Protocol protocol) {
+        Map map = *rig.dispatcher.map();
+        map.protocol = protocol;
+        rig.dispatcher.set_map(std::make_shared<const Map>(std::move(map)));
+        outcomes->make_batch();
+    }
+    bool send_line(std::uint64_t line, std::string_view process = "meter/1") {
+        return rig.dispatcher.calls().send_input({process, ProducerId{line}, 0, "body"}, outcomes, line);
+    }
+};
+
+TEST_F(KeyedLines, AreGivenUpBehindOneThatIsRefused) {
+    begin_batch(newest_protocol);
+    ASSERT_TRUE(send_line(1) && send_line(2));
+    const std::vector<SentRequest> lines = rig.sent();
+    rig.answer(lines.at(0).id, answer::NotFound{});
+    rig.answer(lines.at(1).id, answer::Busy{});
+    EXPECT_THAT(outcomes->seen, ElementsAre(testing::Ne("1 unknown"), "2 unknown"));
+    ASSERT_TRUE(send_line(3));
+    EXPECT_NE(rig.sent().at(0).notes.in_batch.after, 0);
+}
+
+TEST_F(KeyedLines, FollowNoOpenLineToTheirProcessBeforeTheUpgrade) {
+    begin_batch(oldest_protocol);
+    ASSERT_TRUE(send_line(1));
+    rig.answer(rig.sent().at(0).id, answer::Saved{});
+    ASSERT_TRUE(send_line(2));
+    rig.answer(rig.sent().at(0).id, answer::NotFound{});
+    EXPECT_FALSE(send_line(3));
+    EXPECT_TRUE(send_line(4, "meter/2"));
+}
+
 TEST_F(CallsTest, HeldAcknowledgementsAreWaitedForDuringRepair) {
     rig.fail_over(false);
     send_through(1);

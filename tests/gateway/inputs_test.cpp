@@ -202,6 +202,13 @@ TEST_F(Inputs, ABatchAnswersEachLineInOrder) {
                 testing::ElementsAre("saved", "refused"));
 }
 
+TEST_F(Inputs, ABatchAppliesNothingToAProcessBehindItsRefusedKey) {
+    const std::string batch = R"({"to":"tally/a","type":"Add","body":{"amont":1},"key":"1"}
+                                 {"to":"tally/a","type":"Add","body":{},"key":"2"}
+                                 {"to":"tally/b","type":"Add","body":{},"key":"3"})";
+    EXPECT_THAT(statuses(call("POST", "/v1/inputs", batch)), testing::ElementsAre("refused", "unknown", "saved"));
+}
+
 TEST_F(Inputs, ABatchOverTheLimitAppliesNothing) {
     std::string batch;
     for (std::uint64_t seq = 1; seq <= 10'000; ++seq) batch += line("a", seq) + "\n";

@@ -39,6 +39,16 @@ TEST_F(Batches, ARefusedLineIsNotAppliedAfterALaterOne) {
     EXPECT_EQ(rig.state(a).total, 1);
 }
 
+TEST_F(Batches, NoLineIsAppliedBehindARefusedKeyWhichItsClientMayRepeat) {
+    InputNotes refused = place(1);
+    refused.outdated = "not yet";
+    EXPECT_TRUE(is<answer::Refused>(line("first key", 0, 500, refused)));
+    EXPECT_TRUE(is<answer::Busy>(line("second key", 0, 1, place(2))));
+    EXPECT_TRUE(is<answer::Saved>(line("first key", 0, 500, place(1, true))));
+    EXPECT_TRUE(is<answer::Saved>(line("second key", 0, 1, place(2, true))));
+    EXPECT_EQ(rig.state(a).total, 501);
+}
+
 TEST_F(Batches, ARepeatMatchesTheDigestThatAnEarlierVersionGaveIt) {
     line("p", 1, 1, {.digest = 5});
     EXPECT_TRUE(is<answer::Duplicate>(line("p", 1, 1, {.digest = 6, .former_digest = 5})));

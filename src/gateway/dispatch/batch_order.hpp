@@ -37,6 +37,11 @@ public:
         return earlier == nowhere ? std::nullopt : std::optional(lines_[earlier].call);
     }
 
+    [[nodiscard]] bool has_open_line_to(ByteView process) const {
+        const auto last = last_open_.find(hash64(process));
+        return last != last_open_.end() && last->second != nowhere;
+    }
+
     [[nodiscard]] input_note::InBatch note_for(std::uint64_t call, bool is_resent) const {
         const std::uint64_t first = lines_.front().call;
         const std::optional<std::uint64_t> earlier = before(call);

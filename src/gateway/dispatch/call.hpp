@@ -39,6 +39,7 @@ struct alignas(64) Call {
     Stage stage = Stage::unplaced;
     RequestKind kind = RequestKind::other;  // An input's, as it was last sent.
     bool was_withheld = false;
+    bool has_key = false;
     std::uint16_t ticket_issue = 0;
     // A deferred series is sent again in bursts, which shrink while its process turns them away and double otherwise.
     std::uint16_t burst = first_burst;

@@ -79,8 +79,8 @@ bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> call
             return true;
         }
     }
-    if (!admits(shards_[shard], *caller, series, input.seq)) {
-        if (caller->batch_) caller->batch_->add(slots_.spare_number(), input.process);
+    if (could_overtake_refused_key(input, *caller) || !admits(shards_[shard], *caller, series, input.seq)) {
+        if (caller->batch_) leave_line_open(*caller, input.process);
         return false;
     }
     payload_.clear();
@@ -95,6 +95,7 @@ bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> call
     Call& call = slots_[slot];
     call.series = series;
     call.seq = input.seq;
+    call.has_key = input.has_key();
     if (!unsent_producer.empty()) {
         auto& shared = call.caller->latest_producer_;
         if (!shared || *shared != unsent_producer) shared = boost::make_local_shared<std::string>(unsent_producer);

@@ -77,6 +77,8 @@ public:
     // After number 1, `notes.producer` is sent only to a shard that turns out to have no numbers of that producer.
     [[nodiscard]] bool send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag,
                                   InputNotes notes = {});
+    // No later line of the batch to that process is applied.
+    void leave_line_open(Caller& batch, ByteView process);
     // Not subject to the limits, so that overload cannot lock out readers and operators: the caller bounds these.
     RequestId call(ShardId shard, const request::Any& request, std::shared_ptr<Caller> caller, std::uint64_t tag = 0);
     // Sent once, and never answered.
@@ -165,6 +167,7 @@ private:
     // Batches, deferred replies and splits.
     [[nodiscard]] bool follows_line_given_up(const Call& call);
     static void settle_line(const Call& call, const answer::Any& answer);
+    [[nodiscard]] bool could_overtake_refused_key(const request::Input& input, const Caller& caller) const;
     ByteView with_place_in_batch(const Call& call, ByteView payload);
     // False unless the reply is deferred. The call has then ended.
     bool awaits_reply(Slot slot, ByteView reply, bool is_repeat);

@@ -1,4 +1,5 @@
 // How a gateway has shards keep a batch's lines in order, with no round trip between them.
+#include "base/protocol_11.hpp"
 #include "gateway/dispatch/calls.hpp"
 
 namespace tandem {
@@ -27,11 +28,23 @@ bool Calls::follows_line_given_up(const Call& call) {
     return earlier && slots_.find(*earlier) == no_slot;
 }
 
+void Calls::leave_line_open(Caller& batch, ByteView process) {
+    batch.batch_->add(slots_.spare_number(), process);
+}
+
 void Calls::settle_line(const Call& call, const answer::Any& answer) {
     using namespace tandem::answer;  // NOLINT(google-build-using-namespace)
-    if (call.caller->batch_ && is_any_of<Saved, Duplicate, Refused, NotFound, Full, Gap, Reused, Expired>(answer)) {
+    if (!call.caller->batch_) return;
+    // A refused line with a key stays open, since its client sends it again if this answer is lost.
+    const bool is_refused_without_key = !call.has_key && is_any_of<Refused, NotFound, Full>(answer);
+    if (is_refused_without_key || is_any_of<Saved, Duplicate, Gap, Reused, Expired>(answer))
         call.caller->batch_->settle(call.number);
-    }
+}
+
+// A shard of protocol 10 goes on after a refused key, so there a line with a key leaves only behind settled ones.
+bool Calls::could_overtake_refused_key(const request::Input& input, const Caller& caller) const {
+    return input.has_key() && caller.batch_ && !speaks(since::vouched_repeats) &&
+           caller.batch_->has_open_line_to(input.process);
 }
 
 }  // namespace tandem

@@ -399,6 +399,8 @@ private:
             if (!services_.calls().send_input(read.input, batch_, place, read.notes)) {
                 batch_->on_failure(place, Failure::busy);
             }
+            // It is invalid, and travels without its key. A deploy may make a repeat of it valid.
+            if (!line_.key.empty() && !read.input.has_key()) services_.calls().leave_line_open(*batch_, line_.to);
         } catch (const Refusal& refusal) {
             ++services_.figures->refusals;
             batch_->refuse(place, refusal.what(), refusal.status());

@@ -1,6 +1,7 @@
 // Keeps the lines of a batch to one process in order. An input that is no such line passes every test.
 #pragma once
 
+#include "base/protocol_11.hpp"
 #include "protocol/input_notes.hpp"
 #include "runtime/state/shard_state.hpp"
 
@@ -8,10 +9,11 @@ namespace tandem::runtime {
 
 class BatchLine {
 public:
-    BatchLine(ShardState& shard, Endpoint gateway, ByteView process, const input_note::InBatch& note)
+    BatchLine(ShardState& shard, Endpoint gateway, const request::Input& input, const input_note::InBatch& note)
         : batches_(shard.batches), note_(note) {
         if (note.line == 0) return;
-        key_ = wire::Fixed64{hash64(process, hash64(wire::encode(gateway), note.batch))};
+        refusal_stops_others_ = input.has_key() && shard.protocol >= since::vouched_repeats;
+        key_ = wire::Fixed64{hash64(input.process, hash64(wire::encode(gateway), note.batch))};
         if (note.after != 0 || note.is_resent) progress_ = batches_.find(key_);
     }
 
@@ -23,6 +25,7 @@ public:
     void on_answer(const Answer& /*answer*/) {
         using namespace answer;  // NOLINT(google-build-using-namespace)
         if (!is_any_of<Answer, Saved, Duplicate, Uncompared, Withheld, Refused, NotFound, Full>) return;
+        if (refusal_stops_others_ && is_any_of<Answer, Refused, NotFound, Full>) return;
         if (note_.line == 0 || must_wait()) return;
         if (progress_ == nullptr) return batches_.add({key_, note_.line});
         progress_->line = std::max(progress_->line, note_.line);
@@ -38,6 +41,8 @@ private:
     const input_note::InBatch& note_;
     wire::Fixed64 key_{};
     RecentBatches::Progress* progress_ = nullptr;
+    // A refused key leaves no gap. If the answer were lost, the client's repeat could be applied after later lines.
+    bool refusal_stops_others_ = false;
 };
 
 }  // namespace tandem::runtime

@@ -76,7 +76,7 @@ public:
           input_(input),
           notes_(notes),
           owner_(owner),
-          line_(shard_, client.gateway, input.process, notes.in_batch),
+          line_(shard_, client.gateway, input, notes.in_batch),
           process_(shard_.processes.find(input.process, turn.addressee_place)),
           key_(notes.key == KeyId{} ? KeyId{input.producer} : notes.key),
           digest_(notes.digest != 0 ? notes.digest : digest_from(hash64(input.message))) {}
