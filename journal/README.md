@@ -699,6 +699,8 @@ Most went with a mechanism that is listed above. These have an entry of their ow
 - [`kafka in` only logs waiting records whose refusals pass 16 MiB](bugs/kafka-refusals-beyond-what-is-kept.md)
 - [`kafka in` took a handler's refusal for an operator's drop](bugs/kafka-refusal-taken-for-a-drop.md)
 - [`kafka in` copies late refusals one by one if their records were written apart](bugs/kafka-scattered-late-refusals.md)
+- [A `kafka out` with `--part` exited where it should have stood by](bugs/kafka-out-of-a-part-exits-when-replaced.md)
+- [`kafka out` moved keys to partitions that were added long after its flag](bugs/kafka-out-uses-later-partitions-unasked.md)
 
 ## Bugs that are open
 

@@ -136,6 +136,22 @@ TEST_F(Binary, RefusesAReusedNumberAndAllThatFollowsIt) {
     EXPECT_EQ(first_life.next<to_client::Saved>().reply, "");
 }
 
+using KnownBugReleasedReplies = GatewayTest;
+
+TEST_F(KnownBugReleasedReplies, AreOnlyThoseOfTheTokensOwnProducers) {
+    const std::string add = encode_message(Add{10});
+    Speaker owner(connect(), admin_token());
+    owner.say(from_client::Input{1, "tally/a", 1, add});
+    const std::string reply(owner.next<to_client::Saved>().reply);
+    ASSERT_NE(reply, "");
+
+    Speaker stranger(connect(), make_token("stranger", "send", ""));
+    stranger.say(from_client::Received{"tally/a", 1}, from_client::Input{1, "tally/a", 2, add});
+    stranger.next<to_client::Failed>();
+    owner.say(from_client::Input{2, "tally/a", 1, add});
+    EXPECT_EQ(owner.next<to_client::Saved>().reply, reply);
+}
+
 TEST_F(Binary, ChecksTheTokenBeforeItWaitsForALargeFirstBatch) {
     const auto first_batch = [](ByteView token) {
         const std::string large = encode_message(Add{1, std::string(900'000, 'x')});
