@@ -42,7 +42,7 @@ test("a type cannot move to TypeScript while it may be owed a reply, and can mov
             void on(tandem::Context&, tandem::Timeout, const Order&) {}
         };
         TANDEM_FIELDS(Shop, open, late)
-        TANDEM_MODULE(types) { types.process<Shop, Buy, Paid, Order>("shop"); }`;
+        TANDEM_MODULE(types) { types.process<Shop, Buy, Paid, Order>("shop", tandem::ignoring<tandem::Late<Paid>>); }`;
     write("asking.cpp", native(`ctx.ask("bank/1", Pay{}, std::chrono::minutes(1), Order{})`));
     write("quiet.cpp", native("(void)ctx"));
     const bank = `import type { Context } from "tandem";
