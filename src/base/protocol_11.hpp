@@ -10,15 +10,13 @@ namespace tandem::since {
 constexpr Protocol owned_producers = protocol_of_0_7;    // A producer belongs to the token that first used it.
 constexpr Protocol vouched_repeats = protocol_of_0_7;    // A repeat that cannot be compared needs its sender's word.
 constexpr Protocol queued_refusals = protocol_of_0_7;    // A shard keeps a producer's refusals for it, if it asks.
-constexpr Protocol told_late_replies = protocol_of_0_7;  // No reply that comes after its timeout is dropped untold.
+constexpr Protocol checked_open_asks = protocol_of_0_7;  // A deploy may not drop the handler that ends an open ask.
+constexpr Protocol ordered_keys = protocol_of_0_7;       // The refusal of a keyed line holds back those behind it.
 constexpr Protocol mail_while_held = protocol_of_0_7;    // A restored cluster takes an admin's inputs before it acts.
-constexpr Protocol flat_records = protocol_of_0_7;       // A small process runs in its one record.
 
 // What boxes send and store.
 constexpr Protocol compact_entries = protocol_of_0_7;    // An entry's events have their compact form.
 constexpr Protocol packed_frames = protocol_of_0_7;      // Lanes send each other peer::Packed.
-constexpr Protocol bundled_inputs = protocol_of_0_7;     // Inputs travel together, and share an answer.
-constexpr Protocol relieved_boxes = protocol_of_0_7;     // A slow box gives up work, and is not taken down.
 constexpr Protocol counted_work = protocol_of_0_7;       // Boxes report where their time and their bytes go.
 constexpr Protocol bases_at_upgrades = protocol_of_0_7;  // An upgrade ends once every copy has saved a new base.
 

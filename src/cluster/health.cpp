@@ -154,11 +154,6 @@ ProgramSurvey survey_programs(const Map& map) {
     return survey;
 }
 
-bool all_programs_know(const Map& map, Protocol protocol) {
-    const auto is_older = [&](const Box& box) { return box.serves() && box.equipment.protocol < protocol; };
-    return map.protocol >= protocol || std::ranges::none_of(map.boxes, is_older);
-}
-
 Health health_of(const Map& map) {
     const auto serving = static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::serves));
     const auto counted = static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::counts));

@@ -34,8 +34,6 @@ struct ProgramSurvey {
     std::vector<std::string> behind;  // The boxes that may serve again, and lack it.
 };
 ProgramSurvey survey_programs(const Map& map);
-// Whether every box that serves has a program for that protocol. Until the upgrade, any may go back at any time.
-bool all_programs_know(const Map& map, Protocol protocol);
 
 Health health_of(const Map& map);
 

@@ -43,7 +43,7 @@ void Calls::settle_line(const Call& call, const answer::Any& answer) {
 
 // A shard of protocol 10 goes on after a refused key, so there a line with a key leaves only behind settled ones.
 bool Calls::could_overtake_refused_key(const request::Input& input, const Caller& caller) const {
-    return input.has_key() && caller.batch_ && !speaks(since::vouched_repeats) &&
+    return input.has_key() && caller.batch_ && !speaks(since::ordered_keys) &&
            caller.batch_->has_open_line_to(input.process);
 }
 

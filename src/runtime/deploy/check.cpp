@@ -143,7 +143,7 @@ private:
         const ProcessType::Accepted& accepted = *type.find_accepted(message);
         const bool is_timeout = envelope_in(kept, Envelope::Kind::timeout).has_value();
         // A plain handler of the purpose cannot end the ask either.
-        const bool ends_ask = is_timeout && turn_.shard.protocol >= since::told_late_replies;
+        const bool ends_ask = is_timeout && turn_.shard.protocol >= since::checked_open_asks;
         if ((!accepted.is_only_for_asks && !ends_ask) || envelope_in(kept, Envelope::Kind::reply)) return std::nullopt;
         if (is_timeout) {
             if (type.is_purpose(accepted)) return std::nullopt;

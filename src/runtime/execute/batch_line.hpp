@@ -12,7 +12,7 @@ public:
     BatchLine(ShardState& shard, Endpoint gateway, const request::Input& input, const input_note::InBatch& note)
         : batches_(shard.batches), note_(note) {
         if (note.line == 0) return;
-        refusal_stops_others_ = input.has_key() && shard.protocol >= since::vouched_repeats;
+        refusal_stops_others_ = input.has_key() && shard.protocol >= since::ordered_keys;
         key_ = wire::Fixed64{hash64(input.process, hash64(wire::encode(gateway), note.batch))};
         if (note.after != 0 || note.is_resent) progress_ = batches_.find(key_);
     }
