@@ -17,6 +17,9 @@ The last two now cost a load only in a stall that is over twice as long as any o
 In [the simulator's 96 stalls](suspecting.md#measured), suspecting rightly cuts the loads from 74 to 6. Without it, running nothing on waking cuts them only from 81 to 74, and with it that gains nothing measurable.
 Code takes no time there, so those loads mostly follow stalls of links. Each of the two cures has a story that counts a load without it.
 
+On real processes, ten million meters ran on six boxes, one of which stopped for 120 ms every two seconds. Three runs had 0, 4 and 0 loads, and longest waits of 332 to 383 ms. The four were not traced, and fit a first stall that met a draft.
+`KnownBugHiccups.*` shows what is left.
+
 Decisions by the clock can still make a copy load again, if it ran ahead of the transcripts. None of the runs here counted such a load.
 
 ## Options

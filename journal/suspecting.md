@@ -59,6 +59,9 @@ The simulator shows what each rule gains alone. Nine boxes in three sites had 96
 The other rules matter only on full links or for a whole site. Switching off any one of them fails a story in `tests/simulation/hiccups_test.cpp`.
 After hiccups, a site's primaries were replaced in 55 to 59 ms, against 53 to 61 ms with none.
 
+On a calm cluster of six boxes with 4.1 million meters, a silent death cost clients 114, 115 and 102 ms, against 124, 96 and 92 ms before, in turn. Its shards answered again after 58 to 66 ms, against 56 to 62.
+But `may_only_stall` puts the map's verdict off from 154 to 180 ms until 527 to 568 ms, and the benchmark's `failover_ms` and `repair_ms` with it.
+
 One burst of 80 MB on links of 300 Mbit/s had cost 0.6.1 up to 33 take-downs and waits of 6 to over 40 s. In one run it now cost none, and a wait of 4.8 s. So did a box's return on half-full links, which 0.6.1 did not recover from.
 Those waits are still long because a client's box looks silent behind its full card, and the client moves from box to box.
 

@@ -63,6 +63,14 @@ TEST(Hiccups, AfterTheFirstCostNoTakeOverAndNoLoad) {
     }
 }
 
+TEST(KnownBugHiccups, TheFirstCostsNoLoadEither) {
+    Story story(three_near_sites(), {.cells = 100, .gap = 5ms});
+    story.workload.start();
+    story.cluster.run_for(1s);
+    hiccup(story.cluster, Stalled::links, 120ms);
+    EXPECT_EQ(story.cluster.loads(work::LoadCause::log_cut), 0);
+}
+
 TEST(Hiccups, ThatGrowLongerThanACalmClustersSilenceTakeNoBoxDown) {
     Story story(three_near_sites(), {.cells = 100, .gap = 15ms});
     story.workload.start();
