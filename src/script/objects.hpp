@@ -102,6 +102,7 @@ private:
     void house(Value object);
     void count_untyped(const Untyped& untyped);
     void describe(const Untyped& untyped, Extra& extra);
+    void require_separate_bytes() const;
     void give_ids();
     NotesByPath write_plain_fields(bool takes_notes);
     NotesByPath write(const Unit& unit, bool takes_notes);
@@ -127,6 +128,7 @@ private:
     bool had_plain_notes_ = false;
     NotesByPath plain_orders_;
     ObjectCounts counts_;
+    std::vector<Value> typed_arrays_;  // Among those.
     std::int64_t handler_ = 0;
     std::vector<std::pair<std::uint32_t, Value>> held_;
     NotesAtPath notes_of_held_;

@@ -28,6 +28,7 @@ bool Objects::count(const Written& written, bool is_in_constant) {
     ObjectCounts::Count& count = counts_[written.object];
     const bool is_first = count.times++ == 0;
     needs_notes_ |= !is_first;
+    if (is_first && program_.shapes[written.type].form == Form::typed_array) typed_arrays_.push_back(written.object);
     if (std::exchange(count.type, written.type) == written.type && !is_first) return false;
     if (written.is_wider)
         count_untyped(Untyped(program_, engine_, written.object, program_.shapes.field_names[written.type], false));
@@ -38,7 +39,9 @@ void Objects::count_untyped(const Untyped& untyped) {
     needs_notes_ = true;
     for (const Value object : untyped.objects()) {
         ObjectCounts::Count& count = counts_[object];
-        if (count.times++ == 0) count.type = no_type;
+        if (count.times++ != 0) continue;
+        count.type = no_type;
+        if (engine_.kind_of(object) >= engine_typed_array) typed_arrays_.push_back(object);
     }
 }
 
@@ -145,6 +148,23 @@ void Objects::hold(std::int64_t handler, std::vector<std::pair<std::uint32_t, Va
     }
 }
 
+// Each typed array is stored with bytes of its own, so a write to one would no longer show in the other.
+void Objects::require_separate_bytes() const {
+    if (typed_arrays_.size() < 2) return;
+    std::vector<std::pair<EngineAddress, std::size_t>> spans;
+    for (const Value array : typed_arrays_) {
+        const std::uint64_t bytes = engine_(tandem_engine_bytes_of, array);
+        if (const std::size_t size = bytes >> 32U; size != 0)
+            spans.emplace_back(static_cast<EngineAddress>(bytes), size);
+    }
+    std::ranges::sort(spans);
+    const auto overlap = [](const auto& one, const auto& next) { return one.first + one.second > next.first; };
+    if (std::ranges::adjacent_find(spans, overlap) == spans.end()) return;
+    throw Trap(
+        "two typed arrays that the process keeps share their bytes, as after subarray, but would be stored apart. Keep "
+        "a copy from slice, or keep the offsets");
+}
+
 void Objects::give_ids() {
     // An object that gains an id must gain it in each copy of the object that holds it. That one may be left only in
     // units that are not loaded, as after `store.set(key, { ...holder })`.
@@ -174,6 +194,7 @@ void Objects::give_ids() {
 void Objects::save() {
     const bool has_notes = needs_notes_ || !known_.empty();
     if (has_notes) give_ids();
+    require_separate_bytes();
     for (const auto& [object, holder] : homeless_) {
         const StoreKey key{static_cast<std::int64_t>(counts_.find(object).id), {}};
         loaded_.insert_or_assign(NoteStore::unit_name(NoteStore::untyped, key), Unit{nullptr, {}, holder});

@@ -49,6 +49,12 @@ const asInNode: Record<string, string> = {
         text = ctx.state((p) => { const it = p.heads[0] as typeof head & { self: { self: object } };
             return [Object.keys(it), it.cents, [...it.tags][0]!.charCodeAt(0), it.self === it.self.self].join(); })`,
     ),
+    "a typed array in two places, and parts of one that do not overlap": process(
+        "parts: Uint8Array[] = [];",
+        `ctx.state((p) => { const all = Uint8Array.of(1, 2, 3), head = all.subarray(0, 2); p.parts.push(head, all.subarray(2), all.subarray(1, 1), head); });
+        await meddle(); text = ctx.state((p) => p.parts.join(" "))`,
+        "this.parts[0]![0] = 9",
+    ),
     "a frozen object, and one with no prototype": process(
         "last?: Ticket; counts: Record<string, Int> = Object.create(null); said = '';",
         `ctx.state((p) => { p.last = Object.freeze(ticket); }); await meddle();
@@ -93,6 +99,10 @@ const parking: Record<string, [program: string, why: RegExp]> = {
             "const get = ((it: Ticket) => it).bind(null, ticket); ctx.state((p) => { p.last = get(); }); await meddle()",
         ),
         /a replay could not find it again/,
+    ],
+    "stores a typed array and a view of it": [
+        process("whole = new Uint8Array(4); tail = new Store<Int, Uint8Array>();", "ctx.state((p) => { p.tail.set(1, p.whole.subarray(3)); })"),
+        /share their bytes, as after subarray/,
     ],
     "gets an object of a class": [
         `class Free { seat = ""; price = 0 } ${process("", "text = ctx.state((): Ticket => new Free()).seat")}`,
