@@ -56,6 +56,13 @@ void erase_within(NotesByPath& notes, const std::string& path) {
     std::erase_if(notes, [&](const auto& each) { return each.first == path || each.first.starts_with(path + "."); });
 }
 
+void doubt_undeclared_fields(NotesAtPath& noted) {
+    for (Extra& extra : noted.extras) {
+        extra.may_be_stale =
+            !extra.undeclared.empty() && std::ranges::binary_search(noted.ids, extra.place, {}, &PlacedId::place);
+    }
+}
+
 // A hook may take the state of a module of 0.6.1, whose notes had only the orders.
 void widen_key_orders(Store& notes) {
     using Orders = std::tuple<decltype(NotesAtPath::orders), decltype(NotesAtPath::objects)>;
@@ -157,7 +164,7 @@ void Layout::adopt(State& state, Store& notes, std::string_view saved) const {
     }
     if (!notes.entries.empty()) {
         move_between_maps_and_stores(kept, saved);
-        forget_dropped_fields(state, kept);
+        revise_units(state, kept);
         require_same_enumerators(kept);
     }
     if (!orders.empty()) set_orders(kept, orders);
@@ -199,8 +206,8 @@ void Layout::move_between_maps_and_stores(NoteStore notes, std::string_view save
     notes.keep(NoteStore::plain_fields, plain.paths);
 }
 
-// Otherwise a later field of the same name would inherit their notes.
-void Layout::forget_dropped_fields(const State& state, NoteStore notes) const {
+// It forgets dropped fields, since a later field of the same name would inherit their notes.
+void Layout::revise_units(const State& state, NoteStore notes) const {
     std::map<std::pair<TypeId, std::string>, bool> is_dropped;
     for (const std::string& unit : notes.units()) {
         const std::string_view name = NoteStore::store_of(unit);
@@ -216,6 +223,7 @@ void Layout::forget_dropped_fields(const State& state, NoteStore notes) const {
         if (name.empty()) {
             for (const Store& each : state.stores) erase_within(its, "." + *each.name);
         }
+        for (auto& [path, noted] : its) doubt_undeclared_fields(noted);
         notes.keep(unit, its);
     }
 }

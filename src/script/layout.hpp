@@ -30,7 +30,7 @@ private:
     [[nodiscard]] std::string encode(const EarlierOrders& orders) const;
     [[nodiscard]] EarlierOrders resolve(std::string_view encoded) const;
     void move_between_maps_and_stores(NoteStore notes, std::string_view saved) const;
-    void forget_dropped_fields(const State& state, NoteStore notes) const;
+    void revise_units(const State& state, NoteStore notes) const;
 
     const Shapes* shapes_;
     const OwnTypes* own_;

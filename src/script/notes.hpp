@@ -27,8 +27,9 @@ struct Extra {
     std::string undeclared;     // The fields that its type lacks. See untyped.hpp.
     std::vector<ObjectId> ids;  // Within those.
     bool has_numbers = false;   // Likewise. A number may be a member of an enum.
+    bool may_be_stale = false;  // A deploy may have converted or dropped those fields in a copy of a wider type.
 };
-TANDEM_FIELDS(Extra, place, traits, constant, undeclared, ids, has_numbers)
+TANDEM_FIELDS(Extra, place, traits, constant, undeclared, ids, has_numbers, may_be_stale)
 
 struct NotesAtPath {
     std::vector<std::vector<std::string>> orders;

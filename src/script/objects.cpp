@@ -62,12 +62,17 @@ void Objects::read_plain_fields(Value process) {
 // Null if there is no such unit.
 const Objects::Unit* Objects::load(const std::string& name) {
     if (const auto found = loaded_.find(name); found != loaded_.end()) return &found->second;
+    const auto add = [&](Unit unit) {
+        const Unit* const added = &loaded_.try_emplace(name, std::move(unit)).first->second;
+        if (process_ != undefined) unsurveyed_.push_back(added);
+        return added;
+    };
     Notes notes(notes_.find(name));
     if (NoteStore::store_of(name) == NoteStore::untyped) {
         if (notes.paths.empty()) return nullptr;
         const Value holder = engine_(tandem_engine_new_object, undefined);
         add_untyped_fields(notes.paths[""].extras.at(0), holder);
-        return &loaded_.try_emplace(name, Unit{nullptr, {}, holder}).first->second;
+        return add({nullptr, {}, holder});
     }
     Store* const store = state_->find_store(NoteStore::store_of(name));
     if (store == nullptr) return nullptr;
@@ -75,7 +80,7 @@ const Objects::Unit* Objects::load(const std::string& name) {
     if (entry == store->entries.end()) return nullptr;
     const Value value = ValueReader(program_.shapes, entry->second, engine_, notes.start(), this)
                             .read_whole(program_.shapes[store->type].type.parts[1].type);
-    return &loaded_.try_emplace(name, Unit{store, entry->first, value, !notes.paths.empty()}).first->second;
+    return add({store, entry->first, value, !notes.paths.empty()});
 }
 
 Value Objects::get(Store& store, const StoreKey& key) {
@@ -141,7 +146,8 @@ Objects::Known& Objects::know(ObjectId id, const Known& known) {
 
 Value Objects::find_read(ObjectId id, TypeId type) {
     const auto found = known_.find(id);
-    return found == known_.end() || found->second.type != type ? undefined : engine_.keep(found->second.object);
+    if (found == known_.end() || found->second.type != type || doubts_.contains(id)) return undefined;
+    return engine_.keep(found->second.object);
 }
 
 Value Objects::meet(Notes::Cursor::Noted noted, TypeId type, Value fresh) {
@@ -155,9 +161,13 @@ Value Objects::meet(Notes::Cursor::Noted noted, TypeId type, Value fresh) {
     }
     if (noted.id == 0) return fresh;
     const auto found = known_.find(noted.id);
+    if (noted.extra != nullptr && noted.extra->may_be_stale && (found == known_.end() || !found->second.type))
+        doubt(noted.id, type, fresh);
     if (found == known_.end()) return know(noted.id, {fresh, type}).object;
     Known& known = found->second;
     if (known.type) {
+        if (const auto doubts = doubts_.find(noted.id); doubts != doubts_.end())
+            check_doubts(doubts->second, known.object, type, fresh);
         add_new_fields(known.object, type, fresh);
     } else {
         fill(engine_, known.object, Contents(engine_, fresh));
@@ -189,16 +199,68 @@ void Objects::add_new_fields(Value object, TypeId type, Value fresh) {
     if (!edit.added.empty()) std::ignore = apply(engine_, edit, object);
 }
 
+void Objects::doubt(ObjectId id, TypeId type, Value object) {
+    const std::vector<Value> parts = Contents(engine_, object).parts;
+    for (std::size_t place = 0; place < parts.size(); place += 2) {
+        if (std::ranges::count(program_.shapes.field_names[type], static_cast<EngineName>(parts[place])) == 0)
+            doubts_[id].emplace(parts[place], false);
+    }
+}
+
+// All copies of an object were alike before the deploy. So one whose type declares a field has its converted value,
+// and if none does, one that lacks the field shows that it was dropped.
+void Objects::check_doubts(Doubts& doubts, Value object, TypeId type, Value fresh) {
+    const Contents copy(engine_, fresh);
+    if (copy.kind != engine_object) return;
+    std::unordered_map<Value, Value> values;
+    for (std::size_t place = 0; place < copy.parts.size(); place += 2)
+        values.emplace(copy.parts[place], copy.parts[place + 1]);
+    Edit edit{.traits = engine_(tandem_engine_traits_of, object)};
+    const bool is_record = program_.shapes[type].form == Form::record;
+    for (auto& [key, is_lacked] : doubts) {
+        const auto value = values.find(key);
+        is_lacked |= value == values.end();
+        const bool is_declared =
+            is_record || std::ranges::count(program_.shapes.field_names[type], static_cast<EngineName>(key)) != 0;
+        if (is_declared && value != values.end()) edit.added.insert(edit.added.end(), {key, value->second});
+    }
+    for (std::size_t place = 0; place < edit.added.size(); place += 2) doubts.erase(edit.added[place]);
+    if (!edit.added.empty()) std::ignore = apply(engine_, edit, object);
+}
+
+// The entries of one Store nearly always have the object as one type, and all of them may be more than an event can
+// load.
+void Objects::load_witnesses(ObjectId id) {
+    constexpr std::size_t most_of_one_store = 64;
+    std::map<std::string, std::size_t> loads;
+    for (const std::string& name : unloaded_units_of(id)) {
+        if (doubts_.at(id).empty()) return;
+        const std::string store(NoteStore::store_of(name));
+        if (store != NoteStore::untyped && ++loads[store] <= most_of_one_store) load(name);
+    }
+}
+
 // Ends a load, before any script sees what it has brought.
 void Objects::settle() {
     // NOLINTNEXTLINE(modernize-loop-convert): The list grows.
     for (std::size_t next = 0; next < unsettled_.size(); ++next) {
-        const Known& known = known_.at(unsettled_[next]);
-        if (known.type || process_ != undefined) continue;
+        const ObjectId id = unsettled_[next];
+        const Known& known = known_.at(id);
         // Only a typed copy is converted by a deploy.
-        for (const std::string& name : unloaded_units_of(unsettled_[next])) {
-            if (!known.type) load(name);
+        if (!known.type && process_ == undefined) {
+            for (const std::string& name : unloaded_units_of(id)) {
+                if (!known.type) load(name);
+            }
         }
+        if (doubts_.contains(id)) load_witnesses(id);
+    }
+    for (const auto& [id, doubts] : std::exchange(doubts_, {})) {
+        const Value object = known_.at(id).object;
+        Edit edit{.traits = engine_(tandem_engine_traits_of, object)};
+        for (const auto& [key, is_lacked] : doubts) {
+            if (is_lacked) edit.removed.push_back(key);
+        }
+        if (!edit.removed.empty()) std::ignore = apply(engine_, edit, object);
     }
     for (const ObjectId id : std::exchange(unsettled_, {})) {
         if (lies_elsewhere(id)) watch(id);

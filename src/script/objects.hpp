@@ -74,6 +74,8 @@ private:
         std::optional<TypeId> type;  // Of the copy that has filled it. An untyped copy gives way to any typed one.
         bool is_empty = false;       // No copy has filled it.
     };
+    // For each undeclared field that may be stale: whether another copy of its object lacks it.
+    using Doubts = std::map<Value, bool>;
     struct Unit {
         Store* store;  // Null if it has no type.
         StoreKey key;
@@ -95,6 +97,9 @@ private:
     Known& know(ObjectId id, const Known& known);
     void add_untyped_fields(const Extra& extra, Value object);
     void add_new_fields(Value object, TypeId type, Value fresh);
+    void doubt(ObjectId id, TypeId type, Value object);
+    void check_doubts(Doubts& doubts, Value object, TypeId type, Value fresh);
+    void load_witnesses(ObjectId id);
     void settle();
     void watch(ObjectId id);
     void rescue(const std::string& name);
@@ -120,6 +125,8 @@ private:
     std::map<ObjectId, Known> known_;
     std::unordered_map<Value, ObjectId> ids_;
     std::vector<ObjectId> unsettled_;
+    std::map<ObjectId, Doubts> doubts_;    // Of some of those.
+    std::vector<const Unit*> unsurveyed_;  // Loaded since the survey began.
     // Each object that also lies in a unit which is not loaded, and all within it that has no id.
     std::vector<Watched> watched_;
     std::unordered_map<Value, ObjectId> owners_;  // Of those within.

@@ -89,11 +89,9 @@ NotesByPath Objects::write(const Unit& unit, bool takes_notes) {
 }
 
 void Objects::pull_in(ObjectId id) {
-    for (const std::string& name : unloaded_units_of(id)) {
-        const Unit* const unit = load(name);
-        if (unit != nullptr && process_ != undefined) write(*unit, /*takes_notes=*/false);
-    }
+    for (const std::string& name : unloaded_units_of(id)) load(name);
     settle();
+    for (const Unit* const unit : std::exchange(unsurveyed_, {})) write(*unit, /*takes_notes=*/false);
 }
 
 void Objects::survey(Value process) {

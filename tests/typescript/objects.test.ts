@@ -101,7 +101,10 @@ const parking: Record<string, [program: string, why: RegExp]> = {
         /a replay could not find it again/,
     ],
     "stores a typed array and a view of it": [
-        process("whole = new Uint8Array(4); tail = new Store<Int, Uint8Array>();", "ctx.state((p) => { p.tail.set(1, p.whole.subarray(3)); })"),
+        process(
+            "whole = new Uint8Array(4); tail = new Store<Int, Uint8Array>();",
+            "ctx.state((p) => { p.tail.set(1, p.whole.subarray(3)); })",
+        ),
         /share their bytes, as after subarray/,
     ],
     "gets an object of a class": [
@@ -298,6 +301,30 @@ await describe("objects", { concurrency: 3 }, () => {
                 assert.deepEqual(await textsAfterTheWait(cluster), [
                     '{"id":"a","tries":5,"log":{"steps":["new","paid"]}}',
                 ]);
+            });
+        });
+    }
+
+    for (const [where, first] of Object.entries({ "a field": "p.last", "a Store": "p.heads.get(99)" })) {
+        test(`are converted, and lose a dropped field, though ${where} has them as a narrower type`, () => {
+            const program = (fields: string, values: string, last: string): string =>
+                `interface Order { id: string; ${fields} }
+                ${process(
+                    "last?: { id: string }; heads = new Store<Int, { id: string }>(); orders = new Store<Int, Order>();",
+                    `text = ctx.state((p) => [${first}, p.orders.get(1), p.heads.get(98)].map((it) =>
+                        JSON.stringify(it, (_, part: unknown) => typeof part === "bigint" ? part + "n" : part)).join(" "))`,
+                    `const it = { id: "a", ${values}, own: 7 }; this.orders.set(1, it); ${last}
+                    for (let n = 0; n < 100; n++) this.heads.set(n, it)`,
+                )}`;
+            const last = first === "p.last" ? "this.last = it;" : "";
+            const earlier = program("card: string; n: Int; all: Int[]", `card: "4111", n: 1, all: [2]`, last);
+            return withCluster(earlier, async (cluster) => {
+                await cluster.call("p/1", "Meddle");
+                await cluster.deploy(await build(program("n: bigint; all: bigint[]", "n: 1n, all: [2n]", last)), [
+                    "Order.card",
+                ]);
+                const text = Array<string>(3).fill('{"id":"a","n":"1n","all":["2n"],"own":7}').join(" ");
+                for (let n = 0; n < 2; n++) assert.deepEqual(await cluster.call("p/1", "Go"), { text });
             });
         });
     }

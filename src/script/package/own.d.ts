@@ -37,6 +37,7 @@ export interface Extra {
     undeclared: Uint8Array;
     ids: Uint[];
     hasNumbers: boolean;
+    mayBeStale: boolean;
 }
 
 export interface NotesAtPath {

@@ -59,12 +59,12 @@ ShopVersion shop_with_narrow_field(const std::string& field, const std::string& 
             "const order = { id: 'a', " + value + " }; this.orders.set(1, order); this.latest = order;", check};
 }
 
-TEST(KnownBugNarrowerPlace, LetsADeployConvertAField) {
+TEST(NarrowerPlace, LetsADeployConvertAField) {
     expect_check_after_deploy(shop_with_narrow_field("cents: Int", "cents: 5", "true"),
                               shop_with_narrow_field("cents: bigint", "cents: 5n", "this.orders.get(1)!.cents === 5n"));
 }
 
-TEST(KnownBugNarrowerPlace, LetsADeployDropAField) {
+TEST(NarrowerPlace, LetsADeployDropAField) {
     expect_check_after_deploy(shop_with_narrow_field("card: string", "card: '4111'", "true"),
                               shop_with_narrow_field("", "", "!('card' in this.orders.get(1)!)"), "Order.card");
 }
