@@ -255,13 +255,21 @@ TEST(WorkLimit, AllowsALargeListToBeStoredAfterEachWait) {
 }
 
 // Each typed array is stored with bytes of its own.
-TEST(KnownBugTypedArray, ThatIsAViewOfAnotherSharesItsBytes) {
-    const std::string body = R"(
-        ctx.state((shop) => { shop.head = shop.whole.subarray(0, 2); });
-        await ctx.sleep(1);
-        ctx.state((shop) => { shop.whole[0] = 9; shop.outcome = "ended as " + shop.head[0]; });)";
-    const std::string fields = "whole = new Uint8Array(4); head = new Uint8Array(0); outcome = '';";
-    EXPECT_THAT(inspect_shop_after(fields, body, "", "ended as"), prints("ended as 9"));
+TEST(TypedArray, ThatIsAViewOfAnotherIsNoCopyInSilence) {
+    const TempFolder folder;
+    const std::string source = R"(
+        import type { Context } from "tandem";
+        interface Buy {}
+        export class Shop {
+            whole = new Uint8Array(4);
+            head = new Uint8Array(0);
+            onBuy(ctx: Context, _: Buy) { this.head = this.whole.subarray(0, 2); }
+        })";
+    TestCluster cluster({.module = build(folder, "shop", source), .boxes = 3});
+    std::ignore = cluster.tandem({"send", "shop/1", "Buy", "{}"});  // It may hear that the process has parked.
+    EXPECT_TRUE(eventually([&] {
+        return testing::Value(cluster.tandem({"inspect", "shop/1"}), prints("share their bytes"));
+    }));
 }
 
 }  // namespace
