@@ -62,8 +62,8 @@ void Objects::read_plain_fields(Value process) {
 // Null if there is no such unit.
 const Objects::Unit* Objects::load(const std::string& name) {
     if (const auto found = loaded_.find(name); found != loaded_.end()) return &found->second;
-    const auto add = [&](Unit unit) {
-        const Unit* const added = &loaded_.try_emplace(name, std::move(unit)).first->second;
+    const auto add = [&](const Unit& unit) {
+        const Unit* const added = &loaded_.try_emplace(name, unit).first->second;
         if (process_ != undefined) unsurveyed_.push_back(added);
         return added;
     };
