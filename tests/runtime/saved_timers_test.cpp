@@ -59,6 +59,20 @@ TEST(SavedTimers, AgreeWithAMapWhileTheirSetsShareMessages) {
     EXPECT_GT(shared, 1000U);
 }
 
+TEST(SavedTimers, ShareNoMessageThatOnlyAnotherSetHas) {
+    const auto timer = [](std::uint64_t id) { return TimerKey{WallTime(Duration(id)), id}; };
+    TimerSet::Annexes annexes;
+    TimerSet with_secret;
+    TimerSet without;
+    with_secret.add(timer(1), "watchdog");
+    with_secret.add(timer(2), "secret");
+    without.add(timer(3), "watchdog");
+    for (TimerSet* const set : {&with_secret, &without}) set->share_annex(annexes);
+    annexes = {};
+    EXPECT_NE(with_secret.own_annex_bytes(), 0);
+    EXPECT_NE(without.own_annex_bytes(), 0);
+}
+
 // Such a set would be saved with the wrong count, and its process could then never wake.
 TEST(SavedTimers, AreRefusedIfTwoDeadlinesHaveOneId) {
     using namespace std::chrono_literals;

@@ -193,6 +193,7 @@ void Residency::look_at_awake(RecordStore& store, WallTime now) {
     constexpr std::size_t most = 8192;
     constexpr std::size_t most_bytes = limits::mib;  // About two milliseconds of work.
     const ProcessTable& table = shard_.processes;
+    annexes_.drop_unused();
     if (is_short_of_memory(store)) unsettle_all();
     const Duration passed = std::clamp(now - std::exchange(looked_at_, now), Duration{}, lap);
     const std::size_t count = table.unsettled_count();

@@ -25,7 +25,10 @@ public:
     bool rest_if_idle(std::size_t place, RecordStore& store);
 
     // Old runs may hold earlier records of a process that has been erased.
-    void note_erasure() { has_erased_ = true; }
+    void note_erasure() {
+        has_erased_ = true;
+        annexes_ = {};
+    }
     [[nodiscard]] bool must_purge() const { return has_erased_ || purge_ != Purge::none; }
     // With each snapshot, since an erasure ends with one.
     void begin_purge();

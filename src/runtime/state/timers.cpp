@@ -40,19 +40,27 @@ TimerSet::More& TimerSet::own_more() {
     return *annex.more;
 }
 
+void TimerSet::Annexes::drop_unused() {
+    for (boost::intrusive_ptr<Annex>& known : known_) {
+        if (known && known->use_count() == 1) known.reset();
+    }
+}
+
+// Free slots must be alike too, or this set would keep another process's message after that was erased.
 bool TimerSet::could_use(const Annex& other) const {
-    const auto fits = [&](std::size_t slot) {
-        return keys_[slot].id == 0 || same_bytes(annex_->messages[slot], other.messages[slot]);
-    };
-    return other.clock_stepped == annex_->clock_stepped && fits(0) && fits(1);
+    return other.clock_stepped == annex_->clock_stepped && same_bytes(annex_->messages[0], other.messages[0]) &&
+           same_bytes(annex_->messages[1], other.messages[1]);
 }
 
 void TimerSet::share_annex(Annexes& annexes) {
-    constexpr std::size_t longest_shared = 64;  // The list keeps an annex after its last set has gone.
+    constexpr std::size_t longest_shared = 64;  // Longer ones are seldom alike, and count for their process.
     if (empty()) annex_.reset();
     if (!annex_ || annex_->use_count() != 1) return;
     if (annex_->more && annex_->more->due_by_id.empty()) annex_->more.reset();
     if (annex_->more || annex_->third.id != 0) return;
+    for (std::size_t slot = 0; slot < slots; ++slot) {
+        if (key_in(slot).id == 0) std::string().swap(annex_->messages[slot]);
+    }
     for (const boost::intrusive_ptr<Annex>& known : annexes.known_) {
         if (!known || !could_use(*known)) continue;
         annex_ = known;

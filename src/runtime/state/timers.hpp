@@ -49,6 +49,11 @@ public:
 
     // The annexes that a shard's sets are offered.
     class Annexes {
+    public:
+        // Those that no set has any more, whose messages may be of a process that has gone.
+        void drop_unused();
+
+    private:
         friend TimerSet;
         std::array<boost::intrusive_ptr<Annex>, 8> known_;
     };
