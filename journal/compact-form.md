@@ -4,7 +4,7 @@
 Half of those bytes are the log, which goes to four members, a quarter are the spares' snapshots, and a fifth are messages and inputs on their way to a primary.
 
 **The decision.** One form, which knows nothing of users' messages, compresses entries and the frames between lanes (`src/protocol/compact`, and `docs/formats.md` for the bytes).
-It halves neither by itself, and the target of 100 bytes is **not met**. What is left is listed at the end.
+It nearly halves the bytes, so the target of 100 is **not met**. What is left is listed at the end.
 
 ## The floor
 
@@ -54,6 +54,8 @@ Snapshots fall with the log, since a lane may write only two thirds as much of t
 
 - An entry of under 4 KiB stays with LZ4, and a longer one needs a gain of a quarter.
 - Frames are packed only in a cluster with several zones. In one zone, 0.3 µs for a frame is dearer than its 40 bytes. Between sites the links are narrow, and are paid for by the byte.
+
+On 24 machines in three sites, with both limits, an event took 157 bytes in place of 293, and 94 in place of 205 in the storm's second ([the table](where-the-time-goes.md)). Later runs took 159 to 179, and 83 to 92. A box's lanes took 0.67 cores in place of 0.46.
 
 ## Wrong guesses
 

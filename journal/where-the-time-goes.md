@@ -3,7 +3,7 @@
 **The question.** When a site dies in a storm among 41 million processes, how long does an ordinary reading wait, and for what?
 One machine cannot answer it: its links cost nothing, its boxes are short of cores together, and it has no room for the real rate.
 
-**The answer.** The limit is 0.16 s, and the target 1 s. 0.6.1 took 20 s. With the first changes of 0.7.0 the storm cost 2.7 s, but the rebuilding that follows it cost 9.2 s.
+**The answer.** The limit is 0.16 s, and the target 1 s. 0.6.1 took 20 s on busy machines and 5.2 s on calmer ones. With the first changes of 0.7.0 the storm costs 1.4 to 2.7 s, but the rebuilding that follows it cost 2.9, 8.4 and 9.2 s.
 Boxes are no longer full. **What is left is the tail:** a machine that loses cores to other tenants keeps its primaries, and they take in less than arrives.
 
 ## Method
@@ -59,6 +59,37 @@ The first column's machines lost twice as many cores before the storm as the sec
 5. **Flat records halved the nodes' time,** and half of the survivors had drained the storm in 1 s. The lanes then take two thirds as much as the nodes.
 
 So the next steps are an order of work within a box, allowances that do not collapse, primaries that leave a short box, and one longer beat.
+
+## Again, with relief during the rebuilding
+
+After the third run, a lane that was only fetching or waking spares was allowed to take over from a short box ([suspecting](suspecting.md)). These ran in this order on another 24 machines, with 0.6.1 unpatched, so it has no counters. All audits passed.
+
+| | 9b30d613 | 0.6.1 | 9b30d613 |
+|---|---|---|---|
+| **Longest wait of an ordinary reading, s** | **2.9** | **5.2** | **8.4** |
+| It was due at, s | 15.3 | 0.5 | 12.1 |
+| Longest wait of one that was due in the first 10 s | 1.8 | 5.2 | 1.4 |
+| Before the storm: p50; p99, ms | 129; 233 | 143; 319 | 135; 229 |
+| Until 90% had drained: p50; p99, ms | 328; 1,114 | 344; 2,228 | 229; 688 |
+| Readings that fall due wait under 1 s, by the load's parts, s | 1.5; 1.6; 1.6 | 5.0; 5.1; 5.1 | 1.0; 1.0; 1.1 |
+| Primaries are taken over, s | 0.5; 0.6; 0.6 | | 0.5; 0.6; 0.6 |
+| Inputs wait under 150 ms at primaries, s | 1.4; 2.4; 3.8 | | 1.0; 3.3; 3.3 |
+| No copy is loading, s | 26; 37; 43 | | 28; 34; 35 |
+| Up to the 90%: computing; sending; disk; stolen; idle, % | 35; 25; 3; 10; 27 | 40; 26; 4; 6; 24 | 34; 26; 4; 6; 30 |
+| Bytes for an event: calm; in the storm's second | 169; 83 | | 179; 83 |
+| A calm box's device: MB and packets a second | 55; 15,700 | 96; 15,400 | 57; 15,600 |
+| Copies loaded before the storm; sound boxes taken down | 0; 0 | Not counted; 3 | 0; 0 |
+| Hand-overs: before the storm; in the 20 s after it | 0; 141 | | 38; 103 |
+| The box that the slowest reading awaited: stolen cores; idle | 0.9; 1.7 | | 3.5; 1.0 |
+
+**The worst run is no better than 0.6.1's on the same machines.** The storm itself now costs a third as much. But in all three runs with cheaper moves, the longest wait began 12 to 15 s after the storm, when every shard is given a new spare while the old ones are still waking.
+The relief was our guess at a cure, and it was not enough: the box that had lost 3.5 cores still led six shards, and their commits and transcripts were over a second late.
+
+**What stands in the way,** in the order to try:
+
+1. The rebuilding starts 10 s after a loss, whatever the load, and a busy source does not slow a copy. It should wait for the spares that are waking, and give way to readings.
+2. A short box keeps primaries, and its allowance halves beside an idle core.
+3. The kernel and the tunnel take a quarter of each machine, for 15,000 packets a second.
 
 ## A run that failed
 
