@@ -55,6 +55,34 @@ TEST_F(Commands, ThatShard0DecidesReachNoOtherShardIfItRefuses) {
     EXPECT_EQ(outcome, "donedone");
 }
 
+TEST_F(Commands, ThatNeedShard0ReachNoOtherShardWhileItIsSilent) {
+    const auto given_beside_a_silent_shard_0 = [&](bool needs_shard_0) {
+        Rig three({}, 3);
+        outcome.clear();
+        gateway::command_shards(
+            three.dispatcher.calls(),
+            {.request = request::PutConsumer{},
+             .consent = consent,
+             .shard_0_decides = true,
+             .needs_shard_0 = needs_shard_0},
+            [](ShardId, const auto&) {}, [this](const auto& silent) { outcome = silent.empty() ? "done" : "unknown"; });
+        int given = 0;
+        for (int step = 0; step < 200 && outcome.empty(); ++step) {
+            for (const SentRequest& each : three.sent()) {
+                if (each.shard == 0 || !each.is<request::Fenced>()) continue;
+                const bool is_given = each.as<request::Fenced>().fence.has_value();
+                given += is_given ? 1 : 0;
+                is_given ? three.answer(each.id, answer::Done{}) : three.answer(each.id, Fence{3});
+            }
+            three.pass(std::chrono::milliseconds(100));
+        }
+        EXPECT_EQ(outcome, "unknown");
+        return given;
+    };
+    EXPECT_EQ(given_beside_a_silent_shard_0(false), 2);
+    EXPECT_EQ(given_beside_a_silent_shard_0(true), 0);
+}
+
 TEST_F(Commands, AreNotGivenOnceTheirCallerHasLeft) {
     caller_waits = false;
     forget();

@@ -15,6 +15,7 @@ struct SentRequest {
     request::Any request;
     InputNotes notes;
     RequestKind kind{};
+    ShardId shard = 0;
 
     template <class Kind>
     [[nodiscard]] bool is() const {
@@ -71,6 +72,7 @@ public:
             wire::read_frame<request::Any>(payload, [&](const auto& kind) { requests.push_back({frame.id, kind}); });
             requests.back().notes.read(payload.rest());
             requests.back().kind = frame.kind;
+            requests.back().shard = frame.shard;
         });
         return requests;
     }

@@ -100,6 +100,16 @@ TEST(Hiccups, DoNotDelayTheTakeOverFromASilentSite) {
     EXPECT_LT(time_to_replace_a_site(3), time_to_replace_a_site(0) + 20ms);
 }
 
+TEST(Hiccups, FourInARowLeaveTheTakeOverFromASilentSiteUnder80Ms) {
+    Story story(three_near_sites(), {.cells = 100, .gap = 5ms});
+    story.workload.start();
+    story.cluster.run_for(1s);
+    for (int round = 0; round < 4; ++round) hiccup(story.cluster, Stalled::box, 120ms);
+    const BoxId primary = story.member(0);
+    const auto site = static_cast<BoxId>(primary % 3);
+    EXPECT_LT(time_to_replace_primary(story, {site, static_cast<BoxId>(site + 3), static_cast<BoxId>(site + 6)}), 80ms);
+}
+
 TEST(Hiccups, AreForgottenAndADeathIsThenNoticedAsQuicklyAsEver) {
     Story story(with_spares(2, with_boxes(5)), busy);
     for (int round = 0; round < 4; ++round) hiccup(story.cluster, Stalled::box, 150ms);

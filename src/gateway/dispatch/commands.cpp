@@ -82,6 +82,7 @@ private:
 
     void give_command() {
         if (command_.is_outdated && command_.is_outdated()) return finish();
+        if (command_.needs_shard_0 && std::ranges::count(silent_, 0) != 0) return finish();
         // A shard may have split while the client was asked.
         if (std::ranges::any_of(fences_, [&](const auto& each) { return heirs_of(each.first).size() > 1; }))
             return renew_fences();

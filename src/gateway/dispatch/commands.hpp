@@ -18,6 +18,7 @@ struct Command {
     // The others get it only after shard 0, and not if that refuses. Racing commands could else each win on some
     // shards.
     bool shard_0_decides = false;
+    bool needs_shard_0 = false;  // Nor do they get it if shard 0 is silent.
 };
 
 using OnShardsAnswer = std::function<void(ShardId, const answer::Any&)>;

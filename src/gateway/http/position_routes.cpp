@@ -62,7 +62,8 @@ void ask_for_position(Calls& calls, const Reply& reply, const request::Any& requ
                     .subject = raise->to.producer,
                     .consent = consent,
                     .is_outdated = is_outdated,
-                    .shard_0_decides = own != nullptr},
+                    .shard_0_decides = own != nullptr,
+                    .needs_shard_0 = own != nullptr},
                    on_answer, on_end);
 }
 

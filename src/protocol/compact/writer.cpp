@@ -28,7 +28,7 @@ std::uint64_t top_bits_of(const char* piece, std::size_t length) {
     std::uint64_t bits = 0;
     for (std::size_t at = 0; at < length; at += sizeof(__m128i))
         bits |= static_cast<std::uint64_t>(_mm_movemask_epi8(word_at<__m128i>(piece + at))) << at;
-    return bits << (longest_pattern - length);
+    return bits << (longest_pattern - length) % longest_pattern;  // Those beyond the piece fall out.
 }
 
 template <class Bytes>
