@@ -212,6 +212,7 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Checking the tests that changed for 0.6.1](checking-the-changed-tests-of-0.6.1.md)
 - [Checking the fixes of 0.6.1](checking-the-fixes-of-0.6.1.md)
 - [What 0.6.1 gives back of the promises](promises-of-0.6.1.md)
+- [Checking the changes and the changed tests of 0.7.0](checking-the-changed-tests-of-0.7.0.md)
 
 ## Bugs that 0.5.1 fixes
 
