@@ -205,3 +205,6 @@ It ran 1,444 cases in 89 s on six cores of the loaded machine, with nothing to c
 A test of the command line also ran for minutes, because its scripted box sent refusals with no content type, and the client retried them as a proxy's. It now takes 0.2 s.
 
 Still open: cluster tests share one disk, whose stalls can fail a test that has a time limit. Tests with no fault could keep their data in memory, and the gate could record the disk's sync times beside each failure.
+
+The first whole run after these changes took 23:32 at 8e0a7293, with half of the objects and none of the linter's verdicts cached. The pool took 10:39 and the cluster tests 12:52, and no test failed.
+**The aim of 15 minutes is missed:** the cluster tests alone leave two minutes for everything else.
