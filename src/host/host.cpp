@@ -67,8 +67,9 @@ int run_host(const BoxConfig& config, const std::filesystem::path& data) {
     os::create_folder(data);
     const os::File lock = os::lock_folder(data);  // Before the control plane, which clears etcd's files.
     Control control(config, data, listener);
+    CoreWatch cores;
     std::list<LaneThread> lanes;
-    for (LaneId lane = 0; lane < config.lanes; ++lane) lanes.emplace_back(config, lane, data, listener, control);
+    for (LaneId lane = 0; lane < config.lanes; ++lane) lanes.emplace_back(config, lane, data, listener, control, cores);
     control.start([&](const MapPtr& map) {
         for (LaneThread& lane : lanes) lane.post(map);
     });

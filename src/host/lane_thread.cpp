@@ -40,10 +40,11 @@ Tuning tuning_for(const BoxConfig& config) {
 }  // namespace
 
 LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem::path& data, net::Listener& listener,
-                       Control& control)
+                       Control& control, CoreWatch& core_watch)
     : id_(id),
       box_name_(config.boxes[config.self].name),
       control_(control),
+      core_watch_(core_watch),
       folder_(storage::lane_folder(data, id)),
       spill_({.file = os::spill_file_in(folder_)}),
       store_({folder_,
@@ -355,6 +356,17 @@ void LaneThread::report_work() {
     control_.work().report(id_, seen);
 }
 
+void LaneThread::measure_room() {
+    static_assert(LoadMeter::interval == Cores::look_interval);
+    const work::By<work::Task>& task_us = nodes_.read_task_us();
+    const Duration upkeep(task_us[work::Task::loading] + task_us[work::Task::replaying] + task_us[work::Task::saving]);
+    const auto waited = os::times_of_thread(::gettid()).value_or(os::ThreadTimes{}).waited_for_a_core;
+    const auto before = std::exchange(measured_, {now_, waited, upkeep});
+    core_watch_.add_upkeep(upkeep - before.upkeep);
+    const auto waiting_percent = 100 * (waited - before.waited_for_a_core) / (now_ - before.at);
+    lane_.on_cores(core_watch_.latest(), static_cast<std::uint32_t>(std::clamp<std::int64_t>(waiting_percent, 0, 100)));
+}
+
 void LaneThread::report() {
     if (auto report = lane_.take_report()) {
         report->disk_stall = store_.unsynced_age(now_);
@@ -366,6 +378,7 @@ void LaneThread::report() {
         nodes_.share_out_memory();
         load_meter_.look(lane_.look_at_led_shards(), store_.unsynced_age(now_), now_);
         report_work();
+        measure_room();
     }
     // `tandem erase` must not go by figures that call an erasure finished when it no longer is.
     if (now_ < figures_at_ && store_.purged() >= purged_in_figures_) return;

@@ -8,6 +8,7 @@
 #include "control/control.hpp"
 #include "control/load_meter.hpp"
 #include "gateway/gateway.hpp"
+#include "host/core_gauge.hpp"
 #include "host/heap.hpp"
 #include "host/nodes.hpp"
 #include "host/pace.hpp"
@@ -22,7 +23,7 @@ namespace tandem {
 class LaneThread final : private Ports, private net::LinkHandler {
 public:
     LaneThread(const BoxConfig& config, LaneId id, const std::filesystem::path& data, net::Listener& listener,
-               Control& control);
+               Control& control, CoreWatch& core_watch);
     ~LaneThread() override;
 
     // From any thread.
@@ -66,6 +67,7 @@ private:
     void tend_memory();
     void report();
     void report_work();
+    void measure_room();
     [[nodiscard]] std::uint64_t wakeups() const { return node_wakeups_ + log_links_.counters().packets_sent; }
 
     Buffer& peer_outbox(Endpoint peer, Traffic traffic) override {
@@ -90,6 +92,7 @@ private:
     LaneId id_;
     const std::string box_name_;
     Control& control_;
+    CoreWatch& core_watch_;
     std::random_device entropy_;
     HostShelf shelf_;
     std::filesystem::path folder_;
@@ -115,6 +118,12 @@ private:
     std::chrono::nanoseconds cpu_time_{};
     std::chrono::nanoseconds waited_for_a_core_{};  // By `looked_at_`.
     Instant looked_at_;
+    // As of the last look at the lane's room.
+    struct {
+        Instant at;
+        std::chrono::nanoseconds waited_for_a_core{};
+        Duration upkeep{};
+    } measured_;
     Traffic polling_ = Traffic::log;  // Which links are being read.
     std::uint64_t node_wakeups_ = 0;
     Instant check_nodes_at_;

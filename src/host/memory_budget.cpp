@@ -6,6 +6,8 @@
 #include <fstream>
 #include <numeric>
 
+#include "host/control_groups.hpp"
+
 namespace tandem {
 namespace {
 
@@ -16,15 +18,9 @@ void heed_limit_in(const std::filesystem::path& file, std::uint64_t& bytes) {
 
 std::uint64_t memory_of_machine_or_group() {
     auto bytes = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-    std::ifstream groups("/proc/self/cgroup");
-    for (std::string line; std::getline(groups, line);) {
-        const bool is_unified = line.starts_with("0::");
-        if (!is_unified && line.find(":memory:") == std::string::npos) continue;
-        std::filesystem::path group = is_unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
-        const char* const file = is_unified ? "memory.max" : "memory.limit_in_bytes";
-        heed_limit_in(group / file, bytes);
-        for (const auto& part : std::filesystem::path(line.substr(line.find('/') + 1)))
-            heed_limit_in((group /= part) / file, bytes);
+    for (const std::filesystem::path& group : control_groups("memory")) {
+        heed_limit_in(group / "memory.max", bytes);
+        heed_limit_in(group / "memory.limit_in_bytes", bytes);
     }
     return bytes;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/fifo.hpp"
+#include "base/protocol_11.hpp"
 #include "base/work.hpp"
 #include "cluster/lane_report.hpp"
 #include "cluster/map/map.hpp"
@@ -26,6 +27,7 @@
 #include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
 #include "replication/repair/own_disk.hpp"
+#include "replication/rooms.hpp"
 #include "replication/routes.hpp"
 #include "replication/tuning.hpp"
 
@@ -103,6 +105,7 @@ struct LaneContext {
         if (!heartbeat) return;
         if (peers.is_partner(to)) heartbeat->disk = own_disk.age_to_tell(to.box);
         put_counted(outbox, *heartbeat);
+        if (peers.is_partner(to) && map->protocol >= since::reported_room) put_counted(outbox, rooms.own());
         if (own_links.are_mostly_bad()) put_counted(outbox, peer::BadLinks{});
         if (tells_of_full_disk && peers.is_partner(to)) put_counted(outbox, peer::DiskIsFull{});
         if (peers.is_partner(to) && own_links.take_turn_to_pad(to.box))
@@ -163,6 +166,7 @@ struct LaneContext {
     OwnDisk own_disk{*this};
     OwnLinks own_links{*this};
     CommittedTime committed_time;
+    Rooms rooms;
     Headroom headroom;
     std::vector<LinkPace> link_paces;  // By box.
     std::vector<Instant> node_heard_at;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <variant>
 
+#include "cluster/room.hpp"
 #include "protocol/entry.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "protocol/node_frames.hpp"
@@ -305,9 +306,12 @@ struct Packed {
     ByteView frames;
 };
 
+// Follows each heartbeat to a partner, from `since::reported_room` on.
+using tandem::Room;
+
 using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
                          Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
                          AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
-                         SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed>;
+                         SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room>;
 
 }  // namespace tandem::peer

@@ -41,6 +41,7 @@ Lane::~Lane() = default;
 void Lane::begin_turn(Instant now, ClockReading clock) {
     if (const Duration late = now - expected_at_; late > lane_.peers.longest_rest()) {
         lane_.peers.excuse(late, now);
+        lane_.rooms.on_late_turn(late);
         if (late > 4 * lane_.tuning.sweep_interval) lane_.awake_since = now;
         if (late > lane_.peers.longest_rest() + lane_.tuning.heartbeat) doubt_leads();
     }
@@ -72,6 +73,7 @@ void Lane::sweep() {
         if (const NodeId node = node_for(child->shard()); node != child->node()) child->move_to(node);
     }
     lane_.peers.sweep(*lane_.map, lane_.now);
+    lane_.rooms.on_link_delay(lane_.peers.delay_of_most_links(*lane_.map, lane_.now));
     lane_.own_links.sweep();
     lane_.sweep_full_disks();
     lane_.relays.sweep();

@@ -382,6 +382,18 @@ void PeerWatch::weigh_strain(const Map& map, Instant now) {
     if (3 * late > 2 * std::ssize(partners_)) strain_ = std::min(strain_ + tuning_.sweep_interval, most_strain);
 }
 
+// A lost zone has up to half of the partners.
+Duration PeerWatch::delay_of_most_links(const Map& map, Instant now) const {
+    std::vector<Duration> delays;
+    for (const Endpoint partner : partners_) {
+        if (map.boxes[partner.box].serves()) delays.push_back(delay_of(of(partner.box), now));
+    }
+    if (delays.empty()) return {};
+    const auto third = delays.begin() + (std::ssize(delays) - 1) / 3;
+    std::ranges::nth_element(delays, third);
+    return std::max(*third, Duration{});
+}
+
 Duration PeerWatch::delay_of(const Peer& peer, Instant now) const {
     if (peer.is_watched()) return now - deadline(peer, {});
     return peer.owes ? now - peer.asked_at : Duration{};

@@ -67,6 +67,8 @@ public:
     [[nodiscard]] Duration patience_with(BoxId box, int factor = 1) const;
     // This lane, or most of its links, have been late for a good part of the last second. Others see one late partner.
     [[nodiscard]] bool is_strained() const;
+    // More than two thirds of the links to partners are at least this late, so the cause is likely to be here.
+    [[nodiscard]] Duration delay_of_most_links(const Map& map, Instant now) const;
     [[nodiscard]] std::uint64_t map_version_of(BoxId box) const { return of(box).map_version; }
 
     // Now and then. It learns how late partners tend to be, and forgives what boxes that do not serve owe.

@@ -78,8 +78,10 @@ NodeThread::NodeThread(const Site& site, LaneThread& lane)
 
 NodeOptions NodeThread::charging(NodeOptions options) {
     options.on_task = [this](work::Task task) {
-        if (task == work::Task::loading || task == work::Task::saving)
+        if (task == work::Task::loading || task == work::Task::saving) {
             cost_of_turn_ += options_.node_costs.per_snapshot_piece;
+            machine_.booked_upkeep += options_.node_costs.per_snapshot_piece;
+        }
     };
     return options;
 }
@@ -217,7 +219,23 @@ Instant LaneThread::end_turn() {
             [this, sent = std::move(*report)] { agent_.on_lane_report(self_.lane, sent, site_.steady()); });
     }
     if (world().now() >= watch_nodes_at_) restart_stuck_nodes();
+    if (world().now() >= measured_.at + Cores::look_interval) measure_room();
     return site_.world_time(lane_.next_turn());
+}
+
+void LaneThread::measure_room() {
+    const Machine& machine = site_.machine;
+    const int count = site_.options.node_costs.cores;
+    const Instant now = world().now();
+    const Duration busy = machine.booked - count * std::max(machine.cores_free_at - now, Duration{});
+    const auto before = std::exchange(measured_, {now, busy, machine.booked_upkeep});
+    const auto all = static_cast<std::uint32_t>(100 * count);
+    const auto hundredths = [&](Duration time) {
+        return static_cast<std::uint32_t>(std::clamp<std::int64_t>(100 * time / (now - before.at), 0, all));
+    };
+    const std::uint32_t used = hundredths(busy - before.busy);
+    const std::uint32_t stolen = used * static_cast<std::uint32_t>(machine.stolen_percent) / 100;
+    lane_.on_cores({all, all - used, stolen, hundredths(measured_.upkeep - before.upkeep)}, 0);
 }
 
 void LaneThread::restart_stuck_nodes() {

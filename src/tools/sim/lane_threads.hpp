@@ -21,10 +21,13 @@ struct Machine {
     std::optional<Protocol> protocol;  // What its next host claims as its newest, in place of `Options::program`.
     int stolen_percent = 0;            // Of each core.
     Instant cores_free_at;
+    Duration booked{};  // The time that its cores have been given work for, and how much of that is upkeep.
+    Duration booked_upkeep{};
 
     // When a node that begins so much work now has done it, behind what the box's other nodes have begun.
     Instant finish_work(Instant now, Duration work, const NodeCosts& costs) {
         const Duration alone = work * 100 / (100 - stolen_percent);
+        booked += alone;
         cores_free_at = std::max(cores_free_at, now) + alone / costs.cores;
         return std::max(cores_free_at, now + alone);
     }
@@ -127,6 +130,7 @@ public:
     SimStore& store() { return store_; }
     [[nodiscard]] std::optional<Term> term_led(ShardId shard) const { return lane_.term_led(shard); }
     std::vector<LedShard> look_at_led_shards() { return lane_.look_at_led_shards(); }
+    [[nodiscard]] const Room& room() const { return lane_.room(); }
     LaneFigures figures() { return lane_.take_figures(); }
     work::OfLane look_at_work() { return lane_.look_at_work(); }
 
@@ -135,6 +139,7 @@ private:
     Instant end_turn() override;
     void flush();
     void restart_stuck_nodes();
+    void measure_room();
     NodeThread* start_node();
 
     Buffer& peer_outbox(Endpoint peer, Traffic traffic) override;
@@ -168,6 +173,12 @@ private:
     boost::unordered_flat_map<BoxId, Instant> answered_pings_;
     Instant last_turn_;
     Instant watch_nodes_at_;
+    // As of the last look at the lane's room.
+    struct {
+        Instant at;
+        Duration busy{};
+        Duration upkeep{};
+    } measured_;
 };
 
 }  // namespace tandem::sim
