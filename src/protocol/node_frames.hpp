@@ -132,6 +132,7 @@ struct Executed {
     ByteView outputs;          // Frames of output::Any; empty unless leading.
     ByteView transcripts;      // A Transcript for each entry with events that had none to follow.
     LogIndex went_by_clock{};  // The latest of those in which the node left work undone for lack of time.
+    Duration took{};           // The node's time in these entries, without their wait for it. It may be coarse.
 };
 
 struct Leading {

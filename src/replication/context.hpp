@@ -170,6 +170,7 @@ struct LaneContext {
     Headroom headroom;
     std::vector<LinkPace> link_paces;  // By box.
     std::vector<Instant> node_heard_at;
+    std::vector<std::size_t> holding_primaries;  // By node: those at which inputs waited at the last sweep.
     std::map<BinNumber, LentBin> lent_bins;
     HeldSnapshots held_snapshots;
     SnapshotLine snapshot_line;

@@ -22,7 +22,7 @@ public:
     }
     void note_late(NodeId node, Instant now) { note_full_until(node, now + memory); }
 
-    // Its box is short of cores, so its primaries take only light inputs.
+    // Its box is short of cores.
     [[nodiscard]] bool is_overworked() const { return is_overworked_; }
     // If not, the node is handed no shard that could stay where it is.
     [[nodiscard]] bool has_room_on(NodeId node, Instant now) const {

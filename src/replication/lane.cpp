@@ -33,6 +33,7 @@ Lane::Lane(Endpoint self, NodeId nodes, Ports& ports, Store& store, const Tuning
     : lane_(self, ports, store, tuning), uploads_(lane_) {
     lane_.figures.nodes.resize(nodes);
     lane_.node_heard_at.resize(nodes);
+    lane_.holding_primaries.resize(nodes);
     lane_.find_replica = [this](ShardId shard) { return replica_of(shard); };
 }
 
@@ -81,6 +82,9 @@ void Lane::sweep() {
     lane_.is_catching_up = std::ranges::any_of(memberships_, &Membership::is_catching_up);
     const std::vector<bool> late = find_late_nodes(memberships_, lane_.figures.nodes.size(), lane_.tuning.lag_of_many);
     lane_.headroom.judge(late, lane_.now);
+    std::ranges::fill(lane_.holding_primaries, 0);
+    for (const Membership* each : memberships_)
+        lane_.holding_primaries[each->replica.node()] += each->primary && each->primary->holds_inputs() ? 1 : 0;
     const auto pushes_back = [](const Membership* each) { return each->primary && each->primary->pushes_back(); };
     if (lane_.peers.is_strained() || std::ranges::count(late, true) > 0 ||
         std::ranges::any_of(memberships_, pushes_back))

@@ -25,8 +25,8 @@ struct Tuning {
     Duration replay_interval{280'000};      // The longest that a backup's node waits to be given what is committed.
     Duration lag_that_unseats{1'000'000};   // A primary whose node is this far behind yields to a backup that is ahead.
     Duration lag_that_slows{500'000};       // With its node this far behind, or every backup's, new work only trickles.
-    Duration lag_of_many{100'000};          // With a quarter of the lane's nodes this far behind, most inputs wait.
-    Duration input_lag{50'000};             // If inputs take longer to be run, fewer are logged at a time.
+    Duration lag_of_many{100'000};          // A node that is this far behind counts as late.
+    Duration input_work{50'000};            // What the inputs that a node has been given and has not run may cost it.
     Duration lag_that_stops{3'000'000};     // With its node this far behind, messages stay with their senders.
     Duration upload_lifetime{10'000'000};   // How long a snapshot is kept for a joiner that has gone quiet.
     Duration checkpoint_patience{500'000};  // A spare asks again for a snapshot after this long, which then doubles.
@@ -41,14 +41,14 @@ struct Tuning {
     std::size_t tail_that_slows = 8U << 20U;   // Uncommitted bytes of a shard at which inputs and timers wait,
     std::size_t tail_that_stops = 32U << 20U;  // and at which messages stay with their senders.
     std::size_t window_letters = 4096;         // Logged and not yet run, at least. Further parcels wait at the primary.
-    std::uint32_t first_inputs = 1024;         // Logged and not yet run, while the node keeps up. A burst earns more,
-    std::uint32_t least_inputs = 32;           // and a late node gets fewer, down to these.
-    std::size_t kept_bytes = 16U << 20U;       // Of a log, in memory, for a member that is late or away.
-    std::size_t chunk_bytes = 128U << 10U;     // Of a copy, or of a long transcript.
-    std::size_t copy_bytes_per_ms = 400'000;   // What a lane's copies aim at together, however long the round trip.
-    std::size_t copies_at_once = 4;            // Paces repair: snapshots that one lane fetches at a time.
-    std::size_t load_bytes = 512U << 10U;      // Of a log that is being loaded, how much is copied in one turn.
-    std::size_t cores = 1024;                  // That the lane and its nodes can use.
+    std::uint32_t first_inputs = 1024;      // Logged and not yet run, until their cost is known. Cheap ones earn more,
+    std::uint32_t least_inputs = 32;        // and dear ones fewer, down to these.
+    std::size_t kept_bytes = 16U << 20U;    // Of a log, in memory, for a member that is late or away.
+    std::size_t chunk_bytes = 128U << 10U;  // Of a copy, or of a long transcript.
+    std::size_t copy_bytes_per_ms = 400'000;    // What a lane's copies aim at together, however long the round trip.
+    std::size_t copies_at_once = 4;             // Paces repair: snapshots that one lane fetches at a time.
+    std::size_t load_bytes = 512U << 10U;       // Of a log that is being loaded, how much is copied in one turn.
+    std::size_t cores = 1024;                   // That the lane and its nodes can use.
     std::size_t unreplayed_bytes = 64U << 20U;  // Read from the disk, at which a lane's other copies wait to read.
     std::size_t waking_bytes = 16U << 20U;      // Of snapshots and logs, for the spares that wake together.
     std::size_t snapshot_room = 128U << 20U;    // With so many bytes of snapshots in memory, a lane begins no other.

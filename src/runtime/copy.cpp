@@ -41,6 +41,7 @@ void Reports::executed(Generation generation, LogIndex index, std::optional<Byte
     if (transcript) wire::put(transcripts_, Transcript{index, *transcript});
     pending_.generation = generation;
     pending_.index = index;
+    pending_.took += time_entry_();
     whole_ = outputs_.size();
 }
 
@@ -50,6 +51,7 @@ void Reports::flush(Buffer& out) {
         pending_.transcripts = transcripts_.view();
         wire::put_frame<from_node::Any>(out, pending_);
         pending_.index = pending_.went_by_clock = {};
+        pending_.took = {};
     }
     outputs_.clear();
     transcripts_.clear_after_burst();

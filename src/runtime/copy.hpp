@@ -12,6 +12,9 @@ class SnapshotLoader;
 // Gathers reports on consecutive entries of one shard into one from_node::Executed.
 class Reports {
 public:
+    // `time_entry` says how long the entry has taken that has just been executed.
+    explicit Reports(std::function<Duration()> time_entry) : time_entry_(std::move(time_entry)) {}
+
     // Where the next entry's outputs go. They are reported only if `executed` follows.
     Buffer& begin_entry(ShardId shard, Buffer& out);
     void executed(Generation generation, LogIndex index, std::optional<ByteView> transcript);
@@ -25,6 +28,7 @@ public:
     }
 
 private:
+    std::function<Duration()> time_entry_;
     from_node::Executed pending_;  // Nothing is pending while its index is zero.
     Buffer outputs_;
     Buffer transcripts_;

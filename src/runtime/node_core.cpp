@@ -9,6 +9,7 @@
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/snapshot/snapshotter.hpp"
 #include "runtime/split/split_advisor.hpp"
+#include "runtime/work_order.hpp"
 
 namespace tandem {
 namespace {
@@ -43,6 +44,7 @@ public:
         : workspace_(options),
           shelf_(options.shelf),
           on_task_(options.on_task),
+          simulated_time_(options.simulated_time),
           snapshot_options_(options.snapshots),
           split_options_(options.splits) {
         split_options_.first_shard_count = options.shard_count;
@@ -61,15 +63,21 @@ public:
 
     void work(Buffer& out) {
         begin_round();
-        if (!loading_.empty()) load_next_piece(out);
-        is_wiping_ = is_wiping_ && records().wipe_a_free_page();
+        const Rank first = first_waiting_rank();
+        const bool has_background_a_turn = order_.begin_round(first);
+        if (!loading_.empty()) load_next_piece(has_background_a_turn, out);
+        is_wiping_ = is_wiping_ && (!has_background_a_turn || records().wipe_a_free_page());
         for (std::size_t left = waiting_.size(); left != 0 && round_time_ < longest_round; --left) {
             const ShardId shard = waiting_.front();
             waiting_.pop_front();
-            if (!work_off(slots_[shard], out)) waiting_.push_back(shard);
+            Slot& slot = slots_[shard];
+            const bool has_turn = slot.rank() == Rank::background ? has_background_a_turn : rank_by_now(slot) <= first;
+            if (!has_turn || !work_off(slot, out)) waiting_.push_back(shard);
         }
-        for (const ShardId shard : std::vector(snapshotting_.begin(), snapshotting_.end()))
-            write_piece(slots_[shard], out);
+        if (has_background_a_turn) {
+            for (const ShardId shard : std::vector(snapshotting_.begin(), snapshotting_.end()))
+                write_piece(slots_[shard], out);
+        }
         reports_.flush(out);
     }
 
@@ -91,6 +99,8 @@ public:
     [[nodiscard]] runtime::RecordStore& records() { return workspace_.records; }
 
 private:
+    using Rank = runtime::WorkOrder::Rank;
+
     struct Loading {
         Loading(const to_node::Load& load, NodeShelf* shelf, runtime::Workspace& workspace, runtime::Reports& reports)
             : shelved(load.snapshot),
@@ -118,7 +128,34 @@ private:
         to_node::TakeSnapshot snapshot_order;               // The latest.
         bool is_snapshot_postponed = false;                 // Until a split's event::Release.
         runtime::SplitAdvisor split_advisor;
+        // By the last orders that came, since a Lead makes all before it urgent.
+        bool is_to_lead = false;
+        bool is_replaying = false;
+        Duration waits_since{};  // While it has a backlog, by the clock of `order_`.
+
+        [[nodiscard]] Rank rank() const {
+            if (is_to_lead) return Rank::leading;
+            return is_replaying || loading ? Rank::background : Rank::following;
+        }
+        void foresee(const to_node::Execute& execute) { is_replaying = execute.is_replay; }
+        void foresee(const to_node::Lead& /*lead*/) { is_to_lead = true; }
+        void foresee(const to_node::Follow& /*follow*/) { is_to_lead = false; }
+        void foresee(const to_node::Drop& /*drop*/) { is_to_lead = false; }
+        void foresee(const auto& /*order*/) {}
     };
+
+    [[nodiscard]] Rank rank_by_now(const Slot& slot) const { return order_.rank_by_now(slot.rank(), slot.waits_since); }
+    [[nodiscard]] Rank first_waiting_rank() const {
+        Rank first = Rank::background;
+        for (const ShardId shard : waiting_) first = std::min(first, rank_by_now(slots_.at(shard)));
+        return first;
+    }
+
+    Duration time_entry() {
+        const Duration took = now() - entry_began_ + (simulated_time_ ? simulated_time_(entry_bytes_) : Duration{});
+        order_.note_work(entry_rank_, took);
+        return took;
+    }
 
     void prefetch_from_disk(ByteView frames) {
         constexpr std::size_t most_bytes = 128 * runtime::limits::kib;  // A few thousand events.
@@ -151,9 +188,14 @@ private:
     void obey_or_queue(const auto& order, Buffer& out) {
         const ShardId shard = shard_in(order);
         Slot& slot = slots_[shard];
-        if (slot.backlog.empty() && has_share(slot)) return obey(slot, order, out);
+        slot.foresee(order);
+        if (slot.backlog.empty() && has_share(slot) && slot.rank() <= first_waiting_rank())
+            return obey(slot, order, out);
         TANDEM_RARE("a shard's orders wait for its turn");
-        if (slot.backlog.empty()) waiting_.push_back(shard);
+        if (slot.backlog.empty()) {
+            waiting_.push_back(shard);
+            slot.waits_since = order_.clock();
+        }
         wire::put_frame<to_node::Any>(slot.backlog, order);
     }
 
@@ -204,7 +246,9 @@ private:
         if (!slot.copy) return;
         on_task_(task_of(execute, *slot.copy));
         slot.copy->prefetch_head();
-        const Instant began = now();
+        entry_began_ = now();
+        entry_bytes_ = execute.entry.size();
+        entry_rank_ = slot.rank();
         // A malformed entry decodes as index zero, which the copy reports as out of order.
         slot.share_left -=
             1 + slot.copy->execute(wire::decode<Entry>(execute.entry).value_or(Entry{}), execute.transcript, out);
@@ -214,7 +258,7 @@ private:
         if (slot.snapshotter->is_waiting() && slot.snapshotter->try_to_begin_again()) report_waiting(slot, out);
         if (++slot.entries % runtime::Snapshotter::entries_in_stretch == 0) slot.snapshotter->end_stretch();
         if (records().memory().resident() > records().budget()) press_next_shard(slot.copy->state().now);
-        const Duration work = now() - began;
+        const Duration work = now() - entry_began_;
         slot.share_left -= work / time_per_step;
         round_time_ += work;
         advise_on_splitting(slot, work, out);
@@ -260,10 +304,13 @@ private:
     }
 
     // One piece for all the shards, since a node that leads may be given several loads at once after a death.
-    void load_next_piece(Buffer& out) {
+    void load_next_piece(bool has_background_a_turn, Buffer& out) {
         TANDEM_RARE("a snapshot is loaded in pieces");
-        const ShardId shard = loading_.front();
-        loading_.pop_front();
+        auto next = std::ranges::find_if(loading_, [&](ShardId each) { return slots_.at(each).is_to_lead; });
+        if (next == loading_.end() && !has_background_a_turn) return;
+        if (next == loading_.end()) next = loading_.begin();
+        const ShardId shard = *next;
+        loading_.erase(next);
         if (!load_piece(slots_[shard], out)) loading_.push_back(shard);
     }
 
@@ -362,9 +409,14 @@ private:
     runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.
     NodeShelf* shelf_;
     std::function<void(work::Task)> on_task_;
+    std::function<Duration(std::size_t)> simulated_time_;
     SnapshotOptions snapshot_options_;
     SplitOptions split_options_;
-    runtime::Reports reports_;
+    runtime::Reports reports_{[this] { return time_entry(); }};
+    runtime::WorkOrder order_;
+    Instant entry_began_;  // These three are of the entry that is running.
+    std::size_t entry_bytes_ = 0;
+    Rank entry_rank_ = Rank::leading;
     std::uint64_t round_ = 0;
     boost::unordered_flat_map<ShardId, Slot> slots_;
     Duration round_time_{};        // That its entries have taken.

@@ -54,6 +54,8 @@ struct NodeOptions {
     // The processor time that handlers have used, which may rise in coarse steps. Without it none ever overruns.
     const std::atomic<Duration>* handler_time = nullptr;
     std::function<void(work::Task)> on_task = [](work::Task /*untimed*/) {};  // Before each piece of work.
+    // Called after each entry, with its size, for the time that a simulator says it took.
+    std::function<Duration(std::size_t)> simulated_time;
     bool checks_indexes = false;  // For tests, since it takes longer than the entries do. See state/index_check.hpp.
 };
 
@@ -70,6 +72,7 @@ public:
 
     [[nodiscard]] bool has_backlog() const;
     // Gives each shard with queued orders one more share, writes a piece of each snapshot, and loads a piece of one.
+    // While the node is behind, only what `runtime/work_order.hpp` lets go on has its turn.
     void work(Buffer& out);
 
     [[nodiscard]] bool leads_any() const;

@@ -354,26 +354,6 @@ TEST_F(CallsTest, AnInputBehindOneThatFoundNoRoomIsNotTakenEither) {
     EXPECT_TRUE(send(6));
 }
 
-TEST(Window, APrimaryThatRefusesInPlaceOfGrantingCreditIsSentLittleUntilItAnswersAgain) {
-    Rig rig{{.light_inputs = 0}};
-    const auto outcomes = std::make_shared<Outcomes>();
-    for (std::uint64_t nth = 0; nth < 1000; ++nth) {
-        const std::string process = "meter/" + std::to_string(nth);
-        ASSERT_TRUE(rig.dispatcher.calls().send_input({process, producer_id("p"), 1, "body"}, outcomes, nth));
-    }
-    std::size_t sent = 0;
-    const auto round_trip = [&](const auto& answer_to) {
-        const std::vector<SentRequest> requests = rig.sent();
-        for (const SentRequest& request : requests) rig.dispatcher.deliver(answer_to(request.id));
-        sent = requests.size();
-        rig.pass(20ms);
-    };
-    for (int round = 0; round < 12; ++round) round_trip([](auto id) { return Rig::frame_of(to_gateway::Busy{id}); });
-    EXPECT_EQ(sent, 8);
-    for (int round = 0; round < 7; ++round) round_trip([](auto id) { return Rig::answer_frame(id, answer::Saved{}); });
-    EXPECT_THAT(outcomes->seen, testing::SizeIs(1000));
-}
-
 TEST_F(CallsTest, GivingUpTellsEveryClientUnknown) {
     send_through(2);
     rig.dispatcher.calls().give_up_inputs();

@@ -182,6 +182,36 @@ TEST_F(CreditTest, AnInputThatNeverGetsAnyEndsAsBusyTogetherWithThoseBehindIt) {
     EXPECT_THAT(rig.sent(), IsEmpty());
 }
 
+TEST_F(CreditTest, AClientsInputsKeepTheirPlacesInALineThatMovesHoweverSlowly) {
+    flood->knows_credit = true;
+    const auto over_http = sender_to("meter/http");
+    grant(1);
+    send(flood, 200);
+    send(over_http, 200);
+    for (int round = 0; round < 300; ++round, rig.pass(100ms)) {
+        grant(1);
+        save_all();
+    }
+    EXPECT_THAT(flood->seen, testing::AllOf(SizeIs(200), Each(testing::EndsWith("saved"))));
+    EXPECT_EQ(over_http->seen.back(), "200 busy");
+    EXPECT_EQ(rig.dispatcher.calls().resends(), 0);
+}
+
+TEST_F(CreditTest, AnInputThatIsHandedBackGoesAheadOfNewerOnes) {
+    grant(1);
+    for (int meter = 0; meter < 10; ++meter) {
+        const std::string process = "meter/" + std::to_string(meter);
+        ASSERT_TRUE(rig.dispatcher.calls().send_input({process, producer_id("p"), 1, "x"}, flood, meter));
+    }
+    const std::vector<SentRequest> sent = rig.sent();
+    ASSERT_THAT(sent, SizeIs(3));
+    grant(0);
+    rig.dispatcher.deliver(Rig::frame_of(to_gateway::Busy{sent.back().id}));
+    rig.pass(100ms);
+    grant(2);
+    EXPECT_THAT(save_all(), ElementsAre("meter/2", "meter/3"));
+}
+
 TEST_F(CreditTest, APressedProcessIsOnlyProbedAndThenGetsItsBacklogInGrowingBursts) {
     send(flood, 5000);
     std::size_t tries = 0;

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "protocol/requests.hpp"
+#include "replication/log/allowance.hpp"
 #include "replication/stepped_shard.hpp"
 
 namespace tandem {
@@ -85,6 +86,37 @@ TEST_F(AdmissionTest, AGatewayThatOverflowsWhatCanBeHeldLosesItsCreditAtOnce) {
     shard.run(150);
     ASSERT_THAT(heard<peer::Busy>(), testing::Not(IsEmpty()));
     EXPECT_LT(heard<peer::Credit>().back().inputs, 32);
+}
+
+TEST_F(AdmissionTest, ANodeThatKeepsStallingTakesAllThatComes) {
+    for (int stall = 0; stall < 40; ++stall) {
+        send(allowance, "a");
+        shard.boxes[0].node_stuck = true;
+        shard.run(80);
+        shard.boxes[0].node_stuck = false;
+        shard.run(5);
+    }
+    EXPECT_EQ(run_so_far().size(), 40 * allowance);
+}
+
+TEST(Allowance, SettlesAtWhatTheNodeRunsInTheTimeGiven) {
+    using namespace std::chrono_literals;
+    Allowance allowance{Tuning()};
+    for (const Duration each : {1us, 500us, 10us}) {
+        for (int round = 0; round < 16; ++round)
+            allowance.on_run(allowance.inputs(), allowance.inputs() * each, 50ms, false);
+        EXPECT_NEAR(allowance.inputs() * each / 1ms, 50, 1);
+    }
+    for (int round = 0; round < 1000; ++round) allowance.on_run(0, 10ms, 50ms, true);
+    EXPECT_EQ(allowance.inputs(), Tuning().first_inputs) << "timers that it keeps up with cost a later burst nothing";
+}
+
+TEST_F(AdmissionTest, AShardThatRefusesEveryInputGrantsLittleCredit) {
+    shard.set_back();
+    send(100, "a");
+    shard.run(150);
+    EXPECT_EQ(heard<peer::Busy>().size(), 100);
+    EXPECT_EQ(heard<peer::Credit>().front().inputs, Tuning().least_inputs);
 }
 
 TEST_F(AdmissionTest, AMessageThatFindsTheLogFullIsTakenWithoutBeingSentAgain) {

@@ -190,6 +190,10 @@ public:
         map_.shards.emplace_back();
         publish();
     }
+    void set_back() {
+        map_.later.set_back.push_back({});
+        publish();
+    }
     void publish() {
         ++map_.version;
         for (BoxId id = 0; id < box_count; ++id) {

@@ -312,7 +312,7 @@ TEST(Overload, ALateNodeWithManyCopiesDoesNotStopTheOtherNodesOfItsBox) {
 }
 
 // Their lag stays under each shard's own limit.
-TEST(Overload, ABoxWhoseNodesAreAllLateHoldsInputsBackAndOneLateNodeDoesNot) {
+TEST(Overload, NodesThatStallHoldNoInputBackWhileTheirShardsAreWithinBounds) {
     Options options = with_boxes(4);
     options.nodes_per_lane = 8;
     options.lanes = 1;
@@ -342,7 +342,7 @@ TEST(Overload, ABoxWhoseNodesAreAllLateHoldsInputsBackAndOneLateNodeDoesNot) {
         return inputs_held_or_refused() - before;
     };
     EXPECT_EQ(waits_with_paused(1), 0);
-    EXPECT_GT(waits_with_paused(8), 0);
+    EXPECT_EQ(waits_with_paused(8), 0);
     story.finish();
 }
 

@@ -161,6 +161,7 @@ private:
     // Retries and timeouts (calls_again.cpp).
     void defer_from(Slot first);
     void retry_deferred(Queue& queue);
+    [[nodiscard]] bool keeps_its_place(const Call& call) const;
     void expire(ShardId shard);
     void resend_if_overdue(ShardId shard);
 

@@ -118,12 +118,21 @@ void Calls::add_to(work::Waits& waits) {
     }
 }
 
+// Such a client would only send it again, to the back of a line that is moving.
+bool Calls::keeps_its_place(const Call& call) const {
+    if (!call.is_input() || !call.caller->takes_credit() || call.caller->has_left()) return false;
+    if (now_ - shards_[call.shard].answered >= limits_.busy_patience) return false;
+    if (call.stage == Stage::sent) return now_ - call.made >= limits_.patience && now_ - call.sent < limits_.patience;
+    const bool was_handed_back = !call.can_have_had_effect() && call.burst >= Call::first_burst;
+    return call.stage == Stage::in_line ? now_ - call.made >= limits_.patience : was_handed_back;
+}
+
 void Calls::expire(ShardId shard) {
     std::vector<Slot> expired;
     for (Slot slot = shards_[shard].oldest; slot != no_slot && now_ - slots_[slot].made >= limits_.busy_patience;
          slot = slots_[slot].in_shard.later) {
         const Call& call = slots_[slot];
-        if (call.stage == Stage::unplaced) continue;
+        if (call.stage == Stage::unplaced || keeps_its_place(call)) continue;
         // Large replies come a few at a time, so the inputs behind them are not given up while more keep coming.
         const Caller::Setbacks* const setbacks = call.caller->setbacks_.get();
         const Duration waited = now_ - (setbacks == nullptr ? call.made : std::max(call.made, setbacks->fetched_at));

@@ -30,7 +30,6 @@ bool Calls::take_answer(RequestId id, const answer::Any& answer, const answer::U
         Call& next = slots_[call.in_series.later];  // Its process takes inputs again.
         next.burst = next.left_of_burst = Call::first_burst;
     }
-    queue.credit(call.kind).on_answer();
     const std::uint64_t tag = call.tag;
     if (uncompared != nullptr) call.caller->on_uncompared(tag, uncompared->next);
     const auto* duplicate = std::get_if<answer::Duplicate>(&answer);
@@ -156,9 +155,7 @@ bool Calls::closes_gap(const Call& call, const answer::Gap& gap) {
 void Calls::on_busy(RequestId id) {
     const Slot slot = slots_.find(id >> Attempts::bits);
     if (slot == no_slot) return;
-    Call& call = slots_[slot];
-    if (call.is_input() && call.stage == Stage::sent) shards_[call.shard].credit(call.kind).on_refusal(call.mark, now_);
-    call.burst = Call::first_burst;
+    slots_[slot].burst = Call::first_burst;
     on_answer(id, answer::Busy{});
 }
 

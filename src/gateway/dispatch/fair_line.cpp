@@ -21,7 +21,7 @@ constexpr Duration long_shortage = 1s;
 void FairLine::pop() {
     Member* const member = turns_.front();
     turns_.pop_front();
-    member->tickets.pop_front();
+    member->tickets.pop();
     if (!member->tickets.empty()) turns_.push_back(member);
 }
 
@@ -29,7 +29,7 @@ void FairLine::join(const std::shared_ptr<Caller>& caller, Ticket ticket, Instan
     std::unique_ptr<Member>& member = members_[caller.get()];
     if (!member) member = std::make_unique<Member>();
     if (member->tickets.empty()) turns_.push_back(member.get());
-    member->tickets.push_back(ticket);
+    member->tickets.push(ticket);
     if (member->allowance || member->tickets.size() < first_allowance || !caller->takes_credit()) return;
     member->allowance = Allowance{caller, first_allowance, 0, now, now, now};
     caller->on_credit(names_, 0);
@@ -44,7 +44,7 @@ void FairLine::count_input(const Caller& caller) {
 
 bool FairLine::tend(Instant now, const std::function<bool(Ticket)>& is_stale) {
     std::erase_if(turns_, [&](Member* member) {
-        while (!member->tickets.empty() && is_stale(member->tickets.front())) member->tickets.pop_front();
+        while (!member->tickets.empty() && is_stale(member->tickets.top())) member->tickets.pop();
         return member->tickets.empty();
     });
     bool is_shortage_long = false;
@@ -76,7 +76,7 @@ bool FairLine::top_up(Allowance& allowance, std::uint32_t in_line, Instant now) 
 }
 
 void FairLine::drop_tickets() {
-    for (Member* const member : std::exchange(turns_, {})) member->tickets.clear();
+    for (Member* const member : std::exchange(turns_, {})) member->tickets = {};
 }
 
 void FairLine::lift_limits() {

@@ -1,12 +1,13 @@
 // The inputs that wait in a gateway for one shard's credit. Their callers take turns, an input at a time, so each gets
-// an equal share however much the others offer. A caller with many in line is given credit in its turn, if its client
-// takes that, so that the rest of its backlog stays with the client. A shard that keeps up has no line.
+// an equal share however much the others offer. Each caller's oldest goes first, even if it has been sent before. A
+// caller with many in line is given credit in its turn, if its client takes that, so that the rest of its backlog stays
+// with the client. A shard that keeps up has no line.
 #pragma once
 
 #include <deque>
 #include <functional>
+#include <queue>
 
-#include "base/fifo.hpp"
 #include "gateway/dispatch/caller.hpp"
 
 namespace tandem {
@@ -17,6 +18,8 @@ public:
     struct Ticket {
         std::uint64_t call = 0;
         std::uint16_t issue = 0;
+
+        auto operator<=>(const Ticket&) const = default;
     };
 
     explicit FairLine(Range names) : names_(names) {}
@@ -24,7 +27,7 @@ public:
     [[nodiscard]] bool empty() const { return turns_.empty(); }
     // It is empty, and limits no client.
     [[nodiscard]] bool is_idle() const { return members_.empty(); }
-    [[nodiscard]] Ticket front() const { return turns_.front()->tickets.front(); }
+    [[nodiscard]] Ticket front() const { return turns_.front()->tickets.top(); }
     void pop();
     void join(const std::shared_ptr<Caller>& caller, Ticket ticket, Instant now);
     // For every new input to the shard, whether it joins the line or not.
@@ -47,7 +50,8 @@ private:
         Instant needed_at;
     };
     struct Member {
-        Fifo<Ticket> tickets;  // It is in `turns_` while it has any.
+        // It is in `turns_` while it has any.
+        std::priority_queue<Ticket, std::vector<Ticket>, std::greater<>> tickets;
         std::optional<Allowance> allowance;
     };
 

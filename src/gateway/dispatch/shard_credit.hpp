@@ -36,24 +36,12 @@ public:
     void grant(const to_gateway::Credit& credit, Instant now) {
         limit_ = credit.inputs;
         is_holding_ = credit.is_holding;
-        is_guessed_ = false;
         lapses_at_ = now + lease;
     }
     void forget_grant() { lapses_at_ = Instant::min(); }
 
-    // A primary refuses inputs in place of granting credit until the cluster is upgraded. The gateway then guesses: it
-    // halves the limit once for each round trip with a refusal, and adds one for each answer.
-    void on_refusal(Mark mark, Instant now) {
-        if (now < lapses_at_ && is_guessed_ && !is_after(mark, halved_at_)) return;
-        grant({.inputs = std::max(least_guess, std::min(limit(now), inputs_out()) / 2)}, now);
-        is_guessed_ = true;
-        halved_at_ = spent_;
-    }
-    void on_answer() { limit_ += is_guessed_ && limit_ < full_credit ? 1 : 0; }
-
 private:
     static constexpr Duration lease = std::chrono::seconds(1);
-    static constexpr std::uint32_t least_guess = 8;
 
     static bool is_after(Mark one, Mark other) { return static_cast<std::int32_t>(one.inputs - other.inputs) > 0; }
     [[nodiscard]] std::uint32_t inputs_out() const { return spent_.inputs - returned_.inputs; }
@@ -61,11 +49,9 @@ private:
 
     Mark spent_;
     Mark returned_;
-    Mark halved_at_;
     Instant lapses_at_ = Instant::min();
     std::uint32_t limit_ = full_credit;
     bool is_holding_ = false;
-    bool is_guessed_ = false;
 };
 
 }  // namespace tandem

@@ -10,9 +10,7 @@ namespace {
 constexpr std::array kinds_of_input{RequestKind::light_input, RequestKind::input};
 // A gateway whose inputs keep waiting is granted what the shard takes from it in this time.
 constexpr Duration credit_period = std::chrono::milliseconds(100);
-constexpr Duration wary_for = std::chrono::seconds(1);  // After the node was late.
 constexpr Duration starving_lingers = std::chrono::milliseconds(500);
-constexpr std::uint32_t largest_allowance = 1U << 20U;
 constexpr std::uint32_t always_held = 256;  // So many inputs of a gateway may wait, however little credit it has.
 
 }  // namespace
@@ -23,7 +21,7 @@ bool Admission::hold(Endpoint from, const peer::Request& input) {
     if (held_bytes_ > lane_.tuning.tail_that_stops) {
         // With its old credit the gateway would overflow this again at once, and leave gaps among what is taken.
         account.credit = std::min(account.credit, std::max(account.held_count / 2, 1U));
-        account.has_overflowed = true;
+        account.was_refused = true;
         return false;
     }
     TANDEM_RARE("an input waits at its primary");
@@ -35,6 +33,12 @@ bool Admission::hold(Endpoint from, const peer::Request& input) {
     account.ages.add(1, lane_.now);
     held_bytes_ += held.size();
     return true;
+}
+
+void Admission::on_refusing(Endpoint from, RequestKind kind) {
+    Account& account = lines_[place_of(kind)].accounts[from];
+    account.credit = std::min(account.credit, lane_.tuning.least_inputs);
+    account.was_refused = true;
 }
 
 void Admission::admit(const std::function<Door()>& door, const Take& take) {
@@ -76,26 +80,25 @@ void Admission::on_logged(Endpoint from, const peer::Request& input, LogIndex en
     ++account.taken_in_period;
 }
 
-// The allowance changes by what each entry's inputs took, so it doubles or halves at most once in a round trip.
-void Admission::on_executed(LogIndex through, Instant held_until) {
-    const Tuning& tuning = lane_.tuning;
-    for (; !unrun_.empty() && unrun_.front().entry <= through; unrun_.pop_front()) {
-        const auto [entry, at, inputs] = unrun_.front();
-        for (std::size_t place = 0; place < lines_.size(); ++place) lines_[place].unrun -= inputs[place];
-        if (lane_.now - std::max(at, held_until) > tuning.input_lag) {
-            if (at > slowed_at_) slow_down();
-        } else if (is_holding() || allowance_ < tuning.first_inputs) {
-            // What these inputs cause reaches other nodes only some commits later, so a quick rise would overshoot.
-            const std::uint32_t run = inputs[0] + inputs[1];
-            const std::uint32_t more = lane_.now < slowed_at_ + wary_for ? (run + 7) / 8 : run;
-            allowance_ = std::min(allowance_ + more, largest_allowance);
-        }
-    }
+// The primaries that hold inputs share their node's time, or its queue would grow with their number.
+Duration Admission::share_of_node() const {
+    constexpr std::size_t most_shares = 8;
+    return lane_.tuning.input_work / std::clamp<std::size_t>(lane_.holding_primaries[node_], 1, most_shares);
 }
 
-void Admission::slow_down() {
-    slowed_at_ = lane_.now;
-    allowance_ = std::max(allowance_ / 2, lane_.tuning.least_inputs);
+void Admission::on_executed(LogIndex through, Duration took, Instant held_until) {
+    std::uint32_t run = 0;
+    bool is_late = false;
+    for (; !unrun_.empty() && unrun_.front().entry <= through; unrun_.pop_front()) {
+        const auto [entry, at, inputs] = unrun_.front();
+        for (std::size_t place = 0; place < lines_.size(); ++place) {
+            lines_[place].unrun -= inputs[place];
+            run += inputs[place];
+        }
+        is_late |= lane_.now - std::max(at, held_until) > lane_.tuning.input_work;
+    }
+    if (is_late) late_at_ = lane_.now;
+    allowance_.on_run(run, took, share_of_node(), !is_late && !is_holding());
 }
 
 void Admission::sweep(bool holds_acknowledgements, bool do_messages_wait) {
@@ -103,11 +106,11 @@ void Admission::sweep(bool holds_acknowledgements, bool do_messages_wait) {
     const bool ends_period = lane_.now >= period_ends_;
     if (ends_period) {
         period_ends_ = lane_.now + credit_period;
-        if (do_messages_wait || lane_.headroom.is_overworked()) slow_down();
-        // What one burst has earned must not let the next flood in whole.
-        if (!is_holding() && allowance_ > lane_.tuning.first_inputs) allowance_ -= allowance_ / 8;
+        const bool is_stalled = !unrun_.empty() && lane_.now - unrun_.front().at > lane_.tuning.input_work;
+        if (!is_holding() && !is_stalled) allowance_.fade();
     }
-    if ((is_holding() || do_messages_wait) && lane_.now < slowed_at_ + starving_lingers) {
+    if (do_messages_wait) late_at_ = lane_.now;
+    if ((is_holding() || do_messages_wait) && lane_.now < late_at_ + starving_lingers) {
         if (lane_.now > starved_until_) starved_since_ = lane_.now;
         starved_until_ = lane_.now + starving_lingers;
         lane_.headroom.note_late(node_, lane_.now);
@@ -129,14 +132,17 @@ void Admission::hand_back(Line& line, Endpoint gateway, Account& account) {
 void Admission::grant(RequestKind kind, bool holds_acknowledgements, bool ends_period) {
     Line& line = lines_[place_of(kind)];
     auto& accounts = line.accounts;
+    // Together they keep enough to fill the allowance at once, when a stall ends.
+    const auto share = static_cast<std::uint32_t>(allowance_.inputs() / std::max<std::size_t>(line.turns.size(), 1));
     for (auto each = accounts.begin(); each != accounts.end();) {
         auto& [gateway, account] = *each;
         const bool is_waiting = !account.held.empty();
         if (ends_period) {
             // It falls only by halves, so that a short stall of the node does not slow the catching up.
             const std::uint32_t scaled = account.ran_dry ? 2 * account.credit : account.credit / 2;
-            const std::uint32_t earned = std::max(scaled, std::exchange(account.taken_in_period, 0));
-            if (!std::exchange(account.has_overflowed, false))
+            const std::uint32_t earned =
+                std::max({scaled, std::min(share, account.credit), std::exchange(account.taken_in_period, 0)});
+            if (!std::exchange(account.was_refused, false))
                 account.credit = std::clamp(earned, std::min(lane_.tuning.least_inputs, account.credit), full_credit);
             account.ran_dry = !is_waiting;
             if (account.held_count > std::max(always_held, 3 * account.credit)) hand_back(line, gateway, account);

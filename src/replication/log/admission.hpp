@@ -1,6 +1,6 @@
 // Decides when a primary logs an input. Messages and timers finish work that the cluster has already taken on, so they
 // go first, and inputs get what the node has left: only so many may be logged and not yet run, and that allowance
-// follows the node's delay. The others wait here, gateway by gateway in turn. A gateway whose inputs keep waiting is
+// follows what they cost. The others wait here, gateway by gateway in turn. A gateway whose inputs keep waiting is
 // granted less credit, so that its backlog stays with it and its clients. A backlog that it had sent before it heard of
 // that is handed back. Nothing here affects an answer.
 #pragma once
@@ -11,6 +11,7 @@
 
 #include "base/ages.hpp"
 #include "replication/context.hpp"
+#include "replication/log/allowance.hpp"
 
 namespace tandem {
 
@@ -25,7 +26,7 @@ public:
     using Take = std::function<void(Endpoint, const peer::Request&)>;
 
     Admission(LaneContext& lane, ShardId shard, NodeId node)
-        : lane_(lane), shard_(shard), node_(node), allowance_(lane.tuning.first_inputs) {}
+        : lane_(lane), shard_(shard), node_(node), allowance_(lane.tuning) {}
 
     // Whether an input that has just come may be logged now.
     [[nodiscard]] bool lets_in(RequestKind kind, Door door) const {
@@ -33,6 +34,8 @@ public:
     }
     // False if it must be refused instead.
     [[nodiscard]] bool hold(Endpoint from, const peer::Request& input);
+    // The shard takes no input for now, so that gateway is to try with only a few.
+    void on_refusing(Endpoint from, RequestKind kind);
     [[nodiscard]] bool is_holding() const { return held_bytes_ != 0; }
     // When the input came that it has held for longest.
     std::optional<Instant> oldest_held();
@@ -41,7 +44,7 @@ public:
 
     void on_logged(Endpoint from, const peer::Request& input, LogIndex entry, bool holds_acknowledgements);
     // The node may have been given none of these entries before `held_until`.
-    void on_executed(LogIndex through, Instant held_until = {});
+    void on_executed(LogIndex through, Duration took, Instant held_until);
     // Grants credit. Messages that wait for the node count as its being late.
     void sweep(bool holds_acknowledgements, bool do_messages_wait);
     // For how long work has been waiting here because the node is short of processor time.
@@ -56,7 +59,7 @@ private:
         std::uint32_t credit = full_credit;
         std::uint32_t taken_in_period = 0;
         bool ran_dry = true;                 // In this period.
-        bool has_overflowed = false;         // Likewise.
+        bool was_refused = false;            // Likewise.
         std::optional<std::uint64_t> taken;  // The id of the latest, until the gateway has been told.
     };
     // Each kind of input has the whole allowance, so neither can starve the other.
@@ -77,23 +80,22 @@ private:
     static std::size_t place_of(RequestKind kind) { return kind == RequestKind::light_input ? 0 : 1; }
     [[nodiscard]] const Line& line_of(RequestKind kind) const { return lines_[place_of(kind)]; }
     [[nodiscard]] bool has_room(RequestKind kind, Door door) const {
-        if (door == Door::shut || line_of(kind).unrun >= allowance_) return false;
-        if (kind == RequestKind::light_input) return door == Door::open || light_since_sweep_ < trickle;
-        return door == Door::open && !lane_.headroom.is_overworked();
+        if (door == Door::shut || line_of(kind).unrun >= allowance_.inputs()) return false;
+        return door == Door::open || (kind == RequestKind::light_input && light_since_sweep_ < trickle);
     }
-    void slow_down();
+    [[nodiscard]] Duration share_of_node() const;
     void hand_back(Line& line, Endpoint gateway, Account& account);
     void grant(RequestKind kind, bool holds_acknowledgements, bool ends_period);
 
     LaneContext& lane_;
     ShardId shard_;
     NodeId node_;
-    std::uint32_t allowance_;
+    Allowance allowance_;
     std::uint32_t light_since_sweep_ = 0;
     std::size_t held_bytes_ = 0;
     Fifo<Logged> unrun_;
     std::array<Line, 2> lines_;
-    Instant slowed_at_ = Instant::min();
+    Instant late_at_ = Instant::min();
     Instant period_ends_;
     Instant starved_since_;
     Instant starved_until_ = Instant::min();

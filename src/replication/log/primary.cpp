@@ -218,7 +218,10 @@ void Primary::on(Endpoint from, const peer::Request& request) {
     if (serving == nullptr) return defer(from, request);
     // Readers and operators are few. Held up with the inputs, they would never get through a flood of those.
     if (!request.is_input()) return full() ? refuse(from, request) : take(*serving, from, request);
-    if (lacks_disk_room_) return refuse(from, request);
+    if (lacks_disk_room_ || lane_.map->is_set_back(replica_.shard())) {
+        serving->admission.on_refusing(from, request.kind);
+        return refuse(from, request);
+    }
     log_owed_tick(*serving);
     if (serving->admission.lets_in(request.kind, door(*serving))) return take(*serving, from, request);
     if (!serving->admission.hold(from, request)) refuse(from, request);
@@ -276,7 +279,7 @@ void Primary::on(const from_node::Executed& executed) {
     if (serving == nullptr || executed.generation != lead_generation_) return;
     serving->gate.hold(executed.index, executed.outputs);
     serving->window.on_executed(executed.index, lane_.now);
-    serving->admission.on_executed(executed.index, replica_.lead_proved_at());
+    serving->admission.on_executed(executed.index, executed.took, replica_.lead_proved_at());
     tick_alarm_.on_executed(executed.index);
     note_long_transcripts(*serving, executed.transcripts);
     take_deferred_messages(*serving);

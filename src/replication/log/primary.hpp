@@ -87,6 +87,7 @@ public:
     [[nodiscard]] bool pushes_back() const {
         return service_ && (overloaded(*service_) || service_->admission.is_holding());
     }
+    [[nodiscard]] bool holds_inputs() const { return service_ && service_->admission.is_holding(); }
     // For how long work has been waiting because its node is short of processor time.
     [[nodiscard]] Duration starved_for() const { return service_ ? service_->admission.starved_for() : Duration{}; }
     // How long the node has owed its answer to Lead. Nothing is logged meanwhile, so no entry would show it stuck.

@@ -83,12 +83,17 @@ NodeOptions NodeThread::charging(NodeOptions options) {
             machine_.booked_upkeep += options_.node_costs.per_snapshot_piece;
         }
     };
+    options.simulated_time = [this](std::size_t bytes) {
+        const Duration cost = options_.node_costs.per_kilobyte * static_cast<std::int64_t>(bytes) / 1000;
+        cost_of_turn_ += cost;
+        const Duration in_handlers = time_taken() - std::exchange(taken_before_entry_, time_taken());
+        return cost * 100 / (100 - machine_.stolen_percent) + in_handlers + std::exchange(unreported_slowness_, {});
+    };
     return options;
 }
 
 void NodeThread::take(std::string orders) {
     post_soon([this, orders = std::move(orders)] {
-        cost_of_turn_ += options_.node_costs.per_kilobyte * static_cast<std::int64_t>(orders.size()) / 1000;
         if (core_->receive(orders, reports_) != orders.size()) world().fail("a node could not read its orders");
     });
 }
@@ -109,7 +114,8 @@ Duration NodeThread::time_taken() const {
 
 void NodeThread::begin_turn() {
     if (!reports_.empty()) lane_.take_from_node(*this, take_all(reports_));  // Of a turn that has lasted until now.
-    taken_before_turn_ = time_taken();
+    taken_before_entry_ = taken_before_turn_ = time_taken();
+    unreported_slowness_ = per_turn_;
 }
 
 Instant NodeThread::end_turn() {

@@ -95,7 +95,9 @@ private:
     const Options& options_;
     Machine& machine_;
     Duration taken_before_turn_{};
-    Duration cost_of_turn_{};  // By `Options::node_costs`.
+    Duration taken_before_entry_{};
+    Duration unreported_slowness_{};  // It counts as the time of the turn's first entry.
+    Duration cost_of_turn_{};         // By `Options::node_costs`.
     Instant busy_until_;
     std::unique_ptr<NodeCore> core_;
     Buffer reports_;

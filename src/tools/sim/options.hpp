@@ -24,7 +24,7 @@ using OutsideService = std::function<ServiceAnswer(const ServiceCall&)>;
 // The processor time that nodes take. While it is all zero, code takes no time.
 struct NodeCosts {
     int cores = 1;                  // That all the nodes of a box share.
-    Duration per_kilobyte{};        // Of a node's orders, which are mostly entries, replayed ones included.
+    Duration per_kilobyte{};        // Of the entries that it runs, replayed ones included.
     Duration per_snapshot_piece{};  // That it loads or saves.
 };
 
