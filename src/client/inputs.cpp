@@ -276,7 +276,8 @@ void Inputs::on_reused(Call& call, ByteView detail) {
 void Inputs::on_refused(Call& call, to_client::Fault fault, ByteView detail) {
     if (call.was_overtaken) return conclude(call, Status::abandoned, outcome_lost);
     // If even the blank is refused, the name or the token is at fault, and no input will ever need the number.
-    if (call.refusal) return conclude(call, Status::refused, *call.refusal);
+    // But nothing then tells what became of a copy that went unanswered.
+    if (call.refusal) return conclude(call, call.is_adrift ? Status::abandoned : Status::refused, *call.refusal);
     call.kind = kind_of(fault);
     call.refusal = std::make_unique<std::string>(detail);
     go_back(call);
