@@ -10,7 +10,7 @@ TUNED ?=
 
 RELEASE := build
 GATE = scripts/gate/gate.py --jobs $(JOBS) $(if $(LINT),--lint) $(if $(KEEP_GOING),--keep-going)
-GATE_PACKAGES = build test $(if $(LINT),lint)
+GATE_PACKAGES = build test java $(if $(LINT),lint)
 
 define NEXT_STEPS
 
@@ -59,7 +59,7 @@ simulate:
 	$(RELEASE)/bin/tandem-simulate --from 0 --seeds $(SEEDS) --seconds 3600
 
 quick:
-	scripts/install-packages build test
+	scripts/install-packages build test java
 	scripts/gate/quick.py --jobs $(JOBS)
 
 check: engine librdkafka
@@ -93,7 +93,7 @@ soak:
 	$(RELEASE)/bin/schema_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_LargeState.*'
 
 lint:
-	scripts/install-packages build lint
+	scripts/install-packages build lint java
 	scripts/lint
 
 # The release before this one, which `tandem migrate` runs. It is built from the project's git history.

@@ -20,6 +20,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/tandem US
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/tandem RENAME changelog)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/python DESTINATION share/tandem
         REGEX "/(__pycache__|python/build|tandem\\.egg-info|\\.gitignore)$" EXCLUDE)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/java DESTINATION share/tandem REGEX "/(target|\\.gitignore)$" EXCLUDE)
 install(FILES copyright DESTINATION share/doc/tandem)
 install(FILES lintian-overrides DESTINATION share/lintian/overrides RENAME tandem)
 

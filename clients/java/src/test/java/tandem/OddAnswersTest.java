@@ -1,0 +1,175 @@
+package tandem;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tandem.OnCluster.add;
+import static tandem.OnCluster.assertFails;
+import static tandem.TandemException.Kind.DENIED;
+import static tandem.TandemException.Kind.UNAVAILABLE;
+import static tandem.TandemException.Kind.UNKNOWN;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client against a server of the test's own, for what only HTTP has. tests/conformance has the rest. */
+@Timeout(300)
+class OddAnswersTest {
+    private static final String SAVED = "{\"status\":\"saved\"}\n";
+
+    private record Reply(int status, String body, Map<String, String> headers) {
+        static Reply ok(String body) {
+            return new Reply(200, body, Map.of());
+        }
+
+        static Reply problem(int status, String name, String value) {
+            var headers = Map.of("Content-Type", "application/problem+json", name, value);
+            return new Reply(status, "{\"detail\":\"no\"}", headers);
+        }
+    }
+
+    static {
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+    }
+
+    private final List<String> histories = new CopyOnWriteArrayList<>();
+    private final List<String> versions = new CopyOnWriteArrayList<>();
+    private HttpServer server;
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    private TandemClient.Builder servedBy(Function<String, Reply> serve) throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            histories.add(String.valueOf(exchange.getRequestHeaders().getFirst(Boxes.HISTORY)));
+            versions.add(String.valueOf(exchange.getRequestHeaders().getFirst("If-Match")));
+            Reply reply = serve.apply(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+            reply.headers().forEach(exchange.getResponseHeaders()::add);
+            exchange.sendResponseHeaders(reply.status(), 0);
+            exchange.getResponseBody().write(reply.body().getBytes(StandardCharsets.ISO_8859_1));
+            exchange.close();
+        });
+        server.start();
+        return TandemClient.builder(new Access(List.of("http://127.0.0.1:" + server.getAddress().getPort()), "t", null))
+                .heartbeat(Duration.ofMinutes(10))
+                .silence(Duration.ofMinutes(10));
+    }
+
+    private TandemClient answeredBy(Reply... replies) throws IOException {
+        Iterator<Reply> next = List.of(replies).iterator();
+        return servedBy(body -> next.next()).build();
+    }
+
+    @Test
+    void shrinksItsBatchesForAProxy() throws IOException {
+        List<String> taken = new CopyOnWriteArrayList<>();
+        TandemClient client = servedBy(body -> {
+            if (body.length() > 5000) {
+                return new Reply(413, "<html>", Map.of());
+            }
+            taken.addAll(body.lines().toList());
+            return Reply.ok(SAVED.repeat((int) body.lines().count()));
+        }).build();
+        assertEquals(500, client.sendMany(Collections.nCopies(500, add("a/b", 1))));
+        for (int place = 0; place < taken.size(); ++place) {
+            assertTrue(taken.get(place).contains("\"seq\":" + (place + 1) + ","));
+        }
+    }
+
+    @Test
+    void keepsItsBatchesWithinTheCreditThatABoxGrants() throws IOException {
+        List<Integer> sizes = new CopyOnWriteArrayList<>();
+        TandemClient client = servedBy(body -> {
+            sizes.add((int) body.lines().count());
+            String answers = SAVED.repeat((int) body.lines().count());
+            return new Reply(200, answers, sizes.size() <= 4 ? Map.of("Tandem-Credit", "50") : Map.of());
+        }).build();
+        assertEquals(20_000, client.sendMany(Collections.nCopies(20_000, add("a/b", 1))));
+        assertTrue(Collections.max(sizes.subList(1, 5)) <= 50);
+        assertTrue(Collections.max(sizes.subList(5, sizes.size())) > 50);
+    }
+
+    @Test
+    void eachTryAtMakingAConsumerNamesAVersion() throws IOException {
+        TandemClient client = answeredBy(Reply.problem(412, "ETag", "\"7\""), Reply.problem(503, "Via", "x"),
+                Reply.problem(412, "ETag", "\"8\""), Reply.problem(403, "Via", "x"));
+        assertFails(DENIED, "no", () -> client.createConsumer("billing", "a/"));
+        assertEquals(List.of("\"unknown\"", "\"7\"", "\"7\"", "\"8\""), versions);
+    }
+
+    @Test
+    void repeatsTheHighestHistoryAndGivesUpOnAClusterThatWentBack() throws IOException {
+        TandemClient client = answeredBy(new Reply(200, "{}", Map.of(Boxes.HISTORY, "5")),
+                Reply.problem(404, Boxes.HISTORY, "3"), Reply.problem(410, "Via", "x"));
+        assertTrue(client.inspect("a/b").isPresent());
+        assertTrue(client.inspect("a/b").isEmpty());
+        assertFails(DENIED, "no", () -> client.send(add("a/b", 1)));
+        assertEquals(List.of("null", "5", "5"), histories);
+    }
+
+    @Test
+    void takesAProxysNotFoundForALostConnection() throws IOException {
+        assertTrue(answeredBy(new Reply(404, "no route", Map.of()), Reply.ok("{}")).inspect("a/b").isPresent());
+    }
+
+    @Test
+    void aScanWithoutItsEndIsNeverWhole() throws IOException {
+        TandemClient client = answeredBy(Reply.ok("{\"process\":\"a/b\",\"state\":{}}\n"));
+        assertFails(UNAVAILABLE, "broke off", () -> client.scan("").forEach(state -> { }));
+    }
+
+    @Test
+    void anAskWhoseReplyCannotBeReadIsUnknown() throws IOException {
+        String deep = "[".repeat(100_000) + "]".repeat(100_000);
+        TandemClient client = answeredBy(Reply.ok("{\"status\":\"saved\",\"reply\":" + deep + "}"));
+        assertFails(UNKNOWN, "cannot be read", () -> client.ask(add("a/b", 1)));
+    }
+
+    @Test
+    void damagedAnswersThrowNothingButItsOwnException() throws IOException {
+        Random dice = new Random(1);
+        AtomicReference<String> sound = new AtomicReference<>();
+        TandemClient client = servedBy(body -> {
+            StringBuilder text = new StringBuilder(sound.get());
+            int start = dice.nextInt(text.length());
+            String damage = List.of("", "1", "[]", "\"", "\n", "\u00ff", "null").get(dice.nextInt(7));
+            return Reply.ok(text.replace(start, start + List.of(0, 1, 8, 200).get(dice.nextInt(4)), damage).toString());
+        }).patience(Duration.ofNanos(1)).build();
+        Map<String, Runnable> calls = Map.of(
+                "{\"status\":\"saved\",\"reply\":{}}\n", () -> client.ask(add("a/b", 1)),
+                "{\"status\":\"refused\",\"detail\":\"no\"}\n", () -> client.send(add("a/b", 1)),
+                "{\"state\":{}}", () -> client.inspect("a/b"),
+                "event: start\ndata: {\"reader\":0,\"after\":0}\n\ndata: {\"reader\":0,\"number\":3,\"record\":{}}\n\n",
+                () -> client.follow("a/b").read(Duration.ZERO),
+                "{\"process\":\"a/b\",\"state\":{}}\n{\"end\":true}\n", () -> client.scan("").forEach(state -> { }));
+        calls.forEach((answer, call) -> {
+            sound.set(answer);
+            int failures = 0;
+            for (int round = 0; round < 200; ++round) {
+                try {
+                    call.run();
+                } catch (TandemException error) {
+                    ++failures;
+                }
+            }
+            assertTrue(failures > 0, answer);
+        });
+    }
+}
