@@ -48,11 +48,15 @@ std::set<BoxId> ErasureLedger::take_boxes_to_ask(std::optional<BoxId> coordinato
 }
 
 std::set<BoxId> ErasureLedger::unread_boxes() const {
+    if (!is_shared() || map_->later.set_back.empty()) return {};
+    return unread_since(std::ranges::max(map_->later.set_back, {}, &SetBack::since).since);
+}
+
+std::set<BoxId> ErasureLedger::unread_since(std::uint64_t map_version) const {
     std::set<BoxId> unread;
-    if (!is_shared() || map_->later.set_back.empty()) return unread;
-    const std::uint64_t since = std::ranges::max(map_->later.set_back, {}, &SetBack::since).since;
+    if (!is_shared()) return unread;
     for (const BoxId box : box_ids(map_->boxes.size())) {
-        const bool is_read = box == self_ || (sources_.contains(box) && sources_.at(box).whole_in >= since);
+        const bool is_read = box == self_ || (sources_.contains(box) && sources_.at(box).whole_in >= map_version);
         if (map_->boxes[box].serves() && !is_read) unread.insert(box);
     }
     return unread;

@@ -48,6 +48,8 @@ public:
     [[nodiscard]] std::set<BoxId> take_boxes_to_ask(std::optional<BoxId> coordinator);
     // The serving boxes that have not been read to the end since a shard was last set back.
     [[nodiscard]] std::set<BoxId> unread_boxes() const;
+    // The same, since this box had that version of the map.
+    [[nodiscard]] std::set<BoxId> unread_since(std::uint64_t map_version) const;
     [[nodiscard]] errand::AskLedger question_for(BoxId box) const;
     [[nodiscard]] errand::LedgerPage answer(BoxId asker, const errand::AskLedger& ask);
     // Returns whether to ask that box for more.
@@ -68,7 +70,9 @@ private:
     // These return whether the entry tells anything new.
     bool note_rank(const LedgerEntry& entry);
     bool note_key(const LedgerEntry& entry);
-    [[nodiscard]] bool is_shared() const { return map_ && !entries_.empty(); }
+    [[nodiscard]] bool is_shared() const {
+        return map_ && (!entries_.empty() || map_->since_11().guarded.restored_in != 0);
+    }
 
     BoxId self_;
     std::uint64_t incarnation_;

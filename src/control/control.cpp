@@ -113,6 +113,14 @@ void Control::gather_erasures(std::uint64_t map_version, OnErasures done) {
     plane_->errands().gather_erasures(map_version, std::move(done));
 }
 
+void Control::gather_erasures_since(std::uint64_t map_version, OnErasures done) {
+    plane_->errands().gather_erasures_since(map_version, std::move(done));
+}
+
+void Control::inherit_erasures(std::vector<LedgerEntry> entries, std::function<void()> done) {
+    plane_->errands().inherit_erasures(std::move(entries), std::move(done));
+}
+
 void Control::drain(Duration limit, std::function<void()> done) {
     plane_->drain(limit, std::move(done));
 }

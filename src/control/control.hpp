@@ -104,8 +104,10 @@ public:
     // A JSON object, described in docs/history.md. It is read from this box's own copy, so it needs no other box.
     void history(WallTime since, std::function<void(std::string json)> done);
 
-    // As LedgerKeeper::gather.
+    // As LedgerKeeper's `gather`, `gather_since` and `inherit`.
     void gather_erasures(std::uint64_t map_version, OnErasures done);
+    void gather_erasures_since(std::uint64_t map_version, OnErasures done);
+    void inherit_erasures(std::vector<LedgerEntry> entries, std::function<void()> done);
 
     // Moves every copy off this box ahead of a stop. Ends when that is done, when it cannot be done (too few boxes
     // would be left, or the cluster is out of reach), or at the limit. The box serves again once it is restarted.

@@ -127,6 +127,17 @@ void Errands::gather_erasures(std::uint64_t map_version, OnErasures done) {
     loop_.post([this, map_version, done = std::move(done)] { done(ledger_.gather(map_version)); });
 }
 
+void Errands::gather_erasures_since(std::uint64_t map_version, OnErasures done) {
+    loop_.post([this, map_version, done = std::move(done)] { ledger_.gather_since(map_version, done); });
+}
+
+void Errands::inherit_erasures(std::vector<LedgerEntry> entries, std::function<void()> done) {
+    loop_.post([this, entries = std::move(entries), done = std::move(done)] {
+        ledger_.inherit(entries);
+        disk_.post(done);  // Behind the saving.
+    });
+}
+
 void Errands::raise_alert(std::string text) {
     const std::lock_guard lock(own_mutex_);
     alerts_.insert(std::move(text));

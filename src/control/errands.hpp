@@ -53,6 +53,8 @@ public:
     void note_backup(LastBackup backup);
     void history(WallTime since, std::function<void(std::string)> done);
     void gather_erasures(std::uint64_t map_version, OnErasures done);
+    void gather_erasures_since(std::uint64_t map_version, OnErasures done);
+    void inherit_erasures(std::vector<LedgerEntry> entries, std::function<void()> done);
 
 private:
     struct LaneLoad {

@@ -59,11 +59,14 @@ void LedgerKeeper::set_map(MapPtr map) {
     map_version_ = map->version;
     ledger_.on_map(std::move(map));
     save();
+    advance_gatherings();
 }
 
 void LedgerKeeper::tick(std::optional<BoxId> coordinator) {
     ask(ledger_.take_boxes_to_ask(coordinator));
     save();
+    for (Gathering& gathering : gatherings_) gathering.has_asked_all = false;  // A question may have been lost.
+    advance_gatherings();
 }
 
 AllErasures LedgerKeeper::gather(std::uint64_t map_version) {
@@ -73,8 +76,43 @@ AllErasures LedgerKeeper::gather(std::uint64_t map_version) {
     return std::nullopt;
 }
 
+void LedgerKeeper::gather_since(std::uint64_t map_version, OnErasures done) {
+    constexpr Duration patience = std::chrono::seconds(5);  // By then a box that is silent has been taken down.
+    gatherings_.push_back({map_version, std::move(done), steady_now() + patience});
+    advance_gatherings();
+}
+
+void LedgerKeeper::advance_gatherings() {
+    std::vector<Gathering> open;
+    for (Gathering& gathering : std::exchange(gatherings_, {})) {
+        if (!advance(gathering)) open.push_back(std::move(gathering));
+    }
+    gatherings_ = std::move(open);
+}
+
+bool LedgerKeeper::advance(Gathering& gathering) {
+    const std::set<BoxId> unread = ledger_.unread_since(gathering.map_version);
+    const bool has_map = map_version_ >= gathering.map_version;
+    if (has_map && unread.empty()) {
+        gathering.done(ledger_.entries());
+        return true;
+    }
+    if (steady_now() >= gathering.deadline) {
+        gathering.done(std::nullopt);
+        return true;
+    }
+    if (has_map && !std::exchange(gathering.has_asked_all, true)) ask(unread);
+    return false;
+}
+
+void LedgerKeeper::inherit(std::span<const LedgerEntry> entries) {
+    ledger_.add(entries);
+    save();
+}
+
 void LedgerKeeper::on_frame(BoxId from, const errand::LedgerPage& page) {
     if (ledger_.on_page(from, page)) links_.send(from, ledger_.question_for(from));
+    if (page.is_last) advance_gatherings();
 }
 
 void LedgerKeeper::ask(const std::set<BoxId>& boxes) {

@@ -34,12 +34,26 @@ public:
     // All that the serving boxes knew when that version of the map, or a later one, last set a shard back. Empty while
     // they are being asked.
     [[nodiscard]] AllErasures gather(std::uint64_t map_version);
+    // Calls `done` with all that the serving boxes knew in that version of the map, or with nothing after some seconds.
+    void gather_since(std::uint64_t map_version, OnErasures done);
+    // Those of the cluster whose backup is being restored into this one.
+    void inherit(std::span<const LedgerEntry> entries);
 
     void on_frame(BoxId from, const errand::AskLedger& ask) { links_.send(from, ledger_.answer(from, ask)); }
     void on_frame(BoxId from, const errand::LedgerPage& page);
 
 private:
+    struct Gathering {
+        std::uint64_t map_version = 0;
+        OnErasures done;
+        Instant deadline;
+        bool has_asked_all = false;
+    };
+
     void ask(const std::set<BoxId>& boxes);
+    void advance_gatherings();
+    // Returns whether it has ended.
+    bool advance(Gathering& gathering);
     void save();
 
     ErrandLinks& links_;
@@ -48,6 +62,7 @@ private:
     ErasureLedger ledger_;
     std::size_t given_to_file_ = 0;
     std::uint64_t map_version_ = 0;
+    std::vector<Gathering> gatherings_;
 };
 
 }  // namespace tandem

@@ -39,6 +39,9 @@ struct ErasedProcess {
     friend bool operator==(const ErasedProcess&, const ErasedProcess&) = default;
 };
 
+// The map lists at least so many of the latest.
+inline constexpr std::size_t erasures_always_listed = 256;
+
 // How far a producer had come at an erased process.
 struct ErasedNumbering {
     wire::Fixed64 producer{};  // A ProducerId.
@@ -55,6 +58,9 @@ struct ErasureKey {
     bool is_bare = false;  // As in request::Guarded.
     friend bool operator==(const ErasureKey&, const ErasureKey&) = default;
 };
+
+// A cut that is taken within so long after an erasure has its key. That is half of a key's life.
+inline constexpr Duration erasure_shows_in_backups_for = std::chrono::hours(12);
 
 // What stays of an erased process, so that no repeat of an input brings it back, and no repeat of the erasure ends a
 // later life.

@@ -190,7 +190,7 @@ struct ReadLog {
 };
 
 // For every shard. Answered by Erased, or by Done if the shard cannot have held anything of the process; by Busy during
-// a split. `once` is as in Kill.
+// a split; by Reused if `once` is that of an erasure from before 0.6.1. `once` is as in Kill.
 struct Erase {
     ByteView name;
     ProducerId once{};
@@ -247,7 +247,7 @@ using Any =
                  FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded, RunAgain, DryCheck,
                  KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition, FollowPart,
                  AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit,
-                 RepeatEarlierErasures, ReadRemains, RaiseOwnPosition>;
+                 RepeatEarlierErasures, ReadRemains, RaiseOwnPosition, FindLogEnd, EraseInRestore>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {
@@ -460,8 +460,8 @@ struct Switched {
     std::uint64_t version = 0;  // As in request::Prepare.
 };
 
-// From protocol 10 on, it comes first in the payload if the request has put something of an erased process back into
-// that shard's log. The latest also comes before each answer to WhichModules.
+// Only before `since::guarded_erasures`, for gateways of 0.6.1. It comes first in the payload if the request has put
+// something of an erased process back into that shard's log. The latest also comes before each answer to WhichModules.
 struct NeedsPurge {
     ShardId shard = 0;
     Position through;
@@ -475,7 +475,7 @@ using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, S
                          CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
                          TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken,
                          CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge, Remains,
-                         ErasedEarlier, Unvouched, Settling>;
+                         ErasedEarlier, Unvouched, Settling, ErasedInRestore>;
 
 }  // namespace answer
 }  // namespace tandem

@@ -62,9 +62,25 @@ struct ReadRemains {
     wire::Fixed64 once{};  // The erasure's.
 };
 
+// These two are from `since::guarded_erasures` on.
+// Answered by Erased, with the log's end; by Busy during a split, and while the primary lacks an announcement of a
+// guarded name that the gateway has. So no later entry has a body that a gateway sent unguarded.
+struct FindLogEnd {};
+
+// For every shard, once it has its whole part of a backup. Carries out those of the erasures that the backup lacks.
+// Answered by ErasedInRestore or Refused.
+struct EraseInRestore {
+    wire::Fixed64 backup{};
+    std::vector<LedgerEntry> entries;
+};
+
 }  // namespace request
 
 namespace answer {
+
+struct ErasedInRestore {
+    std::uint64_t running = 0;  // So many of the processes were.
+};
 
 struct TableList {
     wire::Fixed64 module{};  // Whose types the values have.

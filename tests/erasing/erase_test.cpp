@@ -1,5 +1,4 @@
-#include "cluster/map/map_codec.hpp"
-#include "control/map_journal.hpp"
+#include "base/os/file.hpp"
 #include "erasing/fixture.hpp"
 #include "storage/search.hpp"
 #include "support/repeated_input.hpp"
@@ -122,44 +121,78 @@ TEST_F(ErasedUnderAKey, BeginAgainAndOutliveItsRepeatAfterASplitAndAfterARestore
     expect_repeats_to_spare_new_lives(restored);
 }
 
-using HeldRepeat = Erase;
+struct EarlierBackup : Erase {
+    EarlierBackup() {
+        os::replace_file(key_file, "0123456789abcdef0123456789abcdef\n");
+        cluster.client().ask({"PUT", "/v1/consumers/historian", R"({"prefix":"customer/"})"});
+        EXPECT_TRUE(send_with_key().ok());
+        tell("customer/18", "stays");
+    }
 
-TEST_F(HeldRepeat, IsPurgedFromARestoredCluster) {
+    void expect_no_secret_in(const TestCluster& restored) const {
+        EXPECT_THAT(restored.tandem({"inspect", "customer/17"}), fails_with("not running"));
+        for (const BoxId box : restored.boxes()) EXPECT_THAT(files_that_hold(restored.data(box), secret), IsEmpty());
+    }
+
+    const TempFolder scratch;
+    const std::string backup = scratch / "backup";
+    const std::string key_file = scratch / "key";
+    TestCluster restored{{.module = CUSTOMERS, .boxes = 3}};
+};
+
+TEST_F(EarlierBackup, BringsNoErasedProcessBackAndItsRepeatsReachNoFile) {
+    ASSERT_THAT(cluster.tandem({"backup", "--to", backup}), prints());
+    ASSERT_THAT(cluster.tandem({"erase", "customer/17"}), prints("bring it back: " + backup));
     ASSERT_TRUE(send_with_key().ok());
-    ASSERT_THAT(cluster.tandem({"erase", "customer/17"}), prints());
-    const TempFolder backup;
-    ASSERT_THAT(cluster.tandem({"backup", "--to", backup.path()}), prints());
-    const TestCluster restored({.module = CUSTOMERS, .boxes = 3});
-    ASSERT_THAT(restored.tandem({"restore", "--from", backup.path()}), prints());
+    EXPECT_EQ(boxes_that_hold(secret), 0);
+
+    ASSERT_THAT(restored.tandem({"restore", "--from", backup}), prints("Left out 1 process"));
+    expect_no_secret_in(restored);
     wait_settled(restored);
     // The token is an admin's, so the held cluster answers it, as the repeat that it is.
-    ASSERT_THAT(restored.call(0, keyed_input()).body, testing::HasSubstr("duplicate"));
-    ASSERT_THAT(restored.tandem({"release"}), prints());
     for (const BoxId box : restored.boxes())
-        EXPECT_TRUE(eventually([&] { return files_that_hold(restored.data(box), secret).empty(); })) << box;
-    EXPECT_TRUE(eventually([&] {
-        const auto map = decode_map(read_journaled_map(restored.data(0)));
-        return map && !map->erasures.empty();
-    }));
+        EXPECT_THAT(restored.call(box, keyed_input()).body, testing::HasSubstr("duplicate"));
+    ASSERT_THAT(restored.tandem({"release"}), prints());
+    expect_no_secret_in(restored);
+    EXPECT_EQ(restored.state("customer/18").at("text"), "stays");
+    EXPECT_THAT(restored.tandem({"erase", "customer/18"}), prints("could not be told"));
+    EXPECT_THAT(restored.tandem({"backup", "--to", backup, "--erasures-only"}), prints());
 }
 
-using KnownBugEarlierBackup = Erase;
-
-TEST_F(KnownBugEarlierBackup, BringsNoErasedProcessBack) {
-    ASSERT_TRUE(send_with_key().ok());
-    const TempFolder backup;
-    ASSERT_THAT(cluster.tandem({"backup", "--to", backup.path()}), prints());
+TEST_F(EarlierBackup, SparesALifeThatBeganAfterTheErasureAndPurgesARepeatFromBeforeTheRestore) {
     ASSERT_THAT(cluster.tandem({"erase", "customer/17"}), prints());
-    const TestCluster restored({.module = CUSTOMERS, .boxes = 3});
-    ASSERT_THAT(restored.tandem({"restore", "--from", backup.path()}), prints());
-    EXPECT_THAT(restored.tandem({"inspect", "customer/17"}), fails_with("not running"));
+    tell("customer/17", "somebody new");
+    ASSERT_THAT(cluster.tandem({"backup", "--to", backup}), prints());
+    // It is refused, so the cluster still counts as unused.
+    restored.client().call({"POST",
+                            "/v1/processes/customer/17/inputs/Remember",
+                            R"({"text":[")" + secret + R"("]})",
+                            {{"Idempotency-Key", "first"}}});
+    ASSERT_THAT(restored.tandem({"restore", "--from", backup}), AllOf(prints(), Not(prints("Left out"))));
+    EXPECT_EQ(restored.state("customer/17").at("text"), "somebody new");
+    for (const BoxId box : restored.boxes()) EXPECT_THAT(files_that_hold(restored.data(box), secret), IsEmpty());
 }
 
-TEST_F(KnownBugEarlierBackup, CannotBeReadWithoutAKey) {
-    ASSERT_TRUE(send_with_key().ok());
-    const TempFolder backup;
-    ASSERT_THAT(cluster.tandem({"backup", "--to", backup.path()}), prints());
-    EXPECT_THAT(files_that_hold(backup.path(), secret), IsEmpty());
+TEST_F(EarlierBackup, CannotBeReadWithoutItsKeyWhoseLedgerGuardsACopyToo) {
+    flood(3);
+    for (int round = 0; round < 2; ++round) {
+        tell("customer/19", std::to_string(round));
+        ASSERT_THAT(cluster.tandem({"backup", "--to", backup, "--key-file", key_file}), prints());
+    }
+    const std::string copy = scratch / "copy";
+    std::filesystem::copy(backup, copy, std::filesystem::copy_options::recursive);
+    ASSERT_THAT(cluster.tandem({"erase", "customer/17"}), prints("bring it back: " + backup));
+    for (const std::string& text : {secret, std::string("customer/1"), std::string("Remember")})
+        EXPECT_THAT(files_that_hold(scratch.path(), text), IsEmpty());
+
+    os::replace_file(scratch / "other", "another key, which is long enough");
+    EXPECT_THAT(cluster.tandem({"backup", "--to", backup}), fails_with("give its --key-file"));
+    EXPECT_THAT(restored.tandem({"restore", "--from", copy}), fails_with("give its --key-file"));
+    EXPECT_THAT(restored.tandem({"restore", "--from", copy, "--key-file", scratch / "other"}),
+                fails_with("another key"));
+    ASSERT_THAT(restored.tandem({"restore", "--from", copy, "--key-file", key_file}), prints("Left out 1 process"));
+    expect_no_secret_in(restored);
+    EXPECT_EQ(restored.state("customer/19").at("text"), "1");
 }
 
 }  // namespace

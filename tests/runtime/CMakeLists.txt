@@ -2,7 +2,7 @@ add_library(runtime_rig STATIC rig.cpp workers.cpp)
 target_include_directories(runtime_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(runtime_rig PUBLIC tandem_runtime)
 
-tandem_test(runtime runtime_rig)
+tandem_test(runtime runtime_rig tandem_cluster tandem_dispatch)
 
 find_package(benchmark REQUIRED)
 add_executable(runtime_benchmark benchmark.cpp grid_benchmark.cpp pauses_benchmark.cpp split_benchmark.cpp)

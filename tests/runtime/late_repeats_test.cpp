@@ -1,4 +1,5 @@
-// Inputs that come again after an erasure, or after the shard has forgotten their first copies.
+// What a shard of protocol 10 tells gateways of 0.6.1 when an input comes again after an erasure. Later gateways keep
+// such an input out of the log (dispatch/erasure_guard_test.cpp).
 #include "runtime/fixture.hpp"
 
 namespace tandem::rig {
@@ -6,6 +7,11 @@ namespace {
 
 class LateRepeats : public Story {
 protected:
+    LateRepeats() {
+        std::destroy_at(&rig);
+        std::construct_at(&rig, first_version, oldest_protocol);
+    }
+
     bool needs_purge(const request::Input& input) {
         rig.ask(input);
         return wire::Reader(rig.heard.back().payload).varint() == wire::tag_of<answer::Any, answer::NeedsPurge>;

@@ -1,6 +1,8 @@
 // Logs and states from before the oldest protocol. The runtime of 0.6.1 made these bytes in this rig, under protocol 9.
 #include <boost/algorithm/hex.hpp>
 
+#include "base/protocol_11.hpp"
+#include "gateway/dispatch/erasure_guard.hpp"
 #include "runtime/fixture.hpp"
 #include "runtime/old_rules.hpp"
 
@@ -105,39 +107,47 @@ TEST_F(OldErasure, ThatBrokeOffIsCarriedOutUnderANewKey) {
     EXPECT_FALSE(is<answer::State>(rig.ask(request::Read{c})));
 }
 
-using KnownBugLateRepeats = OldErasure;
-
-TEST_F(KnownBugLateRepeats, OfAnErasureFromBeforeTheUpgradeNeedAPurge) {
-    load_the_erased();
-    rig.ask(erased_input);
-    EXPECT_EQ(wire::Reader(rig.heard.back().payload).varint(), (wire::tag_of<answer::Any, answer::NeedsPurge>));
-}
-
-TEST_F(KnownBugLateRepeats, AKeyIsAppliedOnceHoweverLateItsRepeatIs) {
-    Rig fresh;
-    const std::string message = encode_message(Script{{{add, 1}}});
-    const request::Input keyed{a, fresh.fresh_key(), 0, message};
-    fresh.ask(keyed);
-    fresh.serve(26h);
-    fresh.ask(keyed);
-    EXPECT_EQ(fresh.state(a).total, 1);
-}
-
-using KnownBugRepeatedErasure = OldErasure;
-
 // With a later mark, a recovery would erase the life that has begun since.
-TEST_F(KnownBugRepeatedErasure, FromBeforeTheUpgradeKeepsItsMark) {
+TEST_F(OldErasure, IsNotRepeatedUnderItsKeyWhichHasNoMark) {
     load_the_erased();
+    rig.log(0, event::UseProtocol{since::guarded_erasures});
     rig.run(a, {{add, 5}});
-    EXPECT_TRUE(is<answer::ErasedEarlier>(rig.ask(0, request::Erase{a, producer_id("erasure")})));
+    EXPECT_TRUE(is<answer::Reused>(rig.ask(0, request::Erase{a, producer_id("erasure")})));
+    EXPECT_EQ(rig.state(a).total, 5);
 }
 
-using KnownBugMergedErasure = OldErasure;
-
-TEST_F(KnownBugMergedErasure, ThatBrokeOffBeforeTheUpgradeIsCarriedOutByItsRepeat) {
+TEST_F(OldErasure, ThatBrokeOffDoesNotPassForDoneUnderItsKey) {
     restore_the_half_erased();
-    rig.ask(2, request::Erase{c, producer_id("erasure")});
-    EXPECT_FALSE(is<answer::State>(rig.ask(request::Read{c})));
+    EXPECT_TRUE(is<answer::Reused>(rig.ask(2, request::Erase{c, producer_id("erasure")})));
+}
+
+// The shard has marked no number as erased, and needs none to answer a repeat that has no body.
+TEST_F(OldErasure, HasItsRepeatsAnsweredByTheirProbes) {
+    load_the_erased();
+    Map map;
+    map.later.since_9.erased = {{wire::Fixed64{hash64(a)}}};
+    ErasureGuard guard;
+    guard.on_map(map);
+    Buffer repeat;
+    wire::put_frame<request::Any>(repeat, erased_input);
+    Clearance clearance;
+    const ByteView probe = guard.probe_for(repeat.view(), clearance).value();
+    EXPECT_EQ(probe.find(message), ByteView::npos);
+    rig.log(0, event::Request{{}, 1, probe});
+    EXPECT_EQ(wire::Reader(rig.heard.back().payload).varint(), (wire::tag_of<answer::Any, answer::Duplicate>));
+}
+
+// No bounded table can keep every key (docs/promises.md), so the day is kept in full.
+TEST(LateKeys, AreKnownForAWholeDayOfServingAndThenForgotten) {
+    Rig rig;
+    const std::string message = encode_message(Script{{{add, 1}}});
+    const std::string name = name_on(0);
+    const request::Input keyed{name, rig.fresh_key(), 0, message};
+    rig.ask(keyed);
+    rig.serve(24h - 1min);
+    EXPECT_TRUE(is<answer::Duplicate>(rig.ask(keyed)));
+    rig.serve(2h);
+    EXPECT_TRUE(is<answer::Saved>(rig.ask(keyed)));
 }
 
 }  // namespace

@@ -295,6 +295,9 @@ protected:
         restore();
     }
 
+    explicit RestoredErasure(Protocol protocol = newest_protocol)
+        : old(first_version, protocol), fresh(first_version, protocol) {}
+
     Rig old;
     Rig fresh;
     const std::string name = name_on(shard);
@@ -304,7 +307,11 @@ protected:
     const request::Erase erase{name, producer_id("erasure")};
 };
 
-TEST_F(RestoredErasure, HasANumberedRepeatPurgedThoughTheShardIsHeld) {
+struct RestoredErasureOfProtocol10 : RestoredErasure {
+    RestoredErasureOfProtocol10() : RestoredErasure(oldest_protocol) {}
+};
+
+TEST_F(RestoredErasureOfProtocol10, HasANumberedRepeatPurgedThoughTheShardIsHeld) {
     old.ask(numbered);
     old.ask(shard, erase);
     restore();
@@ -317,7 +324,7 @@ TEST_F(RestoredErasure, HasANumberedRepeatPurgedThoughTheShardIsHeld) {
     EXPECT_TRUE(needs_purge());
 }
 
-TEST_F(RestoredErasure, HasANumberedRepeatPurgedThatCameDuringTheLoading) {
+TEST_F(RestoredErasureOfProtocol10, HasANumberedRepeatPurgedThatCameDuringTheLoading) {
     old.ask(numbered);
     old.ask(shard, erase);
     old.serve(26h);
@@ -325,14 +332,14 @@ TEST_F(RestoredErasure, HasANumberedRepeatPurgedThatCameDuringTheLoading) {
     EXPECT_TRUE(needs_purge());
 }
 
-TEST_F(RestoredErasure, HasAKeyedRepeatPurgedThatCameDuringTheLoading) {
+TEST_F(RestoredErasureOfProtocol10, HasAKeyedRepeatPurgedThatCameDuringTheLoading) {
     old.ask(keyed);
     old.ask(shard, erase);
     restore_around(keyed);
     EXPECT_TRUE(needs_purge());
 }
 
-TEST_F(RestoredErasure, IsTheOnlyCauseOfSuchAPurge) {
+TEST_F(RestoredErasureOfProtocol10, IsTheOnlyCauseOfSuchAPurge) {
     old.ask(numbered);
     restore_around(numbered);
     fresh.ask(numbered);

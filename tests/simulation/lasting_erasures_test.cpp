@@ -1,5 +1,6 @@
 // An erasure stays done, and does no more, through recoveries and repeats.
 #include "base/box_ids.hpp"
+#include "dispatch/outcomes.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "simulation/customers.hpp"
 
@@ -166,7 +167,6 @@ struct RepeatOfErasedInput : ErasuresAndRecoveries {
         start(0, secret_of(0));
         erase(0);
         EXPECT_TRUE(cluster.run_until([&] { return !is_on_a_disk(); }));
-        purged_at_first = cluster.map().erasures.at(0).through;
     }
 
     bool is_on_a_disk() {
@@ -174,52 +174,60 @@ struct RepeatOfErasedInput : ErasuresAndRecoveries {
                                    [&](BoxId box) { return holds(cluster.machine(box).disk, secret_of(0)); });
     }
 
-    // As a real gateway does, this one has the boxes purge what the answer asks for.
-    void ask_through(BoxId box, const request::Any& request) {
-        Host* const host = cluster.host(box);
-        host->lane(0).gateway().post_soon([host, &dispatcher = host->lane(0).gateway().dispatcher(), request] {
-            dispatcher.late_purges().set_ask([host](const std::vector<Erasure>& erasures) {
-                host->post_soon([host, erasures] { host->request(change::Purge{erasures}, ignore); });
-            });
-            gateway::ask_shards(dispatcher.calls(), {0}, request, ignore, ignore);
-        });
-    }
-
+    // It watches the disks all the while, since a simulated one loses an entry to any snapshot.
     void repeat_through(BoxId box) {
-        ask_through(box, request::Input{name, producer_id("operator"), 1, message});
-        ASSERT_TRUE(cluster.run_until([&] { return is_on_a_disk(); }));
+        GatewayThread& thread = cluster.host(box)->lane(0).gateway();
+        thread.post_soon([this, &thread] {
+            EXPECT_TRUE(
+                thread.dispatcher().calls().send_input({name, producer_id("operator"), 1, message}, outcomes, 1));
+        });
+        watch_for(2s);
     }
 
-    void expect_a_purge(BoxId prober) {
-        cluster.run_for(15s);
-        ask_through(prober, request::WhichModules{});
-        cluster.run_for(15s);
-        // A simulated disk also loses an entry to any snapshot, where a real one keeps it for replays.
-        EXPECT_GT(cluster.map().erasures.at(0).through, purged_at_first);
-        EXPECT_FALSE(is_on_a_disk());
+    void watch_for(Duration time) {
+        for (Duration passed{}; passed < time; passed += 5ms) {
+            cluster.run_for(5ms);
+            was_on_a_disk |= is_on_a_disk();
+        }
     }
 
-    static constexpr auto ignore = [](const auto&... /*answer*/) {};
-    Position purged_at_first;
     const std::string name = name_of_customer(0);
     const std::string message = encode_message(Start{"operator", 1, {}, secret_of(0)});
+    const std::shared_ptr<Outcomes> outcomes = std::make_shared<Outcomes>();
+    bool was_on_a_disk = false;
 };
 
-TEST_F(RepeatOfErasedInput, LeavesEveryDisk) {
-    ASSERT_NO_FATAL_FAILURE(repeat_through(0));
-    expect_a_purge(0);
+TEST_F(RepeatOfErasedInput, IsAcknowledgedAndReachesNoDisk) {
+    repeat_through(0);
+    EXPECT_THAT(outcomes->seen, testing::ElementsAre("1 duplicate"));
+    EXPECT_FALSE(was_on_a_disk);
 }
 
-using KnownBugUncommittedRepeat = RepeatOfErasedInput;
-
-TEST_F(KnownBugUncommittedRepeat, LeavesTheDiskOfThePrimaryThatDied) {
+TEST_F(RepeatOfErasedInput, IsNotOnTheDiskOfAPrimaryThatDiesBeforeItsCommit) {
     const BoxId primary = cluster.primary_of(name).value();
     cluster.partition({primary});
-    ASSERT_NO_FATAL_FAILURE(repeat_through(primary));
+    repeat_through(primary);
     cluster.power_off(primary);
-    cluster.run_for(10s);
-    cluster.end_faults();
-    expect_a_purge(primary);
+    EXPECT_FALSE(was_on_a_disk);
+}
+
+TEST_F(RepeatOfErasedInput, IsNotTakenFromAGatewayThatHasMissedTheErasure) {
+    ASSERT_EQ(cluster.change(change::GuardName{wire::Fixed64{hash64(name)}}), std::nullopt);
+    cluster.run_for(1s);
+    GatewayThread& thread = cluster.host(0)->lane(0).gateway();
+    thread.post_soon([&] {
+        Buffer repeat;
+        wire::put_frame<request::Any>(repeat, request::Input{name, producer_id("operator"), 1, message});
+        wire::put_frame<from_gateway::Any>(thread.dispatcher().outbox(),
+                                           from_gateway::Request{0, 1, repeat.view(), RequestKind::input});
+    });
+    watch_for(2s);
+    EXPECT_FALSE(was_on_a_disk);
+}
+
+TEST_F(RepeatOfErasedInput, DoesNotKeepANewLifeFromBeginning) {
+    start(0, "new");
+    EXPECT_EQ(client.unanswered(), 0);
 }
 
 }  // namespace

@@ -15,7 +15,6 @@ namespace {
 using change::Refusal;
 
 constexpr std::size_t most_services = 32;
-constexpr std::size_t erasures_always_remembered = 256;
 constexpr std::size_t most_erasures_remembered = 4096;
 constexpr std::size_t command_version_slots = 64;
 constexpr unsigned founding_shift = 32;
@@ -114,7 +113,7 @@ std::vector<ErasedProcess> erasures_still_needed(const Map& map) {
     std::vector<ErasedProcess> needed;
     for (std::size_t place = 0; place < all.size(); ++place) {
         const ShardId owner = layout.shard_at(all[place].point);
-        if (all.size() - place < erasures_always_remembered || map.is_set_back(owner) ||
+        if (all.size() - place < erasures_always_listed || map.is_set_back(owner) ||
             has_old_copy(map, map.shards[owner]))
             needed.push_back(all[place]);
     }
@@ -153,6 +152,42 @@ Refusal make(Map& map, const change::PurgeProcessWithRemains& change) {
     if (Refusal refusal = make(map, change.erasure)) return refusal;
     entries.push_back({change.erasure.process, change.remains});
     map.since_10().for_ledgers = std::move(entries);
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::GuardName& guard) {
+    GuardedNames& guarded = map.since_11().guarded;
+    ++guarded.count;
+    if (!guard.hash) {
+        guarded.latest.clear();  // So whoever has an earlier count may have missed any name.
+        guarded.restored_in = map.version;
+        return std::nullopt;
+    }
+    if (guarded.latest.size() == GuardedNames::most_listed) guarded.latest.erase(guarded.latest.begin());
+    guarded.latest.push_back(*guard.hash);
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::ListBackupPlace& list) {
+    constexpr std::size_t most_bytes = 2048;
+    if (wire::encode(list.place).size() > most_bytes)
+        return fmt::format("the names of a backup's place and key file may have {} bytes together", most_bytes);
+    std::vector<BackupPlace>& places = map.since_11().backup_places;
+    std::erase_if(places, [&](const BackupPlace& known) { return known.place == list.place.place; });
+    if (places.size() == BackupPlace::most_listed) places.erase(places.begin());
+    places.push_back(list.place);
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::NoteExposure& note) {
+    std::vector<ExposedBox>& boxes = map.since_11().exposed_boxes;
+    const auto listed = std::ranges::find(boxes, note.exposed.box, &ExposedBox::box);
+    if (listed == boxes.end()) return std::nullopt;
+    if (note.exposed.secrets.empty()) {
+        boxes.erase(listed);
+    } else if (listed->secrets.empty()) {
+        *listed = note.exposed;
+    }
     return std::nullopt;
 }
 

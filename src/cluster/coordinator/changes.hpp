@@ -170,11 +170,26 @@ struct AddTokenAs {
     std::string owner;
 };
 
-using Any =
-    std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy, SplitShards,
-                 Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession, SetSpares, SetService,
-                 RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken, RevokeFirstToken, ListKeyHolder,
-                 TurnDeployBack, RenewPassSalt, PurgeProcessWithRemains, AddTokenAs>;
+// Has every gateway guard an erased name, or with none, all those in the ledger that a restore has brought.
+// This and the next two are from `since::guarded_erasures` on.
+struct GuardName {
+    std::optional<wire::Fixed64> hash;
+};
+
+struct ListBackupPlace {
+    BackupPlace place;
+};
+
+// Says which secrets a removed box has. With none, it says that nobody can have its files.
+struct NoteExposure {
+    ExposedBox exposed;
+};
+
+using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
+                         SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
+                         SetSpares, SetService, RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken,
+                         RevokeFirstToken, ListKeyHolder, TurnDeployBack, RenewPassSalt, PurgeProcessWithRemains,
+                         AddTokenAs, GuardName, ListBackupPlace, NoteExposure>;
 
 }  // namespace change
 

@@ -14,6 +14,7 @@
 #include "cluster/map/service_place.hpp"
 #include "cluster/map/shard_plan.hpp"
 #include "protocol/erasure.hpp"
+#include "protocol/guarded_names.hpp"
 
 namespace tandem {
 
@@ -141,10 +142,31 @@ struct TokenOwner {
     friend bool operator==(const TokenOwner&, const TokenOwner&) = default;
 };
 
+// Where a backup has kept the ledger of erasures, so that `tandem erase` can add to that.
+struct BackupPlace {
+    static constexpr std::size_t most_listed = 32;
+
+    std::string place;     // A folder's full path, or s3://BUCKET/PATH.
+    std::string url;       // A bucket's.
+    std::string key_file;  // Its full path. Empty unless the backup is encrypted.
+    friend bool operator==(const BackupPlace&, const BackupPlace&) = default;
+};
+
+// A removed box whose files the operator has not declared destroyed.
+struct ExposedBox {
+    BoxId box = 0;
+    // Fingerprints of the secrets that the cluster used when it left. Empty until a serving box has listed them.
+    std::vector<wire::Fixed64> secrets;
+    friend bool operator==(const ExposedBox&, const ExposedBox&) = default;
+};
+
 // A coordinator of 0.6.1 would drop this, so it keeps its defaults until the upgrade.
 struct MapOfProtocol11 {
     std::vector<TokenOwner> token_owners;
     std::uint64_t upgraded_in = 0;  // The version that last raised the protocol. Zero in a cluster that never has.
+    GuardedNames guarded;
+    std::vector<BackupPlace> backup_places;  // Oldest first.
+    std::vector<ExposedBox> exposed_boxes;
     friend bool operator==(const MapOfProtocol11&, const MapOfProtocol11&) = default;
 };
 

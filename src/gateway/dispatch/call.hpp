@@ -5,6 +5,7 @@
 
 #include "gateway/dispatch/attempts.hpp"
 #include "gateway/dispatch/call_table.hpp"
+#include "gateway/dispatch/erasure_guard.hpp"
 #include "gateway/dispatch/fair_line.hpp"
 #include "gateway/dispatch/shard_credit.hpp"
 
@@ -44,6 +45,7 @@ struct alignas(64) Call {
     // A deferred series is sent again in bursts, which shrink while its process turns them away and double otherwise.
     std::uint16_t burst = first_burst;
     std::uint16_t left_of_burst = first_burst;  // Zero if it is to wait for one more round.
+    Clearance clearance;
     Instant made;
     Instant sent;
     std::shared_ptr<Caller> caller;

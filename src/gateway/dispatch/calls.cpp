@@ -118,8 +118,8 @@ void Calls::tell(ShardId shard, const request::Any& request) {
     if (!has_primary(shard)) return;
     encode(payload_, request);
     const RequestId id = slots_.spare_number() << Attempts::bits;
-    wire::put_frame<from_gateway::Any>(
-        outbox_, from_gateway::Request{shard, id, payload_.view(), RequestKind::other, layout_.edition_of(shard)});
+    wire::put_frame<from_gateway::Any>(outbox_, from_gateway::Request{shard, id, payload_.view(), RequestKind::other,
+                                                                      guard_.stamp(layout_.edition_of(shard))});
 }
 
 Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag) {
@@ -128,6 +128,7 @@ Calls::Slot Calls::enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::u
     call.shard = shard;
     call.in_series = {};
     call.attempts = {};
+    call.clearance = {};
     call.was_withheld = false;
     call.burst = call.left_of_burst = Call::first_burst;
     call.series = 0;

@@ -70,6 +70,7 @@ public:
     }
 
     void add_to(work::Waits& waits);
+    ErasureGuard& erasure_guard() { return guard_; }
 
     // False, with nothing sent, if the limits are reached. Once an input has been answered Reused, so is every later
     // one of that caller from that producer to that process, perhaps before this returns. Outside a batch, that ends
@@ -153,6 +154,7 @@ private:
     // Answers (calls_answered.cpp).
     bool take_answer(RequestId id, const answer::Any& answer, const answer::Uncompared* uncompared);
     bool absorbs(Slot slot, RequestId id, const answer::Any& answer);
+    bool absorbs_answer_to_probe(Slot slot, RequestId id, const answer::Any& answer);
     [[nodiscard]] static const answer::Reused* reuse_before(const Call& call);
     void resend_with_producer(Slot first);
     void end_unapplied(Slot slot, RequestId id, const answer::Any& refusal);
@@ -179,6 +181,7 @@ private:
     CallLimits limits_;
     MapPtr map_;
     Layout layout_;
+    ErasureGuard guard_;
     Instant now_;
     Instant next_trim_;
     CallTable<Call> slots_;

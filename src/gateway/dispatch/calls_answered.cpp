@@ -56,6 +56,7 @@ bool Calls::take_answer(RequestId id, const answer::Any& answer, const answer::U
 // For any answer but Saved. False if it is the caller's to hear as it is.
 bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
     Call& call = slots_[slot];
+    if (guard_.is_armed() && absorbs_answer_to_probe(slot, id, answer)) return true;
     if (std::holds_alternative<answer::Withheld>(answer)) {
         call.was_withheld = true;
         defer_from(slot);
@@ -104,6 +105,21 @@ bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
     }
     if (!call.attempts.has_open()) return false;
     end_unapplied(slot, id, answer);
+    return true;
+}
+
+// A gap also shows that the number is unused, so a series is cleared in one round trip.
+bool Calls::absorbs_answer_to_probe(Slot slot, RequestId id, const answer::Any& answer) {
+    Call& call = slots_[slot];
+    if (!call.is_input()) id |= call.attempts.latest();
+    const bool is_awaited = call.clearance.stage == Clearance::Stage::probed && call.attempts.is_latest(id);
+    const bool asks_for_body = (call.is_input() || is_awaited) && ErasureGuard::asks_for_body(answer, call.is_input());
+    if (is_awaited && (asks_for_body || std::holds_alternative<answer::Gap>(answer)))
+        call.clearance.stage = Clearance::Stage::cleared;
+    if (!asks_for_body) return false;
+    TANDEM_RARE("dispatch: a request for an erased name is no repeat");
+    call.attempts.close(id);
+    if (call.attempts.is_latest(id) && call.stage == Stage::sent) defer_from(slot);
     return true;
 }
 

@@ -56,9 +56,11 @@ void Calls::transmit(Call& call, RequestKind kind) {
         bytes_on_link_[*queue.primary] += payload.size();
     }
     if (call.seq != 0 && call.in_series.earlier == no_slot && reuse_before(call) == nullptr) payload.remove_suffix(1);
-    payload = with_place_in_batch(call, payload);
+    // A probe has no place in a batch, where its refusal would let the next line go ahead.
+    const std::optional<ByteView> probe = guard_.is_armed() ? guard_.probe_for(payload, call.clearance) : std::nullopt;
+    payload = probe ? *probe : with_place_in_batch(call, payload);
     wire::put_frame<from_gateway::Any>(
-        outbox_, from_gateway::Request{call.shard, id, payload, kind, layout_.edition_of(call.shard)});
+        outbox_, from_gateway::Request{call.shard, id, payload, kind, guard_.stamp(layout_.edition_of(call.shard))});
 }
 
 // Every change of stage begins here. An input that is no longer awaited from its shard holds no credit.

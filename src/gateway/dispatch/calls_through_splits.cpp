@@ -18,6 +18,7 @@ void Calls::set_primary(ShardId shard, BoxId box) {
 
 void Calls::set_map(MapPtr map) {
     map_ = std::move(map);
+    guard_.on_map(*map_);
     if (map_->splits.size() <= layout_.splits().size()) return;
     const Layout before = std::exchange(layout_, map_->layout());
     shards_.resize(std::max<std::size_t>(shards_.size(), layout_.size()));

@@ -14,7 +14,10 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
     const auto remains = std::make_shared<Remains>();
     const auto on_erased = [result, change, &calls](ShardId shard, const answer::Erased& erased, ErasureMark mark) {
         change->purge.erasures.push_back({shard, erased.through});
-        if (shard == calls.layout().shard_at(change->process.point)) change->process.mark = mark;
+        if (shard == calls.layout().shard_at(change->process.point)) {
+            change->process.mark = mark;
+            result->owner = shard;
+        }
         result->was_running |= erased.was_running;
     };
     const auto on_answer = [result, remains, on_erased, is_bare](ShardId shard, const answer::Any& answer) {
@@ -27,6 +30,8 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
             if (remains->key) remains->key->is_bare = is_bare;
         } else if (std::holds_alternative<answer::MayBeRepeat>(answer)) {
             result->outcome = Outcome::may_be_repeat;
+        } else if (std::holds_alternative<answer::Reused>(answer)) {
+            result->outcome = Outcome::key_is_too_old;
         } else if (!std::holds_alternative<answer::Done>(answer)) {
             result->outcome = std::holds_alternative<answer::Held>(answer) ? Outcome::held : Outcome::unanswered;
         }
@@ -62,6 +67,27 @@ void erase_from_state(Calls& calls, const request::Erase& erase, std::function<v
     };
     command_process(calls, {erase.name, is_bare}, {.request = erase, .consent = {.confirm = confirm}}, on_answer,
                     ask_again);
+}
+
+void find_guarded_ends(Calls& calls, const Map& map, const std::vector<ShardId>& shards,
+                       std::function<void(std::optional<std::vector<Erasure>>)> done) {
+    calls.erasure_guard().on_map(map);  // This gateway may not have it yet.
+    const auto ends = std::make_shared<std::optional<std::vector<Erasure>>>(std::in_place);
+    const auto on_answer = [ends](ShardId shard, const answer::Any& answer) {
+        const auto* const end = std::get_if<answer::Erased>(&answer);
+        if (end == nullptr) return ends->reset();
+        if (*ends) (*ends)->push_back({shard, end->through});
+    };
+    ask_shards(calls, shards, request::FindLogEnd{}, on_answer,
+               [ends, done = std::move(done)](const std::vector<ShardId>& silent) {
+                   done(silent.empty() ? *ends : std::nullopt);
+               });
+}
+
+change::Purge& purge_in(change::Any& erasure) {
+    if (auto* const with_remains = std::get_if<change::PurgeProcessWithRemains>(&erasure))
+        return with_remains->erasure.purge;
+    return std::get<change::PurgeProcess>(erasure).purge;
 }
 
 void ErasureQueue::add(Item item) {

@@ -12,15 +12,23 @@
 namespace tandem::gateway {
 
 struct ErasedFromState {
-    enum class Outcome : std::uint8_t { done, held, unanswered, withdrawn, may_be_repeat };
+    enum class Outcome : std::uint8_t { done, held, unanswered, withdrawn, may_be_repeat, key_is_too_old };
     Outcome outcome = Outcome::done;
     bool was_running = false;
     change::Any purge;  // The second half.
+    ShardId owner = 0;
     std::string why_unanswered = "some shards did not answer";
 };
 
 void erase_from_state(Calls& calls, const request::Erase& erase, std::function<void(const ErasedFromState&)> done,
                       const Consent& consent = {}, bool is_bare = false);
+
+// Between the two halves, once `map` has announced a name: where the logs of those shards end. No later entry has
+// anything of the erased process, so the purge must reach that far. `done` gets nothing if a shard does not answer.
+void find_guarded_ends(Calls& calls, const Map& map, const std::vector<ShardId>& shards,
+                       std::function<void(std::optional<std::vector<Erasure>>)> done);
+// The part of an erasure's change that lists the shards.
+change::Purge& purge_in(change::Any& erasure);
 
 // An erasure makes its shard rewrite every consumer's backlog, and whatever is logged behind it waits. So a gateway
 // sends one at a time.

@@ -10,7 +10,9 @@ constexpr std::size_t most_recorded_bytes = 300;
 bool is_action(const Route& route, const Target& target) {
     // A backup or a restore is recorded as it begins, and not for each of its steps.
     const bool is_step = route.handle == keep_cut || route.handle == drop_cut || route.handle == put_restore_part ||
-                         route.handle == post_restore_module || route.handle == note_stored_cut;
+                         route.handle == post_restore_module || route.handle == note_stored_cut ||
+                         route.handle == put_backup_place || route.handle == inherit_erasures ||
+                         route.handle == erase_in_restore || route.handle == purge_after_restore;
     // The cuts of a backup that follows would push every other action out of the history within two hours.
     if (route.handle == post_cut && target.flag("follows").value_or(false)) return false;
     return route.role == TokenRole::admin && route.method != boost::beast::http::verb::get && !is_step &&

@@ -25,6 +25,14 @@ std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer:
     return is_due ? std::optional(revive.command) : std::nullopt;
 }
 
+// For a request whose gateway has heard of other erasures than this box has.
+bool must_await_guard(const GuardedNames& guarded, GuardCount of_gateway, const peer::Request& request) {
+    if (guarded.missed_since(of_gateway) == 0) return request::is_any_of<request::FindLogEnd>(request.payload);
+    if (!request::is_any_of<request::Input, request::AnswerCall>(request.payload)) return request.is_input();
+    wire::Reader reader(request.payload.substr(1));
+    return guarded.may_have_named_since(of_gateway, wire::Fixed64{hash64(reader.get<ByteView>())});
+}
+
 std::optional<WallTime> time_of_first_uncommitted(const Log& log) {
     if (log.committed() == log.last()) return std::nullopt;
     return wire::Reader(log.between(log.committed(), log.committed() + 1)).get<Entry>().time;
@@ -245,7 +253,11 @@ void Primary::refuse(Endpoint from, const peer::Request& request) {
 }
 
 void Primary::take(Service& service, Endpoint from, const peer::Request& request) {
-    if (request.edition != service.ownership.edition) return TANDEM_RARE("request for another edition dropped");
+    const auto [edition, guards] = RequestEdition::unpack(request.edition);
+    if (edition != service.ownership.edition) return TANDEM_RARE("request for another edition dropped");
+    if (const GuardedNames& guarded = lane_.map->since_11().guarded;
+        guards != guarded.count && must_await_guard(guarded, guards, request)) [[unlikely]]
+        return refuse(from, request);
     const std::optional<ByteView> payload = admitted_part(*lane_.map, replica_.shard(), request);
     if (!payload || service.large_emitters.turns_away(*payload)) return refuse(from, request);
     if (lane_.map->is_held() && request::awaits_release(*payload)) {

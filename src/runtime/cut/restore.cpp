@@ -340,6 +340,13 @@ void take_settling_step(Turn& turn, Subscriber client, RestoreStep step) {
                 answer::Settling{was_settling, was_settling && has_work_to_settle(shard), shard.outbox.last_number()});
 }
 
+// What an ended process's watchers are to hear waits with its unsent letters, since a letter would release its
+// receiver.
+void keep_letters_unsent(Turn& turn) {
+    turn.budget = 0;
+    turn.allowance = 0;
+}
+
 // Whether it is a kill or an erasure, with or without conditions.
 bool ends_a_process(ByteView request) {
     wire::Reader reader(request);
@@ -377,6 +384,20 @@ void serve_restore(Turn& turn, Subscriber client, const request::RestorePart& pa
                                  : turn.answer(client, answer::Done{});
 }
 
+void serve_restore(Turn& turn, Subscriber client, const request::EraseInRestore& erase) {
+    ShardState& shard = turn.shard;
+    if (shard.protocol < since::guarded_erasures) return turn.answer(client, answer::Busy{});
+    if (!is_in_a_restore(shard) || shard.hold->backup != erase.backup || shard.hold->phase == Phase::failed)
+        return turn.answer(client, answer::Refused{"this backup is not being restored"});
+    // An admin may have begun a new life since, under a name whose erasure is too old to have left a key.
+    if (shard.hold->phase == Phase::loaded && shard.is_settling) return turn.answer(client, answer::ErasedInRestore{});
+    keep_letters_unsent(turn);
+    sort_backlogs(turn);
+    const std::uint64_t running = erase_what_backup_has(turn, erase.entries);
+    shard.is_settling |= running != 0;
+    turn.answer(client, answer::ErasedInRestore{running});
+}
+
 // Only a shard that has been released sends to a process, and none is released before all are loaded.
 void begin_held_entry(Turn& turn, const Entry& entry) {
     ShardState& shard = turn.shard;
@@ -400,16 +421,16 @@ bool admit_while_held(Turn& turn, Subscriber client, ByteView request) {
         return false;
     }
     if (can_be_told_while_held(turn.shard) && ends_a_process(request)) {
-        // What its watchers are to hear waits with its unsent letters, since a letter would release its receiver.
-        turn.budget = 0;
-        turn.allowance = 0;
+        keep_letters_unsent(turn);
         return turn.shard.is_settling = true;
     }
     if (awaits_release(request)) {
         answer_held(turn, client, request);
         return false;
     }
-    if (turn.shard.hold->phase == Phase::loaded || is_any_of<Restore, RestorePart, WhichModules>(request)) return true;
+    if (turn.shard.hold->phase == Phase::loaded ||
+        is_any_of<Restore, RestorePart, EraseInRestore, FindLogEnd, WhichModules>(request))
+        return true;
     if (awaits_backup(turn.shard) && is_any_of<Check, DryCheck, KeepCheck, Prepare, PrepareIfFit, Switch>(request))
         return true;
     turn.answer(client, answer::Busy{});  // Half a shard would give wrong answers.

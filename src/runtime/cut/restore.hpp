@@ -7,6 +7,7 @@ namespace tandem::runtime {
 
 void serve_restore(Turn& turn, Subscriber client, const request::Restore& restore);
 void serve_restore(Turn& turn, Subscriber client, const request::RestorePart& part);
+void serve_restore(Turn& turn, Subscriber client, const request::EraseInRestore& erase);
 
 // These two are only for a shard that is held. The first may release it.
 void begin_held_entry(Turn& turn, const Entry& entry);

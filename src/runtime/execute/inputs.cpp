@@ -321,7 +321,7 @@ private:
 
     // It is not applied, but it is in the log all the same, and its first copy may have been erased.
     void note_repeat() {
-        if (input_.message.empty()) return;
+        if (input_.message.empty() || shard_.protocol >= since::guarded_erasures) return;
         needs_purge_ = input_.seq == 0 ? lately_erased_at(shard_, input_.process).has_value()
                                        : process_->producers.was_erased(input_.producer, input_.seq);
         if (needs_purge_) turn_.note_erased_trace();

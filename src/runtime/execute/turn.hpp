@@ -4,6 +4,7 @@
 #include <array>
 #include <span>
 
+#include "base/protocol_11.hpp"
 #include "runtime/execute/step_subject.hpp"
 #include "runtime/execute/workspace.hpp"
 #include "runtime/state/shard_state.hpp"
@@ -90,8 +91,10 @@ struct Turn {
         shard.outbox.add(letter);
     }
 
-    // This entry holds something of an erased process.
-    void note_erased_trace() { shard.latest_trace = {shard.id, shard.position}; }
+    // This entry holds something of an erased process. Later gateways see to it that none does.
+    void note_erased_trace() {
+        if (shard.protocol < since::guarded_erasures) shard.latest_trace = {shard.id, shard.position};
+    }
 
     template <class Answer>
     void answer(Subscriber to, const Answer& answer, bool tells_of_trace = false) {

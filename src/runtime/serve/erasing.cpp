@@ -1,5 +1,6 @@
 #include "runtime/serve/erasing.hpp"
 
+#include "base/protocol_11.hpp"
 #include "base/rare.hpp"
 #include "protocol/bare_commands.hpp"
 #include "runtime/consume/consumers.hpp"
@@ -136,12 +137,14 @@ void put_key_back(ShardState& shard, const request::Erase& erase, ErasureMark ma
     if (key.is_bare) shard.keys.add(erase.name, key_of_bare(mark_of_bare_erasure), 0, "", shard.served());
 }
 
-void put_remains_back(Turn& turn, const LedgerEntry& entry) {
+bool owns(const Turn& turn, std::string_view name) {
+    return is_process_name(name) && turn.shard_of(name) == turn.shard.id;
+}
+
+void put_remains_back(Turn& turn, const Remains& remains, ErasureMark mark) {
     ShardState& shard = turn.shard;
-    const Remains& remains = entry.remains;
-    if (entry.process.mark <= shard.latest_erasure) return;
-    if (!is_process_name(remains.name) || turn.shard_of(remains.name) != shard.id) return;
-    if (remains.key) put_key_back(shard, {remains.name, remains.key->once}, entry.process.mark, *remains.key);
+    if (!owns(turn, remains.name)) return;
+    if (remains.key) put_key_back(shard, {remains.name, remains.key->once}, mark, *remains.key);
     // Its producers may send the lost inputs again, as a bridge does by itself.
     if (remains.producers.empty()) return;
     Process& process = shard.processes.find_or_add(remains.name);
@@ -181,7 +184,45 @@ bool repeat_lost_erasures(Turn& turn, const std::vector<ErasedProcess>& processe
     return was_running;
 }
 
+// Whether the backup has the keys that this erasure left. A client may use a key again once it has expired.
+bool came_before_backup(const ShardState& shard, const std::string& name, const ErasureKey& key) {
+    const std::optional<KeptMark> kept = find_kept_mark(shard, {name, key.once});
+    return kept && shard.keys.find(name, key_of_erasure(key.once)) != nullptr &&
+           key.used_at - kept->made_at < erasure_shows_in_backups_for;
+}
+
 }  // namespace
+
+std::uint64_t erase_what_backup_has(Turn& turn, std::span<const LedgerEntry> entries) {
+    ShardState& shard = turn.shard;
+    std::vector<const Remains*> later;
+    std::vector<std::uint64_t> own;
+    std::vector<std::uint64_t> of_others;  // Of these there may be copies of keys.
+    for (const auto& [process, remains] : entries) {
+        if (!remains.key) continue;
+        if (!owns(turn, remains.name)) {
+            of_others.push_back(hash64(remains.name));
+        } else if (!came_before_backup(shard, remains.name, *remains.key)) {
+            later.push_back(&remains);
+            own.push_back(hash64(remains.name));
+        }
+    }
+    std::ranges::sort(own);
+    std::ranges::sort(of_others);
+    own.erase(std::ranges::unique(own).begin(), own.end());
+    const auto running = std::ranges::count_if(own, [&](std::uint64_t hash) {
+        const std::string name(shard.processes.name_with_hash(hash));
+        const Process* const process = name.empty() ? nullptr : shard.processes.find_to_read(name);
+        return process != nullptr && process->is_alive();
+    });
+    if (!of_others.empty()) erase_traces(turn, of_others, /*tells_repeats=*/false);
+    if (!own.empty()) erase_traces(turn, own, /*tells_repeats=*/true);
+    for (const Remains* remains : later) {
+        put_remains_back(turn, *remains, ErasureMark{});
+        note_erasure_time(shard, remains->name);
+    }
+    return static_cast<std::uint64_t>(running);
+}
 
 std::optional<WallTime> lately_erased_at(const ShardState& shard, std::string_view name) {
     if (!shard.keys.has_any_of(name)) return std::nullopt;
@@ -226,6 +267,11 @@ void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase) {
     const KeyId once = key_in_this_shard(turn, erase);
     const ErasureMark here{shard.id, shard.position};
     const bool is_repeat = has_carried_out(turn, erase, once);
+    // Such a key tells neither where its erasure lies in the log, nor whether a restore has brought it from a shard
+    // that only saw that erasure begin.
+    if (is_repeat && shard.protocol >= since::guarded_erasures && turn.shard_of(erase.name) == shard.id &&
+        !find_kept_mark(shard, erase))
+        return turn.answer(client, answer::Reused{});
     if (!is_repeat) {
         // Another shard's copies may be of a later life, so a restore must not take them for the erased ones.
         const bool tells_repeats = turn.shard_of(erase.name) == shard.id;
@@ -250,7 +296,9 @@ void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& r
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatEarlierErasures& repeat) {
     std::vector<ErasedProcess> processes;
     std::ranges::transform(repeat.entries, std::back_inserter(processes), &LedgerEntry::process);
-    for (const LedgerEntry& entry : repeat.entries) put_remains_back(turn, entry);
+    for (const LedgerEntry& entry : repeat.entries) {
+        if (entry.process.mark > turn.shard.latest_erasure) put_remains_back(turn, entry.remains, entry.process.mark);
+    }
     repeat_lost_erasures(turn, processes);
     turn.answer(client, answer::Done{});
 }

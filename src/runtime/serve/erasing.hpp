@@ -9,6 +9,8 @@ namespace tandem::runtime {
 void serve_erase(Turn& turn, Subscriber client, const request::Erase& erase);
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& repeat);
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatEarlierErasures& repeat);
+// In a shard that has loaded a backup. Returns how many of the processes were running.
+std::uint64_t erase_what_backup_has(Turn& turn, std::span<const LedgerEntry> entries);
 Remains remains_of(ShardState& shard, const request::ReadRemains& read);
 
 // As `tandem kill` does. The caller tidies the process afterwards.

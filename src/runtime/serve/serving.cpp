@@ -208,6 +208,10 @@ public:
     void operator()(const request::KeepTables& keep) { serve_table(turn_, client_, keep); }
     void operator()(const request::RepeatErasures& repeat) { serve_erase(turn_, client_, repeat); }
     void operator()(const request::RepeatEarlierErasures& repeat) { serve_erase(turn_, client_, repeat); }
+    void operator()(const request::EraseInRestore& erase) { serve_restore(turn_, client_, erase); }
+    void operator()(const request::FindLogEnd& /*find*/) {
+        is_in_a_split(shard_, turn_.workspace) ? answer(answer::Busy{}) : answer(answer::Erased{shard_.position});
+    }
     void operator()(const request::ReadRemains& read) { answer(remains_of(shard_, read)); }
 
     void operator()(const request::PutConsumer& put) {

@@ -4,6 +4,7 @@
 #include <boost/json.hpp>
 #include <thread>
 
+#include "tools/cli/backup/place.hpp"
 #include "tools/cli/erasures.hpp"
 #include "tools/cli/process_commands.hpp"
 #include "tools/cli/terminal.hpp"
@@ -47,16 +48,38 @@ UnfinishedBoxes unfinished_in(const json::value& status, ErasureNumber erasure) 
     return boxes;
 }
 
+std::vector<std::string> await_purge(Session& session, ErasureNumber erasure, std::string_view doing) {
+    using namespace std::chrono_literals;
+    for (Instant tell_at = steady_now() + session.timeout();; std::this_thread::sleep_for(100ms)) {
+        const UnfinishedBoxes boxes = unfinished_in(session.status(), erasure);
+        if (boxes.running.empty()) return boxes.away;
+        if (steady_now() < tell_at) continue;
+        // A large state takes long, and to give up and be run again would only begin anew.
+        complain(fmt::format("these boxes are still {}: {}", doing, fmt::join(boxes.running, ", ")));
+        tell_at = steady_now() + session.timeout();
+    }
+}
+
 void erase(Session& session, const std::string& process) {
     const json::value begun = begin_erasure(session, process);
+    const ToldBackups backups = tell_backups_of(session, process);
     const std::vector<std::string> away = await_boxes(session, count_at(begun, "erasure"));
     const bool was_running = field(begun, "was_running") == true;
     if (session.wants_json()) {
-        return say_json({{"status", "erased"}, {"was_running", was_running}, {"away", json::value_from(away)}});
+        return say_json({{"status", "erased"},
+                         {"was_running", was_running},
+                         {"away", json::value_from(away)},
+                         {"backups_told", json::value_from(backups.told)},
+                         {"backups_not_told", json::value_from(backups.untold)}});
     }
     say("Erased {}{}. No running box has its state, records, replies or inputs.", process,
         was_running ? "" : ", which was not running");
     if (!away.empty()) say("These boxes are away, and erase it when they return: {}.", fmt::join(away, ", "));
+    if (!backups.told.empty()) say("No restore from these will bring it back: {}.", fmt::join(backups.told, ", "));
+    if (backups.untold.empty()) return;
+    say("These backups could not be told from here, so a restore may bring it back: {}. The next backup to each tells "
+        "it, and so does `tandem backup --erasures-only --to PLACE`.",
+        fmt::join(backups.untold, ", "));
 }
 
 }  // namespace tandem::cli

@@ -14,5 +14,8 @@ struct UnfinishedBoxes {
     std::vector<std::string> away;
 };
 UnfinishedBoxes unfinished_in(const boost::json::value& status, ErasureNumber erasure);
+// Waits however long the running boxes take, and now and then says that they are still `doing` so. Returns the boxes
+// that are away.
+std::vector<std::string> await_purge(Session& session, ErasureNumber erasure, std::string_view doing);
 
 }  // namespace tandem::cli

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/os/error.hpp"
+#include "module/module_file.hpp"
 #include "module/stored_file.hpp"
 #include "tools/cli/stores/object_store.hpp"
 
@@ -35,6 +36,13 @@ struct ManifestFile {
     wire::Fixed64 checksum{};
 };
 
+// Whether a file cannot be read for a reason of its own, and not because this program is short of something.
+bool is_fault_of_file(const std::system_error& error) {
+    using enum std::errc;
+    const std::error_code code = error.code();
+    return code != too_many_files_open && code != too_many_files_open_in_system && code != not_enough_memory;
+}
+
 }  // namespace
 
 std::uint64_t bytes_of(const Extents& extents) {
@@ -51,13 +59,23 @@ fs::path Archive::pack_file(wire::Fixed64 pack) const {
 }
 
 void Archive::fail(const fs::path& file) const {
-    throw std::runtime_error(fmt::format("the backup in {} cannot be used: {} is missing or damaged", folder_.string(),
-                                         file.lexically_relative(folder_).string()));
+    throw std::runtime_error(fmt::format("the backup in {} cannot be used: {} is missing or damaged, or cannot be read",
+                                         folder_.string(), file.lexically_relative(folder_).string()));
+}
+
+std::optional<std::string> Archive::read_file(const fs::path& file) const try {
+    return key_.decrypt(file.lexically_relative(folder_).string(), os::read_file(file));
+} catch (const std::system_error& error) {
+    if (!is_fault_of_file(error)) throw;
+    return std::nullopt;
+}
+
+void Archive::write_file(const fs::path& file, ByteView bytes) const {
+    os::replace_file(file, key_.encrypt(file.lexically_relative(folder_).string(), bytes));
 }
 
 std::optional<Manifest> Archive::earlier_manifest() const {
-    if (!fs::exists(folder_ / manifest_name)) return std::nullopt;
-    const std::string bytes = os::read_file(folder_ / manifest_name);
+    const std::string bytes = read_file(folder_ / manifest_name).value_or("");
     const auto file = wire::decode<ManifestFile>(bytes);
     if (!file || wire::Fixed64{hash64(file->manifest, file->format)} != file->checksum) return std::nullopt;
     if (file->format != backup_format) {
@@ -84,20 +102,18 @@ Cut Archive::cut_of(const Manifest& manifest) const {
             .read_module = std::bind_front(&Archive::module, this)};
 }
 
-bool Archive::read_extent(const Extent& extent, std::optional<os::File>& pack, std::string& bytes) const {
+bool Archive::read_extent(const Extent& extent, std::optional<PackFile>& pack, std::string& bytes) const {
     try {
-        if (const fs::path file = pack_file(extent.pack); !pack || pack->path() != file) pack.emplace(file, O_RDONLY);
-        if (extent.size > pack->size()) return false;
-        bytes.resize(extent.size);
-        return pack->read_at(extent.offset, bytes) == extent.size && wire::Fixed64{hash64(bytes)} == extent.checksum;
+        if (!pack) pack.emplace(pack_file(extent.pack), O_RDONLY, key_);
+        return pack->read(extent.offset, extent.size, bytes) && wire::Fixed64{hash64(bytes)} == extent.checksum;
     } catch (const std::system_error& error) {
-        if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) throw;
+        if (!is_fault_of_file(error)) throw;
         return false;
     }
 }
 
 void Archive::read(const Extents& extents, const std::function<void(ByteView)>& use) const {
-    std::map<wire::Fixed64, std::optional<os::File>> packs;
+    std::map<wire::Fixed64, std::optional<PackFile>> packs;
     std::string bytes;
     for (const Extent& extent : extents) {
         if (!read_extent(extent, packs[extent.pack], bytes)) fail(pack_file(extent.pack));
@@ -106,17 +122,22 @@ void Archive::read(const Extents& extents, const std::function<void(ByteView)>& 
     }
 }
 
+std::optional<std::string> Archive::find_module(const std::string& name) const {
+    std::optional<std::string> file = read_file(stored_module_file(folder_ / modules_name, name));
+    return file && module_hash(*file) == name ? file : std::nullopt;
+}
+
 bool Archive::has_module(const std::string& name) const {
-    return read_stored_module(folder_ / modules_name, name).has_value();
+    return find_module(name).has_value();
 }
 
 std::string Archive::module(const std::string& name) const {
-    if (std::optional<std::string> file = read_stored_module(folder_ / modules_name, name)) return std::move(*file);
+    if (std::optional<std::string> file = find_module(name)) return std::move(*file);
     fail(stored_module_file(folder_ / modules_name, name));
 }
 
 void Archive::add_module(const std::string& name, ByteView file) const {
-    os::replace_file(stored_module_file(folder_ / modules_name, name), file);
+    write_file(stored_module_file(folder_ / modules_name, name), file);
     if (!has_module(name)) fail(stored_module_file(folder_ / modules_name, name));
 }
 
@@ -139,17 +160,18 @@ os::File Archive::open_for_reading() const {
 os::File Archive::open_for_writing() const {
     os::create_folder(folder_);
     os::File locked = lock(LOCK_EX, "a restore or another backup");
-    claim_for_backups(*open_folder(folder_));
+    require_key_of(*open_folder(folder_), key_);
+    claim_for_backups(*with_key(open_folder(folder_), key_));
     os::create_folder(folder_ / packs_name);
     os::create_folder(folder_ / modules_name);
     // What unfinished backups have left would otherwise fill the disk, if that is why they failed.
     if (const auto earlier = earlier_manifest(); earlier || !fs::exists(folder_ / manifest_name)) {
-        keep_only(earlier.value_or(Manifest{}));
+        std::ignore = keep_only(earlier.value_or(Manifest{}));  // The commit tries again.
     }
     return locked;
 }
 
-void Archive::commit(const Manifest& manifest) const {
+std::vector<std::string> Archive::commit(const Manifest& manifest) const {
     // On a network's file system the lock may not reach other machines, and a backup there deletes unfinished packs.
     for (const fs::path& file : files_of(manifest)) {
         if (fs::exists(file)) continue;
@@ -158,9 +180,9 @@ void Archive::commit(const Manifest& manifest) const {
     }
     os::sync_folder(folder_ / packs_name);
     const std::string encoded = wire::encode(manifest);
-    os::replace_file(folder_ / manifest_name,
-                     wire::encode(ManifestFile{backup_format, encoded, wire::Fixed64{hash64(encoded, backup_format)}}));
-    keep_only(manifest);
+    write_file(folder_ / manifest_name,
+               wire::encode(ManifestFile{backup_format, encoded, wire::Fixed64{hash64(encoded, backup_format)}}));
+    return keep_only(manifest);
 }
 
 std::set<fs::path> Archive::files_of(const Manifest& manifest) const {
@@ -174,13 +196,20 @@ std::set<fs::path> Archive::files_of(const Manifest& manifest) const {
     return needed;
 }
 
-void Archive::keep_only(const Manifest& manifest) const {
+std::vector<std::string> Archive::keep_only(const Manifest& manifest) const {
+    std::vector<std::string> remarks;
     const std::set<fs::path> needed = files_of(manifest);
     for (const std::string_view subfolder : {packs_name, modules_name}) {
         for (const fs::directory_entry& entry : fs::directory_iterator(folder_ / subfolder)) {
-            if (entry.is_regular_file() && !needed.contains(entry.path())) fs::remove(entry.path());
+            std::error_code error;
+            if (needed.contains(entry.path()) || entry.is_directory(error)) continue;
+            fs::remove(entry.path(), error);
+            if (!error) continue;
+            remarks.push_back(fmt::format("{} cannot be deleted, and may have what was erased since: {}",
+                                          entry.path().string(), error.message()));
         }
     }
+    return remarks;
 }
 
 // It reads all that it may use again, so damage to the earlier backup is not passed on.
@@ -190,10 +219,10 @@ ShardWriter::ShardWriter(const Archive& archive, const Extents& earlier) : archi
     for (const Extent& extent : earlier) live[extent.pack] += extent.size;
     if (live.size() >= most_packs)
         live.erase(std::ranges::min_element(live, {}, [](auto pack) { return pack.second; }));
-    std::map<wire::Fixed64, std::optional<os::File>> packs;
+    std::map<wire::Fixed64, std::optional<PackFile>> packs;
     std::string bytes;
     for (const Extent& extent : earlier) {
-        std::optional<os::File>& pack = packs[extent.pack];
+        std::optional<PackFile>& pack = packs[extent.pack];
         if (!archive.read_extent(extent, pack, bytes) || !pack) continue;
         if (100 * live[extent.pack] < least_live_percent * pack->size()) continue;
         ByteView stream = bytes;
@@ -213,7 +242,7 @@ void ShardWriter::add(ByteView item) {
     const auto stored = stored_.find(hash_of(item));
     const Place place = stored != stored_.end() ? stored->second : Place{pack_, written_ + unwritten_.size()};
     if (stored == stored_.end()) unwritten_.append(item);
-    if (unwritten_.size() >= write_bytes) flush();
+    if (unwritten_.size() >= write_bytes) write(unwritten_.size() - unwritten_.size() % PackFile::block_bytes);
 
     const auto runs_on = [&](const Extent& last) {
         return last.pack == place.pack && last.offset + last.size == place.offset &&
@@ -228,18 +257,17 @@ void ShardWriter::add(ByteView item) {
     extents_.back().checksum = wire::Fixed64{checksum_.value()};
 }
 
-void ShardWriter::flush() {
-    if (unwritten_.empty()) return;
-    if (!file_) file_.emplace(archive_.pack_file(pack_), O_WRONLY | O_CREAT | O_EXCL);
-    archive_.disk_.await_turn(unwritten_.size());
-    file_->write_at(written_, unwritten_.view());
-    file_->write_back(written_, unwritten_.size());
-    written_ += unwritten_.size();
-    unwritten_.clear();
+void ShardWriter::write(std::size_t size) {
+    if (size == 0) return;
+    if (!file_) file_.emplace(archive_.pack_file(pack_), O_WRONLY | O_CREAT | O_EXCL, archive_.key_);
+    archive_.disk_.await_turn(size);
+    file_->append(unwritten_.view().substr(0, size));
+    written_ += size;
+    unwritten_.consume(size);
 }
 
 Extents ShardWriter::finish() {
-    flush();
+    write(unwritten_.size());
     if (file_) file_->sync();
     return std::move(extents_);
 }

@@ -19,6 +19,7 @@
 #include "base/wire.hpp"
 #include "io/storage/disk_guest.hpp"
 #include "tools/cli/backup/cut.hpp"
+#include "tools/cli/backup/pack_file.hpp"
 
 namespace tandem::cli {
 
@@ -45,7 +46,8 @@ std::uint64_t bytes_of(const Extents& extents);
 
 class Archive {
 public:
-    explicit Archive(std::filesystem::path folder) : folder_(std::move(folder)) {}
+    explicit Archive(std::filesystem::path folder, BackupKey key = {})
+        : folder_(std::move(folder)), key_(std::move(key)) {}
 
     // Keeps backups out for as long as the result lasts, since they delete files. It writes nothing, and other readers
     // may share the folder.
@@ -64,8 +66,8 @@ public:
     [[nodiscard]] std::optional<Manifest> earlier_manifest() const;
     [[nodiscard]] bool has_module(const std::string& name) const;
     void add_module(const std::string& name, ByteView file) const;
-    // Makes it the folder's backup, and deletes the files that it does not need.
-    void commit(const Manifest& manifest) const;
+    // Makes it the folder's backup, and deletes the files that it does not need. Returns why some of those stay.
+    std::vector<std::string> commit(const Manifest& manifest) const;  // NOLINT(modernize-use-nodiscard)
 
 private:
     friend class ShardWriter;
@@ -74,12 +76,17 @@ private:
     // `operation` is LOCK_SH or LOCK_EX, and `rival` says who can be in its way.
     [[nodiscard]] os::File lock(int operation, std::string_view rival) const;
     [[nodiscard]] std::set<std::filesystem::path> files_of(const Manifest& manifest) const;
-    void keep_only(const Manifest& manifest) const;
-    // False if it is missing or damaged. `pack` is kept open from one call to the next.
-    bool read_extent(const Extent& extent, std::optional<os::File>& pack, std::string& bytes) const;
+    [[nodiscard]] std::vector<std::string> keep_only(const Manifest& manifest) const;
+    // Empty if it is missing, unreadable or cannot be decrypted.
+    [[nodiscard]] std::optional<std::string> read_file(const std::filesystem::path& file) const;
+    void write_file(const std::filesystem::path& file, ByteView bytes) const;
+    [[nodiscard]] std::optional<std::string> find_module(const std::string& name) const;
+    // False if it is missing or damaged. `pack` is the extent's, and is kept open from one call to the next.
+    bool read_extent(const Extent& extent, std::optional<PackFile>& pack, std::string& bytes) const;
     [[noreturn]] void fail(const std::filesystem::path& file) const;
 
     std::filesystem::path folder_;
+    BackupKey key_;
     mutable storage::DiskGuest disk_{folder_};
 };
 
@@ -101,12 +108,12 @@ private:
     };
 
     [[nodiscard]] ItemHash hash_of(ByteView item) const;
-    void flush();
+    void write(std::size_t size);
 
     const Archive& archive_;
     const wire::Fixed64 pack_;  // Random, and so also the seed of the items' hashes.
     boost::unordered_flat_map<ItemHash, Place> stored_;
-    std::optional<os::File> file_;
+    std::optional<PackFile> file_;
     Buffer unwritten_;
     std::uint64_t written_ = 0;
     Extents extents_;

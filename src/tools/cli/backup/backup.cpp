@@ -7,6 +7,7 @@
 #include "tools/cli/backup/archive.hpp"
 #include "tools/cli/backup/commands.hpp"
 #include "tools/cli/backup/live_cut.hpp"
+#include "tools/cli/backup/place.hpp"
 #include "tools/cli/moment.hpp"
 #include "tools/cli/series/series_writer.hpp"
 #include "tools/cli/stores/bucket.hpp"
@@ -19,14 +20,41 @@ using namespace std::chrono_literals;
 
 using StoreCut = std::function<AddedCut(const LiveCut&)>;
 
+// Keeps a place's ledger of erasures up to date, at the cuts that are stored there.
+class LedgerUpdater {
+public:
+    LedgerUpdater(Session& session, const Place& place) : session_(session), place_(place) {}
+
+    // A cut is worth having without it, so a failure is only a remark.
+    void after(const LiveCut& live, std::vector<std::string>& remarks) try {
+        constexpr Duration renewed_every = 10min;  // That shows a restore how recent it is, and mends damage.
+        if (live.erasures() == erasures_ && steady_now() < renew_at_) return;
+        store_clusters_ledger(session_, place_, live.cut().origin);
+        erasures_ = live.erasures();
+        renew_at_ = steady_now() + renewed_every;
+    } catch (const std::runtime_error& error) {
+        remarks.push_back(
+            fmt::format("a restore of an earlier cut may bring back what has been erased lately, since "
+                        "the ledger of erasures was not brought up to date: {}",
+                        error.what()));
+    }
+
+private:
+    Session& session_;
+    const Place& place_;
+    std::vector<std::uint64_t> erasures_;
+    Instant renew_at_;
+};
+
 AddedCut take_and_store_cut(Session& session, ConnectionPool<rest::Client>& clients, Following following,
-                            const StoreCut& store) {
+                            LedgerUpdater& ledger, const StoreCut& store) {
     constexpr int most_cuts = 3;
     for (int cuts = 1;; ++cuts) {
         try {
             LiveCut live(session, clients, following);
             AddedCut added = store(live);
             live.tell_cluster_it_is_stored();
+            ledger.after(live, added.remarks);
             return added;
         } catch (const CutLost&) {
             if (cuts == most_cuts) throw;
@@ -68,28 +96,30 @@ AddedCut store_in_archive(const Archive& archive, const std::optional<Manifest>&
     for (const std::string& name : cut.modules) {
         if (!archive.has_module(name)) archive.add_module(name, cut.read_module(name));
     }
-    archive.commit(manifest);
-    return {cut.taken, shards, manifest.bytes(), added};
+    return {cut.taken, shards, manifest.bytes(), added, {}, archive.commit(manifest)};
 }
 
-AddedCut back_up_to_folder(Session& session, const std::string& folder) {
-    const Archive archive(folder);
+AddedCut back_up_to_folder(Session& session, const std::string& folder, const Place& place) {
+    const Archive archive(folder, place.key());
     const os::File lock = archive.open_for_writing();
     const std::optional<Manifest> earlier = archive.earlier_manifest();
     ConnectionPool<rest::Client> clients = clients_of(session);
-    return take_and_store_cut(session, clients, {}, [&](const LiveCut& live) {
+    LedgerUpdater ledger(session, place);
+    return take_and_store_cut(session, clients, {}, ledger, [&](const LiveCut& live) {
         if (earlier && earlier->origin != live.cut().origin) throw AnotherClustersBackup(folder);
-        list_series_of(*open_folder(folder), live.cut().origin);
+        list_series_of(place.store(), live.cut().origin);
         return store_in_archive(archive, earlier, live);
     });
 }
 
-AddedCut back_up_to_bucket(Session& session, ObjectStore& store) {
+AddedCut back_up_to_bucket(Session& session, const Place& place) {
+    ObjectStore& store = place.store();
     claim_for_backups(store);  // A mistake then shows before the cluster is troubled.
     const EarlierBackups earlier(store);
     SeriesWriter writer(store, BackupKind::single);
     ConnectionPool<rest::Client> clients = clients_of(session);
-    return take_and_store_cut(session, clients, {}, [&](const LiveCut& live) {
+    LedgerUpdater ledger(session, place);
+    return take_and_store_cut(session, clients, {}, ledger, [&](const LiveCut& live) {
         AddedCut added = writer.add(live.cut());
         require_sound(store, {added.series, added.taken});
         try {
@@ -106,6 +136,25 @@ AddedCut back_up_to_bucket(Session& session, ObjectStore& store) {
     });
 }
 
+// A restored cluster may tell the backup that it came from, since the operator then says that it is the successor.
+void store_only_erasures(Session& session, const BackupOptions& options, const Place& place) {
+    const std::optional<KnownBackups> known = ask_known_backups(session);
+    if (!known) throw std::runtime_error("every box must run 0.7.0 or later for --erasures-only");
+    std::optional<std::uint64_t> origin;
+    for (const Series& series : list_series(place.store())) origin = series.origin;
+    if (!origin && !names_a_bucket(options.place)) {
+        if (const std::optional<Manifest> single = Archive(options.place, place.key()).manifest())
+            origin = single->origin;
+    }
+    if (!origin) throw std::runtime_error(options.place + " holds no backup");
+    if (origin != known->origin && std::ranges::count(known->places, place.address().place, &BackupPlace::place) == 0)
+        throw AnotherClustersBackup(options.place);
+    if (!store_clusters_ledger(session, place, *origin))
+        throw std::runtime_error("some box runs a release before 0.7.0");
+    if (session.wants_json()) return say_json(boost::json::object{{"status", "told"}});
+    say("No restore from {} will bring back a process that has been erased so far.", options.place);
+}
+
 std::string host_name() {
     utsname names{};
     ::uname(&names);
@@ -114,15 +163,17 @@ std::string host_name() {
 
 class Follower {
 public:
-    Follower(Session& session, ObjectStore& store, const BackupOptions& options)
+    Follower(Session& session, const Place& place, const BackupOptions& options)
         : session_(session),
-          store_(store),
+          store_(place.store()),
+          ledger_(session, place),
           every_(std::chrono::seconds(options.every_seconds)),
           keep_(std::chrono::seconds(options.keep_seconds)),
-          writer_(store, BackupKind::following, keep_) {
-        claim_for_backups(store);
+          writer_(store_, BackupKind::following, keep_) {
+        claim_for_backups(store_);
         if (names_a_bucket(options.place)) return;
-        if (const std::optional<Manifest> single = Archive(options.place).earlier_manifest()) origin_ = single->origin;
+        if (const std::optional<Manifest> single = Archive(options.place, place.key()).earlier_manifest())
+            origin_ = single->origin;
     }
 
     // It gives up if its first cut fails, which is most likely by a mistake. Later it waits through any trouble.
@@ -143,7 +194,7 @@ public:
 
 private:
     AddedCut add_cut() {
-        AddedCut added = take_and_store_cut(session_, clients_, {every_, owner_}, [&](const LiveCut& live) {
+        AddedCut added = take_and_store_cut(session_, clients_, {every_, owner_}, ledger_, [&](const LiveCut& live) {
             if (origin_ && *origin_ != live.cut().origin) throw AnotherClustersBackup(store_.name());
             return writer_.add(live.cut());
         });
@@ -173,6 +224,7 @@ private:
 
     Session& session_;
     ObjectStore& store_;
+    LedgerUpdater ledger_;
     const Duration every_;
     const std::chrono::seconds keep_;
     const CutOwner owner_ = static_cast<CutOwner>(hash64(host_name() + ' ' + store_.name()));
@@ -185,16 +237,17 @@ private:
 }  // namespace
 
 void backup(Session& session, const BackupOptions& options) {
-    const std::unique_ptr<ObjectStore> store = open_place(options.place, options.endpoint, session.timeout());
+    const Place place(options.place, options.endpoint, options.key_file, session.timeout());
+    if (options.erasures_only) return store_only_erasures(session, options, place);
     if (options.follow) {
         // A signal is its ordinary end, and it has nothing to finish.
         for (const int number : {SIGTERM, SIGINT})
             std::signal(number, [](int /*number*/) { std::_Exit(EXIT_SUCCESS); });
-        Follower(session, *store, options).run();
+        Follower(session, place, options).run();
     }
-    report_cut(
-        session, options.place,
-        names_a_bucket(options.place) ? back_up_to_bucket(session, *store) : back_up_to_folder(session, options.place));
+    report_cut(session, options.place,
+               names_a_bucket(options.place) ? back_up_to_bucket(session, place)
+                                             : back_up_to_folder(session, options.place, place));
 }
 
 }  // namespace tandem::cli

@@ -15,7 +15,9 @@ struct ExportOptions {
 struct BackupOptions {
     std::string place;  // A folder, or s3://BUCKET/PATH.
     std::string endpoint;
+    std::string key_file;
     bool follow = false;
+    bool erasures_only = false;
     std::uint64_t every_seconds = 5;
     std::uint64_t keep_seconds = 0;  // Zero keeps every cut.
     std::optional<std::string> at;   // For a restore.

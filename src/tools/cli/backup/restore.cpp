@@ -8,6 +8,7 @@
 #include "tools/cli/backup/commands.hpp"
 #include "tools/cli/backup/live_cut.hpp"
 #include "tools/cli/backup/restore_note.hpp"
+#include "tools/cli/backup/restored_erasures.hpp"
 #include "tools/cli/moment.hpp"
 #include "tools/cli/series/fetch.hpp"
 #include "tools/cli/stores/bucket.hpp"
@@ -78,10 +79,11 @@ void send_items(rest::Client& client, const std::string& path, const Cut& cut, S
     send_part();
 }
 
-void load_cut(Session& session, ObjectStore& store, const Cut& cut) {
+void load_cut(Session& session, const Place& place, const Cut& cut) {
     const auto cluster_time = [&] { return moment_at(count_at(session.status(), "now_ms")); };
-    RestoreNote note(store, cluster_time());
+    RestoreNote note(place.store(), cluster_time());
     require_protocol_for(cut, static_cast<Protocol>(count_at(session.status(), "protocol")));
+    RestoredErasures erasures(session, place, cut);
     const std::string path = fmt::format("/v1/restores/{}", cut.id);
     const json::value begun = session.change({"POST", path}).json();
     const auto shards = static_cast<std::uint32_t>(count_at(begun, "shards"));
@@ -101,16 +103,18 @@ void load_cut(Session& session, ObjectStore& store, const Cut& cut) {
         });
     }
     const std::time_t taken = std::chrono::system_clock::to_time_t(cut.taken);
-    const rest::Response ended = session.change({"POST", path + "/end"});
+    erasures.apply(path);
+    json::object ended = session.change({"POST", path + "/end"}).json().as_object();
     note.leave(std::max(cluster_time(), cut.taken));
     // Shards tell the status a moment after they have answered, and until then it would call the restore unfinished.
     const Instant limit = steady_now() + std::chrono::seconds(5);
     while (field(session.status(), "restore") != "held" && steady_now() < limit)
         std::this_thread::sleep_for(std::chrono::milliseconds(50));
-    session.report(ended,
-                   fmt::format("Restored the backup of {:%F %T} UTC into {}. Its state can be read, but nothing runs "
-                               "until `tandem release`.",
-                               fmt::gmtime(taken), count_of(shards, "shard", "shards")));
+    const std::string of_erasures = erasures.finish(ended);
+    if (session.wants_json()) return say_json(ended);
+    say("Restored the backup of {:%F %T} UTC into {}. Its state can be read, but nothing runs until `tandem release`.",
+        fmt::gmtime(taken), count_of(shards, "shard", "shards"));
+    say("{}", of_erasures);
 }
 
 std::string why_there_is_no_cut(ObjectStore& store, const std::optional<Manifest>& single) {
@@ -139,25 +143,25 @@ std::optional<Manifest> rival_in(const Archive& archive, const std::optional<Cut
 
 void restore(Session& session, const BackupOptions& options) {
     WallTime at = options.at ? parse_moment(*options.at, local_now()) : WallTime::max();
-    const std::unique_ptr<ObjectStore> store = open_place(options.place, options.endpoint, session.timeout());
-    const Archive archive(options.place);
+    const Place place(options.place, options.endpoint, options.key_file, session.timeout());
+    ObjectStore& store = place.store();
+    const Archive archive(options.place, place.key());
     std::optional<os::File> lock;
     if (!names_a_bucket(options.place)) lock = archive.open_for_reading();
-    const std::vector<Series> all = list_series(*store);
-    if (options.at && says_how_long_ago(*options.at)) at = cluster_time_at(*store, all, at);
-    const std::optional<CutInSeries> found = find_cut(*store, all, at);
+    const std::vector<Series> all = list_series(store);
+    if (options.at && says_how_long_ago(*options.at)) at = cluster_time_at(store, all, at);
+    const std::optional<CutInSeries> found = find_cut(store, all, at);
     const std::optional<Manifest> single = lock ? rival_in(archive, found, at) : std::nullopt;
 
     if (single && single->taken <= at && (!found || found->taken < single->taken)) {
         check_whole(archive, *single);
-        return load_cut(session, *store, archive.cut_of(*single));
+        return load_cut(session, place, archive.cut_of(*single));
     }
-    if (!found)
-        throw std::runtime_error(fmt::format("{} holds {}", options.place, why_there_is_no_cut(*store, single)));
+    if (!found) throw std::runtime_error(fmt::format("{} holds {}", options.place, why_there_is_no_cut(store, single)));
     // By then there may be a later cut, and a cluster that has begun with one takes no other.
     if (found->series.kind == BackupKind::following)
         fmt::print(stderr, "If this is interrupted, run it again with --at {}\n", exact_moment_text(found->taken));
-    load_cut(session, *store, fetch_cut(*store, *found));
+    load_cut(session, place, fetch_cut(store, *found));
 }
 
 void release(Session& session) {

@@ -7,6 +7,7 @@
 #include <future>
 #include <memory>
 #include <mutex>
+#include <stdexcept>
 #include <thread>
 #include <vector>
 
@@ -30,6 +31,28 @@ inline void side_by_side(std::size_t count, const std::function<void(std::size_t
     while (threads.size() < std::min(at_once, count)) threads.push_back(std::async(std::launch::async, work_off));
     for (std::future<void>& thread : threads) thread.get();
 }
+
+// For a job whose steps do not depend on each other, so that one which fails for ever must not hold up the rest.
+// For any thread.
+class Failures {
+public:
+    void note_from(const std::function<void()>& step) {
+        try {
+            step();
+        } catch (const std::runtime_error&) {
+            const std::lock_guard lock(mutex_);
+            if (!first_) first_ = std::current_exception();
+        }
+    }
+
+    void throw_first() const {
+        if (first_) std::rethrow_exception(first_);
+    }
+
+private:
+    std::mutex mutex_;
+    std::exception_ptr first_;
+};
 
 // Calls `work`, which must not throw, after each `pause`, until this is destroyed.
 class Repeater {

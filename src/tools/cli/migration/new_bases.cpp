@@ -75,14 +75,7 @@ ErasureNumber order_new_bases(Session& session) {
 }
 
 std::vector<std::string> await_new_bases(Session& session, ErasureNumber erasure) {
-    for (Instant tell_at = steady_now() + session.timeout();; std::this_thread::sleep_for(time_between_looks)) {
-        const UnfinishedBoxes boxes = unfinished_in(session.status(), erasure);
-        if (boxes.running.empty()) return boxes.away;
-        if (steady_now() < tell_at) continue;
-        // A large state takes long, and to give up and be run again would only begin anew.
-        complain(fmt::format("these boxes are still saving new bases: {}", fmt::join(boxes.running, ", ")));
-        tell_at = steady_now() + session.timeout();
-    }
+    return await_purge(session, erasure, "saving new bases");
 }
 
 }  // namespace tandem::cli

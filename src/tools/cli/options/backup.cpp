@@ -21,6 +21,10 @@ void add_place(CLI::App& command, const char* name, BackupOptions& options) {
             return names_a_bucket(place) ? "" : os::check_is_local_path(place);
         });
     command.add_option("--endpoint", options.endpoint, "The bucket's store, if that is not Amazon's")->type_name("URL");
+    command
+        .add_option("--key-file", options.key_file, "The key of an encrypted backup, as from `openssl rand -hex 32`")
+        ->type_name("FILE")
+        ->check([](const std::string& file) -> std::string { return file.empty() ? "must not be empty" : ""; });
 }
 
 void add_backup_and_restore(CommandLine& line, BackupOptions& options) {
@@ -37,6 +41,9 @@ void add_backup_and_restore(CommandLine& line, BackupOptions& options) {
         to.add_option("--keep", options.keep_seconds, "Delete cuts that are older, such as 35d; by default none"))
         ->check(from_a_second_to_a_century)
         ->needs(follow);
+    to.add_flag("--erasures-only", options.erasures_only,
+                "Take no cut, and only tell the backups in that place what has been erased")
+        ->excludes(follow);
 
     CLI::App& from = line.remote(line.root(), "restore",
                                  "Load a backup into a new cluster of any size, which then waits to be released",

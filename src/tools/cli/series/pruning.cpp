@@ -19,12 +19,13 @@ bool is_pinned(ObjectStore& store, const std::string& series_name) {
     WallTime now;  // Or a little earlier, which only makes pins last longer.
     for (const ObjectStore::Entry& pin : pins) now = std::max(now, pin.written);
     bool is_found = false;
-    for (const auto& [name, written] : pins) {
+    for (const ObjectStore::Entry& pin : pins) {
+        const auto& [name, written] = pin;
         const std::string_view lease = std::string_view(name).substr(name.find('+') + 1);
         std::uint32_t seconds = 0;
         std::from_chars(lease.begin(), lease.end(), seconds);
         if (now - written > std::chrono::seconds(seconds)) {
-            store.remove("pins/" + name);
+            Failures().note_from([&] { store.remove("pins/" + pin.name); });  // It protects nothing if it stays.
         } else {
             is_found |= name.starts_with(series_name + '+');
         }
@@ -40,11 +41,14 @@ std::vector<Series> series_of_kind(ObjectStore& store, BackupKind kind) {
 
 // The mark goes last, so that a deletion which breaks off is finished later.
 void delete_marked(ObjectStore& store, const Series& series) {
-    store.remove(series.key());
+    Failures failures;
+    const auto remove = [&](const std::string& key) { failures.note_from([&] { store.remove(key); }); };
+    remove(series.key());
     const std::string folder = data_folder_of(series.name());
     const std::vector<ObjectStore::Entry> objects = store.list(folder, "");
-    side_by_side(objects.size(), [&](std::size_t place) { store.remove(folder + objects[place].name); });
-    store.remove(folder);
+    side_by_side(objects.size(), [&](std::size_t place) { remove(folder + objects[place].name); });
+    remove(folder);
+    failures.throw_first();
     store.remove(series.deletion_key());
 }
 
@@ -58,7 +62,7 @@ bool is_pinned_or_reaches(ObjectStore& store, const Series& series, WallTime tim
 bool drop_unless_it_reaches(ObjectStore& store, const Series& series, WallTime time) {
     if (is_pinned_or_reaches(store, series, time)) return false;
     store.put(series.deletion_key(), "");
-    store.remove(series.key());
+    Failures().note_from([&] { store.remove(series.key()); });  // It is tried again with the data.
     if (is_pinned_or_reaches(store, series, time)) {
         store.put(series.key(), "");
         store.remove(series.deletion_key());
@@ -69,20 +73,39 @@ bool drop_unless_it_reaches(ObjectStore& store, const Series& series, WallTime t
 }
 
 // Returns those that are pinned.
-std::vector<Series> finish_deletions(ObjectStore& store) {
+std::vector<Series> finish_deletions(ObjectStore& store, Failures& failures) {
     std::vector<Series> pinned;
     for (const Series& series : list_deleted_series(store))
-        is_pinned(store, series.name()) ? pinned.push_back(series) : delete_marked(store, series);
+        failures.note_from(
+            [&] { is_pinned(store, series.name()) ? pinned.push_back(series) : delete_marked(store, series); });
     return pinned;
 }
 
-void drop_those_before(ObjectStore& store, std::vector<Series> all, const CutInSeries& oldest_kept) {
-    std::erase_if(all, [&](const Series& series) {
-        return series.begun >= oldest_kept.taken || series.name() == oldest_kept.series.name() ||
-               is_pinned_or_reaches(store, series, oldest_kept.taken);
-    });
-    if (!all.empty()) require_sound(store, oldest_kept);
-    for (const Series& series : all) drop_unless_it_reaches(store, series, oldest_kept.taken);
+void drop_those_before(ObjectStore& store, const std::vector<Series>& all, const CutInSeries& oldest_kept,
+                       Failures& failures) {
+    std::vector<Series> unneeded;
+    for (const Series& series : all) {
+        if (series.begun >= oldest_kept.taken || series.name() == oldest_kept.series.name()) continue;
+        failures.note_from([&] {
+            if (!is_pinned_or_reaches(store, series, oldest_kept.taken)) unneeded.push_back(series);
+        });
+    }
+    if (!unneeded.empty()) require_sound(store, oldest_kept);
+    for (const Series& series : unneeded)
+        failures.note_from([&] { drop_unless_it_reaches(store, series, oldest_kept.taken); });
+}
+
+// `theirs` are those of `all` that have `their_keep`.
+void prune_some(ObjectStore& store, WallTime now, std::chrono::seconds keep, const std::vector<Series>& all,
+                std::chrono::seconds their_keep, const std::vector<Series>& theirs, Failures& failures) {
+    // Only their own cuts count, since another command's may go sooner.
+    std::optional<CutInSeries> oldest_kept = find_cut(store, theirs, now - their_keep);
+    if (!oldest_kept) return;
+    // Once they have all passed their time, the last one goes too, for the sake of a cut that is kept.
+    if (their_keep != keep &&
+        find_cut(store, theirs, WallTime::max()).value_or(*oldest_kept).taken == oldest_kept->taken)
+        oldest_kept = find_cut(store, all, now - keep);
+    if (oldest_kept) drop_those_before(store, theirs, *oldest_kept, failures);
 }
 
 }  // namespace
@@ -107,33 +130,36 @@ Pin::~Pin() {
 }
 
 void prune(ObjectStore& store, WallTime now, std::chrono::seconds keep) {
-    finish_deletions(store);
-    const std::vector<Series> all = series_of_kind(store, BackupKind::following);
+    Failures failures;
+    failures.note_from([&] { finish_deletions(store, failures); });
+    std::vector<Series> all;
     std::map<std::chrono::seconds, std::vector<Series>> by_keep;
-    for (const Series& series : all) by_keep[stored_keep(store, series).value_or(keep)].push_back(series);
-    for (const auto& [their_keep, theirs] : by_keep) {
-        if (their_keep == keep_for_ever) continue;
-        // Only their own cuts count, since another command's may go sooner.
-        std::optional<CutInSeries> oldest_kept = find_cut(store, theirs, now - their_keep);
-        if (!oldest_kept) continue;
-        // Once they have all passed their time, the last one goes too, for the sake of a cut that is kept.
-        if (their_keep != keep &&
-            find_cut(store, theirs, WallTime::max()).value_or(*oldest_kept).taken == oldest_kept->taken)
-            oldest_kept = find_cut(store, all, now - keep);
-        if (oldest_kept) drop_those_before(store, theirs, *oldest_kept);
+    for (const Series& series : series_of_kind(store, BackupKind::following)) {
+        failures.note_from([&] {
+            const std::chrono::seconds its_keep = stored_keep(store, series).value_or(keep);
+            if (its_keep != keep_for_ever) by_keep[its_keep].push_back(series);
+            all.push_back(series);
+        });
     }
+    for (const auto& alike : by_keep)
+        failures.note_from([&] { prune_some(store, now, keep, all, alike.first, alike.second, failures); });
+    failures.throw_first();
 }
 
 void drop_unfinished_series(ObjectStore& store) {
     constexpr std::size_t newest = 16;  // Each new series does this, so older ones have been looked at.
     const std::vector<Series> all = list_series(store);
+    Failures failures;
     for (const Series& series : std::span(all).last(std::min(newest, all.size()))) {
         // A series nearly always has a cut from when it began, and listing all of a day's cuts would take seconds.
         const std::string folder = data_folder_of(series.name());
         const std::string first = series.cut_key(series.begun).substr(folder.size());
-        if (std::ranges::count(store.list(folder, first), first, &ObjectStore::Entry::name) == 0)
-            drop_unless_it_reaches(store, series, WallTime::min());
+        failures.note_from([&] {
+            if (std::ranges::count(store.list(folder, first), first, &ObjectStore::Entry::name) == 0)
+                drop_unless_it_reaches(store, series, WallTime::min());
+        });
     }
+    failures.throw_first();
 }
 
 EarlierBackups::EarlierBackups(ObjectStore& store) : store_(store), series_(series_of_kind(store, BackupKind::single)) {
@@ -142,13 +168,18 @@ EarlierBackups::EarlierBackups(ObjectStore& store) : store_(store), series_(seri
 }
 
 std::vector<Series> EarlierBackups::drop_for(WallTime new_cut) const {
-    std::vector<Series> pinned = finish_deletions(store_);
+    Failures failures;
+    std::vector<Series> pinned;
+    failures.note_from([&] { pinned = finish_deletions(store_, failures); });
     // A command that was still at work may have lost its cut, and have stored one that is newer than ours.
     const WallTime newer = std::max(new_cut, latest_cut_) + std::chrono::milliseconds(1);
     for (const Series& series : series_) {
-        if (!drop_unless_it_reaches(store_, series, newer) && is_pinned(store_, series.name()))
-            pinned.push_back(series);
+        failures.note_from([&] {
+            if (!drop_unless_it_reaches(store_, series, newer) && is_pinned(store_, series.name()))
+                pinned.push_back(series);
+        });
     }
+    failures.throw_first();
     return pinned;
 }
 

@@ -24,6 +24,7 @@ private:
 };
 
 // The callers of what follows must hold a pin when they delete, from which they learn the store's time.
+// Each deletes all that it can, and only then throws its first failure.
 
 // Deletes each following series that no moment within its own --keep needs. `keep` is for those that name none.
 // It deletes nothing for the sake of a cut until it has read that back, and throws if it is damaged.

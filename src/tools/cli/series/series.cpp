@@ -177,6 +177,18 @@ std::optional<std::string> get_sealed(ObjectStore& store, const std::string& key
     return content;
 }
 
+std::optional<std::string> get_sealed_if_readable(ObjectStore& store, const std::string& key) {
+    // Twice, since an outage may have ended just before the other object was asked for.
+    for (int tries = 0; tries < 2; ++tries) {
+        try {
+            return get_sealed(store, key);
+        } catch (const std::runtime_error&) {
+            std::ignore = is_claimed_for_backups(store);  // This throws too if the whole store is away.
+        }
+    }
+    return std::nullopt;
+}
+
 void require_sound(ObjectStore& store, const CutInSeries& cut) {
     const auto damaged = [&](const std::string& key) {
         return std::runtime_error(fmt::format("the cut of {} in {} cannot be restored, since {} is missing or damaged",
@@ -199,7 +211,7 @@ void require_sound(ObjectStore& store, const CutInSeries& cut) {
 std::optional<std::string> find_damaged_object(ObjectStore& store, std::span<const std::string> keys) {
     std::atomic<const std::string*> damaged = nullptr;
     side_by_side(keys.size(), [&](std::size_t place) {
-        if (damaged == nullptr && !get_sealed(store, keys[place])) damaged = &keys[place];
+        if (damaged == nullptr && !get_sealed_if_readable(store, keys[place])) damaged = &keys[place];
     });
     return damaged == nullptr ? std::nullopt : std::optional(*damaged);
 }

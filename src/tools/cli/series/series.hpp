@@ -9,6 +9,7 @@
 //   data/NAME/module-HASH
 //   data/NAME/keep-SECONDS Empty. The --keep of the command that wrote the series, where 0 is for ever.
 //   pins/NAME+...          See pruning.hpp.
+//   erasures/              See backup/stored_ledger.hpp.
 //
 // Every function throws std::runtime_error, saying what is wrong.
 #pragma once
@@ -81,6 +82,8 @@ WallTime cluster_time_at(ObjectStore& store, const std::vector<Series>& all, Wal
 std::uint64_t put_sealed(ObjectStore& store, const std::string& key, ByteView content);
 // Empty if it is missing or damaged.
 std::optional<std::string> get_sealed(ObjectStore& store, const std::string& key);
+// The same, but empty too if the store fails for this object while it answers for another.
+std::optional<std::string> get_sealed_if_readable(ObjectStore& store, const std::string& key);
 
 // Reads the objects, and returns the key of one that is missing or damaged.
 std::optional<std::string> find_damaged_object(ObjectStore& store, std::span<const std::string> keys);

@@ -84,8 +84,11 @@ AddedCut SeriesWriter::add(const Cut& cut) {
     AddedCut added = add_to_series(cut);
     added.remarks = std::move(remarks);
     // A command that was paused for longer than its pin holds may have lost its series meanwhile.
-    if (store_.get(added.series.key()) && !store_.get(added.series.deletion_key())) return added;
-    open_.reset();
+    std::unique_ptr<OpenSeries> open = std::move(open_);  // If that cannot be told, the next cut begins another.
+    if (store_.get(added.series.key()) && !store_.get(added.series.deletion_key())) {
+        open_ = std::move(open);
+        return added;
+    }
     store_.remove(added.series.cut_key(taken_));
     throw std::runtime_error("another program has deleted the cuts that this one builds on");
 }
@@ -97,7 +100,13 @@ bool SeriesWriter::can_add_to_series(const Cut& cut) const {
 }
 
 void SeriesWriter::close_series_if_damaged(std::vector<std::string>& remarks) {
-    const std::optional<std::string> damaged = open_->watch.find_damage(store_, taken_);
+    std::optional<std::string> damaged;
+    try {
+        damaged = open_->watch.find_damage(store_, taken_);
+    } catch (const std::runtime_error&) {
+        std::ignore = is_claimed_for_backups(store_);  // This throws too if the whole store is away.
+        damaged = data_folder_of(open_->series.name());
+    }
     if (!damaged) return;
     remarks.push_back(
         fmt::format("{} is missing or damaged, so cuts from {} on may be lost. This one begins a new series", *damaged,
@@ -108,14 +117,24 @@ void SeriesWriter::close_series_if_damaged(std::vector<std::string>& remarks) {
 void SeriesWriter::begin_series(const Cut& cut, std::vector<std::string>& remarks) {
     open_.reset();
     claim_for_backups(store_);
-    const auto last = find_cut(store_, list_series_of(store_, cut.origin), WallTime::max());
-    if (last && last->taken > taken_) {
+    const std::vector<Series> earlier = list_series_of(store_, cut.origin);
+    // No trouble with an earlier series may keep a new one from beginning.
+    const auto look_after_earlier = [&](const auto& step) {
+        try {
+            step();
+        } catch (const std::runtime_error& error) {
+            remarks.push_back(fmt::format("an earlier series cannot be read or deleted: {}", error.what()));
+        }
+    };
+    look_after_earlier([&] {
+        const auto last = find_cut(store_, earlier, WallTime::max());
+        if (!last || last->taken <= taken_) return;
         remarks.push_back(fmt::format("{} has a later cut, of {}. A restore without --at takes the latest",
                                       store_.name(), exact_moment_text(last->taken)));
-    }
+    });
     const Series series{taken_, cut.origin, id_, kind_};
     auto pin = std::make_unique<Pin>(store_, series, writers_lease);
-    drop_unfinished_series(store_);
+    look_after_earlier([&] { drop_unfinished_series(store_); });
     store_.put(series.key(), "");
     try {
         list_series_of(store_, cut.origin);  // Another cluster's backup may have begun at the same moment.

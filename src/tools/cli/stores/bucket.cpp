@@ -1,6 +1,7 @@
 #include "tools/cli/stores/bucket.hpp"
 
 #include <fmt/format.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <atomic>
@@ -40,6 +41,20 @@ std::string sha256_text(ByteView bytes) {
     return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
+// A bucket that locks its objects takes none without this.
+std::string md5_text(ByteView bytes) {
+    std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+    unsigned size = 0;
+    if (::EVP_Digest(bytes.data(), bytes.size(), digest.data(), &size, ::EVP_md5(), nullptr) != 1) return {};
+    std::array<unsigned char, std::size_t{2} * EVP_MAX_MD_SIZE> text{};
+    return {text.begin(), text.begin() + ::EVP_EncodeBlock(text.data(), digest.data(), static_cast<int>(size))};
+}
+
+std::string own_variable(const char* name) {
+    const char* const value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets one.
+    return value != nullptr ? value : "";
+}
+
 // It becomes part of a host's name, and must not be able to end that.
 bool is_plain_word(std::string_view word) {
     return !word.empty() && std::ranges::all_of(word, boost::urls::unreserved_chars);
@@ -57,12 +72,14 @@ struct BucketAnswer {
     [[nodiscard]] bool lacks_the_key() const {
         return code == CURLE_OK && status == 404 && error("Code") == "NoSuchKey";
     }
+    [[nodiscard]] bool is_unimplemented() const { return status == 501 || error("Code") == "NotImplemented"; }
     [[nodiscard]] bool is_worth_repeating() const {
         if (code == CURLE_OK && status == 400) {  // These say that the body was held up or damaged on its way.
             constexpr std::array passing{"RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch"};
             return std::ranges::count(passing, error("Code")) != 0;
         }
-        if (code == CURLE_OK) return status == 408 || status == 409 || status == 429 || status >= 500;
+        if (code == CURLE_OK)
+            return status == 408 || status == 409 || status == 429 || (status >= 500 && !is_unimplemented());
         return code != CURLE_PEER_FAILED_VERIFICATION && code != CURLE_SSL_CACERT_BADFILE &&
                code != CURLE_URL_MALFORMAT;
     }
@@ -107,8 +124,10 @@ public:
         if (const BucketAnswer answer = ask("DELETE", path_of(key)); !answer.lacks_the_key())
             require_ok(answer, "delete from");
         if (!key.ends_with('/') || !keeps_versions_) return;
+        const BucketAnswer answer = remove_versions_in(key);
+        if (answer.is_unimplemented()) return;  // Such a store, as Garage is, gives ids but keeps no version.
         // An operator may withhold that right, or lock the objects, on purpose.
-        if (const BucketAnswer answer = remove_versions_in(key); answer.status != 403) {
+        if (answer.status != 403) {
             require_ok(answer, "delete old versions from");
         } else {
             fmt::print(stderr,
@@ -118,7 +137,7 @@ public:
     }
 
 private:
-    // Returns the first failure, if there is one. Each listing has only what is left, so it needs no marker.
+    // Returns a failure, if there is one. Each listing has only what is left, so it needs no marker.
     BucketAnswer remove_versions_in(const std::string& folder) {
         const std::string above = access_.prefix + folder;
         for (std::string earlier;;) {
@@ -127,14 +146,17 @@ private:
             const Xml listing = parse_xml(listed.body).get_child("ListVersionsResult", {});
             if (listing.empty() || std::exchange(earlier, listed.body) == listed.body)
                 throw std::runtime_error(shown_url() + " does not list versions as a bucket does");
+            std::optional<BucketAnswer> failed;
             for (const auto& [tag, part] : listing) {
                 const std::string key = part.get("Key", "");
                 if (!key.starts_with(above)) continue;
                 BucketAnswer deleted =
                     ask("DELETE", fmt::format("{}?versionId={}", path_of(key.substr(access_.prefix.size())),
                                               encoded(part.get("VersionId", "null"))));
-                if (!deleted.is_ok() && deleted.status != 404) return deleted;
+                if (!deleted.is_ok() && deleted.status != 404) failed = std::move(deleted);
+                if (failed && failed->is_worth_repeating()) break;  // The store is away, and each would wait as long.
             }
+            if (failed) return *failed;
             if (listing.get("IsTruncated", "") != "true") return listed;
         }
     }
@@ -201,6 +223,7 @@ private:
         // The store checks this hash, so it takes no object that was changed or cut short on its way.
         std::vector<std::string> lines{"x-amz-content-sha256: " + sha256_text(body.value_or(""))};
         if (body) lines.emplace_back("Content-Type: application/octet-stream");
+        if (const std::string md5 = body ? md5_text(*body) : ""; !md5.empty()) lines.push_back("Content-MD5: " + md5);
         if (!access_.session_token.empty()) lines.push_back("x-amz-security-token: " + access_.session_token);
         std::vector<curl_slist> headers(lines.size());
         for (std::size_t place = 0; place < lines.size(); ++place)
@@ -288,12 +311,12 @@ std::unique_ptr<ObjectStore> open_bucket(BucketAccess access, Duration patience)
     return std::make_unique<Bucket>(std::move(access), patience);
 }
 
+std::string url_of_bucket(const std::string& place, const std::string& endpoint) {
+    return os::without_password(bucket_access(place, endpoint, own_variable).url);
+}
+
 std::unique_ptr<ObjectStore> open_place(const std::string& place, const std::string& endpoint, Duration patience) {
-    const auto variable = [](const char* name) -> std::string {
-        const char* const value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets one.
-        return value != nullptr ? value : "";
-    };
-    if (names_a_bucket(place)) return open_bucket(bucket_access(place, endpoint, variable), patience);
+    if (names_a_bucket(place)) return open_bucket(bucket_access(place, endpoint, own_variable), patience);
     if (!endpoint.empty())
         throw std::runtime_error("--endpoint is for s3://BUCKET/PATH, but " + place + " is a folder");
     return open_folder(place);

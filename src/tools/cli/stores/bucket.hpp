@@ -29,6 +29,8 @@ BucketAccess bucket_access(const std::string& place, std::string endpoint,
 // A request that fails in a way that may pass is made again, for as long as `patience`.
 std::unique_ptr<ObjectStore> open_bucket(BucketAccess access, Duration patience);
 
+// Where `open_place` would send its requests, with no password.
+std::string url_of_bucket(const std::string& place, const std::string& endpoint);
 // A bucket, with the variables of this program, or else a folder.
 std::unique_ptr<ObjectStore> open_place(const std::string& place, const std::string& endpoint, Duration patience);
 

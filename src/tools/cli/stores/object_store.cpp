@@ -12,8 +12,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* marker_key = "tandem-backup";
-
 class FolderStore final : public ObjectStore {
 public:
     explicit FolderStore(fs::path folder) : folder_(std::move(folder)) {}

@@ -44,6 +44,8 @@ public:
 
 std::unique_ptr<ObjectStore> open_folder(std::string folder);
 
+inline constexpr const char* marker_key = "tandem-backup";
+
 // A backup deletes objects, so its place must be Tandem's own. This marks one that is empty, and refuses any other.
 void claim_for_backups(ObjectStore& store);
 bool is_claimed_for_backups(ObjectStore& store);
