@@ -26,6 +26,7 @@
 #include "replication/own_links.hpp"
 #include "replication/peer_watch.hpp"
 #include "replication/ports.hpp"
+#include "replication/repair/leeway.hpp"
 #include "replication/repair/own_disk.hpp"
 #include "replication/rooms.hpp"
 #include "replication/routes.hpp"
@@ -63,7 +64,7 @@ struct LaneContext {
         return map->boxes[self.box].state != BoxState::up || own_links.stands_aside();
     }
 
-    // Inputs have just waited here, or a node or the lane has been late. Repair then gets only its least share.
+    // Inputs have just waited here, or a node or the lane has been late. The leeway for repairs then shrinks.
     [[nodiscard]] bool is_pressed() const { return now < pressed_until; }
 
     template <class Frame>
@@ -168,6 +169,7 @@ struct LaneContext {
     CommittedTime committed_time;
     Rooms rooms;
     Headroom headroom;
+    Leeway leeway{tuning};
     std::vector<LinkPace> link_paces;  // By box.
     std::vector<Instant> node_heard_at;
     std::vector<std::size_t> holding_primaries;  // By node: those at which inputs waited at the last sweep.

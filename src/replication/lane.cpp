@@ -17,7 +17,7 @@ namespace {
 
 constexpr Duration tend_interval{3'000};  // While some shard has no primary.
 constexpr Duration hurry{60'000};
-constexpr Duration pressure_lingers{300'000};
+constexpr Duration pressure_lingers{50'000};
 
 std::vector<bool> find_late_nodes(std::span<Membership* const> memberships, std::size_t nodes, Duration limit) {
     std::vector<bool> is_late(nodes);
@@ -68,7 +68,6 @@ void Lane::note_clock_step(Duration step) {
 void Lane::sweep() {
     sweep_at_ = next_multiple(lane_.now, lane_.tuning.sweep_interval);
     if (!lane_.map) return;
-    uploads_.sweep();
     eraser_.sweep();
     for (Replica* child : births_.sweep(memberships_)) {
         if (const NodeId node = node_for(child->shard()); node != child->node()) child->move_to(node);
@@ -89,6 +88,10 @@ void Lane::sweep() {
     if (lane_.peers.is_strained() || std::ranges::count(late, true) > 0 ||
         std::ranges::any_of(memberships_, pushes_back))
         lane_.pressed_until = lane_.now + pressure_lingers;
+    const Room room = lane_.rooms.own();
+    const bool is_late = std::max(room.lane_delay, room.link_delay) >= lane_.tuning.heartbeat;
+    lane_.leeway.judge(lane_.is_pressed() || is_late, lane_.figures.journal_bytes, lane_.now);
+    uploads_.sweep();
     for (Membership* membership : memberships_) {
         membership->sweep();
         membership->replica.mark_for_replays();
@@ -99,7 +102,7 @@ void Lane::sweep() {
     lane_.store.read_at_leisure(!was_unsettled_ && std::ranges::none_of(memberships_, &Membership::awaits_its_disk));
     lane_.store.set_urgency_of_saves(urgency_of_saves(lane_, memberships_));
     lane_.has_election = lane_.has_loading = true;
-    start_fetches();
+    pace_fetching(lane_, memberships_);
 }
 
 void Lane::tend_roles() {
@@ -359,24 +362,6 @@ void Lane::follow_routes() {
             if (membership->primary) membership->primary->on_new_primary_of(shard);
         }
         wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), to_gateway::Led{shard, lane_.routes[shard].box});
-    }
-}
-
-// Shards that have the fewest complete copies go first.
-void Lane::start_fetches() {
-    // Their parents' copies wait for them, and may be taking all the turns meanwhile.
-    for (Membership* each : memberships_) {
-        if (each->awaits_turn_to_fetch() && lane_.map->is_being_born(each->replica.shard())) each->start_fetching();
-    }
-    while (lane_.downloads < lane_.tuning.copies_at_once) {
-        Membership* next = nullptr;
-        for (Membership* each : memberships_) {
-            if (!each->awaits_turn_to_fetch()) continue;
-            if (next == nullptr || each->plan().complete_count() < next->plan().complete_count()) next = each;
-        }
-        if (next == nullptr || !lane_.has_room_for_snapshot_of(next->replica.shard())) return;
-        if (lane_.is_pressed() && lane_.downloads > 0 && !lane_.awaits_copies_of(next->replica.shard())) return;
-        next->start_fetching();
     }
 }
 

@@ -122,7 +122,6 @@ private:
     void look_at_watched_commit();
     void call_on_spares(Instant shipped_by);
     [[nodiscard]] Duration patience_with_commits() const { return std::max(beat_, lane_.tuning.call_on_spare); }
-    void start_fetches();
 
     LaneContext lane_;
     Uploads uploads_;

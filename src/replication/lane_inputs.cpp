@@ -4,6 +4,7 @@
 #include "protocol/gateway_frames.hpp"
 #include "replication/lane.hpp"
 #include "replication/membership.hpp"
+#include "replication/repair/loading.hpp"
 
 namespace tandem {
 namespace {
@@ -98,7 +99,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             if (Membership* membership = find(frame.shard)) uploads_.on(from.box, frame, membership->replica);
         } else if constexpr (std::is_same_v<Frame, Chunk>) {
             to_member(from, frame);
-            start_fetches();
+            pace_fetching(lane_, memberships_);
         } else if constexpr (is_one_of<Frame, Duty, AskForCheckpoint, CheckpointTaken>) {
             to_member(from, frame);
         } else if constexpr (std::is_same_v<Frame, Checkpoint>) {

@@ -378,6 +378,8 @@ void Membership::start_fetching() {
             member.box != sources.front())
             sources.push_back(member.box);
     }
+    // A snapshot takes time from its node, and it is the primary's that clients wait for.
+    if (is_new_member() && !lane_.awaits_copies_of(replica.shard())) std::ranges::rotate(sources, sources.begin() + 1);
     download_.emplace(lane_, replica.shard(), sources[place % sources.size()], replica.snapshot_needed_from());
 }
 

@@ -48,7 +48,9 @@ public:
     void start_fetching();
     // Likewise a spare that the map has moved up wakes, if the shard has two other live copies.
     [[nodiscard]] bool awaits_turn_to_wake() const;
-    [[nodiscard]] bool has_two_live_copies() const;
+    [[nodiscard]] bool wakes_at_leisure() const { return replica.is_waking() && has_two_live_copies(); }
+    // It has never held the shard.
+    [[nodiscard]] bool is_new_member() const { return is_member() && !plan().find(lane_.self.box)->has_held; }
     [[nodiscard]] bool awaits_its_disk() const;
     // As after a restart. Spares do not count, since their repair yields to whatever this box is handed.
     [[nodiscard]] bool is_catching_up() const;
@@ -72,6 +74,7 @@ private:
 
     [[nodiscard]] bool is_member() const { return plan().find(lane_.self.box) != nullptr; }
     [[nodiscard]] bool is_to_execute(BoxId box) const { return lane_.map->executes(replica.shard(), box); }
+    [[nodiscard]] bool has_two_live_copies() const;
     [[nodiscard]] bool awaits_witnesses() const;
     [[nodiscard]] bool could_lead() const;
     [[nodiscard]] std::optional<Position> reach_to_tell(const peer::Claim& claim) const;

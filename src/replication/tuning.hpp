@@ -46,6 +46,7 @@ struct Tuning {
     std::size_t kept_bytes = 16U << 20U;    // Of a log, in memory, for a member that is late or away.
     std::size_t chunk_bytes = 128U << 10U;  // Of a copy, or of a long transcript.
     std::size_t copy_bytes_per_ms = 400'000;    // What a lane's copies aim at together, however long the round trip.
+    std::size_t repair_bytes_per_ms = 32'000;   // The modest rate of a repair that no client waits for (leeway.hpp).
     std::size_t copies_at_once = 4;             // Paces repair: snapshots that one lane fetches at a time.
     std::size_t load_bytes = 512U << 10U;       // Of a log that is being loaded, how much is copied in one turn.
     std::size_t cores = 1024;                   // That the lane and its nodes can use.

@@ -43,6 +43,7 @@ void vary_tuning(Options& options, Random& random) {
 
     if (lane.chunk_bytes == 2048) lane.load_bytes = 2048;
     if (lane.chunk_bytes == 2048) lane.unreplayed_bytes = 1;
+    if (lane.chunk_bytes == 2048) lane.repair_bytes_per_ms = 400;
     if (lane.chunk_bytes == 2048) lane.snapshot_room = 16U << 10U;
 
     sometimes(lane.probe_after, 10ms);

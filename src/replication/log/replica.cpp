@@ -250,11 +250,12 @@ void Replica::feed() {
     awaited_.back().through = due_;
 }
 
-void Replica::give_due(std::size_t most_bytes) {
+std::size_t Replica::give_due(std::size_t most_bytes) {
     // A primary is about to commit all that its log has.
     const LogIndex transcribed = ahead_ ? transcripts_.logged_through() : transcripts_.committed_through();
     Buffer scratch;
-    for (std::size_t bytes = 0; fed_ < due_ && bytes < most_bytes; fed_ = fed_ + 1) {
+    std::size_t bytes = 0;
+    for (; fed_ < due_ && bytes < most_bytes; fed_ = fed_ + 1) {
         const ByteView entry = stored_ ? stored_->chain.entries[stored_->next++] : log_.between(fed_, fed_ + 1);
         to_node::Execute execute{.entry = entry, .is_replay = is_replaying_};
         if (fed_ < transcribed) {
@@ -268,6 +269,7 @@ void Replica::give_due(std::size_t most_bytes) {
         if (stored_ && stored_->next == stored_->chain.entries.size()) stored_.reset();
         orders_.on_fed(fed_ + 1, node_);
     }
+    return bytes;
 }
 
 void Replica::forget_node() {

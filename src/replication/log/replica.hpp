@@ -150,7 +150,8 @@ public:
     [[nodiscard]] std::size_t unreplayed_bytes() const;
     // Whether the node has run what it was given of a replay, and more is due.
     [[nodiscard]] bool awaits_piece() const;
-    void replay_piece();
+    // Returns how many bytes it has gained on the log.
+    std::size_t replay_piece();
     [[nodiscard]] Instant last_piece_at() const { return last_piece_at_; }
 
     // Snapshots. One that came from another box is saved and loaded.
@@ -241,7 +242,7 @@ private:
     }
     [[nodiscard]] LogIndex runnable() const;
     void feed();
-    void give_due(std::size_t most_bytes = std::numeric_limits<std::size_t>::max());
+    std::size_t give_due(std::size_t most_bytes = std::numeric_limits<std::size_t>::max());
     // The node needs nothing from the log up to here.
     [[nodiscard]] LogIndex supplied() const { return stored_ ? stored_->chain.end.index : fed_; }
     // Up to here, the node has run the log as every later primary will: all that steered it is committed.

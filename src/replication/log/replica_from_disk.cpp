@@ -148,10 +148,11 @@ bool Replica::awaits_piece() const {
 }
 
 // A piece makes up for what was logged since the last, so that a replay always gains.
-void Replica::replay_piece() {
+std::size_t Replica::replay_piece() {
     TANDEM_RARE("a replay goes in pieces");
     last_piece_at_ = lane_.now;
-    give_due(lane_.tuning.load_bytes + std::exchange(logged_since_piece_, 0));
+    const std::size_t logged = std::exchange(logged_since_piece_, 0);
+    return std::max(give_due(lane_.tuning.load_bytes + logged), logged) - logged;
 }
 
 }  // namespace tandem

@@ -13,19 +13,30 @@ constexpr std::chrono::seconds longest_hold{1};
 // A copy keeps its entries in memory until its node has replayed them, so only a few copies read theirs at a time.
 void pace_reading(LaneContext& lane, std::span<Membership* const> memberships) {
     lane.unreplayed_bytes = 0;
+    std::size_t awaited_bytes = 0;  // Those that clients may wait for never wait behind the others.
     for (const Membership* each : memberships) {
         const Replica& replica = each->replica;
         if (replica.awaits_half()) continue;  // Its parent may be among those that wait for a turn.
-        if (!replica.is_node_busy() || replica.last_piece_at() + longest_hold > lane.now)
-            lane.unreplayed_bytes += replica.unreplayed_bytes();
+        if (replica.is_node_busy() && replica.last_piece_at() + longest_hold <= lane.now) continue;
+        lane.unreplayed_bytes += replica.unreplayed_bytes();
+        if (!each->wakes_at_leisure()) awaited_bytes += replica.unreplayed_bytes();
     }
-    for (Membership* each : memberships) {
-        if (!each->replica.awaits_turn_to_read()) continue;
-        if (lane.unreplayed_bytes >= lane.tuning.unreplayed_bytes)
-            return TANDEM_RARE("a restarted copy waits to read its log");
-        each->replica.begin_reading();
-        lane.unreplayed_bytes += each->replica.unreplayed_bytes();
+    for (const bool at_leisure : {false, true}) {
+        for (Membership* each : memberships) {
+            if (!each->replica.awaits_turn_to_read() || each->wakes_at_leisure() != at_leisure) continue;
+            if ((at_leisure ? lane.unreplayed_bytes : awaited_bytes) >= lane.tuning.unreplayed_bytes)
+                return TANDEM_RARE("a restarted copy waits to read its log");
+            each->replica.begin_reading();
+            lane.unreplayed_bytes += each->replica.unreplayed_bytes();
+            awaited_bytes += each->replica.unreplayed_bytes();
+        }
     }
+}
+
+// One that is stuck holds up no other.
+bool is_busy_waking(const LaneContext& lane, const Replica& replica) {
+    return replica.is_waking() && (replica.state() == Replica::State::reading ||
+                                   lane.now - replica.last_piece_at() < lane.tuning.repair_yields_for);
 }
 
 }  // namespace
@@ -35,17 +46,52 @@ void pace_waking(LaneContext& lane, std::span<Membership* const> memberships) {
         lane.spares_yield_since = lane.now;
         return;
     }
-    const bool is_busy = lane.is_pressed() ||
-                         std::ranges::any_of(memberships, [](Membership* each) { return each->replica.is_waking(); });
-    if (is_busy && lane.now - lane.spares_yield_since < lane.tuning.repair_yields_for)
-        return TANDEM_RARE("a spare waits for its turn to wake");
-    lane.spares_yield_since = lane.now;
+    std::size_t waking = 0;
     std::size_t bytes = 0;
-    for (Membership* each : memberships) {
-        if (bytes >= lane.tuning.waking_bytes) return;
-        if (!each->awaits_turn_to_wake()) continue;
+    for (const Membership* each : memberships) {
+        if (!is_busy_waking(lane, each->replica)) continue;
+        ++waking;
         bytes += each->replica.bytes_to_load();
+    }
+    // The further one reads its disk while the others replay.
+    const std::size_t large_at_once = lane.leeway.is_ample() ? lane.tuning.replays_at_once + 1 : 1;
+    const bool may_begin = lane.leeway.lets_begin(lane.spares_yield_since);
+    for (Membership* each : memberships) {
+        if (!each->awaits_turn_to_wake()) continue;
+        if (!may_begin || (waking >= large_at_once && bytes >= lane.tuning.waking_bytes))
+            return TANDEM_RARE("a spare waits for its turn to wake");
+        ++waking;
+        bytes += each->replica.bytes_to_load();
+        lane.spares_yield_since = lane.now;
         each->replica.wake();
+    }
+}
+
+void pace_fetching(LaneContext& lane, std::span<Membership* const> memberships) {
+    // Their parents' copies wait for them, and may be taking all the turns meanwhile.
+    for (Membership* each : memberships) {
+        if (each->awaits_turn_to_fetch() && lane.map->is_being_born(each->replica.shard())) each->start_fetching();
+    }
+    const auto has_spare_to_wake = [&] {
+        return std::ranges::any_of(memberships, [&](const Membership* each) {
+            return each->awaits_turn_to_wake() || is_busy_waking(lane, each->replica);
+        });
+    };
+    const auto may_begin = [&](const Membership& membership) {
+        if (lane.awaits_copies_of(membership.replica.shard())) return true;
+        if (lane.downloads > 0 && !lane.leeway.is_ample()) return false;
+        if (!membership.is_new_member() || !has_spare_to_wake()) return true;
+        TANDEM_RARE("a new member waits until the spares have woken");
+        return false;
+    };
+    while (lane.downloads < lane.tuning.copies_at_once) {
+        Membership* next = nullptr;
+        for (Membership* each : memberships) {
+            if (!each->awaits_turn_to_fetch() || !may_begin(*each)) continue;
+            if (next == nullptr || each->plan().complete_count() < next->plan().complete_count()) next = each;
+        }
+        if (next == nullptr || !lane.has_room_for_snapshot_of(next->replica.shard())) return;
+        next->start_fetching();
     }
 }
 
@@ -53,18 +99,19 @@ void pace_loading(LaneContext& lane, std::span<Membership* const> memberships) {
     lane.has_loading = std::ranges::any_of(memberships, [](Membership* each) { return each->replica.open_piece(); });
     pace_reading(lane, memberships);
     std::size_t running = 0;
-    std::vector<Replica*> waiting;
+    std::vector<Membership*> waiting;
     for (Membership* each : memberships) {
-        Replica& replica = each->replica;
-        const bool yields = lane.is_pressed() && replica.is_waking() && each->has_two_live_copies() &&
-                            replica.last_piece_at() + longest_piece > lane.now;
-        if (replica.awaits_piece() && !yields) waiting.push_back(&replica);
+        const Replica& replica = each->replica;
+        if (replica.awaits_piece()) waiting.push_back(each);
         if (replica.is_node_busy() && replica.last_piece_at() + longest_piece > lane.now) ++running;
     }
-    std::ranges::stable_sort(waiting, {}, &Replica::last_piece_at);
-    for (Replica* replica : waiting) {
+    std::ranges::stable_sort(waiting, {}, [](const Membership* each) {
+        return std::pair(each->wakes_at_leisure(), each->replica.last_piece_at());
+    });
+    for (Membership* each : waiting) {
         if (running++ >= lane.tuning.replays_at_once) return;
-        replica->replay_piece();
+        if (each->wakes_at_leisure() && !lane.leeway.allows(Leeway::Use::replaying)) return;
+        lane.leeway.spend(Leeway::Use::replaying, each->replica.replay_piece());
     }
 }
 

@@ -11,6 +11,9 @@ namespace tandem {
 // In each sweep. Spares that no client waits for wake a few at a time, so that each is soon of use.
 void pace_waking(LaneContext& lane, std::span<Membership* const> memberships);
 
+// Shards that have the fewest complete copies go first, and a new member waits until the lane's spares have woken.
+void pace_fetching(LaneContext& lane, std::span<Membership* const> memberships);
+
 // One turn's worth.
 void pace_loading(LaneContext& lane, std::span<Membership* const> memberships);
 

@@ -10,6 +10,11 @@ namespace {
 constexpr std::uint64_t fewest_on_order = 8;
 constexpr std::uint64_t most_on_order = 128;
 constexpr std::chrono::seconds source_patience{1};
+constexpr std::size_t most_held_fetches = 4096;  // Further ones count as lost.
+
+bool is_awaited(const LaneContext& lane, ShardId shard, const std::optional<peer::SnapshotFrom>& snapshot_from) {
+    return !snapshot_from || lane.awaits_copies_of(shard);
+}
 
 wire::Fixed64 checksum_of(peer::Chunk chunk) {
     chunk.checksum = wire::Fixed64{hash64(std::exchange(chunk.bytes, {}))};
@@ -38,6 +43,7 @@ Download::Download(LaneContext& lane, ShardId shard, BoxId source, wire::Fixed64
 
 void Download::fetch(std::uint64_t length) {
     lane_.send(source_, peer::Fetch{shard_, ticket_, snapshot_from_, asked_, length, lane_.now}, Traffic::bulk);
+    if (length != 0) lane_.leeway.spend(Leeway::Use::fetching, std::min(length, whole_->view().size() - asked_));
     asked_ += length;
     probe_at_ = lane_.now + lane_.tuning.fetch_retry_after;
 }
@@ -48,20 +54,26 @@ bool Download::is_abandoned() const {
 
 void Download::fill_window() {
     const Tuning& tuning = lane_.tuning;
-    // Nobody waits for a checkpoint, and a large window would make both lanes late for their beats.
-    constexpr std::uint64_t round_trips_for_a_checkpoint = 64;
-    const bool is_checkpoint = snapshot_from_ == peer::only_the_checkpoint;
-    const std::uint64_t wanted = is_checkpoint ? whole_->view().size() / round_trips_for_a_checkpoint
-                                               : tuning.copy_bytes_per_ms * round_trip_ / std::chrono::milliseconds(1);
-    const std::uint64_t for_the_lane = std::clamp(wanted, (is_checkpoint ? 2 : fewest_on_order) * tuning.chunk_bytes,
-                                                  most_on_order * tuning.chunk_bytes);
+    const std::uint64_t for_the_lane =
+        std::clamp<std::uint64_t>(tuning.copy_bytes_per_ms * round_trip_ / std::chrono::milliseconds(1),
+                                  fewest_on_order * tuning.chunk_bytes, most_on_order * tuning.chunk_bytes);
     window_ = std::min(window_ + tuning.chunk_bytes, for_the_lane / (lane_.downloads + lane_.checkpoint_downloads) + 1);
-    while (asked_ < whole_->view().size() && asked_ - received_ < window_) fetch(tuning.chunk_bytes);
+    order_chunks();
 }
 
-// The probe's answer follows every chunk that was on its way, so it shows whether any was lost.
+void Download::order_chunks() {
+    const bool is_paced = !is_awaited(lane_, shard_, snapshot_from_);
+    while (has_more_to_order() && asked_ - received_ < window_) {
+        if (is_paced && !lane_.leeway.allows(Leeway::Use::fetching)) return TANDEM_RARE("a copy is fetched at leisure");
+        fetch(lane_.tuning.chunk_bytes);
+    }
+}
+
+// The probe's answer follows every chunk that was on its way, so it shows whether any was lost. With none on its way a
+// chunk does as well, and so no download starves beside the lane's others.
 void Download::retry_if_overdue() {
-    if (lane_.now >= probe_at_) fetch(0);
+    order_chunks();
+    if (lane_.now >= probe_at_) fetch(has_more_to_order() && asked_ == received_ ? lane_.tuning.chunk_bytes : 0);
 }
 
 void Download::go_back() {
@@ -108,23 +120,44 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica) {
     const auto known = uploads_.find(key);
     if (known == uploads_.end() || known->second.fetch.ticket != fetch.ticket) {
         if (fetch.snapshot_from == peer::only_the_checkpoint) return;
-        uploads_[key] = {};
+        uploads_[key] = {.first_asked_at = lane_.now};
     }
     Upload& upload = uploads_[key];
     upload.fetch = fetch;
     upload.asked_at = lane_.now;
+    const bool is_urgent = is_awaited(lane_, fetch.shard, fetch.snapshot_from);
     if (!upload.is_ready() && fetch.snapshot_from) {
         // Silence sends the joiner to another source.
         if (!replica.has_state() || !replica.executes() || !is_of_this_history ||
             log.committed() < fetch.snapshot_from->index)
             return static_cast<void>(uploads_.erase(key));
-        replica.request_snapshot(false, fetch.snapshot_from->extends);
+        if (is_urgent || lane_.leeway.lets_begin(upload.first_asked_at))
+            replica.request_snapshot(false, fetch.snapshot_from->extends);
     } else if (!upload.is_ready() && upload.read_ticket == 0) {
         upload.content.position = replica.reach().value_or(Position{});
         upload.unsynced = log.between(log.base().index, log.last());
         lane_.store.read(fetch.shard, upload.read_ticket = ++lane_.last_ticket);
     }
-    answer(key, upload);
+    if (!upload.is_ready()) return answer(from, fetch, upload);
+    if (held_.size() < most_held_fetches) held_.emplace_back(from, fetch);
+    answer_held();
+    // Its true answer must follow the chunks that are held. Meanwhile the box is not to take this one for gone.
+    if (fetch.length == 0 && !held_.empty() && held_.back().second.ticket == fetch.ticket) answer(from, fetch, {});
+}
+
+// The leeway changes only in sweeps, so the fetches of one upload stay in their order.
+void Uploads::answer_held() {
+    std::erase_if(held_, [&](const auto& held) {
+        const auto& [box, fetch] = held;
+        const auto found = uploads_.find({fetch.shard, box});
+        if (found == uploads_.end() || found->second.fetch.ticket != fetch.ticket) return true;
+        if (!is_awaited(lane_, fetch.shard, fetch.snapshot_from) && !lane_.leeway.allows(Leeway::Use::sending)) {
+            TANDEM_RARE("a source holds a chunk back");
+            return false;
+        }
+        answer(box, fetch, found->second);
+        return true;
+    });
 }
 
 void Uploads::on(BoxId from, const peer::Fetched& fetched) {
@@ -191,7 +224,7 @@ void Uploads::begin(Key key, Upload& upload, const ShardSnapshot& content) {
     upload.content = content;
     upload.id = wire::Fixed64{lane_.ports.random_seed() | 1U};
     upload.fetch.offset = upload.fetch.length = 0;
-    answer(key, upload);
+    answer(key.second, upload.fetch, upload);
 }
 
 std::array<ByteView, 5> Uploads::Upload::parts() const {
@@ -199,8 +232,7 @@ std::array<ByteView, 5> Uploads::Upload::parts() const {
     return {before_state, content.state ? content.state->view() : ByteView{}, before_entries, entries, unsynced};
 }
 
-void Uploads::answer(Key key, const Upload& upload) {
-    const peer::Fetch& fetch = upload.fetch;
+void Uploads::answer(BoxId to, const peer::Fetch& fetch, const Upload& upload) {
     const std::size_t length = std::min(fetch.length, lane_.tuning.chunk_bytes);
     std::uint64_t total = 0;
     ByteView bytes;
@@ -213,14 +245,16 @@ void Uploads::answer(Key key, const Upload& upload) {
         if (!bytes.empty()) joined = std::string(bytes).append(more);
         bytes = bytes.empty() ? more : ByteView(joined);
     }
-    peer::Chunk chunk{key.first, fetch.ticket, upload.id,  upload.content.position, upload.content.extends,
-                      total,     fetch.offset, fetch.stamp};
+    peer::Chunk chunk{fetch.shard, fetch.ticket, upload.id,  upload.content.position, upload.content.extends,
+                      total,       fetch.offset, fetch.stamp};
     chunk.bytes = bytes;
     chunk.checksum = checksum_of(chunk);
-    lane_.send(key.second, chunk, Traffic::bulk);
+    lane_.leeway.spend(Leeway::Use::sending, bytes.size());
+    lane_.send(to, chunk, Traffic::bulk);
 }
 
 void Uploads::sweep() {
+    answer_held();
     std::erase_if(uploads_,
                   [&](const auto& item) { return lane_.now - item.second.asked_at > lane_.tuning.upload_lifetime; });
 }

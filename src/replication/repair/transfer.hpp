@@ -1,6 +1,6 @@
 // Moves something large from one box to another in chunks. The receiver asks for each, which paces the sender, and
 // keeps as many on order as the round trip calls for. It carries on after a broken link or a damaged chunk, and starts
-// again if the sender has.
+// again if the sender has. Unless clients wait for the copy, each of the two ends keeps to its lane's leeway.
 #pragma once
 
 #include <array>
@@ -42,7 +42,11 @@ private:
         return snapshot_from_ == peer::only_the_checkpoint ? lane_.checkpoint_downloads : lane_.downloads;
     }
     void fetch(std::uint64_t length);
+    [[nodiscard]] bool has_more_to_order() const {
+        return upload_ != wire::Fixed64{} && asked_ < whole_->view().size();
+    }
     void fill_window();
+    void order_chunks();
     void go_back();
 
     LaneContext& lane_;
@@ -82,6 +86,7 @@ private:
     using Key = std::pair<ShardId, BoxId>;
     struct Upload {
         peer::Fetch fetch;  // The latest.
+        Instant first_asked_at;
         Instant asked_at;
         std::uint64_t read_ticket = 0;
         std::string unsynced;  // The log in memory when the read began, which the disk may not have yet.
@@ -99,10 +104,12 @@ private:
 
     void report_checkpoint(const peer::Checkpoint& checkpoint, const ShardSnapshot& snapshot);
     void begin(Key key, Upload& upload, const ShardSnapshot& content);
-    void answer(Key key, const Upload& upload);
+    void answer_held();
+    void answer(BoxId to, const peer::Fetch& fetch, const Upload& upload);
 
     LaneContext& lane_;
     std::map<Key, Upload> uploads_;
+    std::vector<std::pair<BoxId, peer::Fetch>> held_;  // For lack of leeway, oldest first.
     std::map<ShardId, peer::Checkpoint> checkpoints_;  // Those whose snapshots have yet to be taken.
 };
 

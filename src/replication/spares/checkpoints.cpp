@@ -40,9 +40,10 @@ void Checkpoints::sweep() {
     if (fetched_) return;
     if (!must_take_its_own() || lane_.now < lane_.wake_for_snapshot_at) {
         const ShardId shard = replica_.shard();
-        const bool yields = lane_.is_pressed() && !lane_.awaits_copies_of(shard) &&
-                            lane_.now - content_at_ < lane_.tuning.repair_yields_for;
-        if (!yields && lane_.now >= ask_at_ && lane_.has_room_for_snapshot_of(shard)) ask();
+        const bool has_turn = lane_.leeway.lets_begin(content_at_) && lane_.checkpoint_downloads < most_awaited;
+        if ((has_turn || lane_.awaits_copies_of(shard)) && lane_.now >= ask_at_ &&
+            lane_.has_room_for_snapshot_of(shard))
+            ask();
         return;
     }
     lane_.wake_for_snapshot_at = lane_.now + between_wakes;
