@@ -65,6 +65,7 @@ const std::vector<Row> rows{
     {"GET /v1/tables/*", readers},
     {"GET /v1/services", readers},
     {"GET /v1/schema", everybody},
+    {"GET /v1/openapi.json", everybody},
     {"POST /v1/session", "rspamcdb"},
     {"DELETE /v1/session", "", "/v1/session?session=VICTIMS"},
     {"GET /v1/status", readers},

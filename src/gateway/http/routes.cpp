@@ -60,6 +60,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/tables/*", get_table, read, cluster},
     {verb::get, "/v1/services", list_services, read, cluster},
     {verb::get, "/v1/schema", get_schema, read, nothing, "encoded"},
+    {verb::get, "/v1/openapi.json", get_openapi, read, nothing},
     even_in_an_outage({verb::post, "/v1/session", post_session, read, nothing, "bearer"}),
     of_the_map({verb::delete_, "/v1/session", end_session, read, nothing}),
 

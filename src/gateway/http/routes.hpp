@@ -75,6 +75,7 @@ void get_ready(Exchange& exchange);
 void get_map(Exchange& exchange);
 void get_shards(Exchange& exchange);
 void get_schema(Exchange& exchange);
+void get_openapi(Exchange& exchange);
 void get_metrics(Exchange& exchange);
 void get_work(Exchange& exchange);
 void get_dashboard_file(Exchange& exchange);

@@ -26,15 +26,6 @@ std::uint64_t named_bits(const Enum& named) {
     return all;
 }
 
-// Without an operator|, it takes three bits to tell: 0, 1 and 2 are how a plain enum begins.
-bool is_flags(const Enum& named) {
-    const std::uint64_t all = named_bits(named);
-    const auto fits = [&](const Enumerator& one) {
-        return std::popcount(enumerator_bits(one)) <= 1 || enumerator_bits(one) == all;
-    };
-    return named.has_or || (std::popcount(all) >= 3 && std::ranges::all_of(named.enumerators, fits));
-}
-
 std::optional<std::uint64_t> renumber_flags(const Enum& from, const Enum& to, std::uint64_t bits) {
     std::uint64_t carried = bits & ~named_bits(from);
     if ((carried & named_bits(to)) != 0) return std::nullopt;
@@ -116,6 +107,14 @@ std::string spell_enumerator(const Enum& named, std::uint64_t bits) {
 std::uint64_t number_named(const Enum& named, std::string_view name) {
     if (const auto bits = find_name(named, name)) return *bits;
     throw BadValue(fmt::format("{} has no {}; it has: {}", named.name, in_quotes(name), names_in(named.enumerators)));
+}
+
+bool is_flags(const Enum& named) {
+    const std::uint64_t all = named_bits(named);
+    const auto fits = [&](const Enumerator& one) {
+        return std::popcount(enumerator_bits(one)) <= 1 || enumerator_bits(one) == all;
+    };
+    return named.has_or || (std::popcount(all) >= 3 && std::ranges::all_of(named.enumerators, fits));
 }
 
 void require_enumerator(const Schema& schema, const Enum& named, std::uint64_t bits) {

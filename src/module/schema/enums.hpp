@@ -32,4 +32,7 @@ std::uint64_t number_named(const Enum& named, std::string_view name);
 // Lets any number pass if the enum is a set of flags, or if an enumerator of that number could not have been found.
 void require_enumerator(const Schema& schema, const Enum& named, std::uint64_t bits);
 
+// Without an operator|, it takes three bits to tell: 0, 1 and 2 are how a plain enum begins.
+bool is_flags(const Enum& named);
+
 }  // namespace tandem::schema

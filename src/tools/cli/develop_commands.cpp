@@ -31,4 +31,8 @@ void print_schema(Session& session, bool as_typescript) {
     for (const std::string& line : client_types(schema)) say_line(line);
 }
 
+void print_openapi(Session& session) {
+    say_json(session.ask({.target = "/v1/openapi.json"}).body);
+}
+
 }  // namespace tandem::cli

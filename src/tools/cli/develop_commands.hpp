@@ -17,5 +17,6 @@ struct BuildOptions {
 
 // `tandem schema`.
 void print_schema(Session& session, bool as_typescript);
+void print_openapi(Session& session);
 
 }  // namespace tandem::cli

@@ -13,6 +13,7 @@ struct DevelopArguments {
     BuildOptions build;
     std::string language = "cpp";
     bool as_typescript = false;
+    bool as_openapi = false;
     std::filesystem::path path;
 };
 
@@ -36,9 +37,12 @@ void add_project_commands(CommandLine& line, DevelopArguments& given) {
         ->allow_extra_args(false);
     build.add_flag("--shared-objects", given.build.shared_objects,
                    "Confirm, once, that a project made for Tandem 0.6 no longer counts on copies of objects");
-    line.remote(line.root(), "schema", "Show the running module's types",
-                [&](Session& session) { print_schema(session, given.as_typescript); })
-        .add_flag("--typescript", given.as_typescript, "As a file of types for the TypeScript client");
+    CLI::App& schema = line.remote(line.root(), "schema", "Show the running module's types", [&](Session& session) {
+        given.as_openapi ? print_openapi(session) : print_schema(session, given.as_typescript);
+    });
+    schema.add_flag("--openapi", given.as_openapi, "With the HTTP routes, in OpenAPI 3.1, for a generator of clients")
+        ->excludes(
+            schema.add_flag("--typescript", given.as_typescript, "As a file of types for the TypeScript client"));
 }
 
 void add_tools(CommandLine& line, DevelopArguments& given) {
