@@ -24,6 +24,7 @@ def waiting(queues: Sequence[str], limit_ms: int) -> Callable[[Json], bool]:
 
 DRAINED = 'Inputs wait under 150 ms at primaries'
 LOADED = 'No copy is loading'
+FILLED = 'No copy awaits a snapshot'
 PHASES: dict[str, Callable[[Json], Any]] = {
     DRAINED: waiting(('admission', 'node'), 150),
     'Inputs wait under 500 ms at gateways': waiting(GATEWAY_QUEUES, 500),
@@ -32,6 +33,7 @@ PHASES: dict[str, Callable[[Json], Any]] = {
     'Streams are within 500 ms': waiting(('stream', 'reader'), 500),
     'Backups are within 500 ms of their logs': waiting(('backup',), 500),
     LOADED: lambda row: row['copies']['loading'],
+    FILLED: lambda row: row['copies']['empty'],
 }
 
 
@@ -129,7 +131,7 @@ class Report:
                          *phase_cells({box.name: taken_over(box) for box in run.boxes}, run.ended), ''))
             for name, is_shown in PHASES.items():  # The audit is a load too, so it is left out where it would show.
                 add(name, {box.name: box.work for box in run.boxes}, is_shown,
-                    run.ended if name == LOADED else run.load_ended)
+                    run.ended if name in (LOADED, FILLED) else run.load_ended)
         print_table(rows)
 
     def use_of(self, span: Span) -> dict[str, object]:
