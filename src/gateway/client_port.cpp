@@ -53,6 +53,7 @@ tcp::acceptor listen_on(asio::io_context& io, const BoxAddress& box) try {
     os::retransmit_promptly(acceptor.native_handle(), std::chrono::milliseconds(50));  // Above a delayed ACK.
     acceptor.bind(endpoint);
     acceptor.listen();
+    acceptor.non_blocking(true);
     return acceptor;
 } catch (const boost::system::system_error& error) {
     throw std::runtime_error(
@@ -65,7 +66,8 @@ ClientPort::ClientPort(asio::io_context& io, Services& services)
     : services_(services),
       most_connections_(connection_limit(services.config.lanes)),
       acceptor_(listen_on(io, listening_address(services.config))),
-      pause_(io) {
+      pause_(io),
+      handshakes_(io, limits::greeting_time) {
     const BoxConfig& config = services.config;
     if (!is_loopback(config.boxes.at(config.self).address)) tls_.emplace(server_tls_context(config));
     accept();
@@ -80,6 +82,7 @@ void ClientPort::accept() {
         if (error == asio::error::operation_aborted) return;
         if (!error) {
             admit(std::move(socket));
+            accept_those_waiting();
             return accept();
         }
         spdlog::warn("cannot accept a client: {}", error.message());
@@ -88,6 +91,17 @@ void ClientPort::accept() {
             if (!cancelled) accept();
         });
     });
+}
+
+// The kernel's queue is in order of arrival, so a crowd must not wait there for its handshakes.
+void ClientPort::accept_those_waiting() {
+    constexpr int most_in_a_turn = 256;
+    boost::system::error_code error;
+    for (int taken = 0; taken < most_in_a_turn && !handshakes_.empty(); ++taken) {
+        tcp::socket socket = acceptor_.accept(error);
+        if (error) return;
+        admit(std::move(socket));
+    }
 }
 
 void ClientPort::admit(tcp::socket socket) {

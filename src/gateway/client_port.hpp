@@ -8,6 +8,7 @@
 #include <list>
 #include <optional>
 
+#include "gateway/handshakes.hpp"
 #include "gateway/services.hpp"
 
 namespace tandem::gateway {
@@ -34,12 +35,14 @@ public:
 
     // For connections.
     Services& services() { return services_; }
+    Handshakes& handshakes() { return handshakes_; }
     void hurry() { hurry_until_ = steady_now() + std::chrono::milliseconds(100); }
     void flush_later(std::shared_ptr<SocketConnection> connection) { to_flush_.push_back(std::move(connection)); }
     void forget(Connections::iterator place) { connections_.erase(place); }
 
 private:
     void accept();
+    void accept_those_waiting();
     void admit(boost::asio::ip::tcp::socket socket);
     void close_an_idle_connection();
 
@@ -48,6 +51,7 @@ private:
     std::optional<boost::asio::ssl::context> tls_;
     boost::asio::ip::tcp::acceptor acceptor_;
     boost::asio::steady_timer pause_;
+    Handshakes handshakes_;
     Connections connections_;
     std::vector<std::shared_ptr<SocketConnection>> to_flush_;
     Instant hurry_until_;

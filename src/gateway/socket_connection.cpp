@@ -51,8 +51,28 @@ auto SocketConnection::then(void (SocketConnection::*step)(error_code, Results..
 void SocketConnection::start(ClientPort::Connections::iterator place) {
     place_ = place;
     set_alarm(steady_now() + limits::greeting_time);
-    if (tls_) return tls_->async_handshake(asio::ssl::stream_base::server, then(&SocketConnection::on_handshake));
+    if (tls_) return socket_.async_wait(asio::socket_base::wait_read, then(&SocketConnection::on_greeting));
     read();
+}
+
+void SocketConnection::on_greeting(error_code error) {
+    if (error) return close();
+    const auto begin = [weak = weak_from_this()] {
+        const auto self = weak.lock();
+        return self && self->begin_handshake();
+    };
+    port_.handshakes().add(begin, port_.services().now());
+}
+
+bool SocketConnection::begin_handshake() {
+    if (stage_ == Stage::closed) return false;
+    if (!ClientWatch(socket_.native_handle()).client_waits()) {
+        close();
+        return false;
+    }
+    port_.hurry();
+    tls_->async_handshake(asio::ssl::stream_base::server, then(&SocketConnection::on_handshake));
+    return true;
 }
 
 void SocketConnection::on_handshake(error_code error) {

@@ -45,6 +45,8 @@ private:
 
     template <class... Results>
     auto then(void (SocketConnection::*step)(boost::system::error_code, Results...));
+    void on_greeting(boost::system::error_code error);
+    bool begin_handshake();
     void on_handshake(boost::system::error_code error);
     void read();
     void on_read(boost::system::error_code error, std::size_t count);
