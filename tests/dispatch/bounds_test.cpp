@@ -11,27 +11,46 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-TEST(Uploads, WaitInTheGatewayWhileTheLinkIsFull) {
-    Rig rig;
-    const auto outcomes = std::make_shared<Outcomes>();
-    const std::string large(1U << 20U, 'x');
-    for (std::uint64_t seq = 1; seq <= 40; ++seq) {
-        ASSERT_TRUE(rig.dispatcher.calls().send_input({"meter/1", producer_id("p"), seq, large}, outcomes, seq));
+struct Uploads : testing::Test {
+    Uploads() {
+        const std::string large(1U << 20U, 'x');
+        for (std::uint64_t seq = 1; seq <= 50; ++seq)
+            EXPECT_TRUE(rig.dispatcher.calls().send_input({"meter/1", producer_id("p"), seq, large}, outcomes, seq));
     }
+    // Returns how many were out. The shard takes that long for each.
+    std::size_t save_all(Duration each) {
+        const std::vector<SentRequest> sent = rig.sent();
+        for (const SentRequest& request : sent) {
+            rig.pass(each);
+            rig.answer(request.id, answer::Saved{});
+        }
+        return sent.size();
+    }
+
+    Rig rig;
+    std::shared_ptr<Outcomes> outcomes = std::make_shared<Outcomes>();
+};
+
+TEST_F(Uploads, WaitInTheGatewayWhileTheLinkIsFull) {
+    std::vector<std::size_t> rounds;
+    while (outcomes->seen.size() < 20) rounds.push_back(save_all({}));
+    EXPECT_THAT(rounds, ElementsAre(2, 3, 6, 8, 8));
     EXPECT_EQ(rig.sent().size(), 8);
     rig.fail_over();
+    EXPECT_EQ(save_all({}), 8);
+    while (save_all({}) != 0) continue;
     std::vector<std::string> expected;
-    for (int round = 0; round < 5; ++round) {
-        const std::vector<SentRequest> sent = rig.sent();
-        EXPECT_EQ(sent.size(), 8);
-        rig.pass(900ms);
-        for (const SentRequest& request : sent) {
-            rig.answer(request.id, answer::Saved{});
-            expected.push_back(std::to_string(expected.size() + 1) + " saved");
-        }
-        rig.pass(30ms);
-    }
+    while (expected.size() < 50) expected.push_back(std::to_string(expected.size() + 1) + " saved");
     EXPECT_EQ(outcomes->seen, expected);
+}
+
+TEST_F(Uploads, AreSentAndSentAgainOnlyAsFastAsTheShardTakesThem) {
+    while (save_all({}) < 8) continue;
+    EXPECT_EQ(save_all(100ms), 8);
+    EXPECT_LE(save_all(100ms), 3);
+    EXPECT_THAT(rig.sent(), testing::Not(IsEmpty()));
+    rig.pass(1100ms);
+    EXPECT_LE(rig.sent().size(), 2) << "a timeout is no sign of room";
 }
 
 TEST(CatchingUp, ReadersTakeTurnsAndNoneAsksWhileItIsFull) {

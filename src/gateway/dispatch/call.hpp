@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "gateway/dispatch/attempts.hpp"
+#include "gateway/dispatch/byte_window.hpp"
 #include "gateway/dispatch/call_table.hpp"
 #include "gateway/dispatch/erasure_guard.hpp"
 #include "gateway/dispatch/fair_line.hpp"
@@ -75,6 +76,7 @@ struct alignas(64) Queue {
     bool credited = false;  // In `credited_shards_`.
     ShardCredit for_inputs;
     ShardCredit for_light_inputs;
+    ByteWindow window;
     Instant retry_at;
 
     ShardCredit& credit(RequestKind kind) { return kind == RequestKind::light_input ? for_light_inputs : for_inputs; }

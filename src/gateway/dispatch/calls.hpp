@@ -144,6 +144,7 @@ private:
     void transmit(Call& call, RequestKind kind);
     void unplace(Call& call);
     void return_credit(const Call& call);
+    void note_taken(const Call& call);  // Before its credit is returned.
     void note_credit(ShardId shard);
     void use_returned_credit();
     void advance_line(Queue& queue);

@@ -25,6 +25,7 @@ bool Calls::take_answer(RequestId id, const answer::Any& answer, const answer::U
     if (slot == queue.oldest) queue.advanced_at = now_;
     if (!std::holds_alternative<answer::Saved>(answer) && absorbs(slot, id, answer)) return true;
     settle_line(call, answer);
+    note_taken(call);
     if (call.was_withheld) call.caller->setbacks().fetched_at = now_;
     if (call.burst < Call::first_burst && call.in_series.later != no_slot) {
         Call& next = slots_[call.in_series.later];  // Its process takes inputs again.

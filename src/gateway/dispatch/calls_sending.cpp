@@ -33,6 +33,7 @@ bool Calls::has_credit(Queue& queue, const Call& call, RequestKind kind) {
     if (!credit.has_room(now_)) return false;
     // So much is always let through, so that uploads to a box's other shards, or stopped ones, hold up no small input.
     if (credit.bytes_out() + call.payload.size() <= limits_.link_bytes / 256) return true;
+    if (credit.bytes_out() > queue.window.bytes(now_)) return false;
     return 2 * queue.bytes_on_link() < limits_.link_bytes && bytes_on_link_[*queue.primary] < limits_.link_bytes;
 }
 
@@ -77,6 +78,12 @@ void Calls::return_credit(const Call& call) {
     note_credit(call.shard);
 }
 
+void Calls::note_taken(const Call& call) {
+    if (!call.is_input() || call.stage != Stage::sent) return;
+    Queue& queue = shards_[call.shard];
+    queue.window.on_taken(queue.credit(call.kind).bytes_through(call.mark), call.sent, now_);
+}
+
 void Calls::note_credit(ShardId shard) {
     if (Queue& queue = shards_[shard]; queue.has_line() && !std::exchange(queue.credited, true))
         credited_shards_.push_back(shard);
@@ -96,6 +103,7 @@ void Calls::on_credit(const to_gateway::Credit& credit) {
     if (const Call& oldest = slots_[queue.oldest];
         oldest.stage == Stage::sent && oldest.kind == credit.kind && own.is_out(oldest.mark))
         queue.advanced_at = now_;
+    note_taken(taken);
     return_credit(taken);
 }
 

@@ -20,6 +20,9 @@ public:
     [[nodiscard]] bool has_room(Instant now) const { return inputs_out() < limit(now); }
     [[nodiscard]] std::uint32_t bytes_out() const { return spent_.bytes - returned_.bytes; }
     [[nodiscard]] bool is_out(Mark mark) const { return is_after(mark, returned_); }
+    [[nodiscard]] std::uint32_t bytes_through(Mark mark) const {
+        return is_out(mark) ? mark.bytes - returned_.bytes : 0;
+    }
     // The primary has lately said that inputs wait there, and this one may be among them. So it is not lost.
     [[nodiscard]] bool may_be_waiting(Mark mark, Instant now) const {
         return is_holding_ && now < lapses_at_ && is_out(mark);
