@@ -83,10 +83,12 @@ void LaneThread::run(const std::stop_token& stop) {
             const std::uint64_t wakeups_before = wakeups();
             const std::uint64_t letters_before = lane_.letters_taken();
             cores_.keep_to_own(pace_.is_busy());
-            if (pace_.keeps_the_beat() && !lane_.is_in_a_hurry()) {
-                cycle_on_the_beat();
-            } else {
+            if (!pace_.keeps_the_beat() || lane_.is_in_a_hurry()) {
                 cycle_freely();
+            } else if (lane_.long_beat().length(now_) != Duration{}) {
+                cycle_on_the_long_beat();
+            } else {
+                cycle_on_the_beat();
             }
             const auto cpu_time = os::cpu_time();
             pace_.note({.length = steady_now() - began,
@@ -94,7 +96,7 @@ void LaneThread::run(const std::stop_token& stop) {
                         .wakeups = wakeups() - wakeups_before,
                         .letters = lane_.letters_taken() - letters_before});
             look_for_starvation();
-            lane_.keep_beat(pace_.keeps_the_beat() ? pace_.beat() : Duration{});
+            lane_.keep_beat(beat());
             report();
             tend_memory();
             os::save_profile_now_and_then();
@@ -105,6 +107,12 @@ void LaneThread::run(const std::stop_token& stop) {
         spdlog::critical("the host of box {} stops: {}", box_name_, error.what());
         std::_Exit(EXIT_FAILURE);
     }
+}
+
+Duration LaneThread::beat() {
+    if (!pace_.keeps_the_beat()) return {};
+    const Duration long_beat = lane_.long_beat().length(now_);
+    return long_beat != Duration{} ? long_beat : pace_.beat();
 }
 
 void LaneThread::look_for_starvation() {

@@ -46,6 +46,9 @@ private:
     void look_for_starvation();
     void cycle_freely();
     void cycle_on_the_beat();
+    void cycle_on_the_long_beat();
+    void serve_partners_until(Instant deadline);
+    void serve_partners(Instant deadline);
     void close_entries(const Pace::Beat& beat);
     void write_entries(const Pace::Beat& beat, bool has_closed);
     void acknowledge_writes_until(Instant deadline);
@@ -65,6 +68,7 @@ private:
     void flush_gateway();
     void flush_nodes();
     void tend_memory();
+    [[nodiscard]] Duration beat();
     void report();
     void report_work();
     void measure_room();
@@ -76,6 +80,7 @@ private:
     bool is_congested(Endpoint peer) override { return log_links_.is_congested(peer); }
     std::size_t undelivered_bytes(Endpoint peer) override { return log_links_.undelivered_bytes(peer); }
     bool is_losing_packets(Endpoint peer) override { return log_links_.is_losing_packets(peer); }
+    Duration round_trip(Endpoint peer) override { return log_links_.round_trip(peer); }
     void ping(BoxId box, Instant stamp) override { control_.ping(box, stamp); }
     Instant answered_ping(BoxId box) override { return control_.answered_ping(box); }
     Buffer& node_outbox(NodeId node) override { return nodes_.outbox(node); }

@@ -24,11 +24,12 @@ void BeatVote::watch(ShardId shard, LogIndex index, Instant now) {
     if (!watched_) watched_ = Watched{shard, index, now};
 }
 
-void BeatVote::look(bool is_committed, Instant now) {
-    if (!watched_ || (!is_committed && now - watched_->closed_at < round / 4)) return;
+std::optional<Duration> BeatVote::look(bool is_committed, Instant now) {
+    if (!watched_ || (!is_committed && now - watched_->closed_at < round / 4)) return std::nullopt;
     ++own_.commits;
     own_.late_commits += watched_->has_missed_its_beat ? 1 : 0;
-    watched_.reset();
+    const Duration time = now - std::exchange(watched_, std::nullopt)->closed_at;
+    return is_committed ? time : std::chrono::hours(1);
 }
 
 std::optional<peer::BeatReport> BeatVote::end_beat(WallTime wall) {

@@ -25,7 +25,8 @@ public:
     // One entry at a time is watched, from when it is closed until its outputs may leave or it is given up.
     void watch(ShardId shard, LogIndex index, Instant now);
     [[nodiscard]] const std::optional<Watched>& watched() const { return watched_; }
-    void look(bool is_committed, Instant now);
+    // Returns how long it has taken, once it is no longer watched. One that is given up counts as an hour.
+    std::optional<Duration> look(bool is_committed, Instant now);
 
     // At the end of each beat. Once in a round, it returns what to tell every lane, this one included.
     std::optional<peer::BeatReport> end_beat(WallTime wall);

@@ -23,6 +23,10 @@ void LaneContext::announce(const peer::BeatReport& report) {
     send_to_all(*this, report);
 }
 
+void LaneContext::announce(const peer::LongBeatReport& report) {
+    send_to_all(*this, report);
+}
+
 void LaneContext::sweep_full_disks() {
     tells_of_full_disk = store.is_full();
     if (tells_of_full_disk) full_disks[self.box] = now;

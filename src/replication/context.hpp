@@ -95,6 +95,7 @@ struct LaneContext {
     // Tells every lane of the cluster, this one included.
     void announce(const peer::Leads& leads);
     void announce(const peer::BeatReport& report);
+    void announce(const peer::LongBeatReport& report);
     // It begins with a heartbeat, if one is due.
     Buffer& outbox(Endpoint to, Traffic traffic) {
         Buffer& outbox = ports.peer_outbox(to, traffic);

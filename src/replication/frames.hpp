@@ -294,6 +294,16 @@ struct BeatReport {
     std::uint64_t grows_from = 0;  // The round from which a longer beat may be tried again.
 };
 
+// To every lane, in a cluster with several zones (long_beat.hpp). From `since::one_beat` on.
+struct LongBeatReport {
+    Instant clock;  // Its beats fall on multiples of this.
+    Duration beat{};
+    Duration round_trip{};  // To the furthest zone.
+    Duration commit_time{};
+    bool is_busy = false;
+    bool is_pressed = false;  // Inputs have lately waited for its nodes.
+};
+
 // Follows each heartbeat while most of the sender's links are bad (own_links.hpp). From protocol 9 on.
 struct BadLinks {};
 
@@ -309,9 +319,10 @@ struct Packed {
 // Follows each heartbeat to a partner, from `since::reported_room` on.
 using tandem::Room;
 
-using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
-                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
-                         AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
-                         SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room>;
+using Any =
+    std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy,
+                 Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding, AskAgeSeen, AgeSeen,
+                 Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken, SelfContained, Weaned, Credit,
+                 BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room, LongBeatReport>;
 
 }  // namespace tandem::peer

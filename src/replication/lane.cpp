@@ -6,6 +6,7 @@
 
 #include "base/multiples.hpp"
 #include "base/planted.hpp"
+#include "base/protocol_11.hpp"
 #include "base/rare.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "replication/membership.hpp"
@@ -25,6 +26,11 @@ std::vector<bool> find_late_nodes(std::span<Membership* const> memberships, std:
         if (!each->replica.is_replaying() && each->node_lag() > limit) is_late[each->replica.node()] = true;
     }
     return is_late;
+}
+
+std::size_t lanes_in_long_beat(const Map& map) {
+    if (map.protocol < since::one_beat || !has_several_zones(map)) return 0;
+    return static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::serves)) * map.lanes;
 }
 
 }  // namespace
@@ -208,7 +214,8 @@ void Lane::look_at_watched_commit() {
     const auto& watched = beat_vote_.watched();
     if (!watched) return;
     const Replica* const replica = replica_of(watched->shard);
-    beat_vote_.look(replica != nullptr && replica->transcripts().committed_through() >= watched->index, lane_.now);
+    const bool is_committed = replica != nullptr && replica->transcripts().committed_through() >= watched->index;
+    if (const auto time = beat_vote_.look(is_committed, lane_.now)) long_beat_.note_commit(*time);
 }
 
 bool Lane::is_loading() const {
@@ -242,6 +249,12 @@ void Lane::end_beat() {
     call_on_spares(lane_.now);
     // A cluster that relays is too large for each lane to tell every other.
     if (!lane_.map || lane_.relays.are_in_use()) return;
+    if (lanes_in_long_beat_ != 0) {
+        if (const auto report =
+                long_beat_.end_beat(lane_.now, {letters_taken(), lane_.is_pressed()}, lanes_in_long_beat_))
+            lane_.announce(*report);
+        if (long_beat_.length(lane_.now) != Duration{}) return;
+    }
     if (const auto report = beat_vote_.end_beat(lane_.wall)) lane_.announce(*report);
 }
 
@@ -270,6 +283,7 @@ void Lane::on_map(MapPtr map) {
     lane_.routes.follow(*lane_.map);
     lane_.link_paces.resize(std::max(lane_.link_paces.size(), lane_.map->boxes.size()));
     packs_frames_ = are_frames_worth_packing(*lane_.map);
+    lanes_in_long_beat_ = lanes_in_long_beat(*lane_.map);
     place_shards(before.get());
     eraser_.on_map();
     lane_.peers.watch_relays(lane_.relays.follow_map(), lane_.now);

@@ -11,6 +11,7 @@
 #include "replication/beat_vote.hpp"
 #include "replication/channels/packet_packer.hpp"
 #include "replication/context.hpp"
+#include "replication/long_beat.hpp"
 #include "replication/repair/eraser.hpp"
 #include "replication/repair/old_disks.hpp"
 #include "replication/repair/transfer.hpp"
@@ -45,6 +46,7 @@ public:
     // After the turn that lets out a beat's outputs. The lanes then agree on the length of the next ones.
     void end_beat();
     Duration agreed_beat(Duration shortest) { return beat_vote_.beat(shortest, lane_.wall); }
+    LongBeat& long_beat() { return long_beat_; }
     // The latest time for the next turn, if no input comes before.
     [[nodiscard]] Instant next_turn() const;
     // Whether some closed entry waits for its node.
@@ -127,6 +129,8 @@ private:
     Uploads uploads_;
     OldDisks old_disks_;
     BeatVote beat_vote_;
+    LongBeat long_beat_;
+    std::size_t lanes_in_long_beat_ = 0;  // Zero if the cluster cannot keep one.
     Duration beat_{};
     std::size_t closings_ = 0;
     Eraser eraser_{lane_, uploads_, [this](ShardId shard) { return replica_of(shard); }};

@@ -92,6 +92,8 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             on_age_seen(from.box, frame);
         } else if constexpr (std::is_same_v<Frame, BeatReport>) {
             beat_vote_.on(frame);
+        } else if constexpr (std::is_same_v<Frame, LongBeatReport>) {
+            long_beat_.on(from, frame, lane_.ports.round_trip(from), std::max(lane_.now, lane_.last_packet_at));
         } else if constexpr (std::is_same_v<Frame, Leads>) {
             if (frame.shard < lane_.routes.size() && box_of(frame.by) == from.box)
                 lane_.routes.learn(frame.shard, frame.by, frame.is_new);

@@ -34,6 +34,7 @@ public:
     void on_work(Instant now) { worked_at_ = now; }
     // The lane sends each partner a packet in every beat of this length. Zero while it keeps no beat.
     void keep_beat(Duration beat) { beat_ = beat; }
+    [[nodiscard]] Duration beat() const { return beat_; }
     [[nodiscard]] bool keeps_a_beat() const { return beat_ != Duration{}; }
     // A longer wait between two turns is a stall of this lane.
     [[nodiscard]] Duration longest_rest() const { return std::max(tuning_.heartbeat, beat_); }

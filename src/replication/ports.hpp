@@ -26,6 +26,8 @@ public:
     virtual std::size_t undelivered_bytes(Endpoint peer) = 0;
     // The kernel has timed out on that peer's log link, and is sending again. It costs a system call.
     virtual bool is_losing_packets(Endpoint peer) = 0;
+    // The shortest that the kernel has seen on that peer's log link, or zero. It costs a system call.
+    virtual Duration round_trip(Endpoint /*peer*/) { return {}; }
     // Asks that box's control thread for a sign of life, over a link of its own. It answers however busy its lanes are.
     virtual void ping(BoxId box, Instant stamp) = 0;
     // The stamp of the latest ping, of any lane, that the box has answered.

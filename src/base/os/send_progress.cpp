@@ -7,6 +7,8 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
+#include <string_view>
 
 namespace tandem::os {
 
@@ -18,7 +20,19 @@ SendProgress send_progress(int socket) {
     return {.acknowledged = info.tcpi_bytes_acked,
             .unacknowledged = written - std::min<std::uint64_t>(written, info.tcpi_bytes_acked),
             .outstanding = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
-            .timed_out = info.tcpi_retransmits > 0};
+            .timed_out = info.tcpi_retransmits > 0,
+            .shortest_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
+}
+
+void send_bursts_unpaced(int socket) {
+    constexpr std::chrono::milliseconds least_round_trip{3};
+    constexpr std::string_view reno = "reno";
+    std::array<char, 17> name{};
+    auto size = static_cast<socklen_t>(name.size() - 1);
+    ::getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+    if (std::string_view(name.data()).starts_with("bbr") &&
+        send_progress(socket).shortest_round_trip >= least_round_trip)
+        ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
 }
 
 std::uint64_t unacknowledged_bytes(int socket) {

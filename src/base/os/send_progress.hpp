@@ -1,6 +1,7 @@
 // What TCP knows of the bytes that were written to a connection.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 namespace tandem::os {
@@ -11,9 +12,13 @@ struct SendProgress {
     bool outstanding = false;          // Some are not acknowledged yet.
     bool timed_out =
         false;  // The oldest of those had to be sent again. A peer that is only slow to read never causes this.
+    std::chrono::microseconds shortest_round_trip{};
 };
 
 SendProgress send_progress(int socket);
+// BBR spreads a burst over about a round trip, which between zones doubles a commit's time (journal/one-beat.md). So a
+// connection that has BBR and a distant peer is given Reno, which every kernel allows.
+void send_bursts_unpaced(int socket);
 // Whether they were sent or not.
 std::uint64_t unacknowledged_bytes(int socket);
 

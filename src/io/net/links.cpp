@@ -269,6 +269,7 @@ private:
         if (replaced) disconnect(peer);
         peer.connection = std::move(fresh);
         ++peer.connections_seen;
+        if (line_.service == Service::log) os::send_bursts_unpaced(peer.connection->fd());
         watch(EPOLL_CTL_ADD, peer.connection->fd(), EPOLLIN, &peer);
         for (const std::string& packet : take_waiting(peer)) peer.connection->enqueue(packet);
         transmit(peer);
@@ -335,6 +336,12 @@ std::size_t Links::undelivered_bytes(Endpoint to) const {
 bool Links::is_losing_packets(Endpoint to) const {
     const Peer* peer = peers_->find(to);
     return peer != nullptr && peer->connection && os::send_progress(peer->connection->fd()).timed_out;
+}
+
+Duration Links::round_trip(Endpoint to) const {
+    const Peer* peer = peers_->find(to);
+    if (peer == nullptr || !peer->connection) return {};
+    return os::send_progress(peer->connection->fd()).shortest_round_trip;
 }
 
 std::vector<std::pair<Endpoint, Instant>> Links::undelivered_since() const {

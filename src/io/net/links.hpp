@@ -78,6 +78,8 @@ public:
     [[nodiscard]] std::size_t undelivered_bytes(Endpoint to) const;
     // The kernel has timed out on what it last sent to that peer.
     [[nodiscard]] bool is_losing_packets(Endpoint to) const;
+    // The shortest of late. Zero if there is no connection.
+    [[nodiscard]] Duration round_trip(Endpoint to) const;
     // When the oldest bytes were flushed that each peer's kernel lacked at the last check, to a tenth of a second.
     [[nodiscard]] std::vector<std::pair<Endpoint, Instant>> undelivered_since() const;
 

@@ -59,9 +59,12 @@ void cut_frames(compact::Writer& writer, ByteView frames, std::uint64_t author) 
 
 }  // namespace
 
+bool has_several_zones(const Map& map) {
+    return std::ranges::any_of(map.boxes, [&](const Box& box) { return box.zone != map.boxes.front().zone; });
+}
+
 bool are_frames_worth_packing(const Map& map) {
-    const auto is_elsewhere = [&](const Box& box) { return box.zone != map.boxes.front().zone; };
-    return map.protocol >= since::packed_frames && std::ranges::any_of(map.boxes, is_elsewhere);
+    return map.protocol >= since::packed_frames && has_several_zones(map);
 }
 
 ByteView PacketPacker::pack(ByteView frames) {

@@ -8,6 +8,8 @@
 
 namespace tandem {
 
+bool has_several_zones(const Map& map);
+
 // Packing takes about 0.3 µs for each frame, which a cluster in one zone is better off spending on its processes. One
 // in several has narrower links, and pays for their bytes (journal/compact-form.md).
 bool are_frames_worth_packing(const Map& map);

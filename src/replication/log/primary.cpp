@@ -152,7 +152,7 @@ void Primary::close_entry() {
     if (lane_.now >= draft_due_) log_draft();
     if (draft_.empty() && !events_.empty()) {
         draft_time_ = replica_.time();
-        draft_due_ = lane_.now + lane_.tuning.wait_for_node;
+        draft_due_ = lane_.now + std::max(lane_.tuning.wait_for_node, lane_.peers.beat() / 3);
         const bool is_running = service() != nullptr && replica_.run_draft(next_entry(draft_time_, events_.view()));
         is_running ? draft_.swap(events_) : seal();
     }
