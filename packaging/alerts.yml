@@ -66,6 +66,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Consumer {{ $labels.consumer }} is at its quota, so the processes that feed it are pushed back.
+      - alert: TandemServiceFailing
+        expr: max by (job, cluster, service) (tandem_service_calls_failing) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Calls to the service {{ $labels.service }} keep failing. `tandem service list` says how.
+      - alert: TandemServiceNotSet
+        expr: max by (job, cluster, service) (tandem_service_set) == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: Calls wait for the service {{ $labels.service }}, which has no address. Run `tandem service set`.
       - alert: TandemBackupNotFollowing
         expr: |
           min by (job, cluster) (tandem_backup_age_seconds)

@@ -46,8 +46,11 @@ struct Ending {
     enum class Kind : std::uint32_t { reply, timeout, late };  // For a timeout, the message is the purpose.
     Kind kind;
     Bytes purpose;         // For a reply: the message that was given to `ask`.
-    std::int64_t sent_us;  // For a late reply.
+    std::int64_t sent_us;  // For a late reply. For a timeout it holds the bits below, which earlier nodes leave clear.
 };
+
+inline constexpr std::int64_t timeout_had_no_effect = 1;
+inline constexpr std::int64_t timeout_was_cancelled = 2;
 
 // What `*timer` holds, in place of 0, when `after` is called for a time on the clocks. Earlier nodes ignore it, whereas
 // they would refuse a module that had a call of its own for this.
@@ -81,6 +84,9 @@ struct Calls {
     void* (*scratch)(std::size_t size);
     // The name of the token that sent this input. A module that uses it makes the remark `reads_caller`.
     Bytes (*caller)(Context* context);
+    // As `cancel`, and says whether the ask may have taken effect. If `timer` is 0, `purpose` names a timer that an
+    // earlier event has set. A module whose author uses it makes the remark `ends_asks`.
+    bool (*end_ask)(Context* context, std::uint64_t timer, Bytes purpose);
 };
 
 struct Context {
@@ -138,6 +144,8 @@ struct Module {
 };
 
 inline constexpr Sizes sizes{sizeof(Module), sizeof(ProcessType), sizeof(Context), sizeof(Calls)};
+// For a module without the remark `ends_asks`, which a node of 0.6.1 can therefore run.
+inline constexpr Sizes sizes_without_end_ask{sizes.module, sizes.process_type, sizes.context, offsetof(Calls, end_ask)};
 
 // What TANDEM_MODULE defines. The result is valid for as long as the module stays loaded.
 using Entry = const Module* (*)();

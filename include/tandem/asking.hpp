@@ -8,7 +8,11 @@
 namespace tandem {
 
 // `on(Context&, Timeout, const Purpose&)` runs when no reply to `Context::ask` has come in time.
-struct Timeout {};
+struct Timeout {
+    // False only for a call to a service of which no attempt has begun, and none will.
+    bool may_have_taken_effect = true;
+    bool was_cancelled = false;  // By `tandem cancel`, before its time.
+};
 
 // A reply that came after its ask had timed out, been cancelled or been answered. A process that asks needs a
 // handler for it, or `tandem::ignoring<tandem::Late<Reply>>`.

@@ -78,6 +78,14 @@ public:
         return timer;
     }
 
+    // As `cancel` for an ask: neither handler runs, and a service is not tried again. Returns false only for a call to
+    // a service of which no attempt has begun. Otherwise the ask may have taken effect, and a reply may come late.
+    template <class Unused = void>
+    [[nodiscard]] bool end_ask(TimerId ask) {
+        static_cast<void>(&detail::use_of_end_ask<Unused>);
+        return ask && node_.calls->end_ask(&node_, ask.id, {});
+    }
+
     // Lets a later event reply to whoever caused this one. A client is kept waiting for that.
     [[nodiscard]] Asker defer() {
         abi::Asker asker{};

@@ -138,4 +138,11 @@ inline void describe_use_of_caller(Describer& describer) {
 template <class Unused>
 inline const OutgoingType use_of_caller{0, OutgoingType::Use::emitted, &describe_use_of_caller};
 
+inline void describe_use_of_end_ask(Describer& describer) {
+    describer.remark(description::remark::ends_asks, 0);
+}
+
+template <class Unused>
+inline const OutgoingType use_of_end_ask{0, OutgoingType::Use::emitted, &describe_use_of_end_ask};
+
 }  // namespace tandem::detail

@@ -124,6 +124,7 @@ inline constexpr std::string_view harmless_to_repeat = "harmless to repeat";
 // The process `initial` has a handler for tandem::Undelivered together with this purpose.
 inline constexpr std::string_view refusal_ends_ask = "refusal ends ask";
 inline constexpr std::string_view reads_caller = "reads caller";  // Some handler does. The type means nothing.
+inline constexpr std::string_view ends_asks = "ends asks";        // Likewise.
 // The process `initial` keeps just its `keep_output_records`. Before 0.6.0, a number under the default meant nothing.
 inline constexpr std::string_view counts_records = "counts records";
 }  // namespace remark

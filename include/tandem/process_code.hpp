@@ -172,7 +172,12 @@ struct ProcessCode {
             return (pass_reply<Listed>(process, context, message, purpose) || ...);
         }
         if (ending.kind == abi::Ending::Kind::timeout) {
-            if constexpr (IsPurpose<Process, Message>) process.on(context, Timeout{}, std::move(message));
+            if constexpr (IsPurpose<Process, Message>) {
+                process.on(context,
+                           Timeout{(ending.sent_us & abi::timeout_had_no_effect) == 0,
+                                   (ending.sent_us & abi::timeout_was_cancelled) != 0},
+                           std::move(message));
+            }
             return IsPurpose<Process, Message>;
         }
         if constexpr (NamesInHandler<Process, Late<Message>>) {

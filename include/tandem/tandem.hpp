@@ -264,11 +264,15 @@ private:
         for (const OutgoingType* type = OutgoingType::first; type != nullptr; type = type->next) {
             outgoing.emplace(type->fingerprint, type);
         }
+        bool ends_asks = false;
         for (const auto& [fingerprint, type] : outgoing) {
-            type->describe(describer);
+            ends_asks |= type->describe == &describe_use_of_end_ask;
+            if (type->describe != &describe_use_of_end_ask) type->describe(describer);
             if (type->use == OutgoingType::Use::sendable) describer.module().sendable.push_back(fingerprint);
         }
-        // So that a node of 0.5.1 can run a module which asks nothing new of it.
+        if (ends_asks) describe_use_of_end_ask(describer);
+        // So that an earlier node can run a module which asks nothing new of it.
+        if (!ends_asks) module_.sizes = abi::sizes_without_end_ask;
         if (!outgoing.contains(0)) module_.sizes.calls = offsetof(abi::Calls, table) + sizeof abi::Calls::table;
         for (DefinedProcess& process : types_.processes_) {
             describer.module().processes.push_back(process.description);

@@ -71,6 +71,8 @@ public:
     void deploy(const std::filesystem::path& module_file, const std::vector<std::string>& drops = {});
     // As `tandem resume`: runs the event that failed again or, with `skip`, drops it. Throws unless it is parked.
     void resume(std::string_view process, bool skip = false);
+    // As `tandem cancel`. False if the process waits for nothing, or is not running.
+    bool cancel(std::string_view process);
 
     // As `tandem table set`: waits until every process has the value.
     template <class Table>

@@ -58,7 +58,19 @@ CensusByType CensusBook::totals() const {
 BacklogTotals CensusBook::backlogs() const {
     BacklogTotals sums;
     for (const auto& [shard, parts] : backlogs_) {
-        for (const BacklogSummary& part : parts) sums[part.spec.name].add(part);
+        for (const BacklogSummary& part : parts) {
+            if (ServiceTotal::service_of(part).empty()) sums[part.spec.name].add(part);
+        }
+    }
+    return sums;
+}
+
+ServiceTotals CensusBook::services() const {
+    ServiceTotals sums;
+    for (const auto& [shard, parts] : backlogs_) {
+        for (const BacklogSummary& part : parts) {
+            if (const std::string service(ServiceTotal::service_of(part)); !service.empty()) sums[service].add(part);
+        }
     }
     return sums;
 }

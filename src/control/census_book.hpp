@@ -8,6 +8,7 @@
 #include "cluster/load.hpp"
 #include "protocol/backlog_totals.hpp"
 #include "protocol/node_frames.hpp"
+#include "protocol/service_totals.hpp"
 
 namespace tandem {
 
@@ -21,6 +22,7 @@ public:
     [[nodiscard]] std::uint64_t ended_names_bytes() const;
     [[nodiscard]] CensusByType totals() const;
     [[nodiscard]] BacklogTotals backlogs() const;
+    [[nodiscard]] ServiceTotals services() const;  // Those that have open calls.
     [[nodiscard]] std::size_t shards_heard() const { return shards_.size(); }
     // Of the shard that is furthest from running.
     [[nodiscard]] from_node::Census::Restore restore() const;

@@ -11,6 +11,7 @@
 #include "control/backlog_json.hpp"
 #include "control/figures_json.hpp"
 #include "control/history/milestone_json.hpp"
+#include "control/service_status.hpp"
 #include "control/shard_loads.hpp"
 #include "control/site_advice.hpp"
 #include "io/config/founding_mark.hpp"
@@ -107,6 +108,7 @@ public:
                 {"shards", shards()},
                 {"etcd", etcd()},
                 {"consumers", backlogs_json(census_.backlogs(), view_.now)},
+                {"services", services_json(map_, census_.services())},
                 {"types", types()},
                 {"types_complete", census_.shards_heard() >= map_.shards.size()},
                 {"boxes", boxes()}};
@@ -328,6 +330,7 @@ private:
                 "quota_bytes or delete it.",
                 consumer));
         }
+        std::ranges::move(advice_on_services(map_, census_.services()), std::back_inserter(lines));
         return lines;
     }
 

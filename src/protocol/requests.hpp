@@ -21,6 +21,7 @@
 #include "protocol/revival_requests.hpp"
 #include "protocol/service_requests.hpp"
 #include "protocol/table_requests.hpp"
+#include "protocol/waiting_requests.hpp"
 
 namespace tandem {
 
@@ -204,7 +205,7 @@ struct Fenced {
     ByteView command;         // A frame of this family.
 };
 
-// A Kill, a Resume or an Erase, with conditions. It is answered as that command is.
+// A Kill, a Cancel, a Resume or an Erase, with conditions. It is answered as that command is.
 struct Guarded {
     ByteView process;
     // Its `once` is not its client's. It gets MayBeRepeat if it would act, and a bare one of its kind lately has.
@@ -239,15 +240,15 @@ struct TryLoading {
     LogIndex since{};  // It does nothing if the states have been tried after this entry.
 };
 
-using Any =
-    std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Unused, Switch,
-                 WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
-                 AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
-                 ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
-                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded, RunAgain, DryCheck,
-                 KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition, FollowPart,
-                 AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit,
-                 RepeatEarlierErasures, ReadRemains, RaiseOwnPosition, FindLogEnd, EraseInRestore>;
+using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Unused, Switch,
+                         WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
+                         AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
+                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
+                         NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures,
+                         ListPauses, Guarded, RunAgain, DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall,
+                         ListCalls, RaisePosition, ReadPosition, FollowPart, AcknowledgePart, KeyResumeAll,
+                         SetTableOnce, ListProducersInSlices, PrepareIfFit, RepeatEarlierErasures, ReadRemains,
+                         RaiseOwnPosition, FindLogEnd, EraseInRestore, Cancel, ListWaiting, FinishCommandOfAll>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {
@@ -261,7 +262,7 @@ inline bool awaits_release(ByteView request) {
     if (reader.varint() == wire::tag_of<Any, Fenced>)
         return is_any_of<Guarded, RaisePosition, RaiseOwnPosition>(reader.get<Fenced>().command);
     return is_any_of<Input, Erase, Kill, Resume, RunAgain, SetTable, SetTableOnce, Guarded, TakeCalls, AnswerCall,
-                     RaisePosition>(request);
+                     RaisePosition, Cancel>(request);
 }
 
 // Empty unless the request is about one process, and so for whichever shard owns that.
@@ -475,7 +476,7 @@ using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, S
                          CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
                          TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken,
                          CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge, Remains,
-                         ErasedEarlier, Unvouched, Settling, ErasedInRestore>;
+                         ErasedEarlier, Unvouched, Settling, ErasedInRestore, Waiting>;
 
 }  // namespace answer
 }  // namespace tandem

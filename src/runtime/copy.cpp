@@ -6,6 +6,7 @@
 #include "base/rare.hpp"
 #include "runtime/execute/execution.hpp"
 #include "runtime/execute/sweep.hpp"
+#include "runtime/outside/call_queues.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/half.hpp"
@@ -197,8 +198,10 @@ void Copy::report_census(Buffer& out) {
     census_due_ = never;
     parked_in_census_ = state_.parked.size();
     restore_in_census_ = restore_of(state_);
-    reports_.put(out, from_node::Census{state_.id, generation_, take_census(state_), restore_in_census_,
-                                        summarize_backlogs(state_, workspace_)});
+    std::vector<BacklogSummary> backlogs = summarize_backlogs(state_, workspace_);
+    std::ranges::move(summarize_calls(state_), std::back_inserter(backlogs));
+    reports_.put(
+        out, from_node::Census{state_.id, generation_, take_census(state_), restore_in_census_, std::move(backlogs)});
     reports_.put(out, from_node::EndedNames{state_.id, generation_, state_.last_records.bytes()});
 }
 

@@ -33,6 +33,7 @@ public:
             {"afterDelivered", &run<ContextCall, &ContextCall::after_delivered>},
             {"cancel", &run<ContextCall, &ContextCall::cancel>},
             {"ask", &run<ContextCall, &ContextCall::ask>},
+            {"endAsk", &run<ContextCall, &ContextCall::end_ask>},
             {"watch", &run<ContextCall, &ContextCall::watch>},
             {"exit", &run<ContextCall, &ContextCall::exit>},
             {"table", &run<ContextCall, &ContextCall::table>},
@@ -189,8 +190,17 @@ private:
         const std::int64_t timeout_us = not_negative(next_us());
         detail::Scratch purpose;
         std::uint64_t timer = 0;
-        return require(node()->calls->ask(node(), bytes_of(to), request, timeout_us,
-                                          next_message(own().awaited, purpose), &timer));
+        require(node()->calls->ask(node(), bytes_of(to), request, timeout_us, next_message(own().awaited, purpose),
+                                   &timer));
+        return engine_.number(static_cast<double>(timer));
+    }
+
+    // A module without signals gets here only for a cancellation, which no node that lacks this call sends.
+    Value end_ask() {
+        const auto timer = static_cast<std::uint64_t>(next_number());
+        detail::Scratch purpose;
+        const bool may_have_taken_effect = node()->calls->end_ask(node(), timer, next_message(own().awaited, purpose));
+        return tagged(engine_tag_bool, may_have_taken_effect ? 1 : 0);
     }
 
     Value table() {

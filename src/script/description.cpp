@@ -7,6 +7,7 @@
 #include "module/schema/comparison.hpp"
 #include "module/schema/numbered_members.hpp"
 #include "module/schema/skip_remark.hpp"
+#include "module/schema/waits.hpp"
 #include "module/slow_vetting.hpp"
 
 namespace tandem::script {
@@ -89,6 +90,7 @@ public:
         message(plan_.own.exited);
         note(schema::tells_number_choices_remark, plan_.own.exited);
         if (plan_.reads_caller) note(remark::reads_caller, plan_.own.exited);
+        if (plan_.uses_signals) note(remark::ends_asks, plan_.own.exited);
         for (const TypeId type : plan_.emitted) message(type);
         for (const TypeId type : plan_.sendable) module_.sendable.push_back(message(type).fingerprint);
         for (const Class& each : program_.classes) add_process(each);
@@ -231,11 +233,15 @@ private:
             offer(Job::reload, type);
             offer_vetting(type);
         };
-        for (std::set<TypeId> handled; const Method& handler : plan.handlers) {
+        std::set<TypeId> handled;
+        for (const Method& handler : plan.handlers) {
             if (handled.insert(handler.takes).second) accept(handler.takes);
         }
+        for (const TypeId type : plan.receives) {
+            if (handled.insert(type).second) accept(type);
+        }
         for (const TypeId type : plan.parts_of_asks) {
-            if (std::ranges::count(plan.handlers, type, &Method::takes) != 0) continue;
+            if (handled.contains(type)) continue;
             accept(type);
             rules.internal.push_back(message(type).fingerprint);
             if (type != plan_.own.awaited && type != plan_.own.undelivered) note(remark::only_in_asks, type, plan.name);
@@ -244,6 +250,7 @@ private:
             rules.purposes.push_back(message(plan_.own.awaited).fingerprint);
             note(remark::refusal_ends_ask, plan_.own.awaited, plan.name);
             note(schema::hears_of_skips_remark, plan_.own.awaited, plan.name);
+            note(schema::takes_cancellations_remark, plan_.own.awaited, plan.name);
         }
         for (const TypeId type : plan.internal) rules.internal.push_back(message(type).fingerprint);
         for (const TypeId type : plan.starts_on) rules.starts_on.push_back(message(type).fingerprint);

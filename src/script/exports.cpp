@@ -293,6 +293,8 @@ void Exports::publish() {
         tables_.push_back(code_at(initial_states.size()));
         initial_states.emplace_back(program->shapes, table.value).fields = table.initial;
     }
+    if (std::ranges::count(described.types.back().parts, description::remark::ends_asks, &description::Part::name) == 0)
+        module.sizes = abi::sizes_without_end_ask;
     description_ = encode_value(described);
     module.description = {description_.data(), description_.size()};
     module.processes = processes_.data();

@@ -56,13 +56,14 @@ struct ProcessPlan {
     std::vector<Method> handlers;
     std::vector<Method> hooks;
     std::vector<TypeId> parts_of_asks;  // What it accepts for the sake of its async handlers.
+    std::vector<TypeId> receives;       // With `ctx.receive`.
     std::vector<TypeId> internal;
     std::vector<TypeId> starts_on;
     std::vector<std::string> ignores_late;  // The names of replies.
     std::uint64_t keep_output_seconds = 0;
     std::optional<std::uint64_t> keep_output_records;
 };
-TANDEM_FIELDS(ProcessPlan, name, state, handlers, hooks, parts_of_asks, internal, starts_on, ignores_late,
+TANDEM_FIELDS(ProcessPlan, name, state, handlers, hooks, parts_of_asks, receives, internal, starts_on, ignores_late,
               keep_output_seconds, keep_output_records)
 
 struct TablePlan {
@@ -127,12 +128,13 @@ struct Plan {
     std::vector<ServicePlan> services;
     std::vector<MessageHookPlan> message_hooks;
     bool reads_caller = false;
+    bool uses_signals = false;
     bool deletes_properties = false;  // Some code has the operator `delete`.
     std::string code;
     std::vector<File> files;
     std::vector<Origin> origins;  // In order.
 };
 TANDEM_FIELDS(Plan, shapes, own, processes, sendable, emitted, only_replies, tables, services, message_hooks,
-              reads_caller, deletes_properties, code, files, origins)
+              reads_caller, uses_signals, deletes_properties, code, files, origins)
 
 }  // namespace tandem::script

@@ -47,6 +47,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="TandemBacklogGrowing", consumer="half"}', value: 1}
           - {labels: '{alertname="TandemBacklogFull", consumer="full"}', value: 1}
+  - name: One service keeps failing, one fails now and then, and one is not set
+    interval: 1m
+    input_series:
+      - {series: 'tandem_in_touch{job="north", instance="a"}', values: 1+0x9}
+      - {series: 'tandem_service_calls_failing{job="north", service="down"}', values: 3+0x9}
+      - {series: 'tandem_service_calls_failing{job="north", service="flaky"}', values: 1 0 2 0 1 1 0 1 1 1}
+      - {series: 'tandem_service_set{job="north", service="down"}', values: 1+0x9}
+      - {series: 'tandem_service_set{job="north", service="forgotten"}', values: 0+0x9}
+    promql_expr_test:
+      - expr: count by (alertname, service) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="TandemServiceFailing", service="down"}', value: 1}
+          - {labels: '{alertname="TandemServiceNotSet", service="forgotten"}', value: 1}
   - name: One backup that follows has stopped, one goes on though a box has not heard, and of two nightly ones one is missed
     interval: 1m
     input_series:

@@ -52,11 +52,18 @@ struct CallOff {
 };
 TANDEM_FIELDS(CallOff, exits)
 
+struct GiveUp {
+    std::optional<Pay> first;  // It makes this payment in the same event.
+};
+TANDEM_FIELDS(GiveUp, first)
+
 struct Payer {
     int asked = 0;
     int paid = 0;
     int cents = 0;
     int timeouts = 0;
+    int unsure = 0;  // Of the asks that ended with no answer, those that may have taken effect.
+    int cancelled = 0;
     int late = 0;
     int more = 0;
     std::vector<std::string> refusals;
@@ -73,6 +80,10 @@ struct Payer {
     }
     static void on(Context& ctx, const PayLater& later) { ctx.after(milliseconds(later.delay_ms), later.pay); }
     void on(Context& ctx, const CallOff& off) const { off.exits ? ctx.exit() : ctx.cancel(latest); }
+    void on(Context& ctx, const GiveUp& give_up) {
+        if (give_up.first) ask(ctx, *give_up.first);
+        unsure += ctx.end_ask(latest) ? 1 : 0;
+    }
 
     void on(Context& ctx, const Receipt& receipt, const Invoice& invoice) {
         ++paid;
@@ -81,13 +92,17 @@ struct Payer {
         --more;
         ask(ctx, invoice.pay);
     }
-    void on(Context& /*ctx*/, tandem::Timeout /*timeout*/, const Invoice& /*invoice*/) { ++timeouts; }
+    void on(Context& /*ctx*/, tandem::Timeout timeout, const Invoice& /*invoice*/) {
+        ++timeouts;
+        unsure += timeout.may_have_taken_effect ? 1 : 0;
+        cancelled += timeout.was_cancelled ? 1 : 0;
+    }
     void on(Context& /*ctx*/, const tandem::Late<Receipt>& /*receipt*/) { ++late; }
     void on(Context& /*ctx*/, const tandem::Undelivered& refusal) {
         refusals.push_back(refusal.type + " to " + refusal.name + ": " + refusal.why);
     }
 };
-TANDEM_FIELDS(Payer, asked, paid, cents, timeouts, late, more, refusals, latest)
+TANDEM_FIELDS(Payer, asked, paid, cents, timeouts, unsure, cancelled, late, more, refusals, latest)
 
 // Its asks end when they are refused.
 struct Careful {
@@ -122,7 +137,7 @@ struct Buyer {
 TANDEM_FIELDS(Buyer, paid)
 
 inline void define(tandem::Types& types) {
-    types.process<Payer, Pay, PayLater, CallOff, Receipt, Invoice>("payer");
+    types.process<Payer, Pay, PayLater, CallOff, GiveUp, Receipt, Invoice>("payer");
     types.process<Careful, Pay, Receipt, Invoice>("careful", tandem::ignoring<tandem::Late<Receipt>>);
     types.process<Buyer, Order, Receipt, Invoice>("buyer", tandem::ignoring<tandem::Late<Receipt>>);
     // Payments have no names, since the tests are about the keys of such calls. One version leaves that unsaid.

@@ -163,15 +163,57 @@ TEST_F(ServiceCalls, OneThatHasTimedOutIsNotMadeAgainWhenTheCallingBoxDies) {
     EXPECT_EQ(attempts, 1U);
 }
 
-using KnownBugServiceCalls = ServiceCalls;
-
-TEST_F(KnownBugServiceCalls, AProcessLearnsOfAPaymentThatTimedOutThoughTheCallingBoxDies) {
+TEST_F(ServiceCalls, ATimeoutSaysThatAPaymentMayHaveBeenMadeThoughTheCallingBoxDies) {
     serve({}, [](const Payment& /*payment*/) { return std::pair(CallKind::replied, 4s); });
     send(0, Pay{.timeout_ms = 1000});
     cluster.run_for(2s);
     cluster.power_off(calling_box());
     cluster.run_for(20s);
-    EXPECT_EQ(state_of(0).late, 1);
+    EXPECT_EQ(attempts, 1U);
+    EXPECT_EQ(state_of(0).timeouts, 1);
+    EXPECT_EQ(state_of(0).unsure, 1);
+}
+
+TEST_F(ServiceCalls, OneThatIsSaidToHaveHadNoEffectNeverReachesTheServiceThroughEveryFault) {
+    constexpr int payer_count = 120;
+    serve({.at_once = 2}, [](const Payment& /*payment*/) { return std::pair(CallKind::failed, 300ms); });
+    for (int payer = 0; payer < payer_count; ++payer) {
+        send(payer, Pay{.timeout_ms = payer % 2 == 0 ? 3'600'000 : 400});
+        cluster.run_for(cluster.world().random().between(1ms, 150ms));
+        if (payer % 2 == 0) send(payer, payers::GiveUp{});
+        if (payer % 20 == 0) inject_fault();
+    }
+    cluster.run_for(20s);
+    int sure = 0;
+    for (int payer = 0; payer < payer_count; ++payer) {
+        if (state_of(payer).unsure != 0) continue;
+        ++sure;
+        EXPECT_FALSE(keys_of_invoices.contains({std::to_string(payer), 1})) << payer;
+    }
+    EXPECT_GT(sure, 0);
+    EXPECT_GT(attempts, 0U);
+}
+
+TEST_F(ServiceCalls, OneThatIsEndedInItsOwnEventIsNeverMade) {
+    serve({}, [](const Payment& /*payment*/) { return std::pair(CallKind::replied, 1ms); });
+    send(0, payers::GiveUp{Pay{}});
+    cluster.run_for(2s);
+    EXPECT_EQ(attempts, 0U);
+    EXPECT_EQ(state_of(0).unsure, 0);
+}
+
+TEST_F(ServiceCalls, ThoseThatAnOperatorCancelsTimeOutAtOnce) {
+    serve({}, [](const Payment& /*payment*/) { return std::pair(CallKind::failed, 1ms); });
+    send(0, Pay{.count = 5});
+    cluster.run_for(1s);
+    client.call(cluster.shard_of("payer/0"), request::Cancel{"payer/0", ProducerId{1}}, [](const answer::Any&) {});
+    cluster.run_for(1s);
+    EXPECT_EQ(state_of(0).cancelled, 5);
+    EXPECT_EQ(state_of(0).unsure, 5);
+    const std::size_t before = attempts;
+    cluster.run_for(20s);
+    EXPECT_EQ(attempts, before);
+    EXPECT_EQ(state_of(0).timeouts, 5);
 }
 
 TEST_F(ServiceCalls, ARefusalThatTwoBoxesGetComesOnce) {

@@ -155,5 +155,6 @@ await describe("tandem build", { concurrency: 4 }, () => {
         );
         assert.ok(blocks.length > 2);
         await buildText(blocks.join(""));
+        await buildText(/^```ts\n(.*?)^```/ms.exec(readManual("waiting.md"))?.[1] ?? "");
     });
 });

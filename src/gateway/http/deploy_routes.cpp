@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_from.hpp>
 
+#include "base/protocol_11.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
 #include "module/numbered_enums.hpp"
@@ -75,6 +76,11 @@ schema::Problem check_confirmed(const StoredModule& running, const StoredModule&
                                {order.shared_objects, order.same_numbers});
 }
 
+bool ends_asks(const StoredModule& module) {
+    const schema::Schema schema(module.description);
+    return std::ranges::count(schema.remarks(), description::remark::ends_asks, &description::Part::name) != 0;
+}
+
 void deploy(Services& services, const Reply& reply, DeployOrder order, const StoredModulePtr& next,
             ModuleOrigin origin = ModuleOrigin::user) {
     order.module = next->name;
@@ -83,6 +89,11 @@ void deploy(Services& services, const Reply& reply, DeployOrder order, const Sto
     if (next->name != modules.current) order.assumes = modules;
     const StoredModulePtr running =
         services.control.module(modules.deploying.empty() ? modules.current : modules.deploying);
+    if (services.map().protocol < since::ended_asks && ends_asks(*next)) {
+        return reply.problem(Status::bad_request,
+                             "the module uses end_ask or a signal, which boxes of 0.6.1 could not run. Run `tandem "
+                             "upgrade` first");
+    }
     // Going back to a module, or restoring one, must always be possible.
     const bool is_new = origin == ModuleOrigin::user && std::ranges::count(modules.known, next->name) == 0;
     if (const schema::Problem problem = is_new ? check_new_requests(running, *next) : std::nullopt)

@@ -125,6 +125,12 @@ constexpr auto consumer_metrics = std::to_array<Metric>({
     {"consumer_quota_percent", "/quota_percent", "How full the fullest shard's share is. 100 pushes producers back."},
 });
 
+constexpr auto service_metrics = std::to_array<Metric>({
+    {"service_set", "/set", "0 if calls wait for a service that has no address."},
+    {"service_calls_waiting", "/waiting", "Calls that have no answer yet. A large number is an estimate."},
+    {"service_calls_failing", "/failing", "Those of them that have failed at least once."},
+});
+
 constexpr auto box_metrics = std::to_array<Metric>({
     {"box_reachable", "/reachable", "1 if the box has been heard of in the last second."},
     {"box_load_percent", "/load_percent", "How near the box's busiest lane, node or disk is to its limit."},
@@ -191,6 +197,11 @@ void add_cluster_figures(Exposition& out, const json::value& status) {
         for (const json::value& consumer : status.at("consumers").as_array()) {
             add_if_present(out, metric, consumer, label("consumer", consumer.at("name").as_string()));
         }
+    }
+    for (const Metric& metric : service_metrics) {
+        out.begin(metric.name, metric.help);
+        for (const json::value& service : status.at("services").as_array())
+            add_if_present(out, metric, service, label("service", service.at("name").as_string()));
     }
     for (const Metric& metric : type_metrics) {
         out.begin(metric.name, metric.help);

@@ -132,6 +132,12 @@ void kill_process(Exchange& exchange) {
     command(exchange, process, request::Kill{process, once_for(exchange)}, "killed");
 }
 
+void cancel_process(Exchange& exchange) {
+    require_steering(exchange);
+    const std::string process = exchange.process();
+    command(exchange, process, request::Cancel{process, once_for(exchange)}, "cancelled");
+}
+
 void resume_process(Exchange& exchange) {
     const std::string process = exchange.process();
     command(exchange, process, Resumption(exchange).request_for(process), "resumed");

@@ -40,6 +40,9 @@ constexpr std::string_view may_be_a_repeat =
     "this may be a repeat of a command that has already acted on the process. If it is a new one, give it an "
     "Idempotency-Key";
 
+// Throws a Refusal unless the cluster's protocol can list and cancel waiting handlers.
+void require_steering(const Exchange& exchange);
+
 CutId new_cut_id();
 
 void post_input(Exchange& exchange);
@@ -60,6 +63,10 @@ void kill_process(Exchange& exchange);
 void erase_process(Exchange& exchange);
 void resume_process(Exchange& exchange);
 void resume_all(Exchange& exchange);
+void list_waiting(Exchange& exchange);
+void cancel_process(Exchange& exchange);
+void cancel_all(Exchange& exchange);
+void kill_all(Exchange& exchange);
 void list_producers(Exchange& exchange);
 void get_producer(Exchange& exchange);
 void get_position(Exchange& exchange);

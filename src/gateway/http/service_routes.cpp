@@ -15,7 +15,7 @@
 namespace tandem::gateway {
 namespace {
 
-using ServiceTotals = std::map<std::string, answer::CallTotals::Service>;
+using CallsByService = std::map<std::string, answer::CallTotals::Service>;
 
 void check_service_url(const std::string& text) {
     const auto url = boost::urls::parse_uri(text);
@@ -56,7 +56,7 @@ boost::json::object service_json(const Map& map, const std::string& name, const 
     return shown;
 }
 
-void add_calls(ServiceTotals& totals, const answer::Any& answer) {
+void add_calls(CallsByService& totals, const answer::Any& answer) {
     const auto* const found = std::get_if<answer::CallTotals>(&answer);
     if (found == nullptr) return;
     for (const answer::CallTotals::Service& part : found->services) {
@@ -101,7 +101,7 @@ void remove_service(Exchange& exchange) {
 
 void list_services(Exchange& exchange) {
     Services& services = exchange.services;
-    const auto totals = std::make_shared<ServiceTotals>();
+    const auto totals = std::make_shared<CallsByService>();
     const auto report = [&services, totals, reply = exchange.reply](const std::vector<ShardId>& silent) {
         if (!silent.empty())
             return reply.problem(Status::service_unavailable, "a shard did not answer, so its calls are unknown");

@@ -2,6 +2,7 @@
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/call.hpp"
 #include "runtime/execute/replies.hpp"
+#include "runtime/outside/ask_timers.hpp"
 #include "runtime/outside/call_queues.hpp"
 #include "runtime/outside/service_rules.hpp"
 
@@ -54,7 +55,7 @@ abi::Refusal Call::ask(ByteView to, ByteView message, Duration timeout, ByteView
     if (turn_.rerun != nullptr) return rerun_is_unsafe;  // The reply would bear the id of the earlier run's ask.
     if (const abi::Refusal refusal = admit_send(to, message))
         return names_service(shard_, to) ? call_service(to, message, timeout, purpose, id) : refusal;
-    const std::string timer = seal(Envelope{Envelope::Kind::timeout, purpose});
+    const std::string timer = timer_of_ask(shard_, purpose);
     if (const abi::Refusal refusal = schedule(timeout, purpose, timer, id)) return refusal;
     perform<&Call::do_send>(to, ByteView(seal(Envelope{Envelope::Kind::question, message, id})));
     return nullptr;
@@ -64,7 +65,8 @@ abi::Refusal Call::call_service(ByteView to, ByteView message, Duration timeout,
     if (schema::Problem problem = check_call(process_.instance.type(), to, message)) return refuse(std::move(*problem));
     if (const abi::Refusal refusal = admit(Effect::sent, message)) return refusal;
     digest(to);
-    if (const abi::Refusal refusal = schedule(timeout, purpose, timer_of_call(purpose), id)) return refusal;
+    if (const abi::Refusal refusal = schedule(timeout, purpose, timer_of_call(shard_, purpose), id)) return refusal;
+    if (holds_effects_) ensure(later_).is_unsent[id] = can_tell_unsent_calls(shard_);
     perform<&Call::do_call_service>(TimerKey{shard_.now + timeout, id}, to, message);
     return nullptr;
 }
@@ -72,6 +74,19 @@ abi::Refusal Call::call_service(ByteView to, ByteView message, Duration timeout,
 void Call::do_call_service(TimerKey timer, ByteView to, ByteView message) {
     if (queue_call(turn_, process_, timer, to, message)) handled_.filled_backlog = handled_.fed_congestion = true;
     observe(Effect::sent, to, message);
+}
+
+bool Call::end_ask(std::uint64_t id, ByteView purpose) {
+    if (id == 0) {
+        const auto is_its_timer = [&](ByteView timer) { return opened(timer) == purpose; };
+        id = process_.timers.find_if(is_its_timer).value_or(TimerKey{}).id;
+        if (id == 0) return true;
+    }
+    const std::optional<Envelope> timer = envelope_in(process_.timers.message_of(id), Envelope::Kind::timeout);
+    const bool is_held = later_ && later_->is_unsent.contains(id);
+    const bool is_unsent = is_held ? later_->is_unsent.at(id) : timer && is_unsent_call(shard_, *timer);
+    cancel(id);
+    return !is_unsent;
 }
 
 abi::Refusal Call::every(Duration period, ByteView message, std::uint64_t& id) {

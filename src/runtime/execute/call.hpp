@@ -6,6 +6,7 @@
 
 #include <array>
 #include <functional>
+#include <map>
 
 #include "base/planted.hpp"
 #include "runtime/all/broadcasts.hpp"
@@ -125,11 +126,12 @@ public:
         return nullptr;
     }
 
-    // These six are in asks.cpp.
+    // These are in asks.cpp.
     abi::Asker defer();
     abi::Refusal reply_to(const abi::Asker& asker, ByteView message);
     abi::Refusal turn_down(ByteView why);
     abi::Refusal ask(ByteView to, ByteView message, Duration timeout, ByteView purpose, std::uint64_t& id);
+    bool end_ask(std::uint64_t id, ByteView purpose);
     abi::Refusal every(Duration period, ByteView message, std::uint64_t& id);
     abi::Refusal at(Duration from_now, ByteView message, std::uint64_t& id);
 
@@ -168,6 +170,8 @@ public:
     void cancel(std::uint64_t id) {
         digest_number(id);
         look_at_timers();
+        if (holds_effects_) [[unlikely]]
+            ensure(later_).is_unsent[id] = false;
         perform<&Call::do_cancel>(id);
     }
 
@@ -201,7 +205,8 @@ private:
 
     struct Later {
         std::vector<std::function<void()>> effects;
-        Names watches;  // They wait to see whether the event sends to the process as well.
+        Names watches;                            // They wait to see whether the event sends to the process as well.
+        std::map<std::uint64_t, bool> is_unsent;  // For `end_ask`: the timers that the held effects set or cancel.
         std::optional<std::string> node_error;
     };
 

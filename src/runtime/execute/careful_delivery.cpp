@@ -13,6 +13,7 @@
 #include "runtime/execute/routine.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/flow/putting_off.hpp"
+#include "runtime/outside/ask_timers.hpp"
 #include "runtime/serve/census.hpp"
 #include "runtime/state/envelope.hpp"
 
@@ -240,7 +241,7 @@ std::optional<std::string> accepted_version(Turn& turn, Process& process, const 
     if (envelope->kind == Kind::question) {
         occasion.question = envelope->ask;
     } else if (envelope->kind == Kind::timeout) {
-        occasion.ending = {.kind = abi::Ending::Kind::timeout};
+        occasion.ending = ending_of_timeout(turn.shard, *envelope);
     } else if (envelope->kind == Kind::reply) {
         const ByteView timer = process.timers.message_of(envelope->ask);
         if (const std::optional<Envelope> ask = envelope_in(timer, Kind::timeout)) {

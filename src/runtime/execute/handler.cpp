@@ -98,6 +98,13 @@ constinit const abi::Calls node_calls{
         },
     .scratch = &thread_scratch,
     .caller = [](abi::Context* context) { return to_abi(call_of(context).caller()); },
+    .end_ask =
+        [](abi::Context* context, std::uint64_t timer, abi::Bytes purpose) {
+            bool may_have_taken_effect = true;
+            call_of(context).shield(
+                [&](Call& call) { may_have_taken_effect = call.end_ask(timer, from_abi(purpose)); });
+            return may_have_taken_effect;
+        },
 };
 
 std::optional<abi::Status> call_undoably(Turn& turn, Process& process, const RunningStep& step, abi::Context& context,

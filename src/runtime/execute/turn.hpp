@@ -47,6 +47,7 @@ struct Turn {
     bool is_full = false;  // See line::FilledEntry.
     bool ticked = false;
     bool killed = false;
+    bool changed_calls = false;  // To services.
     bool has_inherited = false;
     bool has_new_places = false;                            // A split has numbered the processes afresh.
     bool tries_loading = false;                             // Every state, once the entry's events have run.
@@ -58,7 +59,7 @@ struct Turn {
     std::vector<std::string> held_back;
     std::optional<Finding> finding;
 
-    [[nodiscard]] bool changed_census() const { return steps != 0 || killed; }
+    [[nodiscard]] bool changed_census() const { return steps != 0 || killed || changed_calls; }
 
     [[nodiscard]] Step next_step(const StepSubject& subject) const {
         const auto mark = static_cast<std::uint32_t>(subject.hash);

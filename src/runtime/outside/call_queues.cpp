@@ -6,8 +6,10 @@
 #include <tandem/encoding.hpp>
 
 #include "base/rare.hpp"
+#include "protocol/service_totals.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/delivery.hpp"
+#include "runtime/outside/ask_timers.hpp"
 #include "runtime/outside/call_keys.hpp"
 #include "runtime/serve/erasing.hpp"
 #include "runtime/state/envelope.hpp"
@@ -24,9 +26,10 @@ constexpr Duration answers_remembered_by_0_6_0_for = 60s;
 constexpr std::size_t fresh_page_bytes = 64 * limits::kib;
 constexpr std::size_t revisited_page_bytes = 256 * limits::kib;
 constexpr std::uint32_t most_passed_over = 512;  // In one request, or many failing calls would slow every other.
-constexpr std::uint64_t open_call_mark = 1;
 
 constexpr std::size_t most_bytes_counted = limits::mib;
+constexpr std::size_t most_bytes_sampled = 4 * limits::kib;
+constexpr std::size_t most_bytes_searched = 8 * limits::mib;
 
 Duration pause_after(std::uint32_t failures) {
     const std::int64_t repeats = std::min(failures, 100U) - 1;
@@ -72,7 +75,7 @@ void append_call(Turn& turn, Consumer& queue, ByteView asker, std::uint64_t ask,
 std::optional<Envelope> open_ask(const Process* asker, std::uint64_t ask) {
     if (asker == nullptr || asker->timers.empty()) return std::nullopt;
     const std::optional<Envelope> timer = envelope_in(asker->timers.message_of(ask), Envelope::Kind::timeout);
-    return timer && timer->ask == open_call_mark ? timer : std::nullopt;
+    return timer && (timer->ask & ask_mark::open_call) != 0 ? timer : std::nullopt;
 }
 
 std::optional<ServiceCall> open_call_in(ShardState& shard, const KeptRecord& record) {
@@ -101,6 +104,7 @@ public:
 
     // New calls and those that have failed share the room, so that neither kind can starve the other.
     answer::CallsTaken take(std::uint32_t most) {
+        turn_.changed_calls |= queues_.fresh.backlog.records() + queues_.taken.backlog.records() != 0;
         const auto parity = static_cast<std::uint32_t>(static_cast<std::uint64_t>(shard_.position.index) % 2);
         const std::uint32_t most_again = queues_.fresh.backlog.records() == 0 ? most : (most + parity) / 2;
         const bool has_more_again = work_through(queues_.taken, stamp_at(queues_.taken, shard_.now - revisit_after),
@@ -151,6 +155,7 @@ private:
         }
         const bool is_due = !call.is_out && call.due <= shard_.now;
         if (is_due && count_ == most) return false;
+        if (is_due && call.failures == 0) note_sent(record);
         call.is_out |= is_due;
         encoded_.clear();
         wire::put(encoded_, call);
@@ -159,6 +164,13 @@ private:
             wire::put(handed_out_, KeptRecord{record.stamp, record.process, record.number, encoded_.view()});
         ++(is_due ? count_ : passed_over_);
         return true;
+    }
+
+    void note_sent(const KeptRecord& record) {
+        if (shard_.protocol < since::ended_asks) return;
+        Process& asker = *shard_.processes.find(record.process);
+        if (const std::optional<Envelope> timer = open_ask(&asker, record.number))
+            asker.timers.replace(record.number, without_marks(*timer, ask_mark::unsent));
     }
 
     Turn& turn_;
@@ -230,10 +242,65 @@ void count_calls(ShardState& shard, const Consumer& queue, bool is_taken, answer
     total.failing += is_taken ? unseen : 0;
 }
 
+// Calls `visit(service, fresh, taken)` for each service's queues.
+void for_each_service(const ShardState& shard, const auto& visit) {
+    if (!shard.consumers) return;
+    const auto& queues = shard.consumers->by_name;
+    for (const auto& [name, fresh] : queues) {
+        const auto taken = fresh.is_call_queue() ? queues.find(name + " taken") : queues.end();
+        if (taken != queues.end()) visit(name.substr(call_queue_name.size()), fresh, taken->second);
+    }
+}
+
+std::string trouble_in(const Consumer& fresh) {
+    return fresh.spec.types.empty() ? std::string() : fresh.spec.types.front();
+}
+
+void estimate_calls(ShardState& shard, const Consumer& queue, ServiceTotal& total) {
+    Buffer page;
+    queue.backlog.read({}, most_bytes_sampled, page);
+    ServiceTotal sample;
+    std::uint64_t seen = 0;
+    for_each_kept(page.view(), [&](const KeptRecord& record, ByteView /*bytes*/) {
+        ++seen;
+        const std::optional<ServiceCall> call = open_call_in(shard, record);
+        sample.waiting += call ? 1 : 0;
+        sample.failing += call && call->failures != 0 ? 1 : 0;
+    });
+    if (seen == 0) return;
+    total.waiting += sample.waiting * queue.backlog.records() / seen;
+    total.failing += sample.failing * queue.backlog.records() / seen;
+}
+
 }  // namespace
 
-std::string timer_of_call(ByteView purpose) {
-    return seal(Envelope{Envelope::Kind::timeout, purpose, open_call_mark});
+CallsByAsk find_calls_of(const ShardState& shard, const Names& askers) {
+    CallsByAsk found;
+    for_each_service(shard, [&](const std::string& /*service*/, const Consumer& fresh, const Consumer& taken) {
+        for (const Consumer* const queue : {&fresh, &taken}) {
+            Buffer page;
+            queue->backlog.read({}, most_bytes_searched, page);
+            for_each_kept(page.view(), [&](const KeptRecord& record, ByteView /*bytes*/) {
+                if (!askers.contains(record.process)) return;
+                const ServiceCall call = wire::decode<ServiceCall>(record.message).value_or(ServiceCall{});
+                found[{std::string(record.process), record.number}] = {std::string(call.to), call.failures,
+                                                                       call.failures == 0 ? "" : trouble_in(fresh)};
+            });
+        }
+    });
+    return found;
+}
+
+std::vector<BacklogSummary> summarize_calls(ShardState& shard) {
+    std::vector<BacklogSummary> summaries;
+    if (shard.protocol < since::ended_asks) return summaries;
+    for_each_service(shard, [&](const std::string& service, const Consumer& fresh, const Consumer& taken) {
+        ServiceTotal total;
+        for (const Consumer* const queue : {&fresh, &taken}) estimate_calls(shard, *queue, total);
+        if (total.failing != 0) total.last_failure = trouble_in(fresh);
+        if (total.waiting != 0) summaries.push_back(total.as_backlog(service));
+    });
+    return summaries;
 }
 
 bool queue_call(Turn& turn, Process& asker, TimerKey timer, ByteView to, ByteView request) {
@@ -295,7 +362,7 @@ void serve_calls(Turn& turn, Subscriber client, const request::AnswerCall& outco
     append_call(turn, answered, outcome.process, outcome.ask, {});
     const std::string letter = letter_for(turn, *type, outcome, ask ? ask->message : ByteView());
     // The timer stays until the letter is handled, which may be later, and after a refusal it may stay until it fires.
-    if (ask) asker->timers.replace(outcome.ask, seal(Envelope{Envelope::Kind::timeout, ask->message}));
+    if (ask) asker->timers.replace(outcome.ask, without_marks(*ask, ask_mark::open_call | ask_mark::unsent));
     // As for a timer's event, nothing can be sent back to the sender, and it cannot be pressed.
     deliver(turn, *asker, {Cause::timer, outcome.to, letter});
     shard.processes.tidy(*asker);
@@ -304,15 +371,12 @@ void serve_calls(Turn& turn, Subscriber client, const request::AnswerCall& outco
 void serve_calls(Turn& turn, Subscriber client, const request::ListCalls& /*list*/) {
     if (turn.outputs == nullptr) return;
     answer::CallTotals totals;
-    if (!turn.shard.consumers) return turn.answer(client, totals);
-    for (const auto& [name, fresh] : turn.shard.consumers->by_name) {
-        const Consumer* const taken = fresh.is_call_queue() ? find_consumer(turn.shard, name + " taken") : nullptr;
-        if (taken == nullptr) continue;
-        answer::CallTotals::Service& total = totals.services.emplace_back(name.substr(call_queue_name.size()));
+    for_each_service(turn.shard, [&](const std::string& service, const Consumer& fresh, const Consumer& taken) {
+        answer::CallTotals::Service& total = totals.services.emplace_back(service);
         count_calls(turn.shard, fresh, /*is_taken=*/false, total);
-        count_calls(turn.shard, *taken, /*is_taken=*/true, total);
-        if (total.failing != 0 && !fresh.spec.types.empty()) total.trouble = fresh.spec.types.front();
-    }
+        count_calls(turn.shard, taken, /*is_taken=*/true, total);
+        if (total.failing != 0) total.trouble = trouble_in(fresh);
+    });
     turn.answer(client, totals);
 }
 

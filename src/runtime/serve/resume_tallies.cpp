@@ -30,6 +30,17 @@ std::optional<KeptTally> find_tally(const ShardState& shard, ProducerId once) {
     return wire::decode<KeptTally>(shard.keys.reply(owner_of_tallies, once));
 }
 
+void answer_tally(Turn& turn, Subscriber client, ProducerId once, const KeptTally& tally) {
+    Part own;
+    for (const Part& part : tally.parts) {
+        if (!turn.layout().range_of(turn.shard.id).contains(static_cast<Point>(part.point))) continue;
+        own.resumed += part.resumed;
+        own.refused += part.refused;
+    }
+    turn.answer(client, answer::ResumeTally{tally.parked_by, own.resumed, own.refused,
+                                            turn.shard.keys.reply(owner_of_refusals, once)});
+}
+
 }  // namespace
 
 void serve_resume_key(Turn& turn, Subscriber client, const request::KeyResumeAll& key, WallTime fenced_at) {
@@ -42,15 +53,16 @@ void serve_resume_key(Turn& turn, Subscriber client, const request::KeyResumeAll
     } else if (use->had_other_input(digest)) {
         return turn.answer(client, answer::Reused{});
     }
-    const KeptTally tally = find_tally(shard, key.once).value_or(fresh);
-    Part own;
-    for (const Part& part : tally.parts) {
-        if (!turn.layout().range_of(shard.id).contains(static_cast<Point>(part.point))) continue;
-        own.resumed += part.resumed;
-        own.refused += part.refused;
+    answer_tally(turn, client, key.once, find_tally(shard, key.once).value_or(fresh));
+}
+
+void finish_tally(Turn& turn, Subscriber client, ProducerId once) {
+    std::optional<KeptTally> tally = find_tally(turn.shard, once);
+    if (tally) {
+        tally->parked_by = {};
+        turn.shard.keys.set_reply(owner_of_tallies, once, wire::encode(*tally));
     }
-    turn.answer(client, answer::ResumeTally{tally.parked_by, own.resumed, own.refused,
-                                            shard.keys.reply(owner_of_refusals, key.once)});
+    answer_tally(turn, client, once, tally.value_or(KeptTally{}));
 }
 
 void tally_resume(Turn& turn, ProducerId once, const schema::Problem& refusal) {

@@ -19,6 +19,7 @@
 #include "runtime/flow/pressure.hpp"
 #include "runtime/outside/call_queues.hpp"
 #include "runtime/outside/positions.hpp"
+#include "runtime/outside/waits.hpp"
 #include "runtime/serve/erasing.hpp"
 #include "runtime/serve/guards.hpp"
 #include "runtime/serve/listing.hpp"
@@ -123,6 +124,16 @@ public:
         };
         command(kill.process, kill.once, "kill", act, found_none);
     }
+
+    void operator()(const request::Cancel& cancel) {
+        command(cancel.process, cancel.once, "cancel", [&](Process& process) { return cancel_waits(turn_, process); });
+    }
+
+    void operator()(const request::ListWaiting& list) {
+        if (has_room_to_answer()) answer(list_waiting(turn_, list));
+    }
+
+    void operator()(const request::FinishCommandOfAll& finish) { finish_tally(turn_, client_, finish.once); }
 
     void operator()(const request::Erase& erase) { serve_erase(turn_, client_, erase); }
 
@@ -347,7 +358,7 @@ private:
                 wire::put_frame<answer::Any>(outcome, answer::NotFound{});
             } else {
                 const schema::Problem problem = act(*process);
-                if (is_one_of_all_) tally_resume(turn_, once, problem);
+                if (is_one_of_all_ && problem != nothing_waits) tally_resume(turn_, once, problem);
                 if (!problem) shard_.processes.tidy(*process);
                 problem ? wire::put_frame<answer::Any>(outcome, answer::Refused{*problem})
                         : wire::put_frame<answer::Any>(outcome, answer::Done{});
@@ -387,7 +398,7 @@ private:
     Subscriber client_;
     const wire::Reader& payload_;
     WallTime fenced_at_ = shard_.now;
-    bool is_one_of_all_ = false;  // The request is a part of a resume of all processes.
+    bool is_one_of_all_ = false;  // The request is a part of a command on all processes.
 };
 
 }  // namespace

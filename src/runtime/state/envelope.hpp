@@ -10,7 +10,7 @@ struct Envelope {
     enum class Kind : std::uint8_t {
         question,  // From ctx.ask. `ask` is the id of the asker's timer.
         reply,     // To the question with that `ask`, sent at `time` since 1970.
-        timeout,   // That timer, whose message is the ask's purpose.
+        timeout,   // That timer, whose message is the ask's purpose. See outside/ask_timers.hpp.
         repeat,    // A timer with the period `time`.
         returned,  // A tandem::Undelivered.
         dated,     // A timer for a time on the clocks, and not for a delay.

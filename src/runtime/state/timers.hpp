@@ -131,6 +131,9 @@ public:
         return found;
     }
 
+    // Calls `visit(key, message)` for each that is no deadline, in order of firing.
+    void for_each_with_key(const auto& visit) const { in_order(visit); }
+
     // Calls `visit(message)` for each, in order of firing, and then for the deadlines.
     void for_each(const auto& visit) const {
         in_order([&](TimerKey /*key*/, ByteView message) { visit(message); });

@@ -5,6 +5,7 @@ import type { ProcessPlan, TypeId } from "./plan.js";
 import type { Shapes } from "./shapes.js";
 import { forEachNode, type Source } from "./source.js";
 import { ts } from "./tools.js";
+import { ownerOf } from "./waits.js";
 
 /** Otherwise a timeout parks the process. So does a late reply that nothing provides for, should this miss a way. */
 function canCatch({ files }: Source): boolean {
@@ -38,10 +39,8 @@ function findAsks(source: Source, shapes: Shapes): { call: TS.Node; reply: TypeI
         const declaration = signature?.declaration;
         if (!declaration || !source.isTandems(declaration) || ts.getNameOfDeclaration(declaration)?.getText() !== "ask")
             return [];
-        const callee = call.expression;
-        const owner = ts.isPropertyAccessExpression(callee) && argumentOf(checker.getTypeAtLocation(callee.expression));
         const reply = shapes.message(argumentOf(signature.getReturnType()) as TS.Type, call);
-        return { call, reply, owner: owner ? shapes.nameOf(owner) : undefined };
+        return { call, reply, owner: ownerOf(source, shapes, call) };
     });
 }
 

@@ -67,6 +67,7 @@ export interface ProcessPlan {
     handlers: Method[];
     hooks: Method[];
     partsOfAsks: TypeId[];
+    receives: TypeId[];
     internal: TypeId[];
     startsOn: TypeId[];
     ignoresLate: string[];
@@ -103,6 +104,7 @@ export interface Plan {
     services: { name: string; request: TypeId; reply: TypeId; isHarmless: boolean }[];
     messageHooks: { earlier: TypeId; later: TypeId }[];
     readsCaller: boolean;
+    usesSignals: boolean;
     deletesProperties: boolean;
 }
 
@@ -218,7 +220,8 @@ class Writer {
         this.unsigned(process.state);
         this.list(process.handlers, this.method);
         this.list(process.hooks, this.method);
-        for (const types of [process.partsOfAsks, process.internal, process.startsOn]) this.types(types);
+        for (const types of [process.partsOfAsks, process.receives, process.internal, process.startsOn])
+            this.types(types);
         this.list(process.ignoresLate, this.text);
         this.unsigned(process.keepOutputSeconds);
         this.optional(process.keepOutputRecords);
@@ -247,6 +250,7 @@ export function encodePlan(plan: Plan, { code, files, origins }: Bundle): Buffer
     });
     out.list(plan.messageHooks, ({ earlier, later }) => numbers(earlier, later));
     out.flag(plan.readsCaller);
+    out.flag(plan.usesSignals);
     out.flag(plan.deletesProperties);
     out.text(code);
     out.list(files, (file) => {

@@ -8,6 +8,7 @@ import type { Shapes } from "./shapes.js";
 import { resultsOf, type Source } from "./source.js";
 import type { Synonyms } from "./synonyms.js";
 import { BuildError, ts } from "./tools.js";
+import type { Received } from "./waits.js";
 
 const isHandler = (member: TS.Symbol): boolean => /^on[A-Z]/.test(member.name) && isMethod(member);
 const isHook = (member: TS.Symbol): boolean => /^upgrade($|From)/.test(member.name) && isMethod(member);
@@ -20,6 +21,7 @@ export class Processes {
         private readonly own: OwnTypes,
         private readonly lookalikes: Lookalikes,
         private readonly synonyms: Synonyms,
+        private readonly received: Received[],
     ) {}
 
     findAll(): ProcessPlan[] {
@@ -61,23 +63,40 @@ export class Processes {
         if (this.holdsObjects(state)) state = this.withOwn("notes", state, node);
         if (handlers.some((handler) => handler.isAsync)) state = this.withOwn("flows", state, node);
         const options = this.options(statics.getProperty("options"));
+        const receives = handlers.some((handler) => handler.isAsync) ? this.receivedBy(symbol) : [];
+        const taken = [...new Set([...handlers.map(({ takes }) => takes), ...receives])];
         const handled = (name: string): TypeId =>
-            handlers.find(({ takes }) => this.shapes.at(takes).name === name)?.takes ??
+            taken.find((type) => this.shapes.at(type).name === name) ??
             this.source.fail(node, `its options name the message ${name}, which it has no handler for`);
-        const undelivered = handlers.flatMap(({ takes }) => (takes === this.own.undelivered ? takes : []));
+        const undelivered = taken.filter((type) => type === this.own.undelivered);
+        // No handler waits in a process that is not running, so a message that is only received must start none.
+        const starters = taken.filter((type) => handlers.some(({ takes }) => takes === type));
         return {
             name: options.name ?? (this.shapes.at(state).name ?? "").toLowerCase(),
-            ...{ exportName, state, handlers, partsOfAsks: [] },
+            ...{ exportName, state, handlers, receives, partsOfAsks: [] },
             hooks: instance
                 .getProperties()
                 .filter(isHook)
                 .flatMap((member) => this.hooks(member, state)),
             internal: [...(options.internal ?? []).map(handled), ...undelivered],
-            startsOn: (options.startsOn ?? []).map(handled),
+            startsOn: options.startsOn?.map(handled) ?? (starters.length < taken.length ? starters : []),
             ignoresLate: options.ignoresLate ?? [],
             keepOutputSeconds: Math.ceil((options.keepOutputMs ?? 0) / 1000),
             keepOutputRecords: options.keepOutputRecords,
         };
+    }
+
+    /** A Flow of a class that is no process, such as a base class, may be that of any. */
+    private receivedBy(process: TS.Symbol): TypeId[] {
+        const { checker, entry } = this.source;
+        const exported = checker.getExportsOfModule(checker.getSymbolAtLocation(entry) as TS.Symbol);
+        const isOwn = (type: TS.Type, owner: string): boolean =>
+            this.shapes.nameOf(type) === owner || (type.getBaseTypes() ?? []).some((base) => isOwn(base, owner));
+        const mayBeIts = ({ owner }: Received): boolean =>
+            owner === undefined ||
+            isOwn(checker.getDeclaredTypeOfSymbol(process), owner) ||
+            !exported.some((each) => this.source.resolve(each).name === owner);
+        return [...new Set(this.received.filter(mayBeIts).map(({ type }) => type))];
     }
 
     private hasField(state: TypeId, name: string): boolean {

@@ -5,6 +5,7 @@ import { BuildError, home, ts } from "./tools.js";
 
 const declarations = path.join(home, "package/index.d.ts");
 const ownDeclarations = path.join(home, "package/own.d.ts");
+const signalDeclarations = path.join(home, "package/signals.d.ts");
 
 /** The project's tsconfig.json, except where it would change what types mean or offer what the engine lacks. */
 function optionsFor(file: string): TS.CompilerOptions {
@@ -37,7 +38,7 @@ function createProgram(file: string): TS.Program {
                 ? { resolvedFileName: declarations, extension: ts.Extension.Dts }
                 : ts.resolveModuleName(name, from, options, host).resolvedModule,
         );
-    return ts.createProgram([file, ownDeclarations], options, host);
+    return ts.createProgram([file, ownDeclarations, signalDeclarations], options, host);
 }
 
 /** TypeScript 4.8 has these too, but does not declare them. */
@@ -75,7 +76,7 @@ export class Source {
     /** Or of a file in JavaScript, into which the compiler does not look either. */
     isOfPackage(declaration: TS.Node): boolean {
         const { isDeclarationFile, fileName } = declaration.getSourceFile();
-        const isTandems = fileName === declarations || fileName === ownDeclarations;
+        const isTandems = [declarations, ownDeclarations, signalDeclarations].includes(fileName);
         return (isDeclarationFile || /\.[cm]?js$/.test(fileName)) && !isTandems && !isOfLanguage(declaration);
     }
 

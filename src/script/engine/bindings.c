@@ -147,9 +147,16 @@ EngineValue engine_run_jobs(void) {
     return outcome < 0 ? JS_EXCEPTION : JS_UNDEFINED;
 }
 
-EngineValue engine_throw_unhandled(void) {
-    if (state_of(unhandled)->record_count == 0) return JS_UNDEFINED;
-    return JS_Throw(js, engine_item_at(engine_flatten(unhandled), 1));
+EngineValue engine_throw_unhandled(EngineValue harmless) {
+    const uint32_t count = state_of(unhandled)->record_count;
+    const JSValue entries = count == 0 ? JS_UNDEFINED : engine_flatten(unhandled);
+    for (uint32_t place = 0; place < count; ++place) {
+        const JSValue reason = engine_item_at(entries, 2 * place + 1);
+        const int is_harmless = JS_IsObject(harmless) && JS_IsObject(reason) &&
+                                JS_VALUE_GET_OBJ(reason)->shape->proto == JS_VALUE_GET_OBJ(harmless);
+        if (!is_harmless) return JS_Throw(js, reason);
+    }
+    return JS_UNDEFINED;
 }
 
 uint64_t engine_unfinished_promises(void) {

@@ -76,7 +76,7 @@ EXPORT(EngineValue, call, EngineValue function, EngineValue self, EngineValue fi
 // Runs promises' reactions until none is left. Undefined, or an exception.
 EXPORT(EngineValue, run_jobs);
 // Undefined, or an exception: the reason of the first rejected promise that nothing has handled yet.
-EXPORT(EngineValue, throw_unhandled);
+EXPORT(EngineValue, throw_unhandled, EngineValue harmless);  // It passes over reasons of that prototype.
 // A number that changes when a reaction is queued, or a promise is rejected with nothing to handle it.
 EXPORT(uint64_t, unfinished_promises);
 EXPORT(EngineValue, throw_error, EngineValue message);

@@ -161,9 +161,22 @@ export interface Flow<Process> extends Basics {
     /** Reads or changes the process, once. The function cannot assign to the handler's variables. */
     state<Result>(use: (process: Process, ctx: Context) => Result): Result;
     /** Sends the message, and resolves with the reply. Otherwise it rejects with an AskError. */
-    ask<Message, Reply>(to: string, message: Message, timeoutMs: number): Promise<Reply>;
-    sleep(ms: number): Promise<void>;
-    sleepUntil(time: number | Date): Promise<void>;
+    ask<Message, Reply>(to: string, message: Message, timeoutMs: number, waitOptions?: WaitOptions): Promise<Reply>;
+    /** Resolves with the process's next message or input of that type. Otherwise it rejects with an AskError. */
+    receive<Message>(timeoutMs: number, waitOptions?: WaitOptions): Promise<Message>;
+    sleep(ms: number, waitOptions?: WaitOptions): Promise<void>;
+    sleepUntil(time: number | Date, waitOptions?: WaitOptions): Promise<void>;
+}
+
+export interface WaitOptions {
+    /** That of an AbortController. Aborting it ends the wait, which rejects with an AskError. */
+    signal?: { readonly aborted: boolean };
+}
+
+/** `tandem cancel` rejects all that a handler waits for with this. A handler that lets it through just ends. */
+export class Cancelled extends Error {
+    /** As that of an AskError. */
+    readonly mayHaveTakenEffect: boolean;
 }
 
 export class AskError extends Error {
@@ -171,5 +184,7 @@ export class AskError extends Error {
      * A timeout does not mean that the message was lost. "unexpected" is for a reply of another type, and for a service
      * that succeeded but whose answer does not fit.
      */
-    readonly kind: "timeout" | "refused" | "unexpected";
+    readonly kind: "timeout" | "refused" | "unexpected" | "aborted";
+    /** False if the ask was never sent, or a service refused it. A sleep and a receive have no effect either. */
+    readonly mayHaveTakenEffect: boolean;
 }

@@ -1,4 +1,4 @@
-// The compiler reads this with every program. It has the one global that is no part of the language, and the types that
+// The compiler reads this with every program. It has the console, which is no part of the language, and the types that
 // Tandem itself stores.
 import type { Asker, Exited, Int, Store, Timer, Uint, Uint8, Uint32, Undelivered } from "./index.js";
 

@@ -32,6 +32,8 @@ export class TestCluster {
     /** As the commands do. They reject if they are refused. */
     deploy(module: string, drops?: string[]): Promise<void>;
     resume(process: string, options?: { skip?: boolean }): Promise<void>;
+    /** Resolves with false if no handler of the process is waiting. */
+    cancel(process: string): Promise<boolean>;
     setTable(name: string, value: object): Promise<void>;
 
     /**

@@ -1,8 +1,11 @@
 // The context of an async handler.
+import type { WaitOptions } from "../package/index.js";
 import { context, lineOf, zone } from "./context.js";
 import { host, type Digest, type TypeMark } from "./host.js";
 import type { Replay } from "./replay.js";
+import { signalIn } from "./signals.js";
 import { useState } from "./state.js";
+import type { Awaited } from "./waits.js";
 
 /** An event runs at most one async handler, so its context is made only once, as part of the image. */
 let replay: Replay;
@@ -12,6 +15,23 @@ const self = (): string => replay.journal.self;
 const body = (type: TypeMark, message: unknown) => (): Digest =>
     replay.rehearsal ? host.digestMessage(type, message) : host.digestLatestMessage();
 const plain = (value: unknown) => (): Digest => host.digest(value);
+const timer = (set: typeof host.after, when: number | Date) => (awaited: Awaited) =>
+    Number(set(replay.outline.awaited, when, awaited).id);
+
+function sleep(set: typeof host.after, when: number | Date, options: WaitOptions | undefined): unknown {
+    return replay.waits.begin({
+        what: "sleep",
+        begin: timer(set, when),
+        given: plain(when),
+        signal: signalIn(options),
+    });
+}
+
+/** The compiler puts this around each race that has a receive in it. */
+export function endReceivesWith(race: number, promise: Promise<unknown>): unknown {
+    replay.waits.endWith(race, promise);
+    return promise;
+}
 
 // As with a plain context, its methods work when they are taken off it.
 export const flow = Object.freeze({
@@ -53,21 +73,23 @@ export const flow = Object.freeze({
 
     refuse: (why: string): void => replay.answerAtOnce("refuse", () => host.refuse(why), plain(why)),
 
-    ask: (type: TypeMark, reply: TypeMark, to: string, message: unknown, timeoutMs: number): unknown => {
-        const what = `ask ${to} ${replay.nameOf(type)} for ${replay.nameOf(reply)}`;
-        return replay.wait(
-            what,
-            reply,
-            (awaited) => host.ask(type, to, message, timeoutMs, awaited),
-            body(type, message),
-        );
-    },
+    ask: (type: TypeMark, reply: TypeMark, to: string, message: unknown, ms: number, options?: WaitOptions): unknown =>
+        replay.waits.begin({
+            what: `ask ${to} ${replay.nameOf(type)} for ${replay.nameOf(reply)}`,
+            result: reply,
+            begin: (awaited) => host.ask(type, to, message, ms, awaited),
+            given: body(type, message),
+            signal: signalIn(options),
+        }),
 
-    sleep: (ms: number): unknown =>
-        replay.wait("sleep", undefined, (awaited) => host.after(replay.outline.awaited, ms, awaited), plain(ms)),
+    receive: (type: TypeMark, race: number, ms: number, options?: WaitOptions): unknown =>
+        replay.waits.begin({
+            ...{ what: `receive ${replay.nameOf(type)}`, result: type, race },
+            ...{ begin: timer(host.after, ms), signal: signalIn(options) },
+        }),
 
-    sleepUntil: (time: number | Date): unknown =>
-        replay.wait("sleep", undefined, (awaited) => host.at(replay.outline.awaited, time, awaited), plain(time)),
+    sleep: (ms: number, options?: WaitOptions): unknown => sleep(host.after, ms, options),
+    sleepUntil: (time: number | Date, options?: WaitOptions): unknown => sleep(host.at, time, options),
 
     state: (place: TypeMark, use: (process: object, ctx: object) => unknown): unknown => {
         const known = replay.outline.stateUses[place] ?? host.fail("the compiler did not see this call's type");

@@ -1,12 +1,29 @@
-// The three ways in which the host runs an async handler.
+// The ways in which the host runs an async handler.
 import type { Undelivered } from "../package/index.js";
 import type { WaitingHandler } from "../package/own.js";
 import { enterFlow } from "./flow.js";
 import { host, type Outline, type TypeMark } from "./host.js";
-import { needsSharing, type Journal } from "./journal.js";
+import { addOnce, needsSharing, type Call, type Failure, type Journal } from "./journal.js";
+import { isKeptMessage, keepMessage, rehearseKeptMessage } from "./kept_messages.js";
 import { Replay, type Handler, type Rehearsal } from "./replay.js";
+import { closeCall, endCall, isReceive, type Awaited } from "./waits.js";
 
 type AsyncMethod = (ctx: object, message: unknown) => Promise<unknown>;
+
+/** In place of a call's number, it cancels the handler. module/schema/waits.hpp has it too. */
+const everyCall = -1;
+
+function failure(kind: Failure["kind"], why: string, hadNoEffect: boolean): Failure {
+    return hadNoEffect ? { kind, why, hadNoEffect } : { kind, why };
+}
+
+function textOf(journal: Journal): string {
+    const open = journal.calls.filter((call) => call.since !== undefined).reverse();
+    delete journal.receives;
+    if (open.length === 0) return JSON.stringify(journal);
+    const receives = Object.fromEntries(open.map(({ awaits, since = 0 }) => [String(awaits), since] as const));
+    return JSON.stringify({ receives, ...journal });
+}
 
 export class Flows {
     constructor(
@@ -36,16 +53,18 @@ export class Flows {
         this.#advance(replay);
     };
 
-    /** `reply` is empty for a timeout, and for the end of a sleep. */
-    resume = (process: number, awaited: { flow: number; call: number }, reply: [] | [TypeMark, unknown]): void => {
+    /** For a timeout, and for the end of a sleep, `reply` only says whether the call is known to have had no effect. */
+    resume = (process: number, awaited: Awaited, reply: [TypeMark, unknown] | boolean): void => {
         const replay = this.#load(process, awaited.flow);
+        if (replay && awaited.call === everyCall) this.#cancel(replay);
         const call = replay?.journal.calls[awaited.call];
-        if (!replay || call?.awaits === undefined) return; // A deploy has dropped it.
+        if (!replay || call?.awaits === undefined) return; // It is a cancellation, or a deploy has dropped it.
         const { calls, results } = replay.journal;
         const result: Journal["results"][0] = { call: awaited.call, after: calls.length, time: host.now() };
-        const [type, value] = reply;
+        const [type, value] = typeof reply === "boolean" ? [] : reply;
         if (type === undefined) {
-            if (call.awaits !== true) result.failure = { kind: "timeout", why: "no reply came in time" };
+            if (isReceive(call)) result.failure = failure("timeout", "none came in time", true);
+            else if (call.awaits !== true) result.failure = failure("timeout", "no reply came in time", reply === true);
         } else if (type === this.outline.undelivered) {
             const { why } = value as Undelivered;
             // The service has then done what was asked, and only its answer is of no use.
@@ -55,8 +74,22 @@ export class Flows {
         } else {
             result.failure = { kind: "unexpected", why: `the reply was a ${replay.nameOf(type)}` };
         }
-        delete call.awaits;
+        closeCall(call);
         results.push(result);
+        this.#advance(replay);
+    };
+
+    /** `flow` is the handler that has waited longest for such a message, if any does. */
+    receive = (process: number, flow: number | undefined, [type, message]: [TypeMark, unknown]): void => {
+        const replay = flow === undefined ? flow : this.#load(process, flow);
+        if (!replay) {
+            keepMessage(this.outline, type, message);
+            return;
+        }
+        const { calls, results } = replay.journal;
+        const call = calls.findIndex((each) => isReceive(each) && each.awaits === replay.nameOf(type));
+        endCall(calls[call] as Call, { flow: replay.id, call });
+        results.push({ call, after: calls.length, time: host.now(), value: replay.record(type, message) });
         this.#advance(replay);
     };
 
@@ -73,8 +106,23 @@ export class Flows {
     /** `hook` is the one that has just made the state. */
     rehearse = (process: number, id: number, [hook, ...hookedMessages]: [string | undefined, ...string[]]): void => {
         const rewrittenFields = hook === undefined ? hook : this.outline.processes[process]?.rewrittenFields[hook];
-        this.#load(process, id, { rewrittenFields, hookedMessages })?.run();
+        if (isKeptMessage(id)) rehearseKeptMessage(this.outline, process, id, hookedMessages);
+        else this.#load(process, id, { rewrittenFields, hookedMessages })?.run();
     };
+
+    #cancel(replay: Replay): void {
+        const { calls, results, enumerators } = replay.journal;
+        const [first, ...others] = calls.flatMap((each, call) => {
+            if (each.awaits === undefined) return [];
+            const mayHaveTakenEffect = endCall(each, { flow: replay.id, call });
+            return { call, failure: failure("cancelled", "an operator cancelled the handler", !mayHaveTakenEffect) };
+        });
+        if (!first) return;
+        addOnce(enumerators, needsSharing);
+        results.push({ ...first, after: calls.length, time: host.now(), others });
+        host.log(`${replay.handler.name} was cancelled`);
+        this.#advance(replay);
+    }
 
     #handler(process: number, name: string): Handler {
         const owner = this.classes[process] as Record<string, AsyncMethod>;
@@ -105,7 +153,7 @@ export class Flows {
         replay.sharing?.save();
         if (!replay.isWaiting) return void host.storeDelete(host.flowsStore(), replay.id);
         const { handler, asker, journal } = replay;
-        const waiting: WaitingHandler = { handler: handler.name, asker, journal: JSON.stringify(journal) };
+        const waiting: WaitingHandler = { handler: handler.name, asker, journal: textOf(journal) };
         host.storeSet(host.flowsStore(), replay.id, waiting);
     }
 }

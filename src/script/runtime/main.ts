@@ -1,15 +1,16 @@
 // What a program gets when it imports "tandem". This runs in the engine, before the program's own files.
 import { hashConstants, offerConstants } from "./constants.js";
 import { context, type TableHandle } from "./context.js";
-import { flow, isInFlow } from "./flow.js";
+import { endReceivesWith, flow, isInFlow } from "./flow.js";
 import { Flows } from "./flows.js";
 import { host, type Outline, type TypeMark } from "./host.js";
+import { AbortController, AbortSignal } from "./signals.js";
 import { Store } from "./store.js";
 import { freezeVariables, keepVariables } from "./variables.js";
 
-export { AskError } from "./replay.js";
 export { Store } from "./store.js";
 export { scratch } from "./variables.js";
+export { AskError, Cancelled } from "./waits.js";
 
 const messageHooks: unknown[] = [];
 
@@ -40,6 +41,8 @@ Math.random = (): number => (isInFlow ? flow : context).random();
 for (const own of [flow, context]) host.markAsScratch(own);
 Object.assign(globalThis, {
     console: { log, info: log, warn: log, error: log, debug: log },
+    ...{ AbortController, AbortSignal },
+    __tandemRace: endReceivesWith,
     __tandemKeep: keepVariables,
     __tandemConstants: offerConstants,
 });
@@ -56,7 +59,7 @@ export function start(exported: Record<string, unknown>, outline: Outline): obje
         ...{ classes, context, messageHooks, openStore: Store.open.bind(Store), closeStore: Store.close.bind(Store) },
         ...{ startFlow: flows.start, resumeFlow: flows.resume, rehearseFlow: flows.rehearse },
         ...{ variables, toBigint: BigInt },
-        abandonFlow: flows.abandon,
+        ...{ abandonFlow: flows.abandon, receiveInFlow: flows.receive },
         create: (Class: new () => object): object => new Class(),
     };
 }

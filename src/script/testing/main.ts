@@ -81,6 +81,7 @@ export class TestCluster implements Declared.TestCluster {
     deploy = (module: string, drops: string[] = []): Promise<void> =>
         withModule(module, (file) => this.#ask("deploy", file, drops));
     resume = (process: string, { skip = false } = {}): Promise<void> => this.#ask("resume", process, skip);
+    cancel = (process: string): Promise<boolean> => this.#ask("cancel", process);
     setTable = (name: string, value: object): Promise<void> => this.#ask("setTable", name, stringifyJson(value));
 
     serve(service: string, answer: Service): Promise<void> {

@@ -129,7 +129,12 @@ void print_page(const json::value& listing) {
 void ps(Session& session, const PsOptions& options) {
     const rest::Response response = list_processes(session, options);
     const json::value listing = response.json();
+    if (count_at(listing, "total") == 0) require_in_module(session, options.prefix);
     session.wants_json() ? say_json(response.body) : print_page(listing);
+    require_whole_list(listing);
+}
+
+void require_whole_list(const json::value& listing) {
     if (const std::uint64_t silent = count_at(listing, "silent_shards"); silent > 0) {
         throw std::runtime_error(fmt::format("the list is incomplete: {} did not answer. See `tandem status`",
                                              count_of(silent, "shard", "shards")));

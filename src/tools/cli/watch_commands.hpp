@@ -21,8 +21,12 @@ struct PsOptions {
     std::string after;
     std::uint32_t limit = 50;
     bool parked = false;
+    bool waiting = false;
+    std::string older;  // With `waiting`: an age such as "1h".
 };
 void ps(Session& session, const PsOptions& options);
+// Throws if some shard is missing from the answer.
+void require_whole_list(const boost::json::value& listing);
 
 struct TopOptions {
     std::string prefix;

@@ -77,6 +77,8 @@ std::optional<std::string> JsonCluster::change(const Request& request) {
         deploy(request);
     } else if (request.is("resume")) {
         cluster_->resume(request.text(1), request.at(2).as_bool());
+    } else if (request.is("cancel")) {
+        return to_json(cluster_->cancel(request.text(1)));
     } else if (request.is("setTable")) {
         const schema::Table* const table = running().find_table(request.text(1));
         if (table == nullptr) throw std::runtime_error(schema::explain_unknown_table(running(), request.text(1)));

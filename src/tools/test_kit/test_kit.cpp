@@ -183,6 +183,20 @@ void TestCluster::resume(std::string_view process, bool skip) {
     if (problem) simulation_->fail(fmt::format("{} was not resumed: {}", process, *problem));
 }
 
+bool TestCluster::cancel(std::string_view process) {
+    run_until_saved();
+    bool is_cancelled = false;
+    std::optional<std::string> problem;
+    const request::Cancel cancel{process, ProducerId{++simulation_->commands}};
+    simulation_->ask<answer::Any>(process, cancel, [&](const answer::Any& any) {
+        is_cancelled = std::holds_alternative<answer::Done>(any);
+        if (const auto* refused = std::get_if<answer::Refused>(&any)) problem = refused->detail;
+    });
+    if (problem && problem != nothing_waits)
+        simulation_->fail(fmt::format("{} was not cancelled: {}", process, *problem));
+    return is_cancelled;
+}
+
 void TestCluster::run_until_saved() {
     simulation_->wait("inputs to be saved", [&] { return simulation_->client.unanswered() == 0; });
 }

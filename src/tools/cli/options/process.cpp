@@ -2,6 +2,7 @@
 #include "tools/cli/name_pattern.hpp"
 #include "tools/cli/options/command_line.hpp"
 #include "tools/cli/process_commands.hpp"
+#include "tools/cli/waiting_commands.hpp"
 
 namespace tandem::cli {
 namespace {
@@ -14,6 +15,20 @@ struct ProcessArguments {
     bool follow = false;
     bool all = false;
 };
+
+using ActOnName = void (*)(Session& session, const std::string& name);
+
+// With --all it still needs a prefix, so that no slip can end every process.
+void add_ending(CommandLine& line, ProcessArguments& given, const char* name, const char* summary, ActOnName on_one,
+                ActOnName on_all) {
+    CLI::App& command = line.remote(line.root(), name, summary, [&given, on_one, on_all](Session& session) {
+        if (given.name.empty()) throw std::runtime_error("NAME cannot be empty. With --all, '*' means every process");
+        given.all ? on_all(session, read_prefix(given.name)) : on_one(session, read_process_name(given.name));
+    });
+    command.add_option("NAME", given.name, "The process, such as job/17. With --all, the start of their names")
+        ->required();
+    command.add_flag("--all", given.all, "Every process whose name starts so");
+}
 
 }  // namespace
 
@@ -61,9 +76,9 @@ void add_process_commands(CommandLine& line) {
                                  [&](Session& session) { cli::logs(session, given.name, given.follow); });
     add_process_name(logs, given.name);
     logs.add_flag("-f,--follow", given.follow, "Keep showing new lines");
-    add_process_name(line.remote(line.root(), "kill", "End a process and free its state",
-                                 [&](Session& session) { cli::kill(session, given.name); }),
-                     given.name);
+    add_ending(line, given, "cancel", "Interrupt a process's waiting handlers, and let them clean up", &cli::cancel,
+               &cancel_all);
+    add_ending(line, given, "kill", "End a process and free its state", &cli::kill, &kill_all);
     add_process_name(
         line.remote(line.root(), "erase", "End a process, and remove its data from every box's memory and disk",
                     [&](Session& session) { cli::erase(session, given.name); }),

@@ -1,5 +1,6 @@
 // The options of the commands that watch a cluster.
 #include "tools/cli/options/command_line.hpp"
+#include "tools/cli/waiting_commands.hpp"
 #include "tools/cli/watch_commands.hpp"
 
 namespace tandem::cli {
@@ -26,12 +27,16 @@ void add_watch_commands(CommandLine& line) {
                  })
         .add_flag("--wait", given.wait, "Wait until it is healthy, for up to --timeout");
 
-    CLI::App& ps =
-        line.remote(line.root(), "ps", "List processes", [&](Session& session) { cli::ps(session, given.ps); });
+    CLI::App& ps = line.remote(line.root(), "ps", "List processes", [&](Session& session) {
+        given.ps.waiting ? list_waiting(session, given.ps) : cli::ps(session, given.ps);
+    });
     as_prefix(ps.add_option("PREFIX,--prefix", given.ps.prefix, "Only names that start so, such as meter/"));
-    ps.add_flag("--parked", given.ps.parked, "Only those whose handler failed");
+    CLI::Option* const waiting =
+        ps.add_flag("--waiting", given.ps.waiting, "List the handlers that wait, with what each awaits");
+    ps.add_option("--older", given.ps.older, "Only handlers that began so long ago, such as 1h")->needs(waiting);
+    ps.add_flag("--parked", given.ps.parked, "Only those whose handler failed")->excludes(waiting);
     const CLI::IsMember orders({"name", "busy", "events", "cpu", "memory", "mail"});
-    ps.add_option("--sort", given.ps.sort, "The order")->check(orders)->capture_default_str();
+    ps.add_option("--sort", given.ps.sort, "The order")->check(orders)->excludes(waiting)->capture_default_str();
     ps.add_option("--limit", given.ps.limit, "How many")->check(CLI::Range(1U, most_listed))->capture_default_str();
     ps.add_option("--after", given.ps.after, "The next page: only names after this one");
 

@@ -1,0 +1,68 @@
+// A message for `ctx.receive` can come while the process's handlers wait for something else. It is then kept for the
+// next receive of its type. Those lie among the waiting handlers, under negative keys in the order of their coming.
+import type { WaitingHandler } from "../package/own.js";
+import { host, type Outline, type TypeMark } from "./host.js";
+import type { Journal } from "./journal.js";
+import { findLostField, pack, unpack, type Packed } from "./packed.js";
+import type { Replay } from "./replay.js";
+
+type Kept = Pick<Journal, "message" | "enumerators" | "forms">;
+
+const mostKept = 1000;
+const firstKey = -(2 ** 52);
+
+const labelOf = (name: string): string => `(kept ${name})`;
+export const isKeptMessage = (key: number): boolean => key < 0;
+
+function* keptKeys(): Generator<number> {
+    const store = host.flowsStore();
+    let key = host.storeNext(store, undefined, true, false) as number | undefined;
+    for (; key !== undefined && isKeptMessage(key); key = host.storeNext(store, key, false, false) as typeof key)
+        yield key;
+}
+
+/** Otherwise it refuses the message. */
+export function keepMessage(outline: Outline, type: TypeMark, message: unknown): void {
+    const store = host.flowsStore();
+    const { name = "", enumerators = [], form = "" } = outline.recorded[type] ?? {};
+    const keys = [...keptKeys()];
+    if (keys.length === host.storeSize(store)) {
+        host.refuse(`no handler is waiting for ${name}`);
+    } else if (keys.length >= mostKept) {
+        host.refuse(`the process already keeps ${mostKept} messages that no handler has received yet`);
+    } else {
+        const kept: Kept = { message: pack(message), enumerators, forms: [form] };
+        host.storeSet(store, (keys.at(-1) ?? firstKey) + 1, { handler: labelOf(name), journal: JSON.stringify(kept) });
+    }
+}
+
+export function takeKeptMessage(replay: Replay, type: TypeMark): Packed | undefined {
+    for (const key of keptKeys()) {
+        const { handler, journal } = host.storeGet(host.flowsStore(), key) as WaitingHandler;
+        if (handler !== labelOf(replay.nameOf(type))) continue;
+        host.storeDelete(host.flowsStore(), key);
+        replay.noteType(type);
+        return (JSON.parse(journal) as Kept).message;
+    }
+    return undefined;
+}
+
+/** As for what a journal holds, no deploy converts it. */
+export function rehearseKeptMessage(outline: Outline, process: number, key: number, hookedMessages: string[]): void {
+    const { handler, journal } = host.storeGet(host.flowsStore(), key) as WaitingHandler;
+    const { message, enumerators, forms = [] } = JSON.parse(journal) as Kept;
+    const name = handler.slice("(kept ".length, -1);
+    const strand = (how: string): never =>
+        host.fail(`a ${name} that no handler has received yet would be stranded: ${how}`);
+    const type =
+        outline.processes[process]?.receives.find((each) => outline.recorded[each]?.name === name) ??
+        strand("the class no longer receives it");
+    if (hookedMessages.includes(name) || forms.some((form) => outline.hookedForms.includes(form)))
+        strand("it would miss its hook");
+    const moved = enumerators.find((each) => !outline.recorded[type]?.enumerators.includes(each));
+    if (moved !== undefined) strand(`it needs ${moved}`);
+    const misfit = host.findMisfit(type, unpack(message));
+    if (misfit !== undefined) strand(`it no longer fits: ${misfit.trim()}`);
+    const lost = findLostField(message, pack(host.copy(type, unpack(message))));
+    if (lost !== undefined) strand(`its type no longer has the field ${lost}`);
+}
