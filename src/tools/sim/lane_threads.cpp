@@ -156,6 +156,7 @@ void LaneThread::deliver(Packet packet, Instant at) {
     post(at, [this, from = packet.from, service = packet.service, bytes = std::move(packet.bytes)] {
         if (world().traces(Trace::frames))
             world().trace("b{} from b{}:{}", self_.box, from.box, describe_frames<peer::Any>(unpack_packet(bytes)));
+        bytes_in_turn_ += bytes.size();
         lane_.on_packet(from, bytes, service == Service::log ? Traffic::log : Traffic::bulk);
     });
 }
@@ -169,7 +170,10 @@ void LaneThread::adopt(const MapPtr& map) {
 }
 
 void LaneThread::take_from_gateway(std::string frames) {
-    post_soon([this, frames = std::move(frames)] { lane_.on_gateway_frames(frames); });
+    post_soon([this, frames = std::move(frames)] {
+        bytes_in_turn_ += frames.size();
+        lane_.on_gateway_frames(frames);
+    });
 }
 
 void LaneThread::take_from_node(const NodeThread& node, std::string frames) {
@@ -226,7 +230,18 @@ Instant LaneThread::end_turn() {
     }
     if (world().now() >= watch_nodes_at_) restart_stuck_nodes();
     if (world().now() >= measured_.at + Cores::look_interval) measure_room();
+    pay_for_turn();
     return site_.world_time(lane_.next_turn());
+}
+
+void LaneThread::pay_for_turn() {
+    const NodeCosts& costs = site_.options.node_costs;
+    const Duration work = costs.per_lane_kilobyte * static_cast<std::int64_t>(std::exchange(bytes_in_turn_, 0)) / 1000;
+    if (work == Duration{}) return;
+    site_.machine.finish_work(world().now(), work, costs);
+    const Duration alone = work * 100 / (100 - site_.machine.stolen_percent);
+    awake_ += alone;
+    pause_until(world().now() + alone);
 }
 
 void LaneThread::measure_room() {
@@ -234,7 +249,7 @@ void LaneThread::measure_room() {
     const int count = site_.options.node_costs.cores;
     const Instant now = world().now();
     const Duration busy = machine.booked - count * std::max(machine.cores_free_at - now, Duration{});
-    const auto before = std::exchange(measured_, {now, busy, machine.booked_upkeep});
+    const auto before = std::exchange(measured_, {now, busy, machine.booked_upkeep, awake_});
     const auto all = static_cast<std::uint32_t>(100 * count);
     const auto hundredths = [&](Duration time) {
         return static_cast<std::uint32_t>(std::clamp<std::int64_t>(100 * time / (now - before.at), 0, all));
@@ -264,6 +279,7 @@ void LaneThread::flush() {
     for (const auto outbox : used_outboxes_) {
         const auto [peer, traffic] = outbox->first;
         const Service service = traffic == Traffic::log ? Service::log : Service::bulk;
+        bytes_in_turn_ += outbox->second.size();
         if (!outbox->second.empty())
             site_.network.send({self_, peer, service, std::string(lane_.pack(peer, take_all(outbox->second)))});
     }

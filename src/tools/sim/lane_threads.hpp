@@ -142,6 +142,7 @@ private:
     void flush();
     void restart_stuck_nodes();
     void measure_room();
+    void pay_for_turn();
     NodeThread* start_node();
 
     Buffer& peer_outbox(Endpoint peer, Traffic traffic) override;
@@ -173,6 +174,8 @@ private:
     std::vector<Buffer> node_outboxes_;
     Buffer gateway_outbox_;
     boost::unordered_flat_map<BoxId, Instant> answered_pings_;
+    std::size_t bytes_in_turn_ = 0;
+    Duration awake_{};
     Instant last_turn_;
     Instant watch_nodes_at_;
     // As of the last look at the lane's room.
@@ -180,6 +183,7 @@ private:
         Instant at;
         Duration busy{};
         Duration upkeep{};
+        Duration awake{};
     } measured_;
 };
 

@@ -26,6 +26,7 @@ struct NodeCosts {
     int cores = 1;                  // That all the nodes of a box share.
     Duration per_kilobyte{};        // Of the entries that it runs, replayed ones included.
     Duration per_snapshot_piece{};  // That it loads or saves.
+    Duration per_lane_kilobyte{};   // Of the frames that a lane takes or sends. It goes ahead of the nodes.
 };
 
 struct Options {
