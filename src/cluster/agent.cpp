@@ -11,7 +11,6 @@
 #include "cluster/liveness/roster.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "cluster/map/map_holder.hpp"
-#include "cluster/placement/stand_ins.hpp"
 
 namespace tandem {
 namespace {
@@ -254,9 +253,7 @@ private:
         }
     }
     void on(BoxId from, const agent_frame::Report& report, Instant now) { coordinator_.on_report(from, report, now); }
-    void on(BoxId from, const BoxUsage& usage, Instant now) {
-        if (maps_.newest()) coordinator_.on_usage(from, usage, *maps_.newest(), now);
-    }
+    void on(BoxId from, const BoxUsage& usage, Instant /*now*/) { coordinator_.on_usage(from, usage); }
     void on(BoxId /*from*/, const agent_frame::StuckShards& stuck, Instant now) {
         coordinator_.on_stuck_shards(stuck.shards, now);
     }
@@ -305,7 +302,6 @@ private:
     Instant next_beat_;
     Instant wake_;  // When the shell was asked to call again. A much later call shows that this box was stalled.
     std::size_t scout_;
-    std::uint64_t usages_in_outage_ = 0;
     bool lacked_room_ = false;
     std::optional<Instant> lacks_module_since_;
 };
@@ -329,15 +325,10 @@ void Agent::on_lane_report(LaneId lane, LaneReport report, Instant now) {
 }
 
 void Agent::on_usage(const BoxUsage& usage) {
-    const MapPtr& map = newest();
-    if (!map) return;
-    parts_->usages_in_outage_ = may_need_stand_ins(*map) ? parts_->usages_in_outage_ + 1 : 0;
-    const bool has_rates = parts_->usages_in_outage_ > 2;  // Earlier ones may count from before the take-overs.
+    if (!newest()) return;
     // A shard may need a joiner with room in the moment of a death.
-    const bool tells_room = std::exchange(parts_->lacked_room_, usage.lacks_room) || usage.lacks_room;
-    if (!has_rates && !tells_room) return;
-    for (const BoxId box : parts_->coordinators_)
-        parts_->post_.send(box, has_rates ? usage : BoxUsage{usage.lacks_room});
+    if (!std::exchange(parts_->lacked_room_, usage.lacks_room) && !usage.lacks_room) return;
+    for (const BoxId box : parts_->coordinators_) parts_->post_.send(box, usage);
 }
 
 void Agent::on_modules(bool has_enough, Instant now) {

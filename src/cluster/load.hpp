@@ -39,14 +39,14 @@ struct LoadFigures {
     StateFigures state;
 };
 
-// What the coordinator needs in order to share out the work of boxes that are down.
+// What the coordinator needs in order to place copies for boxes that are down.
 struct BoxUsage {
     struct Rate {
         ShardId shard = 0;
         std::uint64_t events_per_second = 0;
     };
     bool lacks_room = false;  // For copies beyond its own share.
-    std::vector<Rate> rates;  // Of the shards that it leads.
+    std::vector<Rate> rates;  // Only 0.6.1 sends any, and only it reads them.
 };
 
 }  // namespace tandem

@@ -18,31 +18,62 @@ struct Cores {
     std::uint32_t stolen = 0;  // By other tenants of the hardware.
     std::uint32_t upkeep = 0;  // Spent on loading, replaying and saving copies, which can give way.
 
-    // What urgent work could still have. An idle core would be stolen from as the busy ones are.
-    [[nodiscard]] std::uint32_t spare() const {
-        const std::uint64_t wanted = std::max({all - std::min(idle, all), all / 2, stolen, 1U});
-        return static_cast<std::uint32_t>(std::min(idle + upkeep, all) * (wanted - stolen) / wanted);
+    // Of the time that the box asks for. One that asks for little is not judged by so small a sample.
+    [[nodiscard]] std::uint32_t theft_percent() const {
+        return 100 * stolen / std::max({all - std::min(idle, all), all / 2, stolen, 1U});
     }
+    // What urgent work could still have. An idle core would be stolen from as the busy ones are.
+    [[nodiscard]] std::uint32_t spare() const { return std::min(idle + upkeep, all) * (100 - theft_percent()) / 100; }
     [[nodiscard]] std::uint32_t percent(std::uint32_t part) const { return 100 * part / std::max(all, 1U); }
 };
 
 enum class Shortage : std::uint8_t { none, cores, links };
 
+// The shares of the time in which a lane's thread did not sleep.
+struct LaneTime {
+    std::uint32_t running_percent = 0;
+    std::uint32_t waiting_percent = 0;  // It was ready to run, and had no core.
+};
+
 // As one lane sees it, over the last few looks. A single stall or burst does not show in it.
 struct Room {
     static constexpr Duration long_delay = std::chrono::milliseconds(40);
+    static constexpr int ample = 50;  // More room than this makes no difference.
 
     Cores cores;
-    std::uint32_t waiting_percent = 0;  // Of the time, the lane was ready to run and had no core.
-    Duration lane_delay{};              // How late its turns come.
-    Duration link_delay{};              // How late more than two thirds of its links are.
+    LaneTime lane;
+    Duration lane_delay{};  // How late its turns come.
+    Duration link_delay{};  // How late more than two thirds of its links are.
 
+    // Of the box's cores or of the lane's thread, whichever has less.
+    [[nodiscard]] int spare_percent() const {
+        const std::uint32_t awake = std::min(lane.running_percent + lane.waiting_percent, 100U);
+        return static_cast<int>(std::min(cores.percent(cores.spare()), 100 - awake));
+    }
+    [[nodiscard]] bool is_late() const { return std::max(lane_delay, link_delay) >= long_delay; }
+    [[nodiscard]] bool loses_cores() const { return cores.percent(cores.stolen) >= 25 || lane.waiting_percent >= 40; }
     [[nodiscard]] Shortage shortage() const {
-        const bool lacks_cores = cores.percent(cores.spare()) < 12 || cores.percent(cores.stolen) >= 25;
-        if (lacks_cores || waiting_percent >= 40 || lane_delay >= long_delay) return Shortage::cores;
+        if (spare_percent() < 12 || loses_cores() || lane_delay >= long_delay) return Shortage::cores;
         return link_delay >= long_delay ? Shortage::links : Shortage::none;
     }
     [[nodiscard]] bool is_short() const { return shortage() != Shortage::none; }
+
+    // One figure by which to compare boxes, from -25 to `ample`. It is the spare percentage, less what delays work
+    // even beside a spare core. Moving work away gives a box no stolen core back, so that part cannot swing.
+    [[nodiscard]] int ease() const {
+        const auto taken = static_cast<int>(std::min(cores.theft_percent() + lane.waiting_percent, 100U));
+        const Duration delay = std::clamp(std::max(lane_delay, link_delay), long_delay / 2, 2 * long_delay);
+        const auto for_delay = static_cast<int>(80 * (delay - long_delay / 2) / long_delay);
+        return std::max(std::min(spare_percent(), ample) - taken / 2 - for_delay, -ample / 2);
+    }
+};
+
+// The primaries that a lane has handed over for room, by cause.
+struct Moves {
+    std::uint64_t for_cores = 0;
+    std::uint64_t for_links = 0;
+    std::uint64_t for_a_node = 0;   // The shard's inputs waited for it, though the box may have had idle cores.
+    std::uint64_t to_even_out = 0;  // The shard's home was down.
 };
 
 }  // namespace tandem

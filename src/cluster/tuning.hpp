@@ -33,9 +33,6 @@ struct ClusterTuning {
     Duration move_gap = Ms(100);         // Between rounds of moves.
     std::size_t moves_per_box = 2;       // How many moves may copy to one box, or from one, at a time.
     std::size_t scatter_width = 6;       // With how many others a box shares shards, at most.
-
-    // A stand-in must be left with so many fewer events a second than the box that it relieves had.
-    std::uint64_t rate_worth_a_hand_over = 500;
 };
 
 }  // namespace tandem

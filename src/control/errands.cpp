@@ -223,13 +223,8 @@ LoadFigures Errands::own_load() {
 }
 
 BoxUsage Errands::usage() {
-    BoxUsage usage;
-    for (const ShardLoad& shard : own_load().shards) {
-        if (shard.is_led) usage.rates.push_back({shard.shard, shard.events_per_second});
-    }
     const std::lock_guard lock(own_mutex_);
-    usage.lacks_room = own_.machine.lacks_room();
-    return usage;
+    return {.lacks_room = own_.machine.lacks_room()};
 }
 
 void Errands::answer_figures(BoxId asker, std::uint64_t round) {

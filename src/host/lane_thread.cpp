@@ -368,11 +368,14 @@ void LaneThread::measure_room() {
     static_assert(LoadMeter::interval == Cores::look_interval);
     const work::By<work::Task>& task_us = nodes_.read_task_us();
     const Duration upkeep(task_us[work::Task::loading] + task_us[work::Task::replaying] + task_us[work::Task::saving]);
-    const auto waited = os::times_of_thread(::gettid()).value_or(os::ThreadTimes{}).waited_for_a_core;
-    const auto before = std::exchange(measured_, {now_, waited, upkeep});
+    const os::ThreadTimes times = os::times_of_thread(::gettid()).value_or(measured_.times);
+    const auto before = std::exchange(measured_, {now_, times, upkeep});
+    const auto percent = [&](std::chrono::nanoseconds time) {
+        return static_cast<std::uint32_t>(std::clamp<std::int64_t>(100 * time / (now_ - before.at), 0, 100));
+    };
     core_watch_.add_upkeep(upkeep - before.upkeep);
-    const auto waiting_percent = 100 * (waited - before.waited_for_a_core) / (now_ - before.at);
-    lane_.on_cores(core_watch_.latest(), static_cast<std::uint32_t>(std::clamp<std::int64_t>(waiting_percent, 0, 100)));
+    lane_.on_cores(core_watch_.latest(), {percent(times.ran - before.times.ran),
+                                          percent(times.waited_for_a_core - before.times.waited_for_a_core)});
 }
 
 void LaneThread::report() {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/os/mailbox.hpp"
+#include "base/os/thread_times.hpp"
 #include "control/control.hpp"
 #include "control/load_meter.hpp"
 #include "gateway/gateway.hpp"
@@ -126,7 +127,7 @@ private:
     // As of the last look at the lane's room.
     struct {
         Instant at;
-        std::chrono::nanoseconds waited_for_a_core{};
+        os::ThreadTimes times;
         Duration upkeep{};
     } measured_;
     Traffic polling_ = Traffic::log;  // Which links are being read.

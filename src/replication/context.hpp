@@ -19,8 +19,8 @@
 #include "replication/arrivals.hpp"
 #include "replication/channels/relays.hpp"
 #include "replication/committed_time.hpp"
+#include "replication/election/relief.hpp"
 #include "replication/frames.hpp"
-#include "replication/headroom.hpp"
 #include "replication/link_pace.hpp"
 #include "replication/log/snapshot_line.hpp"
 #include "replication/own_links.hpp"
@@ -107,7 +107,8 @@ struct LaneContext {
         if (!heartbeat) return;
         if (peers.is_partner(to)) heartbeat->disk = own_disk.age_to_tell(to.box);
         put_counted(outbox, *heartbeat);
-        if (peers.is_partner(to) && map->protocol >= since::reported_room) put_counted(outbox, rooms.own());
+        if (peers.is_partner(to) && map->protocol >= since::reported_room && rooms.take_turn_to_tell(to.box))
+            put_counted(outbox, rooms.own());
         if (own_links.are_mostly_bad()) put_counted(outbox, peer::BadLinks{});
         if (tells_of_full_disk && peers.is_partner(to)) put_counted(outbox, peer::DiskIsFull{});
         if (peers.is_partner(to) && own_links.take_turn_to_pad(to.box))
@@ -169,8 +170,8 @@ struct LaneContext {
     OwnLinks own_links{*this};
     CommittedTime committed_time;
     Rooms rooms;
-    Headroom headroom;
     Leeway leeway{tuning};
+    Relief relief{*this};
     std::vector<LinkPace> link_paces;  // By box.
     std::vector<Instant> node_heard_at;
     std::vector<std::size_t> holding_primaries;  // By node: those at which inputs waited at the last sweep.

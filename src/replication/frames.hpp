@@ -316,7 +316,7 @@ struct Packed {
     ByteView frames;
 };
 
-// Follows each heartbeat to a partner, from `since::reported_room` on.
+// Follows a heartbeat to each partner after each look, from `since::reported_room` on.
 using tandem::Room;
 
 using Any =

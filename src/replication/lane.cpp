@@ -48,7 +48,7 @@ Lane::~Lane() = default;
 void Lane::begin_turn(Instant now, ClockReading clock) {
     if (const Duration late = now - expected_at_; late > lane_.peers.longest_rest()) {
         lane_.peers.excuse(late, now);
-        lane_.rooms.on_late_turn(late);
+        lane_.rooms.on_late_turn(late - lane_.peers.longest_rest());
         if (late > 4 * lane_.tuning.sweep_interval) lane_.awake_since = now;
         if (late > lane_.peers.longest_rest() + lane_.tuning.heartbeat) doubt_leads();
     }
@@ -86,12 +86,11 @@ void Lane::sweep() {
     lane_.own_disk.ask_if_due();
     lane_.is_catching_up = std::ranges::any_of(memberships_, &Membership::is_catching_up);
     const std::vector<bool> late = find_late_nodes(memberships_, lane_.figures.nodes.size(), lane_.tuning.lag_of_many);
-    lane_.headroom.judge(late, lane_.now);
     std::ranges::fill(lane_.holding_primaries, 0);
     for (const Membership* each : memberships_)
         lane_.holding_primaries[each->replica.node()] += each->primary && each->primary->holds_inputs() ? 1 : 0;
     const auto pushes_back = [](const Membership* each) { return each->primary && each->primary->pushes_back(); };
-    if (lane_.peers.is_strained() || std::ranges::count(late, true) > 0 ||
+    if (lane_.rooms.own().is_late() || std::ranges::count(late, true) > 0 ||
         std::ranges::any_of(memberships_, pushes_back))
         lane_.pressed_until = lane_.now + pressure_lingers;
     const Room room = lane_.rooms.own();
@@ -103,6 +102,7 @@ void Lane::sweep() {
         membership->replica.mark_for_replays();
         if (membership->primary) touch(membership->replica.shard());
     }
+    lane_.relief.sweep(memberships_);
     pace_waking(lane_, memberships_);
     if (beat_ == Duration{}) ship_batches();
     lane_.store.read_at_leisure(!was_unsettled_ && std::ranges::none_of(memberships_, &Membership::awaits_its_disk));

@@ -59,8 +59,8 @@ public:
     ByteView pack(Endpoint to, ByteView outbox);
     // Before each packet, from a shell whose turns take time.
     void note_packet_time(Instant now) { lane_.last_packet_at = now; }
-    // About every Cores::look_interval. For so many percent of that time, the lane was ready to run and had no core.
-    void on_cores(const Cores& cores, std::uint32_t waiting_percent) { lane_.rooms.on_cores(cores, waiting_percent); }
+    // About every Cores::look_interval.
+    void on_cores(const Cores& cores, LaneTime time) { lane_.rooms.on_cores(cores, time); }
     void on_gateway_frames(ByteView frames);
     // Returns the start of a frame that has not arrived whole. With `owner`, a long transcript is kept where it is.
     ByteView on_node_frames(ByteView frames, std::shared_ptr<const Buffer> owner = nullptr);
@@ -86,6 +86,7 @@ public:
     }
     [[nodiscard]] bool is_loading() const;
     [[nodiscard]] const Room& room() const { return lane_.rooms.own(); }
+    [[nodiscard]] const Moves& moves() const { return lane_.relief.moves(); }
     // The lanes with which this one shares a shard.
     [[nodiscard]] const std::vector<Endpoint>& partners() const { return lane_.peers.partners(); }
     // Some shard has only just lost its primary, so every delay of a turn is a client's wait.

@@ -237,7 +237,7 @@ Duration Membership::wait_before_claiming() const {
     const BoxId self = lane_.self.box;
     const std::optional<BoxId> successor = voter_.successor();
     if (successor == self) return {};
-    const auto rank = [&](BoxId box) { return rank_as_successor(*lane_.map, replica.shard(), box); };
+    const auto rank = [&](BoxId box) { return rank_as_successor(lane_, replica.shard(), box); };
     auto turns = std::ranges::count_if(plan().members(), [&](const Member& member) {
         return rank(member.box) < rank(self) && member.box != voter_.leader() && is_to_execute(member.box) &&
                (member.complete || plan().complete_count() == 0) && !lane_.peers.misses(member.box, lane_.now);
@@ -274,12 +274,10 @@ void Membership::tend_primary() {
         return;
     }
     const Duration settle = voter_.backoff() * lane_.tuning.settle;
-    const bool is_short = primary->starved_for() >= settle || lane_.peers.is_strained();
-    const auto successor = due_successor(lane_, replica, primary->replicator(), settle, is_short);
+    const auto successor = due_successor(lane_, replica, primary->replicator(), settle);
     if (successor && !new_epoch_) {
         TANDEM_RARE("a primary hands over");
         lane_.hand_home_at = lane_.now + hand_home_gap;
-        if (is_short) lane_.headroom.on_shed(replica.node(), lane_.now);
         resign(successor);
     }
 }
@@ -340,6 +338,11 @@ void Membership::resign(std::optional<BoxId> successor) {
     step_down();
     voter_.on(resign);
     lane_.has_election = true;
+}
+
+bool Membership::leads_steadily() const {
+    return primary && !claim_ && !was_refused_ && epoch_of(primary->term()) == plan().epoch &&
+           primary->replicator().term_has_committed() && !replica.fault();
 }
 
 void Membership::hand_over_to(BoxId successor) {

@@ -38,6 +38,9 @@ public:
 
     // Claims, hands over or steps down, as is due. True while the shard has no settled primary, as this box sees it.
     bool tend_role();
+    // It is the primary, and no change of term or verdict is under way.
+    [[nodiscard]] bool leads_steadily() const;
+    [[nodiscard]] int backoff() const { return voter_.backoff(); }
     // Only as the primary.
     void hand_over_to(BoxId successor);
     void sweep();

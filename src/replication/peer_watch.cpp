@@ -21,10 +21,6 @@ constexpr Duration greatest_distance = 100ms;
 constexpr Duration longest_stall_waited_out = 300ms;  // A longer one costs clients more than a take-over does.
 constexpr Duration longest_queue = 500ms;
 constexpr int delay_for_each_stall = 3;  // A link that moves may be so many times later than one that stands.
-constexpr Duration straining_delay = 50ms;
-constexpr Duration strain_memory = 2s;
-constexpr Duration strain_that_counts = 500ms;
-constexpr Duration most_strain = 750ms;  // It fades before a hand-over is due, so that one long pause causes none.
 
 }  // namespace
 
@@ -79,7 +75,6 @@ void PeerWatch::watch(std::vector<Endpoint>& list, std::vector<Endpoint> fresh, 
 }
 
 void PeerWatch::excuse(Duration own_stall, Instant now) {
-    if (own_stall > tuning_.least_patience && !partners_.empty()) strain_ = std::min(strain_ + own_stall, most_strain);
     for (Peer& peer : peers_) {
         for (Instant* time : {&peer.heard_at, &peer.echoed, &peer.asked_at}) *time = std::min(now, *time + own_stall);
         if (peer.is_partner && ports_.answered_ping(peer.endpoint.box) < peer.unanswered_since)
@@ -321,10 +316,6 @@ Duration PeerWatch::patience_with(BoxId box, int factor) const {
     return zone.silence >= zone.patience ? std::min(patience, zone.patience) : patience;
 }
 
-bool PeerWatch::is_strained() const {
-    return strain_ > strain_that_counts;
-}
-
 bool PeerWatch::misses(BoxId box, Instant now, Duration patience) const {
     if (box == self_.box) return false;
     const Peer& peer = of(box);
@@ -354,7 +345,6 @@ void PeerWatch::sweep(const Map& map, Instant now) {
         if (peer.owes && !peer.is_watched()) overdue_.push_back(peer.endpoint);
     }
     weigh_patience(now);
-    weigh_strain(map, now);
 }
 
 // For lanes that are late while their boxes answer, the middle partner decides, so that a sick one earns no patience.
@@ -371,15 +361,6 @@ void PeerWatch::weigh_patience(Instant now) {
     patience_ = std::clamp(2 * *middle, tuning_.least_patience, longest_patience);
     for (Zone& zone : zones_)
         zone.patience = std::max({tuning_.least_patience, patience_ / 4, 2 * zone.silences.longest(now)});
-}
-
-void PeerWatch::weigh_strain(const Map& map, Instant now) {
-    strain_ -= strain_ * tuning_.sweep_interval.count() / strain_memory.count();
-    const auto late = std::ranges::count_if(partners_, [&](Endpoint partner) {
-        return map.boxes[partner.box].serves() && delay_of(of(partner), now) > straining_delay;
-    });
-    // A lost zone has up to half of the partners.
-    if (3 * late > 2 * std::ssize(partners_)) strain_ = std::min(strain_ + tuning_.sweep_interval, most_strain);
 }
 
 // A lost zone has up to half of the partners.

@@ -66,8 +66,6 @@ public:
     [[nodiscard]] Duration patience() const { return patience_; }
     // The factor does not apply while its whole zone is silent.
     [[nodiscard]] Duration patience_with(BoxId box, int factor = 1) const;
-    // This lane, or most of its links, have been late for a good part of the last second. Others see one late partner.
-    [[nodiscard]] bool is_strained() const;
     // More than two thirds of the links to partners are at least this late, so the cause is likely to be here.
     [[nodiscard]] Duration delay_of_most_links(const Map& map, Instant now) const;
     [[nodiscard]] std::uint64_t map_version_of(BoxId box) const { return of(box).map_version; }
@@ -142,7 +140,6 @@ private:
     void follow_zones(const Map& map);
     void look_at_zones(Instant now);
     void weigh_patience(Instant now);
-    void weigh_strain(const Map& map, Instant now);
     [[nodiscard]] Duration delay_of(const Peer& peer, Instant now) const;
     [[nodiscard]] Duration stall_of(const Peer& peer, Instant now) const;
     [[nodiscard]] Instant next_ping(const Peer& peer) const;
@@ -160,7 +157,6 @@ private:
     std::vector<Endpoint> overdue_;  // Other lanes that owe an echo.
     std::vector<Zone> zones_;
     StallMemory absences_{StallMemory::of_any_box};
-    Duration strain_{};
     Instant worked_at_;
     bool has_stalled_link_ = false;  // Now or lately.
     Duration beat_{};

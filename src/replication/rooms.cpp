@@ -6,9 +6,10 @@ namespace tandem {
 
 // The kernel counts cores in hundredths of a second, so they take the middle one of three looks. A delay counts only if
 // every look has it, since a stall that is over is no reason to move anything.
-void Rooms::on_cores(const Cores& cores, std::uint32_t waiting_percent) {
+void Rooms::on_cores(const Cores& cores, LaneTime lane) {
+    informed_.clear();
     look_.cores = cores;
-    look_.waiting_percent = waiting_percent;
+    look_.lane = lane;
     std::shift_right(looks_.begin(), looks_.end(), 1);
     looks_.front() = std::exchange(look_, {});
     const auto middle = [&](auto figure) {
@@ -20,14 +21,15 @@ void Rooms::on_cores(const Cores& cores, std::uint32_t waiting_percent) {
                       .idle = middle([](const Room& look) { return look.cores.idle; }),
                       .stolen = middle([](const Room& look) { return look.cores.stolen; }),
                       .upkeep = middle([](const Room& look) { return look.cores.upkeep; })},
-            .waiting_percent = middle([](const Room& look) { return look.waiting_percent; }),
+            .lane = {middle([](const Room& look) { return look.lane.running_percent; }),
+                     middle([](const Room& look) { return look.lane.waiting_percent; })},
             .lane_delay = std::ranges::min(looks_, {}, &Room::lane_delay).lane_delay,
             .link_delay = std::ranges::min(looks_, {}, &Room::link_delay).link_delay};
 }
 
-Room Rooms::of(BoxId partner) const {
+const Room* Rooms::of(BoxId partner) const {
     const auto told = told_.find(partner);
-    return told == told_.end() ? Room{} : told->second;
+    return told == told_.end() ? nullptr : &told->second;
 }
 
 }  // namespace tandem

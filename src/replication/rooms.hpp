@@ -3,6 +3,7 @@
 
 #include <array>
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 
 #include "cluster/room.hpp"
 
@@ -11,19 +12,22 @@ namespace tandem {
 class Rooms {
 public:
     // From the shell, about every Cores::look_interval. It ends a look.
-    void on_cores(const Cores& cores, std::uint32_t waiting_percent);
+    void on_cores(const Cores& cores, LaneTime lane);
     void on_late_turn(Duration late) { look_.lane_delay = std::max(look_.lane_delay, late); }
     void on_link_delay(Duration delay) { look_.link_delay = std::max(look_.link_delay, delay); }
     void on_told(BoxId partner, const Room& room) { told_[partner] = room; }
+    // Once after each look.
+    bool take_turn_to_tell(BoxId partner) { return informed_.insert(partner).second; }
 
     [[nodiscard]] const Room& own() const { return own_; }
-    // As that partner's lane last said. One that has said nothing counts as idle.
-    [[nodiscard]] Room of(BoxId partner) const;
+    // As that partner's lane last said. Null if it has said nothing, as before `since::reported_room`.
+    [[nodiscard]] const Room* of(BoxId partner) const;
 
 private:
     Room look_;
     std::array<Room, 4> looks_;  // The latest first.
     Room own_;
+    boost::container::flat_set<BoxId> informed_;
     boost::container::flat_map<BoxId, Room> told_;
 };
 

@@ -251,37 +251,5 @@ TEST(FarSites, ACommitWaitsOnlyForTheNearerOfTheOtherTwo) {
     }
 }
 
-TEST(StandIns, ShareADeadBoxsBusyPrimariesByLoadUntilItReturns) {
-    const ExpectRarePath rare_path("map: a shard gets a stand-in for its home");
-    Options options = with_spares(2, with_boxes(5));
-    options.shards = 40;
-    options.cluster_tuning.rate_worth_a_hand_over = 30;
-    Story story(options, {.cells = 400});
-    Cluster& cluster = story.cluster;
-    // Two busy shards of the first box have the same successor.
-    std::map<ShardId, std::string> cells;
-    for (std::size_t cell = 0; cell < 400; ++cell) {
-        const ShardPlan& plan = cluster.plan_of(cell_name(cell));
-        if (plan.home == 0 && plan.members()[1].box == 1) cells[cluster.shard_of(cell_name(cell))] = cell_name(cell);
-    }
-    ASSERT_EQ(cells.size(), 2);
-    const auto primaries_after = [&](Duration length) {
-        for (; length > 0ms; length -= 20ms) {
-            for (const auto& [shard, cell] : cells) story.workload.send(story.workload.client(1), cell);
-            cluster.run_for(20ms);
-        }
-        return std::set{cluster.primary_of(cells.begin()->second), cluster.primary_of(cells.rbegin()->second)};
-    };
-    primaries_after(500ms);
-    cluster.power_off(0);
-    EXPECT_THAT(primaries_after(1s), testing::ElementsAre(1));
-    const auto shared_out = primaries_after(4s);
-    EXPECT_EQ(shared_out.size(), 2);
-    EXPECT_EQ(primaries_after(4s), shared_out);
-    cluster.start(0);
-    EXPECT_THAT(primaries_after(5s), testing::ElementsAre(0));
-    EXPECT_LT(story.finish(), 150ms);
-}
-
 }  // namespace
 }  // namespace tandem::sim

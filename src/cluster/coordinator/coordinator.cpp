@@ -10,7 +10,6 @@
 #include "cluster/placement/box_planner.hpp"
 #include "cluster/placement/shard_planner.hpp"
 #include "cluster/placement/split_planner.hpp"
-#include "cluster/placement/stand_ins.hpp"
 
 namespace tandem {
 namespace {
@@ -84,10 +83,6 @@ void Coordinator::on_new_map(const Map* before, const Map& map, Instant now) {
     if (!requests_.empty()) swapped_ = now;
     work_since_ = far_ahead;
     diagnosis_.on_new_map(before, map, now);
-    const auto lead_of = [](const ShardPlan& plan) { return std::pair(plan.home, plan.primary()); };
-    if (before == nullptr || before->failovers != map.failovers ||
-        !std::ranges::equal(before->shards, map.shards, {}, lead_of, lead_of))
-        usage_.doubt_rates(now);
     due_ = now;
 }
 
@@ -169,11 +164,7 @@ void Coordinator::plan_shards(Draft& draft, const std::vector<Condition>& condit
     }
     for (const ShardId shard : diagnosis_.stuck_shards()) planner.reinforce(shard);
     const bool may_move = leads && has_homes && now - moved_ >= config_.tuning.move_gap;
-    if (may_move && draft.map().failovers == draft.base().failovers) {
-        planner.move_some();
-        if (may_need_stand_ins(draft.map()) && usage_.has_sound_rates(draft.map()))
-            choose_stand_ins(draft, planner, usage_.rates(), config_.tuning);
-    }
+    if (may_move && draft.map().failovers == draft.base().failovers) planner.move_some();
     if (leads && has_homes) plan_splits(draft);
 }
 

@@ -20,9 +20,7 @@ public:
     Coordinator(const AgentConfig& config, const Roster& roster, Post& post, AgentShell& shell, Instant now);
 
     void on_report(BoxId from, agent_frame::Report report, Instant now);
-    void on_usage(BoxId from, const BoxUsage& usage, const Map& map, Instant now) {
-        usage_.take(from, usage, map, now);
-    }
+    void on_usage(BoxId from, const BoxUsage& usage) { usage_.take(from, usage); }
     void on_link_broke(BoxId box, Instant now) { diagnosis_.note_reset(box, now); }
     void on_stuck_shards(const std::vector<ShardId>& shards, Instant now) { diagnosis_.take_stuck(shards, now); }
     void on_request(BoxId from, const agent_frame::RequestChange& request, Instant now);

@@ -114,19 +114,6 @@ Members ShardPlanner::target_of(ShardId shard) const {
     return target;
 }
 
-std::vector<BoxId> ShardPlanner::possible_stand_ins(ShardId shard) const {
-    const Map& map = draft_.map();
-    std::vector<BoxId> boxes;
-    if (!map.shards[shard].is_placed() || map.is_being_born(shard) || box(home_of(shard)).state != BoxState::down)
-        return boxes;
-    for (const Member& wanted : target_of(shard) | std::views::take(map.executing_per_shard())) {
-        const Member* const member = map.shards[shard].find(wanted.box);
-        if (member != nullptr && member->complete && fit_[wanted.box] && map.executes(shard, wanted.box))
-            boxes.push_back(wanted.box);
-    }
-    return boxes;
-}
-
 // A draining box is taken only if there is no other.
 void ShardPlanner::add_joiners(ShardId shard, Members& members, std::size_t wanted) const {
     fill(shard, members, wanted, [&](BoxId id) { return fit_[id] && box(id).state == BoxState::up; });
@@ -326,9 +313,7 @@ void ShardPlanner::move(ShardId shard, std::vector<std::size_t>& copying) {
     ShardPlan plan = draft_.map().shards[shard];
     const Members target = target_of(shard);
     if (target.size() < copies_per_shard) return;
-    const bool keeps_stand_in =
-        plan.home != home_of(shard) && std::ranges::count(possible_stand_ins(shard), plan.home) > 0;
-    if (!keeps_stand_in) plan.home = home_of(shard);
+    plan.home = home_of(shard);
     const bool is_full = plan.members().size() >= draft_.map().members_per_shard();
     std::erase_if(plan.former,
                   [&](BoxId id) { return box(id).state != BoxState::down || (is_full && !is_its_zone_returning(id)); });

@@ -26,8 +26,6 @@ public:
     void reinforce(ShardId shard);
     // One paced round of moves towards the placement. Three complete copies stay throughout each.
     void move_some();
-    // The members that execute the shard and will go on doing so. None unless its home is down.
-    [[nodiscard]] std::vector<BoxId> possible_stand_ins(ShardId shard) const;
 
 private:
     [[nodiscard]] const Box& box(BoxId id) const { return draft_.map().boxes[id]; }

@@ -7,20 +7,12 @@ namespace {
 
 using Follower = Replicator::Follower;
 
-// A backup that has yet to hear of a verdict is about to be loaded again too.
-bool can_lead(const LaneContext& lane, const Replica& replica, const Follower& follower) {
-    return follower.readiness == peer::Readiness::ready && follower.unbroken &&
-           follower.knows_committed >= replica.latest_verdict() && !lane.peers.misses(follower.box, lane.now) &&
-           lane.plan_of(replica.shard()).find(follower.box) != nullptr &&
-           lane.map->boxes[follower.box].state == BoxState::up && !lane.own_links.has_bad_links(follower.box);
-}
-
 template <class Suits>
 std::optional<BoxId> best_of(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
                              Suits&& suits) {
     const auto rank = [&](const Follower& follower) {
         return std::tuple(follower.differs, follower.held < replica.log().committed(),
-                          rank_as_successor(*lane.map, replica.shard(), follower.box));
+                          rank_as_successor(lane, replica.shard(), follower.box));
     };
     const Follower* best = nullptr;
     for (const Follower& follower : replicator.followers()) {
@@ -32,11 +24,24 @@ std::optional<BoxId> best_of(const LaneContext& lane, const Replica& replica, co
 
 }  // namespace
 
-std::pair<bool, std::uint64_t> rank_as_successor(const Map& map, ShardId shard, BoxId box) {
+// A backup that has yet to hear of a verdict is about to be loaded again too.
+bool can_lead(const LaneContext& lane, const Replica& replica, const Follower& follower) {
+    return follower.readiness == peer::Readiness::ready && follower.unbroken &&
+           follower.knows_committed >= replica.latest_verdict() && !lane.peers.misses(follower.box, lane.now) &&
+           lane.plan_of(replica.shard()).find(follower.box) != nullptr &&
+           lane.map->boxes[follower.box].state == BoxState::up && !lane.own_links.has_bad_links(follower.box);
+}
+
+std::tuple<bool, bool, std::uint64_t> rank_as_successor(const LaneContext& lane, ShardId shard, BoxId box) {
+    const Map& map = *lane.map;
     const Members& members = map.shards[shard].members();
     const auto place = static_cast<std::uint64_t>(std::ranges::find(members, box, &Member::box) - members.begin());
+    // A box goes by its own room only where the others know it, or two would take the same turn.
+    const Room* const room =
+        box == lane.self.box && map.protocol >= since::reported_room ? &lane.rooms.own() : lane.rooms.of(box);
     // Only with two spares does the placement vary the order of the members (cluster/placement/placement.hpp).
-    return {box != map.shards[shard].home, map.spares == most_spares ? place : mix(shard, box)};
+    return {room != nullptr && room->is_short(), box != map.shards[shard].home,
+            map.spares == most_spares ? place : mix(shard, box)};
 }
 
 std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator) {
@@ -44,7 +49,7 @@ std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& repl
 }
 
 std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
-                                   Duration settle, bool is_short) {
+                                   Duration settle) {
     if (!replicator.term_has_committed() || replica.fault()) return std::nullopt;
     if (replica.state() == Replica::State::reading || replica.awaits_half() || lane.shuns_the_lead())
         return best_successor(lane, replica, replicator);
@@ -59,17 +64,16 @@ std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& repli
         return best_of(lane, replica, replicator,
                        [&](const Follower& follower) { return follower.executed > replica.executed(); });
     }
-    if (replica.is_node_silent() && !lane.headroom.is_overworked()) {
+    if (replica.is_node_silent() && lane.rooms.own().shortage() != Shortage::cores) {
         return best_of(lane, replica, replicator, [&](const Follower& follower) {
             return follower.executed > replica.executed() &&
                    (lane.now - follower.steady_since >= settle || replica.lag() > lane.tuning.lag_that_slows);
         });
     }
     if (lane.now < lane.hand_home_at) return std::nullopt;
-    const bool sheds = is_short && lane.headroom.may_shed(lane.now);
     return best_of(lane, replica, replicator, [&](const Follower& follower) {
-        return (sheds || follower.box == lane.plan_of(replica.shard()).home) && !follower.differs &&
-               lane.now - follower.steady_since >= settle;
+        return follower.box == lane.plan_of(replica.shard()).home && !follower.differs &&
+               !lane.relief.is_worse_off(follower.box) && lane.now - follower.steady_since >= settle;
     });
 }
 

@@ -10,7 +10,6 @@ namespace {
 constexpr std::array kinds_of_input{RequestKind::light_input, RequestKind::input};
 // A gateway whose inputs keep waiting is granted what the shard takes from it in this time.
 constexpr Duration credit_period = std::chrono::milliseconds(100);
-constexpr Duration starving_lingers = std::chrono::milliseconds(500);
 constexpr std::uint32_t always_held = 256;  // So many inputs of a gateway may wait, however little credit it has.
 
 }  // namespace
@@ -97,23 +96,16 @@ void Admission::on_executed(LogIndex through, Duration took, Instant held_until)
         }
         is_late |= lane_.now - std::max(at, held_until) > lane_.tuning.input_work;
     }
-    if (is_late) late_at_ = lane_.now;
     allowance_.on_run(run, took, share_of_node(), !is_late && !is_holding());
 }
 
-void Admission::sweep(bool holds_acknowledgements, bool do_messages_wait) {
+void Admission::sweep(bool holds_acknowledgements) {
     light_since_sweep_ = 0;
     const bool ends_period = lane_.now >= period_ends_;
     if (ends_period) {
         period_ends_ = lane_.now + credit_period;
         const bool is_stalled = !unrun_.empty() && lane_.now - unrun_.front().at > lane_.tuning.input_work;
         if (!is_holding() && !is_stalled) allowance_.fade();
-    }
-    if (do_messages_wait) late_at_ = lane_.now;
-    if ((is_holding() || do_messages_wait) && lane_.now < late_at_ + starving_lingers) {
-        if (lane_.now > starved_until_) starved_since_ = lane_.now;
-        starved_until_ = lane_.now + starving_lingers;
-        lane_.headroom.note_late(node_, lane_.now);
     }
     for (const RequestKind kind : kinds_of_input) grant(kind, holds_acknowledgements, ends_period);
 }
@@ -165,10 +157,6 @@ std::optional<Instant> Admission::oldest_held() {
         }
     }
     return oldest;
-}
-
-Duration Admission::starved_for() const {
-    return lane_.now > starved_until_ ? Duration{} : starved_until_ - starving_lingers - starved_since_;
 }
 
 }  // namespace tandem

@@ -45,10 +45,8 @@ public:
     void on_logged(Endpoint from, const peer::Request& input, LogIndex entry, bool holds_acknowledgements);
     // The node may have been given none of these entries before `held_until`.
     void on_executed(LogIndex through, Duration took, Instant held_until);
-    // Grants credit. Messages that wait for the node count as its being late.
-    void sweep(bool holds_acknowledgements, bool do_messages_wait);
-    // For how long work has been waiting here because the node is short of processor time.
-    [[nodiscard]] Duration starved_for() const;
+    // Grants credit.
+    void sweep(bool holds_acknowledgements);
 
 private:
     // A gateway has one only while its inputs wait or their acknowledgements do, and until it has full credit again.
@@ -95,10 +93,7 @@ private:
     std::size_t held_bytes_ = 0;
     Fifo<Logged> unrun_;
     std::array<Line, 2> lines_;
-    Instant late_at_ = Instant::min();
     Instant period_ends_;
-    Instant starved_since_;
-    Instant starved_until_ = Instant::min();
 };
 
 }  // namespace tandem

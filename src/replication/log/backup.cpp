@@ -118,8 +118,7 @@ void Backup::report_status(std::optional<Instant> missed) {
                               .executed = std::min(replica_.executed(), log.committed()),
                               .readiness = reported_,
                               .lacks_room = lane_.is_catching_up || lane_.own_links.stands_aside() ||
-                                            lane_.peers.is_strained() ||
-                                            !lane_.headroom.has_room_on(replica_.node(), lane_.now),
+                                            !lane_.relief.has_room_on(replica_.node()),
                               .fault = fault_stands ? std::optional(fault->step) : std::nullopt,
                               .difference = differs_at() <= log.committed() ? replica_.difference() : std::nullopt,
                               .missed = missed};

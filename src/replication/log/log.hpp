@@ -25,6 +25,7 @@ public:
     [[nodiscard]] LogIndex committed() const { return committed_; }
     [[nodiscard]] LogIndex durable() const { return durable_; }
     [[nodiscard]] std::size_t bytes() const { return bytes_.size(); }
+    [[nodiscard]] std::uint64_t bytes_ever() const { return forgotten_bytes_ + bytes_.size(); }  // Since `start_after`.
     [[nodiscard]] Term term_at(LogIndex index) const { return index == base_.index ? base_.term : slot(index).term; }
 
     [[nodiscard]] Position position_at(LogIndex index) const { return {term_at(index), index}; }

@@ -429,7 +429,7 @@ void Primary::sweep() {
     if (Service* serving = service()) {
         log_held_notes(*serving);
         drop_overdue_cuts(*serving);
-        serving->admission.sweep(holds_acknowledgements(), !deferred_.empty());
+        serving->admission.sweep(holds_acknowledgements());
         serving->large_emitters.note_transcripts_committed(replica_.transcripts().committed_through(), lane_.now);
     }
     if (lane_.now < trim_at_) return;

@@ -87,9 +87,8 @@ public:
     [[nodiscard]] bool pushes_back() const {
         return service_ && (overloaded(*service_) || service_->admission.is_holding());
     }
+    [[nodiscard]] bool holds_messages() const { return service_ && !deferred_.empty(); }
     [[nodiscard]] bool holds_inputs() const { return service_ && service_->admission.is_holding(); }
-    // For how long work has been waiting because its node is short of processor time.
-    [[nodiscard]] Duration starved_for() const { return service_ ? service_->admission.starved_for() : Duration{}; }
     // How long the node has owed its answer to Lead. Nothing is logged meanwhile, so no entry would show it stuck.
     [[nodiscard]] Duration lead_lag() const {
         return !service_ && lead_generation_ > replica_.load_generation() ? lane_.now - lead_ordered_at_ : Duration{};

@@ -94,11 +94,7 @@ Instant Host::disk_slow_until() const {
 
 void Host::tell_usage() {
     usage_due_ = world().now() + std::chrono::seconds(1);
-    BoxUsage usage{.lacks_room = site_.machine.lacks_room};
-    for (const auto& lane : lanes_) {
-        for (const LedShard& led : lane->look_at_led_shards()) usage.rates.push_back({led.shard, led.events});
-    }
-    agent_.on_usage(usage);
+    agent_.on_usage({.lacks_room = site_.machine.lacks_room});
 }
 
 Instant Host::end_turn() {

@@ -78,18 +78,21 @@ NodeThread::NodeThread(const Site& site, LaneThread& lane)
 
 NodeOptions NodeThread::charging(NodeOptions options) {
     options.on_task = [this](work::Task task) {
-        if (task == work::Task::loading || task == work::Task::saving) {
-            cost_of_turn_ += options_.node_costs.per_snapshot_piece;
-            machine_.booked_upkeep += options_.node_costs.per_snapshot_piece;
-        }
+        task_ = task;
+        if (task == work::Task::loading || task == work::Task::saving) charge(options_.node_costs.per_snapshot_piece);
     };
     options.simulated_time = [this](std::size_t bytes) {
         const Duration cost = options_.node_costs.per_kilobyte * static_cast<std::int64_t>(bytes) / 1000;
-        cost_of_turn_ += cost;
+        charge(cost);
         const Duration in_handlers = time_taken() - std::exchange(taken_before_entry_, time_taken());
         return cost * 100 / (100 - machine_.stolen_percent) + in_handlers + std::exchange(unreported_slowness_, {});
     };
     return options;
+}
+
+void NodeThread::charge(Duration cost) {
+    cost_of_turn_ += cost;
+    if (task_ != work::Task::leading && task_ != work::Task::following) machine_.booked_upkeep += cost;
 }
 
 void NodeThread::take(std::string orders) {
@@ -256,7 +259,8 @@ void LaneThread::measure_room() {
     };
     const std::uint32_t used = hundredths(busy - before.busy);
     const std::uint32_t stolen = used * static_cast<std::uint32_t>(machine.stolen_percent) / 100;
-    lane_.on_cores({all, all - used, stolen, hundredths(measured_.upkeep - before.upkeep)}, 0);
+    lane_.on_cores({all, all - used, stolen, hundredths(measured_.upkeep - before.upkeep)},
+                   {std::min(hundredths(awake_ - before.awake), 100U)});
 }
 
 void LaneThread::restart_stuck_nodes() {

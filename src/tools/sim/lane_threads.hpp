@@ -89,6 +89,7 @@ private:
     void begin_turn() override;
     Instant end_turn() override;
     NodeOptions charging(NodeOptions options);
+    void charge(Duration cost);
     [[nodiscard]] Duration time_taken() const;  // By the handlers of all nodes.
 
     LaneThread& lane_;
@@ -98,6 +99,7 @@ private:
     Duration taken_before_entry_{};
     Duration unreported_slowness_{};  // It counts as the time of the turn's first entry.
     Duration cost_of_turn_{};         // By `Options::node_costs`.
+    work::Task task_ = work::Task::following;
     Instant busy_until_;
     std::unique_ptr<NodeCore> core_;
     Buffer reports_;
@@ -131,7 +133,7 @@ public:
     HeapShelf& shelf() override { return shelf_; }
     SimStore& store() { return store_; }
     [[nodiscard]] std::optional<Term> term_led(ShardId shard) const { return lane_.term_led(shard); }
-    std::vector<LedShard> look_at_led_shards() { return lane_.look_at_led_shards(); }
+    [[nodiscard]] const Moves& moves() const { return lane_.moves(); }
     [[nodiscard]] const Room& room() const { return lane_.room(); }
     LaneFigures figures() { return lane_.take_figures(); }
     work::OfLane look_at_work() { return lane_.look_at_work(); }

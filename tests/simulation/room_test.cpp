@@ -1,0 +1,145 @@
+// Work follows room: primaries leave a box that is short, and do not swing back and forth.
+#include "base/box_ids.hpp"
+#include "simulation/story.hpp"
+
+namespace tandem::sim {
+namespace {
+
+constexpr BoxId robbed = 4;
+
+// Its lanes are about a third busy with `loaded`.
+Options costly_sites(int spares = 2) {
+    Options options = with_spares(spares, with_boxes(9));
+    options.lanes = 1;
+    options.zones = 3;
+    options.zone_distances = {2500us, 2500us, 2500us};
+    options.sync_delay = 1ms;
+    options.entries_per_snapshot = 2000;
+    options.node_costs = {.cores = 2, .per_kilobyte = 4ms, .per_lane_kilobyte = 1500us};
+    return options;
+}
+
+constexpr Load loaded{.cells = 200, .gap = 8ms};
+
+std::ptrdiff_t led_by(const Cluster& cluster, BoxId box) {
+    return std::ranges::count(cluster.map().shards, box, &ShardPlan::primary);
+}
+
+TEST(Room, PrimariesLeaveABoxThatLosesCoresWithinASecondAndReturnWhenItHasThemBack) {
+    Story story(costly_sites(), loaded);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    cluster.run_for(2s);
+    const std::ptrdiff_t share = led_by(cluster, robbed);
+    const std::uint64_t loads = cluster.loads();
+    ASSERT_GT(share, 2);
+    ASSERT_EQ(cluster.primaries_replaced(), 0);
+
+    cluster.machine(robbed).stolen_percent = 65;
+    cluster.run_for(800ms);
+    EXPECT_EQ(led_by(cluster, robbed), 0);
+    cluster.run_for(7s);  // Longer than its rest.
+    EXPECT_EQ(cluster.primaries_replaced(), share);
+    EXPECT_EQ(cluster.host(robbed)->lane(0).moves().for_cores, share);
+
+    cluster.machine(robbed).stolen_percent = 0;
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }, 3s));
+    EXPECT_EQ(cluster.primaries_replaced(), 2 * share);
+    EXPECT_EQ(cluster.loads(), loads);
+    EXPECT_LT(story.finish(), 400ms);
+}
+
+TEST(Room, NothingMovesWhileEveryBoxIsEquallyShort) {
+    Story story(costly_sites(), loaded);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    for (const BoxId box : box_ids(cluster.box_count())) cluster.machine(box).stolen_percent = 55;
+    cluster.run_for(1s);  // The first to notice may still take the others for sound.
+    const std::uint64_t replaced = cluster.primaries_replaced();
+    cluster.run_for(4s);
+    EXPECT_TRUE(cluster.host(robbed)->lane(0).room().is_short());
+    EXPECT_EQ(cluster.primaries_replaced(), replaced);
+}
+
+TEST(Room, ABoxThatIsShortAgainAndAgainGetsItsShardsBackEverMoreSeldom) {
+    Story story(costly_sites(), {.cells = 200, .gap = 40ms});
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    std::vector<Duration> rests;
+    for (int round = 0; round < 3; ++round) {
+        cluster.run_for(1s);
+        cluster.machine(robbed).stolen_percent = 75;
+        ASSERT_TRUE(cluster.run_until([&] { return led_by(cluster, robbed) == 0; }, 5s));
+        cluster.machine(robbed).stolen_percent = 0;
+        const Instant relieved = cluster.world().now();
+        ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
+        rests.push_back(cluster.world().now() - relieved);
+    }
+    EXPECT_GT(rests[1], rests[0] * 3 / 2);
+    EXPECT_GT(rests[2], rests[1] * 3 / 2);
+}
+
+TEST(Room, AShardThatFillsALaneByItselfStaysWhereItIs) {
+    Options options = with_spares(0, with_boxes(3));
+    options.shards = options.lanes = 1;
+    options.node_costs = {.cores = 4, .per_lane_kilobyte = 1800us};
+    Story story(options, {.cells = 40, .gap = 5ms});
+    Cluster& cluster = story.cluster;
+    const BoxId primary = story.member(0);
+    story.workload.start();
+    cluster.run_for(5s);
+    EXPECT_TRUE(cluster.host(primary)->lane(0).room().is_short());
+    EXPECT_EQ(cluster.primaries_replaced(), 0);
+}
+
+TEST(Room, ATakeOverPassesABoxThatIsShort) {
+    Story story(costly_sites(), loaded);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    cluster.machine(robbed).stolen_percent = 65;
+    cluster.run_for(2s);
+    for (const BoxId box : {0, 3, 6}) cluster.power_off(box);
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.host(robbed)->lane(0).look_at_work().counts.successions[work::Succession::take_over], 0);
+    EXPECT_EQ(led_by(cluster, 0) + led_by(cluster, 3) + led_by(cluster, 6), 0);
+}
+
+TEST(Room, ADeadBoxsBusyPrimariesAreSharedOutUntilItReturns) {
+    Options options = with_spares(2, with_boxes(5));
+    options.shards = 40;
+    options.lanes = 1;
+    options.node_costs = {.cores = 4, .per_lane_kilobyte = 800us};
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    // Two busy shards of the first box have the same successor.
+    std::map<ShardId, std::string> cells;
+    for (int number = 0; number < 400; ++number) {
+        const std::string cell = fmt::format("cell/busy{}", number);
+        const ShardPlan& plan = cluster.plan_of(cell);
+        if (plan.home == 0 && plan.members()[1].box == 1) cells[cluster.shard_of(cell)] = cell;
+    }
+    ASSERT_EQ(cells.size(), 2);
+    const std::array clients{&story.client_at(2), &story.client_at(3), &story.client_at(4)};
+    Start start{.ballast = std::string(2000, ' ')};
+    const auto primaries_after = [&](Duration length) {
+        for (; length > 0ms; length -= 20ms) {
+            for (const auto& [shard, cell] : cells) {
+                for (char& letter : start.ballast) letter = static_cast<char>(cluster.world().random().below(128));
+                clients.at(length / 20ms % 3)->send(cell, encode_message(start));
+            }
+            cluster.run_for(20ms);
+        }
+        return std::set{cluster.primary_of(cells.begin()->second), cluster.primary_of(cells.rbegin()->second)};
+    };
+    cluster.power_off(0);
+    cluster.run_for(1s);
+    EXPECT_THAT(primaries_after(100ms), testing::ElementsAre(1));
+    const auto shared_out = primaries_after(4s);
+    EXPECT_EQ(shared_out.size(), 2);
+    EXPECT_EQ(primaries_after(4s), shared_out);
+    cluster.start(0);
+    EXPECT_THAT(primaries_after(5s), testing::ElementsAre(0));
+}
+
+}  // namespace
+}  // namespace tandem::sim
