@@ -114,13 +114,12 @@ std::uint32_t Copy::execute(const Entry& entry, std::optional<ByteView> transcri
     if (leading_) {
         if (turn.ticked) wake_ = never;
         planner_.note_entry(turn);
-        for (const TimedBacklog& timed : turn.timed_backlogs) planner_.learn(timed);
         if (state_.now > entry.time) reports_.put(out, from_node::ClockMoved{state_.id, generation_, state_.now});
         if (turn.has_inherited) {
             reports_.put(out, from_node::Inherited{state_.id, generation_, state_.taken.list(),
                                                    ownership_of(state_, workspace_)});
         }
-        if (turn.new_pace) propose_pace(*turn.new_pace, out);
+        if (turn.old.new_pace) propose_pace(*turn.old.new_pace, out);
         if (turn.changed_census()) census_due_ = std::min(census_due_, state_.now + census_interval);
         report_as_primary(out);
     }
@@ -189,7 +188,7 @@ void Copy::report_unsealed_cuts(Buffer& out) {
         out, from_node::UnsealedCuts{state_.id, generation_, state_.position.index, std::move(cuts)});
 }
 
-void Copy::propose_pace(const Pace& pace, Buffer& out) {
+void Copy::propose_pace(const protocol_10::Pace& pace, Buffer& out) {
     TANDEM_RARE("a slow process is paced");
     reports_.put(out, from_node::Propose{state_.id, generation_, wire::encode(NoteKind::pace) + wire::encode(pace)});
 }
@@ -206,7 +205,7 @@ void Copy::report_census(Buffer& out) {
 }
 
 void Copy::ask_for_tick(Buffer& out) {
-    WallTime wanted = Planner::next_work(state_);
+    WallTime wanted = planner_.next_work(state_);
     if (const WallTime report = std::min(proposal_due_, census_due_); report != never) {
         wanted = std::min(wanted, report + patience);
     }
@@ -218,7 +217,7 @@ void Copy::ask_for_tick(Buffer& out) {
     if (wanted == never || (is_on_its_way && !planner_.is_outdated(state_))) return;
     wake_ = wanted;
     workspace_.encoded.clear();
-    planner_.plan(state_, wanted, workspace_.encoded);
+    planner_.plan(state_, workspace_.scheduler.accounts, wanted, workspace_.encoded);
     reports_.put(out, from_node::Wake{state_.id, generation_, wanted, workspace_.encoded.view()});
 }
 

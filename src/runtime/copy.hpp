@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/page.hpp"
-#include "runtime/execute/agenda.hpp"
+#include "runtime/flow/planner.hpp"
 
 namespace tandem::runtime {
 
@@ -63,7 +63,7 @@ private:
 
     void report_as_primary(Buffer& out);
     void report_unsealed_cuts(Buffer& out);
-    void propose_pace(const Pace& pace, Buffer& out);
+    void propose_pace(const protocol_10::Pace& pace, Buffer& out);
     void report_census(Buffer& out);
     void ask_for_tick(Buffer& out);
     void report_finding(const Turn& turn, const Finding& finding, Buffer& out);

@@ -25,6 +25,7 @@ inline constexpr std::size_t send_bytes_per_entry = 2 * mib;
 inline constexpr std::size_t send_bytes_per_timer_run = 4 * kib;
 inline constexpr std::int64_t steps_per_event = 16;
 inline constexpr std::int64_t steps_per_tick = 1024;
+inline constexpr std::int64_t mail_per_tick = 32'768;  // Beside those steps, if there is time for it.
 inline constexpr std::size_t timer_runs_per_tick = 1024;
 
 // What those bounds let one entry send, so that its letters to a shard are one parcel.
@@ -32,18 +33,7 @@ inline constexpr std::size_t parcel_bytes = 8 * mib;
 // An entry that needs more parcels than this for one shard borrows the numbers of the entries after it.
 inline constexpr std::uint64_t send_numbers_per_entry = 16;
 
-// A slow process gets two thirds of a core at most, so that a copy that has fallen behind can catch up.
-inline constexpr Duration slice_time = std::chrono::milliseconds(10);
-inline constexpr Duration slice_period = std::chrono::milliseconds(15);
 inline constexpr Duration timer_overtakes_mail_after = std::chrono::seconds(1);
-inline constexpr Duration slice_arrears = std::chrono::milliseconds(250);
-// So many events in a second, beyond twice those of the second before, put a process on trial (flow/pacing.hpp).
-inline constexpr std::uint32_t surge_events = 256;
-// Between two Ticks, a process that is paced or on trial takes this many slices of inputs, or else this many inputs.
-inline constexpr std::uint32_t input_slices_per_tick = 10;
-inline constexpr std::uint32_t least_inputs_per_tick = 64;
-// Between two Ticks, so many letters and so many inputs may run a large broadcast early, unless the Tick allows more.
-inline constexpr std::uint32_t least_early_broadcasts = 32;
 
 inline constexpr Duration output_age = std::chrono::minutes(5);
 inline constexpr std::uint64_t output_records = 1000;
@@ -64,7 +54,7 @@ inline constexpr std::ptrdiff_t listed_producers = 1000;
 // Once a node's answers pass this, large replies and pushed records wait for their gateways to ask again.
 inline constexpr std::size_t burst_bytes = 2 * mib;
 // An entry's transcript is held and copied whole. Once it is this long, the entry's further inputs are answered Busy,
-// its messages are kept as mail, and its Tick ends.
+// and its other events wait as mail.
 inline constexpr std::size_t transcript_bytes = 32 * mib;
 
 inline constexpr Duration key_age = std::chrono::hours(24);
@@ -104,6 +94,7 @@ inline constexpr std::int64_t press_overdue_sends =
 inline constexpr std::uint64_t press_unsettled_bytes = 16 * mib;
 inline constexpr std::uint64_t park_unsettled_bytes = 128 * mib;
 inline constexpr std::uint64_t press_mail_bytes = 4 * mib;
+inline constexpr std::uint64_t press_all_senders_mail_bytes = 2048 * mib;  // Below this, only those that flood.
 inline constexpr std::uint64_t park_senders_mail_bytes = 64 * mib;
 inline constexpr std::uint64_t park_all_senders_mail_bytes = 256 * mib;
 inline constexpr Duration hold_query_interval = std::chrono::seconds(5);

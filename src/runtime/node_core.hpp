@@ -43,7 +43,7 @@ struct NodeOptions {
     std::uint32_t shard_count = 0;  // Before any split.
     ModuleHash first_module{};      // What every shard runs until a deploy. Zero: no code, so inputs are refused.
     ModuleSource modules;
-    Instant (*clock)() = nullptr;  // For finding slow handlers. It affects only what a primary proposes.
+    Instant (*clock)() = nullptr;  // For pacing Ticks. It affects only what a primary proposes.
     NodeShelf* shelf = nullptr;
     SpillOptions spill;
     std::vector<std::uint64_t> distrusted;  // The ids of the chores in which earlier nodes died.
@@ -51,7 +51,7 @@ struct NodeOptions {
     SplitOptions splits;
     Sealer seal = nullptr;  // For shared tables.
     ColdOptions cold;
-    // The processor time that handlers have used, which may rise in coarse steps. Without it none ever overruns.
+    // The processor time that handlers have used, which may rise in coarse steps. Without it no event is told to wait.
     const std::atomic<Duration>* handler_time = nullptr;
     std::function<void(work::Task)> on_task = [](work::Task /*untimed*/) {};  // Before each piece of work.
     // Called after each entry, with its size, for the time that a simulator says it took.

@@ -49,7 +49,7 @@ TEST_F(Answers, NoneIsAcknowledgedWhileAResumedProcessHasInputsToRun) {
     park_with_mail();
     EXPECT_TRUE(has(submit(1, refusing), Kind::parked));
     EXPECT_TRUE(has(submit(0, asking), Kind::parked));
-    rig.run(b, {{send_each, 3000, a}});
+    rig.run(b, {{send_each, 3000, a}, {toil, 1000}});
     skip();
     restart_from_snapshots();
     EXPECT_TRUE(is<answer::Withheld>(submit(1, refusing)));

@@ -35,12 +35,12 @@ protected:
     static constexpr std::int64_t ballast = 1000;
     static constexpr std::size_t budget = count * ballast / 10;
 
-    ColdShard() {
+    explicit ColdShard(Protocol protocol = newest_protocol) {
         for (int key = 0; names.size() < count; ++key) {
             if (const std::string name = fmt::format("w/{}", key); first_shard_of(name, shard_count) == 0)
                 names.push_back(name);
         }
-        log(event::UseProtocol{newest_protocol});
+        log(event::UseProtocol{protocol});
     }
 
     void log(const auto& event) {
@@ -308,10 +308,14 @@ TEST_F(ColdShard, KeepsEndedProcessesOnDiskUntilTheirRecordsExpire) {
     EXPECT_EQ(cold.parent.last_records.size(), count);
 }
 
-TEST_F(ColdShard, LetsAProcessRestThatWasOncePaced) {
+struct ColdShardOfProtocol10 : ColdShard {
+    ColdShardOfProtocol10() : ColdShard(oldest_protocol) {}
+};
+
+TEST_F(ColdShardOfProtocol10, LetsAProcessRestThatWasOncePaced) {
     for (const std::string& name : names) {
         run(name, {{grow, ballast}});
-        log(event::Note{wire::encode(runtime::NoteKind::pace) + wire::encode(runtime::Pace{name, 5})});
+        log(event::Note{wire::encode(runtime::NoteKind::pace) + wire::encode(runtime::protocol_10::Pace{name, 5})});
     }
     pass(1s, 100ms);
     ASSERT_EQ(count_of([](const runtime::Process& process) { return process.ties != nullptr; }), count);

@@ -16,6 +16,8 @@ using enum Verb;
 
 class Story : public testing::Test {
 protected:
+    explicit Story(Protocol protocol = newest_protocol) : rig(first_version, protocol) {}
+
     void TearDown() override {
         rig.finish_snapshots();
         EXPECT_THAT(rig.divergences, IsEmpty());
@@ -42,5 +44,12 @@ protected:
     const std::string b = name_on(1);
     const std::string c = name_on(2);
 };
+
+// For a story that holds under the rules of either protocol.
+class StoryOfBoth : public Story, public testing::WithParamInterface<Protocol> {
+protected:
+    StoryOfBoth() : Story(GetParam()) {}
+};
+inline const auto both_protocols = testing::Values(oldest_protocol, newest_protocol);
 
 }  // namespace tandem::rig

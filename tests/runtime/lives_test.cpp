@@ -1,11 +1,11 @@
 // What was meant for one life of a process neither starts nor reaches the next.
 #include "runtime/fixture.hpp"
-#include "runtime/limits.hpp"
+#include "runtime/protocol_10/paced.hpp"
 
 namespace tandem::rig {
 namespace {
 
-class Lives : public Story {
+class Lives : public StoryOfBoth {
 protected:
     // Whatever comes before `resume` waits as mail, behind a message on which the process exits.
     void hold_before_exit(const std::string& process) {
@@ -17,7 +17,7 @@ protected:
         rig.ask(request::Resume{process, true, rig.fresh_key()});
     }
     void begin_trial_by_broadcast(Rig& in) const {
-        in.run(c, {{send_each, runtime::limits::surge_events, job}});
+        in.run(c, {{send_each, runtime::protocol_10::surge_events, job}});
         in.run(c, {{broadcast, 0, "job/"}, {emit, 1}});
         in.tick(0);
         ASSERT_EQ(in.summary(job).mail, 1);
@@ -27,7 +27,10 @@ protected:
     const std::string job = name_on(0, 0, "job");
 };
 
-TEST_F(Lives, ABroadcastThatWaitsBehindAnExitStartsNothing) {
+// These are about mechanisms of protocol 10. scheduler_test.cpp has their successors.
+using LivesOnTrial = Lives;
+
+TEST_P(Lives, ABroadcastThatWaitsBehindAnExitStartsNothing) {
     hold_before_exit(job);
     rig.run(c, {{broadcast, 0, "job/"}, {emit, 1}});
     rig.work_off();
@@ -36,7 +39,7 @@ TEST_F(Lives, ABroadcastThatWaitsBehindAnExitStartsNothing) {
     EXPECT_THAT(rig.records(job), IsEmpty());
 }
 
-TEST_F(Lives, ItReachesALifeThatItsSenderHadStartedBeforeIt) {
+TEST_P(Lives, ItReachesALifeThatItsSenderHadStartedBeforeIt) {
     hold_before_exit(job);
     rig.run(c, {{send, 0, job}, {add, 1}});
     rig.run(c, {{broadcast, 0, "job/"}, {emit, 1}});
@@ -45,7 +48,7 @@ TEST_F(Lives, ItReachesALifeThatItsSenderHadStartedBeforeIt) {
     EXPECT_THAT(rig.records(job), ElementsAre(Report{1, ""}));
 }
 
-TEST_F(Lives, AnExitedThatWaitsBehindAnExitNeitherStartsNorReachesTheNextLife) {
+TEST_P(Lives, AnExitedThatWaitsBehindAnExitNeitherStartsNorReachesTheNextLife) {
     for (const std::string& watcher : {a, beside_a}) {
         rig.run(watcher, {{watch, 0, b}});
         hold_before_exit(watcher);
@@ -59,7 +62,7 @@ TEST_F(Lives, AnExitedThatWaitsBehindAnExitNeitherStartsNorReachesTheNextLife) {
     EXPECT_THAT(rig.records(beside_a), IsEmpty());
 }
 
-TEST_F(Lives, ABroadcastThatBeginsATrialComesBeforeAnExit) {
+TEST_P(LivesOnTrial, ABroadcastThatBeginsATrialComesBeforeAnExit) {
     begin_trial_by_broadcast(rig);
     EXPECT_TRUE(is<answer::Busy>(rig.run(job, {{exit}})));
     rig.work_off();
@@ -69,7 +72,7 @@ TEST_F(Lives, ABroadcastThatBeginsATrialComesBeforeAnExit) {
     EXPECT_THAT(rig.records(job), SizeIs(1));
 }
 
-TEST_F(Lives, ABroadcastThatWasPutOffStillComesBeforeALaterInput) {
+TEST_P(Lives, ABroadcastThatWasPutOffStillComesBeforeALaterInput) {
     rig.run(job, {});
     rig.log(0, event::FullDisks{true});
     std::int64_t broadcasts = 0;
@@ -84,9 +87,9 @@ TEST_F(Lives, ABroadcastThatWasPutOffStillComesBeforeALaterInput) {
     EXPECT_TRUE(is<answer::NotFound>(rig.ask(request::Read{job})));
 }
 
-TEST_F(Lives, AnExitedThatBeginsATrialDoesNotReachTheNextLife) {
+TEST_P(LivesOnTrial, AnExitedThatBeginsATrialDoesNotReachTheNextLife) {
     rig.run(a, {{watch, 0, b}});
-    rig.run(c, {{send_each, runtime::limits::surge_events - 1, a}});
+    rig.run(c, {{send_each, runtime::protocol_10::surge_events - 1, a}});
     rig.run(b, {{exit}});
     ASSERT_EQ(rig.summary(a).mail, 1);
     rig.run(a, {{exit}});
@@ -95,7 +98,7 @@ TEST_F(Lives, AnExitedThatBeginsATrialDoesNotReachTheNextLife) {
     EXPECT_THAT(rig.records(a), IsEmpty());
 }
 
-TEST_F(Lives, AnExitedThatWaitsAsMailReachesItsOwnLifeOnce) {
+TEST_P(Lives, AnExitedThatWaitsAsMailReachesItsOwnLifeOnce) {
     rig.run(a, {{watch, 0, b}});
     rig.run(c, {{send, 0, a}, {fail}});
     rig.run(c, {{send, 0, a}, {watch, 0, b}});
@@ -106,7 +109,7 @@ TEST_F(Lives, AnExitedThatWaitsAsMailReachesItsOwnLifeOnce) {
     EXPECT_THAT(rig.records(a), SizeIs(2));
 }
 
-TEST_F(Lives, MailThatAnExitLeavesOverIsNoLife) {
+TEST_P(Lives, MailThatAnExitLeavesOverIsNoLife) {
     hold_before_exit(job);
     rig.run(c, std::vector<Action>(500, {send_random, 0, job}));
     resume(job);
@@ -117,7 +120,7 @@ TEST_F(Lives, MailThatAnExitLeavesOverIsNoLife) {
     EXPECT_THAT(rig.records(b), ElementsAre(Report{0, job}));
 }
 
-TEST_F(Lives, AWatchersNextLifeIsToldOfAnEndThatItsLastOneHeardOf) {
+TEST_P(Lives, AWatchersNextLifeIsToldOfAnEndThatItsLastOneHeardOf) {
     rig.run(a, {{watch, 0, b}});
     rig.run(b, {{exit}});
     rig.pass(50s, 1s);
@@ -127,7 +130,7 @@ TEST_F(Lives, AWatchersNextLifeIsToldOfAnEndThatItsLastOneHeardOf) {
     EXPECT_THAT(rig.records(a), SizeIs(2));
 }
 
-TEST_F(Lives, AKillStopsAProcessThatSendsToItselfAndNoRollCall) {
+TEST_P(Lives, AKillStopsAProcessThatSendsToItselfAndNoRollCall) {
     rig.run(b, {{spin, 1}});
     rig.run(a, {{deadline, 1}, {emit, 1}});
     rig.jump(1ms);
@@ -138,7 +141,7 @@ TEST_F(Lives, AKillStopsAProcessThatSendsToItselfAndNoRollCall) {
     EXPECT_THAT(rig.records(a), SizeIs(1));
 }
 
-TEST_F(Lives, ASkipOfTheFirstEventUndoesTheStart) {
+TEST_P(Lives, ASkipOfTheFirstEventUndoesTheStart) {
     rig.run(job, {{fail}});
     rig.run(c, {{send_random, 0, job}});  // It starts no job.
     resume(job);
@@ -147,7 +150,7 @@ TEST_F(Lives, ASkipOfTheFirstEventUndoesTheStart) {
     EXPECT_TRUE(is<answer::NotFound>(rig.input(job, Report{})));
 }
 
-TEST_F(Lives, ASkipOfTheFirstEventTellsItsWatchers) {
+TEST_P(Lives, ASkipOfTheFirstEventTellsItsWatchers) {
     rig.run(job, {{fail}});
     rig.run(b, {{watch, 0, job}});
     resume(job);
@@ -155,7 +158,7 @@ TEST_F(Lives, ASkipOfTheFirstEventTellsItsWatchers) {
     EXPECT_THAT(rig.records(b), ElementsAre(Report{0, job}));
 }
 
-TEST_F(Lives, AWatchWithAMessageIsNotForALifeThatAnInputSlipsInBeforeIt) {
+TEST_P(Lives, AWatchWithAMessageIsNotForALifeThatAnInputSlipsInBeforeIt) {
     rig.run(a, {{fail}});
     std::vector<std::string> bosses;
     while (bosses.size() < 300) {
@@ -168,7 +171,7 @@ TEST_F(Lives, AWatchWithAMessageIsNotForALifeThatAnInputSlipsInBeforeIt) {
     for (const std::string& boss : bosses) EXPECT_THAT(rig.records(boss), ElementsAre(Report{0, "done"}, Report{0, a}));
 }
 
-TEST_F(Lives, AWatchBehindItsSendersMessagesIsForTheLifeThatRunsThem) {
+TEST_P(Lives, AWatchBehindItsSendersMessagesIsForTheLifeThatRunsThem) {
     rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
     rig.run(c, {{watch, 0, a}});
     ASSERT_GT(rig.summary(a).mail, 1000);
@@ -179,7 +182,7 @@ TEST_F(Lives, AWatchBehindItsSendersMessagesIsForTheLifeThatRunsThem) {
     }
 }
 
-TEST_F(Lives, AnInputThatOvertakesAWatchAndEndsTheProcessTellsTheWatcherOnce) {
+TEST_P(Lives, AnInputThatOvertakesAWatchAndEndsTheProcessTellsTheWatcherOnce) {
     rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
     rig.run(b, {{watch, 0, a}});
     ASSERT_GT(rig.summary(a).mail, 1000);
@@ -190,7 +193,7 @@ TEST_F(Lives, AnInputThatOvertakesAWatchAndEndsTheProcessTellsTheWatcherOnce) {
     }
 }
 
-TEST_F(Lives, ABusyProcessGetsABroadcastBeforeALaterInput) {
+TEST_P(Lives, ABusyProcessGetsABroadcastBeforeALaterInput) {
     rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
     rig.run(b, {{broadcast, 0, a}, {add, 1}});
     rig.pass(100ms);
@@ -198,7 +201,7 @@ TEST_F(Lives, ABusyProcessGetsABroadcastBeforeALaterInput) {
     EXPECT_THAT(rig.records(a), ElementsAre(Report{1, ""}));
 }
 
-TEST_F(Lives, ThatInputWaitsOnlyForTheMailOfTheBroadcastsSender) {
+TEST_P(Lives, ThatInputWaitsOnlyForTheMailOfTheBroadcastsSender) {
     rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
     rig.run(b, {{send, 0, a}, {emit, 1, "before"}});
     rig.run(b, {{broadcast, 0, a}, {emit, 1, "broadcast"}});
@@ -213,7 +216,7 @@ TEST_F(Lives, ThatInputWaitsOnlyForTheMailOfTheBroadcastsSender) {
                 ElementsAre(Report{0, "before"}, Report{0, "broadcast"}, Report{0, "input"}, Report{0, "after"}));
 }
 
-TEST_F(Lives, NeitherAnInputNorATimerWaitsForBroadcastsThatCameAfterIt) {
+TEST_P(Lives, NeitherAnInputNorATimerWaitsForBroadcastsThatCameAfterIt) {
     const std::string message = encode_message(Script{{{emit, 1, "input"}}});
     const request::Input input{a, producer_id("p"), 1, message};
     const auto flood = [&](std::int64_t count) {
@@ -233,7 +236,7 @@ TEST_F(Lives, NeitherAnInputNorATimerWaitsForBroadcastsThatCameAfterIt) {
     EXPECT_THAT(rig.records(a), SizeIs(2));
 }
 
-TEST_F(Lives, ABusyProcessGetsABroadcastBeforeATimerThatIsLate) {
+TEST_P(Lives, ABusyProcessGetsABroadcastBeforeATimerThatIsLate) {
     rig.run(a, {{after, 500}, {emit, 1}});
     rig.run(c, {{send_each, 3000, a}, {toil, 1000}});
     rig.run(b, {{broadcast, 0, a}, {add, 1}});
@@ -242,7 +245,7 @@ TEST_F(Lives, ABusyProcessGetsABroadcastBeforeATimerThatIsLate) {
     EXPECT_THAT(rig.records(a), ElementsAre(Report{1, ""}));
 }
 
-TEST_F(Lives, AnInputThatTheModuleCannotDecodeStartsNone) {
+TEST_P(Lives, AnInputThatTheModuleCannotDecodeStartsNone) {
     EXPECT_THAT(refusal(rig.input(job, AddEven{{1}})), HasSubstr("SavedAs"));
     EXPECT_FALSE(runs(job));
     EXPECT_TRUE(is<answer::NotFound>(rig.input(job, Report{})));
@@ -250,6 +253,9 @@ TEST_F(Lives, AnInputThatTheModuleCannotDecodeStartsNone) {
     for (const auto& type : rig.shards[0].census) EXPECT_EQ(type.processes, 0);
     EXPECT_TRUE(is<answer::Saved>(rig.input(job, AddEven{{2}})));
 }
+
+INSTANTIATE_TEST_SUITE_P(, Lives, both_protocols);
+INSTANTIATE_TEST_SUITE_P(, LivesOnTrial, testing::Values(oldest_protocol));
 
 }  // namespace
 }  // namespace tandem::rig

@@ -5,7 +5,7 @@
 namespace tandem::rig {
 namespace {
 
-class OutOfTime : public Story {
+class OutOfTime : public StoryOfBoth {
 protected:
     std::vector<std::string> start_in_first_shard(int count, const std::vector<Action>& script = {}) {
         std::vector<std::string> names;
@@ -29,8 +29,8 @@ protected:
 };
 
 // An entry that has failed has no transcript, so its next run may come to another event at the same step.
-TEST_F(OutOfTime, AParkHitsOnlyTheEventThatFailed) {
-    Rig failed;
+TEST_P(OutOfTime, AParkHitsOnlyTheEventThatFailed) {
+    Rig failed(first_version, GetParam());
     for (Rig* const each : {&failed, &rig}) each->run(a, {});
     failed.run(a, {{fail}});
     rig.shards[0].parks = failed.shards[0].parks;
@@ -41,7 +41,7 @@ TEST_F(OutOfTime, AParkHitsOnlyTheEventThatFailed) {
     EXPECT_EQ(rig.state(a).total, 1);
 }
 
-TEST_F(OutOfTime, AnEventBehindATickFailsAtOneStepWhereverTheTickEnds) {
+TEST_P(OutOfTime, AnEventBehindATickFailsAtOneStepWhereverTheTickEnds) {
     const std::vector<std::string> busy = start_in_first_shard(60);
     rig.run(a, {{send_each, 40, a}});
     for (const std::string& name : busy) rig.run(name, {{send_each, 40, name}, {toil, 1000}});
@@ -64,7 +64,7 @@ TEST_F(OutOfTime, AnEventBehindATickFailsAtOneStepWhereverTheTickEnds) {
     EXPECT_THAT(fresh.parent.parked, ElementsAre(a));
 }
 
-TEST_F(OutOfTime, AFollowerEndsOverdueBroadcastsWhereItsPrimaryDidWhateverTheirSalts) {
+TEST_P(OutOfTime, AFollowerEndsOverdueBroadcastsWhereItsPrimaryDidWhateverTheirSalts) {
     start_in_first_shard(600);
     rig.run(c, {{broadcast, 0, "w/member"}, {add, 1}});
     rig.run(c, {{broadcast, 0, "w/member"}, {toil, 10'000}});
@@ -94,18 +94,21 @@ TEST_F(OutOfTime, AFollowerEndsOverdueBroadcastsWhereItsPrimaryDidWhateverTheirS
     EXPECT_EQ(events_run(), on_primary);
 }
 
-TEST_F(OutOfTime, AnInputDoesNotWaitForTheOtherReceiversOfAVerySlowBroadcast) {
+TEST_P(OutOfTime, AnInputDoesNotWaitForTheOtherReceiversOfAVerySlowBroadcast) {
     const std::string last = leave_slow_broadcast_as_mail({});
+    if (GetParam() != oldest_protocol) rig.run(a, {{toil, 60'000}});  // Or there would be time for it at once.
     ASSERT_TRUE(is<answer::Busy>(rig.run(last, {})));
     for (int tick = 0; tick < 3; ++tick) rig.tick(0);
     EXPECT_TRUE(is<answer::Saved>(rig.run(last, {})));
 }
 
-TEST_F(OutOfTime, NorDoesATimer) {
+TEST_P(OutOfTime, NorDoesATimer) {
     const std::string last = leave_slow_broadcast_as_mail({{after, 100}, {add, 10}});
     rig.pass(600ms);
     EXPECT_EQ(rig.state(last).total, 11);
 }
+
+INSTANTIATE_TEST_SUITE_P(, OutOfTime, both_protocols);
 
 }  // namespace
 }  // namespace tandem::rig

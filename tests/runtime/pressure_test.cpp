@@ -7,13 +7,16 @@
 namespace tandem::rig {
 namespace {
 
-class Pressure : public Story {
+class Pressure : public StoryOfBoth {
 protected:
     bool is_pressed(std::string_view process) { return is<answer::Busy>(rig.run(process, {})); }
     const Action megabyte{add, 1, std::string(1'000'000, 'x')};
 };
 
-TEST_F(Pressure, AFailoverPressesNobody) {
+// These are about mechanisms of protocol 10. scheduler_test.cpp has their successors.
+using PressureOnAll = Pressure;
+
+TEST_P(Pressure, AFailoverPressesNobody) {
     rig.stopped = {1};
     for (int round = 0; round < 9; ++round) {
         EXPECT_TRUE(is<answer::Saved>(rig.run(a, {{send_each, 100, b}, {add, 1}})));
@@ -21,7 +24,7 @@ TEST_F(Pressure, AFailoverPressesNobody) {
     }
 }
 
-TEST_F(Pressure, AStoppedShardHoldsUpOnlyThoseWhoTalkMuchToIt) {
+TEST_P(Pressure, AStoppedShardHoldsUpOnlyThoseWhoTalkMuchToIt) {
     rig.stopped = {1};
     rig.run(a, {{after, 1500}, {add, 1}});
     rig.run(a, {{send_each, 32, b}});
@@ -40,7 +43,7 @@ TEST_F(Pressure, AStoppedShardHoldsUpOnlyThoseWhoTalkMuchToIt) {
     EXPECT_EQ(rig.state(a).total, 1);
 }
 
-TEST_F(Pressure, ItPassesUpstreamToThoseThatFeedTheCongestion) {
+TEST_P(PressureOnAll, ItPassesUpstreamToThoseThatFeedTheCongestion) {
     const std::string source = name_on(3);
     const std::string bystander = name_on(3, 1);
     const std::vector<Action> chain{{send, 0, c}, {send, 0, a}, {send_each, 32, b}};
@@ -60,7 +63,7 @@ TEST_F(Pressure, ItPassesUpstreamToThoseThatFeedTheCongestion) {
     EXPECT_FALSE(is_pressed(c));
 }
 
-TEST_F(Pressure, ACycleDoesNotKeepItselfPressed) {
+TEST_P(PressureOnAll, ACycleDoesNotKeepItselfPressed) {
     rig.stopped = {1};
     rig.run(a, {{send_each, 32, b}});
     rig.pass(1500ms);
@@ -73,7 +76,7 @@ TEST_F(Pressure, ACycleDoesNotKeepItselfPressed) {
     EXPECT_FALSE(is_pressed(c));
 }
 
-TEST_F(Pressure, AParkedProcesssMailPressesItsSendersAndThenParksThem) {
+TEST_P(Pressure, AParkedProcesssMailPressesItsSendersAndThenParksThem) {
     rig.run(b, {{fail}});
     rig.run(a, {{send_each, 5, b}, megabyte});
     rig.work_off();
@@ -90,7 +93,7 @@ TEST_F(Pressure, AParkedProcesssMailPressesItsSendersAndThenParksThem) {
     EXPECT_FALSE(is_pressed(a));
 }
 
-TEST_F(Pressure, TwoThatHaveFilledEachOthersMailWorkItOff) {
+TEST_P(Pressure, TwoThatHaveFilledEachOthersMailWorkItOff) {
     rig.stopped = {0, 1};
     for (const auto& [from, to] : {std::pair(a, b), std::pair(b, a)}) {
         rig.run(from, {{send_each, 70, to}, megabyte});
@@ -103,7 +106,7 @@ TEST_F(Pressure, TwoThatHaveFilledEachOthersMailWorkItOff) {
     for (const std::string& process : {a, b}) EXPECT_EQ(rig.state(process).total, 70);
 }
 
-TEST_F(Pressure, AHoldEndsThoughItsReceiversShardHasGoneBack) {
+TEST_P(Pressure, AHoldEndsThoughItsReceiversShardHasGoneBack) {
     const LogIndex before = rig.shards[1].position.index;
     rig.run(b, {{fail}});
     rig.run(c, {{after, 1000}, {add, 1}});
@@ -122,7 +125,7 @@ TEST_F(Pressure, AHoldEndsThoughItsReceiversShardHasGoneBack) {
     EXPECT_EQ(rig.state(c).total, 1) << "a feeder that gets no input is freed too";
 }
 
-TEST_F(Pressure, PastTheQuotaAProducerParksUntilItsSendsArrive) {
+TEST_P(Pressure, PastTheQuotaAProducerParksUntilItsSendsArrive) {
     rig.stopped = {1};
     rig.run(a, {{send_each, 70, b}, megabyte});
     rig.run(c, {{send, 0, a}, {send_each, 70, b}, megabyte});
@@ -139,7 +142,7 @@ TEST_F(Pressure, PastTheQuotaAProducerParksUntilItsSendsArrive) {
     EXPECT_EQ(rig.state(b).total, 140);
 }
 
-TEST_F(Pressure, MailAndStuckSendsWaitOnDiskThroughSnapshotsAndFailovers) {
+TEST_P(Pressure, MailAndStuckSendsWaitOnDiskThroughSnapshotsAndFailovers) {
     std::vector<Report> expected;
     rig.stopped = {1};
     rig.run(c, {{fail}});
@@ -161,7 +164,7 @@ TEST_F(Pressure, MailAndStuckSendsWaitOnDiskThroughSnapshotsAndFailovers) {
     EXPECT_THAT(rig.spill_file->contents, IsEmpty());
 }
 
-TEST_F(Pressure, ABacklogOfMegabytesComesBackWholeFromASnapshot) {
+TEST_P(Pressure, ABacklogOfMegabytesComesBackWholeFromASnapshot) {
     std::vector<Report> expected;
     rig.stopped = {1};
     for (int sender = 0; sender < 30; ++sender) {
@@ -190,7 +193,7 @@ TEST(Spilling, ACopyWhoseFileIsDamagedStopsAndSaysWhy) {
     EXPECT_EQ(rig.state(parked).total, 1);
 }
 
-TEST_F(Pressure, ASlowProcessGetsASliceForEachTickWhileItsShardCarriesOn) {
+TEST_P(PressureOnAll, ASlowProcessGetsASliceForEachTickWhileItsShardCarriesOn) {
     const auto flood = [&](std::int64_t count, std::int64_t microseconds) {
         rig.run(b, {{send_each, count, a}, {toil, microseconds}, {add, 1}});
     };
@@ -216,7 +219,7 @@ TEST_F(Pressure, ASlowProcessGetsASliceForEachTickWhileItsShardCarriesOn) {
     EXPECT_EQ(rig.state(a).total, 550);
 }
 
-TEST_F(Pressure, ATimerThatIsASecondLateOvertakesTheMailOfASlowProcess) {
+TEST_P(Pressure, ATimerThatIsASecondLateOvertakesTheMailOfASlowProcess) {
     constexpr std::int64_t by_timer = 1'000'000;
     rig.run(b, {{send_each, 50, a}, {toil, 1000}, {add, 1}});
     rig.run(b, {{send_each, 3000, a}, {toil, 1000}, {add, 1}});
@@ -272,7 +275,7 @@ TEST(SlowAsker, HasNoTimeoutForAReplyThatWaitsInItsMail) {
     EXPECT_EQ(rig.state<Canvasser>(name).timeouts, 0);
 }
 
-TEST_F(Pressure, ATimerDoesNotOvertakeTheInputsThatAParkedProcessSaved) {
+TEST_P(Pressure, ATimerDoesNotOvertakeTheInputsThatAParkedProcessSaved) {
     rig.run(a, {{after, 10'000}, {add, 1'000'000}});
     rig.run(a, {{fail}});
     for (int count = 0; count < 300; ++count) rig.run(a, {{toil, 1000}, {add, 1}});
@@ -283,7 +286,7 @@ TEST_F(Pressure, ATimerDoesNotOvertakeTheInputsThatAParkedProcessSaved) {
     EXPECT_EQ(rig.state(a).total, 300);
 }
 
-TEST_F(Pressure, ACopyThatIsLoadedJustBeforeALateTimerFiresItAtTheSamePlace) {
+TEST_P(Pressure, ACopyThatIsLoadedJustBeforeALateTimerFiresItAtTheSamePlace) {
     rig.run(b, {{send_each, 50, a}, {toil, 1000}, {add, 1}});
     rig.run(b, {{send_each, 3000, a}, {toil, 1000}, {add, 1}, {emit, 1, "mail"}});
     rig.run(a, {{after, 10}, {emit, 1, "timer"}});
@@ -294,7 +297,7 @@ TEST_F(Pressure, ACopyThatIsLoadedJustBeforeALateTimerFiresItAtTheSamePlace) {
     }
 }
 
-TEST_F(Pressure, OneThatFloodsItselfLevelsOff) {
+TEST_P(Pressure, OneThatFloodsItselfLevelsOff) {
     rig.run(a, {{spin, 2, std::string(100'000, 'x')}});
     rig.pass(1s);
     const std::int64_t total = rig.state(a).total;
@@ -324,6 +327,9 @@ TEST(Holds, CostNoMoreEachWhenAProcessHasMany) {
     };
     EXPECT_LT(cost_of(16'000), 16 * 5 * cost_of(1000));
 }
+
+INSTANTIATE_TEST_SUITE_P(, Pressure, both_protocols);
+INSTANTIATE_TEST_SUITE_P(, PressureOnAll, testing::Values(oldest_protocol));
 
 }  // namespace
 }  // namespace tandem::rig

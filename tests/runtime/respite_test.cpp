@@ -95,8 +95,12 @@ TEST_F(PuttingOff, AMessageStartsItsProcessOnlyWhenItRuns) {
     EXPECT_EQ(rig.state(job).total, 1);
 }
 
+struct PuttingOffInProtocol10 : Story {
+    PuttingOffInProtocol10() : Story(oldest_protocol) {}
+};
+
 // Only the primary times events, and so takes the careful way for some.
-TEST_F(PuttingOff, AfterSlowInputsIsTheSameOnEveryCopy) {
+TEST_F(PuttingOffInProtocol10, AfterSlowInputsIsTheSameOnEveryCopy) {
     const std::string busy = name_on(0, 100);
     rig.run(busy, {});
     for (int nth = 0; nth < 8; ++nth) rig.run(name_on(0, nth), {{toil, 500'000 + nth}});

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/check.hpp"
+#include "base/protocol_11.hpp"
+#include "runtime/flow/agenda.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 #include "runtime/split/estate.hpp"
 
@@ -313,9 +315,14 @@ void Rig::pass(Duration time, Duration step) {
 }
 
 void Rig::work_off() {
-    const auto is_due = [&](const Shard& shard) { return shard.wake.value_or(WallTime::max()) <= now; };
+    const auto is_due = [&](const Shard& shard) {
+        if (!shard.wake || *shard.wake <= now) return shard.wake.has_value();
+        const std::optional<runtime::Agenda> agenda = wire::decode<runtime::Agenda>(shard.agenda);
+        return protocol_ >= since::mailboxes && agenda && !agenda->backlogs.empty();
+    };
     for (auto due = std::ranges::find_if(shards, is_due); due != shards.end();
          due = std::ranges::find_if(shards, is_due)) {
+        now = std::max(now, *due->wake);
         tick(static_cast<ShardId>(due - shards.begin()));
     }
 }

@@ -93,7 +93,7 @@ public:
         shards[shard].wake.reset();
         log(shard, event::Tick{shards[shard].agenda});
     }
-    // Ticks, with the clock standing still, until no shard asks for more.
+    // Ticks until no shard asks for more. The clock stands still, but for the rests between slow rounds.
     void work_off();
     // Logs one entry, and nothing that follows from it.
     void append(ShardId id, ByteView events);

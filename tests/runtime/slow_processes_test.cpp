@@ -5,7 +5,7 @@
 namespace tandem::rig {
 namespace {
 
-class SlowProcesses : public Story {
+class SlowProcesses : public StoryOfBoth {
 protected:
     static Duration time_of(const auto& act) {
         const Instant before = handler_clock();
@@ -25,31 +25,34 @@ protected:
     }
 };
 
-TEST_F(SlowProcesses, ManyTimersThatAreDueTogetherAreSpreadOverTicks) {
+// These are about mechanisms of protocol 10. scheduler_test.cpp has their successors.
+using PacedProcesses = SlowProcesses;
+
+TEST_P(SlowProcesses, ManyTimersThatAreDueTogetherAreSpreadOverTicks) {
     whim() = 1500;
     rig.run(a, {{after_whim, 1}, {toil, 10'000}, {add, 1}});
     EXPECT_LT(longest_tick_until_total(1500), 500ms);
 }
 
-TEST_F(SlowProcesses, MessagesToItselfAreSpreadOverTicks) {
+TEST_P(SlowProcesses, MessagesToItselfAreSpreadOverTicks) {
     rig.run(a, {{send_each, 200, a}, {toil, 50'000}, {add, 1}});
     EXPECT_LT(time_of([&] { rig.tick(0); }), 1s);  // Before any read, which would work some off too.
     EXPECT_LT(longest_tick_until_total(200), 1s);
 }
 
-TEST_F(SlowProcesses, AFirstBurstWaitsAsMail) {
+TEST_P(SlowProcesses, AFirstBurstWaitsAsMail) {
     EXPECT_LT(time_of([&] { rig.run(b, {{send_each, 3000, a}, {toil, 1000}, {add, 1}}); }), 500ms);
     restart_from_snapshots();
     EXPECT_LT(longest_tick_until_total(3000), 100ms);
 }
 
-TEST_F(SlowProcesses, AShortBurstOfVerySlowMessagesIsPaced) {
+TEST_P(SlowProcesses, AShortBurstOfVerySlowMessagesIsPaced) {
     EXPECT_LT(time_of([&] { rig.run(b, {{send_each, 250, a}, {toil, 50'000}, {add, 1}}); }), 500ms);
     rig.reload_backup(0);
     EXPECT_LT(longest_tick_until_total(250), 500ms);
 }
 
-TEST_F(SlowProcesses, ASlowBurstToAProcessThatIsBusyWithQuickMessagesIsPaced) {
+TEST_P(SlowProcesses, ASlowBurstToAProcessThatIsBusyWithQuickMessagesIsPaced) {
     rig.run(b, {{send_each, 1000, a}});
     rig.work_off();
     EXPECT_LT(time_of([&] { rig.run(b, {{send_each, 1000, a}, {toil, 10'000}, {add, 1}, {emit, 1, "mail"}}); }), 500ms);
@@ -57,7 +60,7 @@ TEST_F(SlowProcesses, ASlowBurstToAProcessThatIsBusyWithQuickMessagesIsPaced) {
     EXPECT_LT(longest_tick_until_total(1000), 500ms);
 }
 
-TEST_F(SlowProcesses, ABurstThatIsSpreadOverManyEntriesIsPaced) {
+TEST_P(SlowProcesses, ABurstThatIsSpreadOverManyEntriesIsPaced) {
     EXPECT_LT(time_of([&] {
                   for (int entry = 0; entry < 100; ++entry) rig.run(b, {{send_each, 1, a}, {toil, 50'000}, {add, 1}});
               }),
@@ -65,7 +68,7 @@ TEST_F(SlowProcesses, ABurstThatIsSpreadOverManyEntriesIsPaced) {
     EXPECT_LT(longest_tick_until_total(100), 500ms);
 }
 
-TEST_F(SlowProcesses, SlowMailBehindQuickMailEndsItsTick) {
+TEST_P(PacedProcesses, SlowMailBehindQuickMailEndsItsTick) {
     rig.run(b, {{send_each, 300, a}, {toil, 1000}});
     rig.run(b, {{send_each, 3000, a}});
     rig.run(b, {{send_each, 300, a}, {toil, 50'000}, {add, 1}});
@@ -73,7 +76,7 @@ TEST_F(SlowProcesses, SlowMailBehindQuickMailEndsItsTick) {
     EXPECT_EQ(rig.state(a).total, 300);
 }
 
-TEST_F(SlowProcesses, NoInputOvertakesTheTimerOnWhichItHadParked) {
+TEST_P(SlowProcesses, NoInputOvertakesTheTimerOnWhichItHadParked) {
     whim() = -1;
     for (int input = 0; input < 260; ++input) rig.run(a, {});
     rig.run(a, {{after, 0}, {follow_whim}, {add, 1}});
@@ -87,7 +90,7 @@ TEST_F(SlowProcesses, NoInputOvertakesTheTimerOnWhichItHadParked) {
     EXPECT_EQ(rig.state(a).total, has_cancelled ? fired_by_then : 1);
 }
 
-TEST_F(SlowProcesses, AQuickOneIsFreedAfterTwoTicks) {
+TEST_P(SlowProcesses, AQuickOneIsFreedAfterTwoTicks) {
     rig.run(b, {{send_each, 3000, a}, {add, 1}});
     restart_from_snapshots();
     for (int tick = 0; tick < 2; ++tick) rig.tick(0);
@@ -95,7 +98,7 @@ TEST_F(SlowProcesses, AQuickOneIsFreedAfterTwoTicks) {
     EXPECT_EQ(rig.state(a).total, 6000);
 }
 
-TEST_F(SlowProcesses, QuickInputsDoNotLetItsSlowMailLoose) {
+TEST_P(SlowProcesses, QuickInputsDoNotLetItsSlowMailLoose) {
     rig.run(b, {{send_each, 3000, a}, {toil, 1000}, {add, 1}});
     std::uint64_t seq = 1;
     EXPECT_LT(time_of([&] {
@@ -105,7 +108,7 @@ TEST_F(SlowProcesses, QuickInputsDoNotLetItsSlowMailLoose) {
     EXPECT_GT(rig.summary(a).mail, 2000);
 }
 
-TEST_F(SlowProcesses, ABatchOfInputsWaitsForTicks) {
+TEST_P(PacedProcesses, ABatchOfInputsWaitsForTicks) {
     for (std::uint64_t seq = 1; seq <= 1000; rig.pass(1ms)) {
         const std::uint64_t first = seq;
         EXPECT_LT(time_of([&] {
@@ -117,14 +120,14 @@ TEST_F(SlowProcesses, ABatchOfInputsWaitsForTicks) {
     }
 }
 
-TEST_F(SlowProcesses, InputsThatTrickleInAreNeverTurnedAway) {
+TEST_P(SlowProcesses, InputsThatTrickleInAreNeverTurnedAway) {
     for (std::uint64_t seq = 1; seq <= 1000; ++seq) {
         ASSERT_TRUE(takes(seq, 1000));
         if (seq % 10 == 0) rig.pass(15ms);
     }
 }
 
-TEST_F(SlowProcesses, VerySlowInputsAfterQuickOnesAreTakenFewAtATime) {
+TEST_P(SlowProcesses, VerySlowInputsAfterQuickOnesAreTakenFewAtATime) {
     std::uint64_t seq = 1;
     while (seq < 100 && takes(seq, 0)) ++seq;
     for (int round = 0; round < 4; ++round) {
@@ -136,7 +139,7 @@ TEST_F(SlowProcesses, VerySlowInputsAfterQuickOnesAreTakenFewAtATime) {
     }
 }
 
-TEST_F(SlowProcesses, InputsThatTurnQuickAreSoonTakenFreelyAgain) {
+TEST_P(PacedProcesses, InputsThatTurnQuickAreSoonTakenFreelyAgain) {
     std::uint64_t seq = 1;
     while (seq < 100 && takes(seq, 50'000)) ++seq;
     EXPECT_LT(seq, 30);
@@ -148,7 +151,7 @@ TEST_F(SlowProcesses, InputsThatTurnQuickAreSoonTakenFreelyAgain) {
     for (; seq < 200; ++seq) ASSERT_TRUE(takes(seq, 0));
 }
 
-TEST_F(SlowProcesses, InputsThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds) {
+TEST_P(PacedProcesses, InputsThatArriveTogetherHoldUpTheirShardForUnderFiveSeconds) {
     const std::string message = encode_message(Script{{{toil, 50'000}, {add, 1}}});
     Buffer events;
     for (std::uint64_t seq = 1; seq <= 300; ++seq) {
@@ -169,7 +172,7 @@ TEST_F(SlowProcesses, InputsThatArriveTogetherHoldUpTheirShardForUnderFiveSecond
 }
 
 // The shard's answers wait until all of a transcript is saved.
-class LongTranscripts : public Story {
+class LongTranscripts : public StoryOfBoth {
 protected:
     void expect_bounded() {
         std::size_t longest = 0;
@@ -184,20 +187,20 @@ protected:
     const Action emit_much{emit, 40, std::string(100'000, 'x')};
 };
 
-TEST_F(LongTranscripts, MessagesThatEmitMuchAreSpreadOverEntries) {
+TEST_P(LongTranscripts, MessagesThatEmitMuchAreSpreadOverEntries) {
     rig.run(b, {{send_each, 10, a}, emit_much, {add, 1}});
     expect_bounded();
     EXPECT_EQ(rig.state(a).total, 10);
 }
 
-TEST_F(LongTranscripts, SoAreTheTimersOfManyProcesses) {
+TEST_P(LongTranscripts, SoAreTheTimersOfManyProcesses) {
     for (int nth = 0; nth < 10; ++nth) rig.run(name_on(0, nth), {{after, 10}, emit_much, {add, 1}});
     rig.pass(100ms);
     expect_bounded();
     for (int nth = 0; nth < 10; ++nth) EXPECT_EQ(rig.state(name_on(0, nth)).total, 1);
 }
 
-TEST_F(SlowProcesses, HundredsWithOneInputEachHoldUpTheirShardForUnderFiveSeconds) {
+TEST_P(SlowProcesses, HundredsWithOneInputEachHoldUpTheirShardForUnderFiveSeconds) {
     const std::string message = encode_message(Script{{{toil, 50'000}}});
     Buffer events;
     for (int nth = 0; nth < 200; ++nth) {
@@ -213,6 +216,10 @@ TEST_F(SlowProcesses, HundredsWithOneInputEachHoldUpTheirShardForUnderFiveSecond
     }
     for (int nth = 0; nth < 200; ++nth) EXPECT_EQ(rig.summary(name_on(0, nth)).events, 1);
 }
+
+INSTANTIATE_TEST_SUITE_P(, SlowProcesses, both_protocols);
+INSTANTIATE_TEST_SUITE_P(, LongTranscripts, both_protocols);
+INSTANTIATE_TEST_SUITE_P(, PacedProcesses, testing::Values(oldest_protocol));
 
 }  // namespace
 }  // namespace tandem::rig

@@ -6,7 +6,7 @@ namespace tandem::rig {
 namespace {
 
 // All the members are in shard 0, and each that wakes sends one message to a shard that counts them.
-class Storms : public Story {
+class Storms : public StoryOfBoth {
 protected:
     static constexpr std::int64_t many = 6000;
 
@@ -36,7 +36,7 @@ protected:
     std::vector<std::string> members;
 };
 
-TEST_F(Storms, TimersGiveWayOnALateNodeUntilTheyAreTwoSecondsLate) {
+TEST_P(Storms, TimersGiveWayOnALateNodeUntilTheyAreTwoSecondsLate) {
     give_each({{after, 10}, {send, 0, b}, {add, 1}});
     EXPECT_LE(fifth_tick(true), 130);
     rig.jump(2s);
@@ -46,13 +46,13 @@ TEST_F(Storms, TimersGiveWayOnALateNodeUntilTheyAreTwoSecondsLate) {
     EXPECT_EQ(woken(), many);
 }
 
-TEST_F(Storms, TimersGatherPaceOnANodeThatKeepsUp) {
+TEST_P(Storms, TimersGatherPaceOnANodeThatKeepsUp) {
     give_each({{after, 10}, {send, 0, b}, {add, 1}});
     tick(false);
     EXPECT_GE(fifth_tick(false), 1000);
 }
 
-TEST_F(Storms, ABroadcastGivesWayOnALateNodeAndOutlastsARestart) {
+TEST_P(Storms, ABroadcastGivesWayOnALateNodeAndOutlastsARestart) {
     give_each({});
     rig.run(c, {{broadcast, 0, "w/member"}, {send, 0, b}, {add, 1}});
     rig.jump(1s);
@@ -62,7 +62,7 @@ TEST_F(Storms, ABroadcastGivesWayOnALateNodeAndOutlastsARestart) {
     EXPECT_EQ(woken(), many);
 }
 
-TEST_F(Storms, ASmallBroadcastPassesALargeOneButKeepsTheOrderAtItsReceivers) {
+TEST_P(Storms, ASmallBroadcastPassesALargeOneButKeepsTheOrderAtItsReceivers) {
     give_each({});
     const std::string& last = members.back();
     rig.run(c, {{broadcast, 0, "w/member"}, {add, 5}});
@@ -77,7 +77,7 @@ TEST_F(Storms, ASmallBroadcastPassesALargeOneButKeepsTheOrderAtItsReceivers) {
     EXPECT_EQ(rig.state(last).total, 5);
 }
 
-TEST_F(Storms, ABackupWaitsAWhileForABroadcast) {
+TEST_P(Storms, ABackupWaitsAWhileForABroadcast) {
     give_each({});
     rig.run(c, {{broadcast, 0, "w/member"}, {send, 0, b}, {add, 1}});
     tick(true);
@@ -90,7 +90,7 @@ TEST_F(Storms, ABackupWaitsAWhileForABroadcast) {
     EXPECT_EQ(woken(), many);
 }
 
-TEST_F(Storms, ManyNarrowBroadcastsReachJustTheProcessesOfTheirTime) {
+TEST_P(Storms, ManyNarrowBroadcastsReachJustTheProcessesOfTheirTime) {
     give_each({});
     const std::string prefix = "w/{" + members.front() + "}";
     const ShardId shard = first_shard_of(prefix, shard_count);
@@ -110,7 +110,7 @@ TEST_F(Storms, ManyNarrowBroadcastsReachJustTheProcessesOfTheirTime) {
 }
 
 // Each of 250 processes of one shard takes 40 ms for its event.
-class SlowStorms : public Story {
+class SlowStorms : public StoryOfBoth {
 protected:
     void give_each(const std::vector<Action>& script) {
         for (int key = 0; key < 250; ++key) rig.run("w/{slow}" + std::to_string(key), script);
@@ -132,18 +132,18 @@ protected:
     const ShardId shard = first_shard_of("w/{slow}0", shard_count);
 };
 
-TEST_F(SlowStorms, OfTimersLeaveRoomForInputs) {
+TEST_P(SlowStorms, OfTimersLeaveRoomForInputs) {
     give_each({{after, 10}, {toil, 40'000}, {add, 1}});
     expect_short_ticks();
 }
 
-TEST_F(SlowStorms, OfABroadcastLeaveRoomForInputs) {
+TEST_P(SlowStorms, OfABroadcastLeaveRoomForInputs) {
     give_each({});
     rig.run(c, {{broadcast, 0, "w/{slow}"}, {toil, 40'000}, {add, 1}});
     expect_short_ticks();
 }
 
-TEST_F(Storms, AFloodOfLettersDoesNotHandOutAWholeBroadcastInOneEntry) {
+TEST_P(Storms, AFloodOfLettersDoesNotHandOutAWholeBroadcastInOneEntry) {
     give_each({});
     rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}, {add, 1}});
     Buffer letters;
@@ -160,7 +160,7 @@ TEST_F(Storms, AFloodOfLettersDoesNotHandOutAWholeBroadcastInOneEntry) {
     EXPECT_THAT(rig.records(members.back()), ElementsAre(Report{1, ""}));
 }
 
-TEST_F(Storms, AFloodOfInputsDuringABroadcastHoldsUpItsShardForUnderFiveSeconds) {
+TEST_P(Storms, AFloodOfInputsDuringABroadcastHoldsUpItsShardForUnderFiveSeconds) {
     give_each({});
     rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}});
     Buffer events;
@@ -174,7 +174,7 @@ TEST_F(Storms, AFloodOfInputsDuringABroadcastHoldsUpItsShardForUnderFiveSeconds)
     EXPECT_LT((handler_clock() - before) / 2 / 1ms, 5000);
 }
 
-TEST_F(Storms, ABackupAmidSlowBroadcastsLeavesTheRestAsMail) {
+TEST_P(Storms, ABackupAmidSlowBroadcastsLeavesTheRestAsMail) {
     give_each({});
     rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}, {add, 1}});
     rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}, {emit, 1}, {send, 0, b}, {add, 1}});
@@ -187,7 +187,7 @@ TEST_F(Storms, ABackupAmidSlowBroadcastsLeavesTheRestAsMail) {
     EXPECT_THAT(rig.records(members.back()), ElementsAre(Report{1, ""}));
 }
 
-TEST_F(Storms, AnInputDoesNotWaitForAllTheOthersToWorkOffThatMail) {
+TEST_P(Storms, AnInputDoesNotWaitForAllTheOthersToWorkOffThatMail) {
     give_each({});
     for (int each = 0; each < 2; ++each) rig.run(c, {{broadcast, 0, "w/member"}, {toil, 1000}, {add, 1}});
     ASSERT_TRUE(is<answer::Done>(rig.ask(0, request::OpenCut{.cut = CutId{1}})));
@@ -199,14 +199,14 @@ TEST_F(Storms, AnInputDoesNotWaitForAllTheOthersToWorkOffThatMail) {
     EXPECT_THAT(rig.records(last), ElementsAre(Report{2, ""}));
 }
 
-TEST_F(Storms, AQuickBroadcastTurnsNoInputAwayOnceItsCostIsKnown) {
+TEST_P(Storms, AQuickBroadcastTurnsNoInputAwayOnceItsCostIsKnown) {
     give_each({});
     rig.run(c, {{broadcast, 0, "w/member"}, {add, 1}});
     rig.pass(30ms, 10ms);
     for (const std::string& member : std::span(members).first(500)) ASSERT_TRUE(is<answer::Saved>(rig.run(member, {})));
 }
 
-TEST_F(Storms, ASeventeenthBroadcastHoldsUpItsShardForUnderFiveSeconds) {
+TEST_P(Storms, ASeventeenthBroadcastHoldsUpItsShardForUnderFiveSeconds) {
     give_each({});
     const std::vector<Action> millisecond_for_each{{broadcast, 0, "w/member"}, {toil, 1000}};
     for (int pending = 0; pending < 16; ++pending) rig.run(c, millisecond_for_each);
@@ -218,13 +218,17 @@ TEST_F(Storms, ASeventeenthBroadcastHoldsUpItsShardForUnderFiveSeconds) {
 using KnownBugStorms = Storms;
 
 // Each receiver's mail would have its own copy, so the receivers run at once until the rest fit in 256 MiB.
-TEST_F(KnownBugStorms, ABackupAmidALargeSlowBroadcastHoldsUpItsShardForUnderFiveSeconds) {
+TEST_P(KnownBugStorms, ABackupAmidALargeSlowBroadcastHoldsUpItsShardForUnderFiveSeconds) {
     give_each({});
     rig.run(c, {{broadcast, 0, "w/member"}, {toil, 10'000, std::string(64'000, 'x')}});
     const Instant before = handler_clock();
     rig.ask(0, request::OpenCut{.cut = CutId{1}});
     EXPECT_LT((handler_clock() - before) / 2 / 1ms, 5000);
 }
+
+INSTANTIATE_TEST_SUITE_P(, KnownBugStorms, testing::Values(newest_protocol));
+INSTANTIATE_TEST_SUITE_P(, Storms, both_protocols);
+INSTANTIATE_TEST_SUITE_P(, SlowStorms, both_protocols);
 
 }  // namespace
 }  // namespace tandem::rig

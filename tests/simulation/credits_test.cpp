@@ -89,6 +89,7 @@ TEST(HeldInputs, LeaveRoomForTheTickThatTheirProcessAwaits) {
     Options options = with_spares(0, with_boxes(3));
     options.shards = 1;
     options.sync_delay = 30ms;
+    options.protocol = oldest_protocol;
     options.handler_clock = hasty_clock;
     Tuning& tuning = options.lane_tuning;
     std::tie(tuning.window_bytes, tuning.tail_that_slows, tuning.tail_that_stops) = std::tuple(750, 1500, 3000);

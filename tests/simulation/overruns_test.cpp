@@ -5,10 +5,14 @@
 namespace tandem::sim {
 namespace {
 
-TEST(Overruns, ThatCopiesSeeDifferentlyChangeNoAnswer) {
-    const ExpectRarePath rare_path("a process that overruns is held back");
+using Overruns = testing::TestWithParam<Protocol>;
+
+TEST_P(Overruns, ThatCopiesSeeDifferentlyChangeNoAnswer) {
+    const ExpectRarePath rare_path(GetParam() == oldest_protocol ? "a process that overruns is held back"
+                                                                 : "an event waits for its turn");
     const ExpectRarePath reload("a copy has made other records than the log has");
     Options options = with_spares(2, with_boxes(5));
+    options.protocol = GetParam();
     options.shards = 3;
     options.handler_time = &fickle_handler_time();
     Story story(options, {.cells = 12, .gap = 15ms});
@@ -29,6 +33,8 @@ TEST(Overruns, ThatCopiesSeeDifferentlyChangeNoAnswer) {
     story.finish();
     historian.finish();
 }
+
+INSTANTIATE_TEST_SUITE_P(, Overruns, testing::Values(oldest_protocol, newest_protocol));
 
 }  // namespace
 }  // namespace tandem::sim

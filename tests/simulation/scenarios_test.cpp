@@ -329,6 +329,7 @@ TEST_P(EitherWay, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
 
 TEST(Scenario, APacedProcessOnASlowNodeKeepsUp) {
     Options options = with_boxes(5);
+    options.protocol = oldest_protocol;
     options.handler_clock = hasty_clock;
     Story story(options, {.cells = 1, .gap = 30ms, .steps = 4});
     const ExpectRarePath rare_path("a slow process is paced");

@@ -121,7 +121,7 @@ struct Toilers {
 };
 
 // journal/bugs/many-loops-stop-a-shard.md
-TEST(KnownBugSlowHandlers, OnMessagesThatDifferHoldUpNoQuickEventOfTheSameHandler) {
+TEST(SlowHandlers, OnMessagesThatDifferHoldUpNoQuickEventOfTheSameHandler) {
     Toilers toilers(/*slowness=*/1);
     toilers.send_to_members(400, [](int nth) { return Toil{60'000, nth}; });
     EXPECT_LT(toilers.longest_wait_of_bystander(Toil{}), 5);
@@ -138,12 +138,12 @@ TEST(SlowHandlers, AmidWhichAnInputThrowsHoldUpNoOtherProcess) {
     EXPECT_LT(longest_wait_beside_a_throw(/*slowness=*/1), 5);
 }
 
-TEST(KnownBugSlowHandlers, AmidWhichAnInputThrowsHoldUpNoOtherProcessOnFewCores) {
+TEST(SlowHandlers, AmidWhichAnInputThrowsHoldUpNoOtherProcessOnFewCores) {
     EXPECT_LT(longest_wait_beside_a_throw(/*slowness=*/2), 5);
 }
 
 // journal/bugs/seventeenth-broadcast-stops-a-shard.md
-TEST(KnownBugSlowHandlers, OfBroadcastsHoldUpNoOtherProcessWhenABackupBeginsOnFewCores) {
+TEST(SlowHandlers, OfBroadcastsHoldUpNoOtherProcessWhenABackupBeginsOnFewCores) {
     Toilers toilers(/*slowness=*/8);
     toilers.send_to_members(20'000, [](int /*nth*/) { return Greet{}; });
     toilers.await_answers();

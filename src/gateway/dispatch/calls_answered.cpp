@@ -60,6 +60,8 @@ bool Calls::absorbs(Slot slot, RequestId id, const answer::Any& answer) {
     if (guard_.is_armed() && absorbs_answer_to_probe(slot, id, answer)) return true;
     if (std::holds_alternative<answer::Withheld>(answer)) {
         call.was_withheld = true;
+        // If it waits for a slow process, those behind it are turned away at each repeat.
+        if (call.stage == Stage::sent) call.burst = std::max<std::uint16_t>(call.burst / 4, 1);
         defer_from(slot);
         return true;
     }

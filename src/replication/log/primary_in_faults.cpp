@@ -35,6 +35,9 @@ void Primary::judge_differences() {
 void Primary::judge_own_fault() {
     const Verdict verdict = judge_fault(lane_, replica_, *replicator_);
     if (verdict == Verdict::own_copy_is_at_fault) {
+        // As a backup it may have run ahead, into an event that the transcript tells to wait.
+        if (const Step step = replica_.fault()->step; step.index <= replica_.transcripts().committed_through())
+            return replica_.on_fault_not_shared(step);
         TANDEM_RARE("fault not reproduced");
         return replica_.mark_damaged("a handler failed here, and not on a backup");
     }

@@ -331,7 +331,10 @@ void Replicator::choose_vanguard() {
 LogIndex Replicator::replayable_by(const Follower& follower) const {
     LogIndex committed = replica_.log().committed();
     // A backup that ran ahead of the transcripts would be loaded again if it then differed. It may, if none are coming.
-    if (replica_.state() == Replica::State::live && replica_.lag() < lane_.tuning.lag_of_many)
+    // Beside slow handlers it would nearly always differ, and a late node is then no sign that none are.
+    const Tuning& tuning = lane_.tuning;
+    const Duration patience = lane_.now < goes_by_clock_until_ ? 2 * tuning.lag_that_unseats : tuning.lag_of_many;
+    if (replica_.state() == Replica::State::live && replica_.lag() < patience)
         committed = std::min({committed, replica_.executed(), replica_.transcripts().settled_through()});
     if (follower.box == vanguard_) return committed;
     // What only the primary has run waits a moment for its transcript, which may say where a process overran.
@@ -380,6 +383,8 @@ void Replicator::sweep() {
     std::size_t behind = 0;
     std::size_t ready = 0;
     const bool one_differs = std::ranges::any_of(followers_, &Follower::differs);
+    if (const LogIndex latest = replica_.transcripts().went_by_clock(); std::exchange(went_by_clock_, latest) < latest)
+        goes_by_clock_until_ = lane_.now + 3 * tuning.lag_that_unseats;
     choose_vanguard();
     choose_batched();
     choose_who_gives_way();

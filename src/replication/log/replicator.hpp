@@ -101,6 +101,8 @@ private:
     Term term_;
     LogIndex first_of_term_;
     LogIndex saved_{};
+    LogIndex went_by_clock_{};               // As the last sweep saw it,
+    Instant goes_by_clock_until_;            // and for how long that is likely to go on.
     Instant stuck_since_ = Instant::max();   // An entry has waited for its commit from then on.
     Instant jammed_since_ = Instant::max();  // Commits have waited for full links from then on.
     bool every_backup_is_behind_ = false;

@@ -35,6 +35,7 @@ public:
     void on_fed_with_transcript(LogIndex index) { followed_through_ = index; }
     void on_executed(LogIndex index, ByteView made, const std::shared_ptr<const Buffer>& owner = nullptr);
     void on_went_by_clock(LogIndex index) { went_by_clock_ = std::max(went_by_clock_, index); }
+    [[nodiscard]] LogIndex went_by_clock() const { return went_by_clock_; }
     // By its own clock, the node has left out events that the log may yet say to have run.
     [[nodiscard]] bool may_have_left_out_events() const { return went_by_clock_ > compared_through(); }
     // The node may have come to this entry with no transcript, and so have run events that the log says to leave out.

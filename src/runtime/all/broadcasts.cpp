@@ -5,18 +5,19 @@
 #include "runtime/all/broadcast_mail.hpp"
 #include "runtime/execute/letters.hpp"
 #include "runtime/execute/run.hpp"
-#include "runtime/execute/tick_part.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/protocol_10/tick_part.hpp"
 
 namespace tandem::runtime {
 namespace {
 
 using namespace std::chrono_literals;
 using Pending = Broadcasts::Pending;
+using protocol_10::EarlyBroadcasts;
+using protocol_10::TickPart;
 
 constexpr Duration spread = 500ms;
 constexpr Duration step_interval = 10ms;
-constexpr std::size_t few_receivers = 128;
 constexpr std::size_t most_pending = 16;  // One more, and the oldest is finished at once.
 
 Receivers receivers_of(ProcessTable& processes, const letter::Broadcast& broadcast) {
@@ -28,10 +29,6 @@ Receivers receivers_of(ProcessTable& processes, const letter::Broadcast& broadca
             receivers.push_back({Receivers::turn_at(point), name});
     }
     return Receivers(receivers);
-}
-
-bool is_small(const Pending& broadcast) {
-    return broadcast.receivers.size() <= few_receivers;
 }
 
 // If nothing but the time held them back.
@@ -61,11 +58,12 @@ void hand_to(Turn& turn, Pending& broadcast, std::size_t place) {
     if (broadcast.receivers.note_delivery(place)) run_for(turn, broadcast, broadcast.receivers.name_at(place));
 }
 
+// For protocol 10.
 void hand_as_mail(Turn& turn, Pending& broadcast, std::size_t place) {
     if (!broadcast.receivers.note_delivery(place)) return;
     const std::string_view name = broadcast.receivers.name_at(place);
     Process* const process = turn.shard.processes.find(name);
-    if (process != nullptr && process->instance) begin_trial(turn, *process);
+    if (process != nullptr && process->instance) protocol_10::begin_trial(turn, *process);
     run_for(turn, broadcast, name);
 }
 
@@ -78,13 +76,8 @@ void catch_up(Turn& turn, ByteView to, const Pending* later, decltype(hand_to)& 
     }
 }
 
-// It counts by the names alone, since who has had a broadcast depends on handlers (execute/run.hpp).
-void catch_up_within_allowance(Turn& turn, ByteView process, std::uint32_t EarlyBroadcasts::*count) {
-    EarlyBroadcasts& early = turn.shard.early_broadcasts;
-    const auto is_for_it = [&](const Pending& each) { return !is_small(each) && has_prefix(process, each.prefix); };
-    const auto runs = std::ranges::count_if(turn.shard.broadcasts->pending, is_for_it);
-    const bool has_room = runs == 0 || early.*count < std::max(early.allowed, limits::least_early_broadcasts);
-    if (has_room) early.*count += runs;
+void catch_up_early(Turn& turn, ByteView process, std::uint32_t EarlyBroadcasts::*count) {
+    const bool has_room = !turn.has_old_rules || protocol_10::may_run_broadcasts_early(turn.shard, process, count);
     catch_up(turn, process, nullptr, has_room ? hand_to : hand_as_mail);
 }
 
@@ -117,22 +110,29 @@ void forget_broadcast(ShardState& shard, const std::deque<Pending>::iterator& br
     shard.early_broadcasts = {};
 }
 
-// Each receiver needs ties, and a copy of the message.
+// For protocol 10. Each receiver needs ties, and a copy of the message.
 bool can_keep_rest_as_mail(const Pending& broadcast) {
     constexpr std::size_t most_bytes = 256 * limits::mib;
-    return (broadcast.receivers.size() - broadcast.passed) * (sizeof(Ties) + broadcast.message.size()) <= most_bytes;
+    constexpr std::size_t bytes_of_ties = 840;  // In 0.6.1. A replay depends on it.
+    return (broadcast.receivers.size() - broadcast.passed) * (bytes_of_ties + broadcast.message.size()) <= most_bytes;
 }
 
-// Ticks serve the receivers in turn, so a few can press the sender for all.
+// Ticks serve the receivers in turn, so a few of those that have had no time for it can press the sender for all.
+constexpr std::size_t pressing_receivers = 16;
+
+void press_if_kept(Turn& turn, std::string_view receiver) {
+    Process* const process = turn.shard.processes.find(receiver);
+    if (process == nullptr || !has_broadcast_to_handle(*process)) return;
+    process->ties->presses_broadcasters = true;
+    reconsider(turn, *process);
+}
+
+// For protocol 10.
 void keep_rest_as_mail(Turn& turn, Pending& broadcast, bool presses) {
-    const std::size_t pressing = presses ? 16 : 0;
     for (; broadcast.passed < broadcast.receivers.size(); ++broadcast.passed) {
         hand_as_mail(turn, broadcast, broadcast.passed);
-        if (broadcast.passed + pressing < broadcast.receivers.size()) continue;
-        Process* const process = turn.shard.processes.find(broadcast.receivers.name_at(broadcast.passed));
-        if (process == nullptr || !has_broadcast_to_handle(*process)) continue;
-        process->ties->presses_broadcasters = true;
-        reconsider(turn, *process);
+        if (presses && broadcast.passed + pressing_receivers >= broadcast.receivers.size())
+            press_if_kept(turn, broadcast.receivers.name_at(broadcast.passed));
     }
 }
 
@@ -148,7 +148,12 @@ void finish_all_but(Turn& turn, std::size_t latest) {
             return can_keep_rest_as_mail(*oldest) && (!has_time || part.ends_before(place));
         };
         has_time &= hand_out(turn, *oldest, oldest->receivers.size(), ends_before);
-        keep_rest_as_mail(turn, *oldest, /*presses=*/latest != 0);  // A backup is no sign of a flood.
+        const bool presses = latest != 0;  // A backup is no sign of a flood.
+        keep_rest_as_mail(turn, *oldest, presses);
+        if (const std::size_t count = oldest->receivers.size(); presses && !turn.has_old_rules && !oldest->is_small()) {
+            for (std::size_t place = count - pressing_receivers; place < count; ++place)
+                press_if_kept(turn, oldest->receivers.name_at(place));
+        }
         forget_broadcast(turn.shard, oldest);
     }
 }
@@ -178,7 +183,7 @@ void on_broadcast(Turn& turn, const letter::Broadcast& broadcast) {
     ensure(shard.broadcasts)
         .pending.push_back({std::string(broadcast.from), std::string(broadcast.prefix), std::string(broadcast.message),
                             broadcast.sent, shard.now, salt, std::move(receivers)});
-    if (has_untried_broadcast(shard)) shard.early_broadcasts.allowed = 0;
+    if (turn.has_old_rules && protocol_10::has_untried_broadcast(shard)) shard.early_broadcasts.allowed = 0;
     finish_all_but(turn, Cuts::awaits_backup_cut(shard) ? 0 : most_pending);
 }
 
@@ -200,11 +205,11 @@ WallTime handed_out_before(const ShardState& shard) {
 }
 
 void catch_up_before_letter(Turn& turn, ByteView to) {
-    catch_up_within_allowance(turn, to, &EarlyBroadcasts::by_letters);
+    catch_up_early(turn, to, &EarlyBroadcasts::by_letters);
 }
 
 void catch_up_before_input(Turn& turn, ByteView process) {
-    if (!turn.shard.hold) catch_up_within_allowance(turn, process, &EarlyBroadcasts::by_inputs);
+    if (!turn.shard.hold) catch_up_early(turn, process, &EarlyBroadcasts::by_inputs);
 }
 
 void catch_up_before_run(Turn& turn, ByteView process) {
@@ -241,8 +246,8 @@ bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most
     const std::deque<Pending>& pending = shard.broadcasts->pending;
     bool is_held_back = false;
     for (const Pending& broadcast : pending) {
-        const std::size_t due = is_small(broadcast) ? broadcast.receivers.size() : receivers_due(broadcast, at);
-        const std::size_t runs = is_small(broadcast) ? affordable : std::min(most, affordable);
+        const std::size_t due = broadcast.is_small() ? broadcast.receivers.size() : receivers_due(broadcast, at);
+        const std::size_t runs = broadcast.is_small() ? affordable : std::min(most, affordable);
         const std::size_t count = std::min(due, broadcast.passed + 1 + runs / pending.size());
         if (count == broadcast.receivers.size()) {
             shares.push_back({broadcast.salt});
@@ -254,19 +259,8 @@ bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most
     return is_held_back;
 }
 
-bool has_untried_broadcast(const ShardState& shard) {
-    const std::deque<Pending>& pending = shard.broadcasts->pending;
-    return std::ranges::any_of(pending, [&](const Pending& broadcast) {
-        const auto shows_its_cost = [&](const Pending& other) {
-            return other.passed != 0 &&
-                   schema::fingerprint_in(other.message) == schema::fingerprint_in(broadcast.message);
-        };
-        return !is_small(broadcast) && std::ranges::none_of(pending, shows_its_cost);
-    });
-}
-
 WallTime next_broadcast_step(const ShardState& shard) {
-    const bool has_small = std::ranges::any_of(shard.broadcasts->pending, is_small);
+    const bool has_small = std::ranges::any_of(shard.broadcasts->pending, &Pending::is_small);
     return has_small ? shard.now : shard.broadcasts->stepped + step_interval;
 }
 

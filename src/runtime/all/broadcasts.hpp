@@ -29,6 +29,9 @@ struct Broadcasts {
         wire::Fixed64 salt{};  // For the ids of its runs.
         Receivers receivers;
         std::uint64_t passed = 0;  // So many of the first have had their turn.
+
+        // It is handed out at once, and not over half a second.
+        [[nodiscard]] bool is_small() const { return receivers.size() <= 128; }
     };
 
     // How far one Tick hands out one of them.
@@ -40,15 +43,6 @@ struct Broadcasts {
 
     std::deque<Pending> pending;  // Oldest first.
     WallTime stepped;             // Only for choosing when to ask for a Tick.
-};
-
-// A flood of cheap letters or inputs would have one entry hand out a whole large broadcast. So each Tick says how many
-// may do so until the next. Beyond that the broadcast becomes mail, which Ticks work off within their time.
-struct EarlyBroadcasts {
-    std::uint32_t allowed = 0;  // Or limits::least_early_broadcasts, if that is more.
-    std::uint32_t by_letters = 0;
-    std::uint32_t by_inputs = 0;
-    friend bool operator==(const EarlyBroadcasts&, const EarlyBroadcasts&) = default;
 };
 
 // If `author` then has ties, the caller must `reconsider` it.
@@ -73,8 +67,6 @@ void step_broadcasts(Turn& turn, std::span<const Broadcasts::Share> shares);
 // Small broadcasts need only stay within `affordable`.
 bool share_out_broadcasts(const ShardState& shard, WallTime at, std::size_t most, std::size_t affordable,
                           std::vector<Broadcasts::Share>& shares);
-// Whether a large one has yet to show what its handlers cost.
-[[nodiscard]] bool has_untried_broadcast(const ShardState& shard);
 [[nodiscard]] WallTime next_broadcast_step(const ShardState& shard);
 
 void save_broadcasts(const ShardState& shard, Buffer& out);

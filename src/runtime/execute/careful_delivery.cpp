@@ -112,12 +112,12 @@ Handled run_timed_if_due(Turn& turn, Process& process, const Event& event, std::
     const auto restore = [](Activity* activity) { activity->cpu_limit = usual_cpu_limit; };
     const std::unique_ptr<Activity, decltype(restore)> activity(&turn.workspace.activity, restore);
     activity->cpu_limit = cpu_limit_for(turn, process, event);
-    Stopwatch& stopwatch = turn.workspace.stopwatch;
-    const bool is_timed = is_to_be_timed(turn, process);
+    protocol_10::Stopwatch& stopwatch = turn.workspace.old.stopwatch;
+    const bool is_timed = protocol_10::is_to_be_timed(turn, process);
     const Instant started = is_timed ? stopwatch.start() : Instant{};
     const Handled handled = run_handler(turn, process, event, message_type, is_saved);
-    if (std::optional<Pace> pace = is_timed ? stopwatch.stop(process, started) : std::nullopt)
-        turn.new_pace = std::move(pace);
+    if (std::optional<protocol_10::Pace> pace = is_timed ? stopwatch.stop(process, started) : std::nullopt)
+        turn.old.new_pace = std::move(pace);
     return handled;
 }
 
@@ -145,7 +145,7 @@ bool is_part_of_ask(const Turn& turn, const ProcessType& type, const ProcessType
 void spend(Turn& turn, Process& process, const Event& event) {
     const Occasion* const occasion = turn.workspace.occasion;
     if (occasion != nullptr && occasion->answered != 0) cancel_timer(turn.shard, process, occasion->answered);
-    if (process.ties && process.ties->slice != 0 && event.cause != Cause::input) ++process.ties->slice_used;
+    if (process.ties && process.ties->paced.slice != 0 && event.cause != Cause::input) ++process.ties->paced.slice_used;
 }
 
 // `event` is `original` in the version that the process accepts.

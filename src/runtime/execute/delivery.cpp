@@ -18,7 +18,7 @@ void run_or_park(Turn& turn, Process& process, const Event& event) {
 void run_kept(Turn& turn, Process& process, const Event& event) {
     turn.workspace.transcriber.begin_event(turn, process);
     run_or_park(turn, process, event);
-    turn.workspace.transcriber.end_event(turn, process, event.cause);
+    end_event(turn, process, event, /*has_run=*/true);
 }
 
 [[gnu::cold]] void rebuild_state(Turn& turn, Process& process, const Event& event, const EarlierRun& earlier) {
@@ -63,6 +63,19 @@ bool admit_mail(Turn& turn, Process& process, Mail& mail) {
     return static_cast<bool>(process.instance);
 }
 
+std::string take_earliest_timer(const ShardState& shard, Process& process) {
+    TimerSet& timers = process.timers;
+    const TimerKey key = timers.earliest().value_or(TimerKey{});
+    std::string message = timers.take(key);
+    const std::optional<Envelope> repeat = envelope_in(message, Envelope::Kind::repeat);
+    if (repeat) {  // Before the handler runs, which may cancel it.
+        const std::uint64_t last_id = timers.last_id();
+        timers.add({key.due + ((shard.now - key.due) / repeat->time + 1) * repeat->time, key.id}, message);
+        timers.skip_ids_to(last_id);
+    }
+    return message;
+}
+
 }  // namespace
 
 bool deliver(Turn& turn, Process& process, const Event& event) {
@@ -75,30 +88,32 @@ bool deliver(Turn& turn, Process& process, const Event& event) {
 }
 
 void deliver_taken_input(Turn& turn, Process& process, const Event& input, bool must_wait) {
-    run_or_keep(turn, process, input, [&] {
-        if (must_wait) return keep_mail(turn, process, input, MailEnd::back);
-        overtake_mail(turn, process, [&] { run_or_park(turn, process, input); });
-    });
+    turn.workspace.transcriber.begin_event(turn, process);
+    if (must_keep(turn, process, input) || must_wait) return keep_event(turn, process, input);
+    overtake_mail(turn, process, [&] { run_or_park(turn, process, input); });
+    end_event(turn, process, input, /*has_run=*/true);
 }
 
-bool will_keep(Turn& turn, Process& process, Cause cause) {
-    if (process.rate.begins_surge(turn.shard.now)) begin_trial(turn, process);
-    return process.must_keep(cause);
+bool will_keep(Turn& turn, Process& process, const Event& event) {
+    if (turn.has_old_rules) return protocol_10::must_keep(turn, process, event.cause);
+    return process.is_behind() || must_wait(turn, process, event);
+}
+
+void keep_event(Turn& turn, Process& process, const Event& event) {
+    keep_mail(turn, process, event, MailEnd::back);
+    end_event(turn, process, event, /*has_run=*/false);
 }
 
 void fire_earliest_timer(Turn& turn, Process& process) {
-    TimerSet& timers = process.timers;
-    const TimerKey key = timers.earliest().value_or(TimerKey{});
-    const std::string message = timers.take(key);
-    const std::optional<Envelope> repeat = envelope_in(message, Envelope::Kind::repeat);
-    if (repeat) {  // Before the handler runs, which may cancel it.
-        const std::uint64_t last_id = timers.last_id();
-        timers.add({key.due + ((turn.shard.now - key.due) / repeat->time + 1) * repeat->time, key.id}, message);
-        timers.skip_ids_to(last_id);
-    }
+    const std::string message = take_earliest_timer(turn.shard, process);
     run_kept(turn, process, {Cause::timer, process.name(), event_of_timer(message)});
     if (!process.instance) end_overtaken_watches(turn, process);
     turn.shard.timers.enqueue(process);
+}
+
+void keep_earliest_timer(Turn& turn, Process& process) {
+    const std::string message = take_earliest_timer(turn.shard, process);
+    keep_mail(turn, process, {Cause::timer, process.name(), event_of_timer(message)}, MailEnd::back);
 }
 
 void handle_first_mail(Turn& turn, Process& process) {
@@ -146,7 +161,8 @@ void forget_instance(Turn& turn, Process& process) {
     process.audited_size = 0;
     process.audit_shift = 0;
     if (process.ties) {
-        process.ties->slice = process.ties->slice_used = process.ties->slow_inputs = 0;
+        protocol_10::Paced& paced = process.ties->paced;
+        paced.slice = paced.slice_used = paced.slow_inputs = 0;
         process.ties->claims.clear();
         process.ties->waiters.clear();
     }

@@ -11,11 +11,15 @@ namespace tandem::runtime {
 bool deliver(Turn& turn, Process& process, const Event& event);
 // For an input that a primary has taken, and that must not be lost whatever this copy makes of it.
 void deliver_taken_input(Turn& turn, Process& process, const Event& input, bool must_wait);
-// Whether `deliver` will keep the next event as mail. It begins the trial, if that event would.
-bool will_keep(Turn& turn, Process& process, Cause cause);
+// Whether `deliver` will keep that event as mail.
+bool will_keep(Turn& turn, Process& process, const Event& event);
+// For an event that has begun, and joins the mail.
+void keep_event(Turn& turn, Process& process, const Event& event);
 
 // The process must have one, and must not be parked. The caller tidies it afterwards.
 void fire_earliest_timer(Turn& turn, Process& process);
+// The timer becomes its only piece of mail.
+void keep_earliest_timer(Turn& turn, Process& process);
 void handle_first_mail(Turn& turn, Process& process);
 // For a parked process. If that was the event that started it, it is as if it had not started.
 void skip_first_mail(Turn& turn, Process& process);

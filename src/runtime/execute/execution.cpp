@@ -2,13 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "base/protocol_11.hpp"
 #include "protocol/plain_ids.hpp"
 #include "runtime/cut/restore.hpp"
 #include "runtime/deploy/versions.hpp"
-#include "runtime/execute/agenda.hpp"
 #include "runtime/execute/flat_loop.hpp"
 #include "runtime/execute/run.hpp"
 #include "runtime/execute/sweep.hpp"
+#include "runtime/flow/agenda.hpp"
 #include "runtime/flow/pressure.hpp"
 #include "runtime/flow/putting_off.hpp"
 #include "runtime/old_rules.hpp"
@@ -100,6 +101,9 @@ public:
     void operator()(const event::Park& park) {
         update_earlier_runs(shard_, park);
         shard_.respite.on_park(park);
+        // When its entry ran again, the event that had failed may have been told to wait. It is then still to come.
+        if (!turn_.has_old_rules && !shard_.caution.is_raised(shard_.now))
+            shard_.caution.raise(Caution::any_message, shard_.now);
     }
 
     void operator()(const event::Divergence& divergence) {
@@ -112,7 +116,7 @@ public:
     void operator()(const event::Note& note) {
         wire::Reader reader(note.payload);
         const auto kind = reader.get<NoteKind>();
-        if (kind == NoteKind::pace) return set_pace(turn_, reader.get<Pace>());
+        if (kind == NoteKind::pace) return protocol_10::set_pace(turn_, reader.get<protocol_10::Pace>());
         if (kind != NoteKind::digests) return shard_.keys.set_closed(kind == NoteKind::keys_closed);
         if (std::optional<Finding> finding = shard_.digests.check(reader.rest())) turn_.finding = std::move(finding);
         audit_sample(turn_);
@@ -182,7 +186,9 @@ void execute(Turn& turn, Entry entry) {
         doubt_positions(shard);
     shard.position = entry.position;
     turn.has_events = !entry.events.empty();
+    turn.has_old_rules = shard.protocol < since::mailboxes;
     turn.workspace.transcriber.begin_entry(turn);
+    begin_scheduling(turn, entry.time);
     const Duration silence = entry.time - shard.now;
     excuse_silence(shard, entry);
     shard.now = std::max(shard.now, entry.time);

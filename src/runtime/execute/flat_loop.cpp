@@ -62,8 +62,8 @@ bool run_letters_and_requests(Turn& turn, wire::Reader& events) {
         if (item.kind == Item::Kind::message) [[likely]] {
             const letter::Message letter{item.to, item.from, item.body};
             begin_letters_run(turn, letter);
-            if (turn.is_full) [[unlikely]]
-                begin_trial(turn, shard.processes.find_or_add(letter.to));
+            if (turn.old.is_full) [[unlikely]]
+                protocol_10::begin_trial(turn, shard.processes.find_or_add(letter.to));
             receive_message(turn, letter);
         } else if (item.kind != Item::Kind::other_letter) {
             if (shard.broadcasts || may_have_backlog(shard, item)) [[unlikely]]
@@ -74,7 +74,7 @@ bool run_letters_and_requests(Turn& turn, wire::Reader& events) {
         } else {
             run_other_letter(turn, item.body);
         }
-        if (leaves_work(shard, item)) finish_long_run(turn, item.to);
+        if (leaves_work(shard, item)) finish_long_run(turn, item.to, item.kind == Item::Kind::other_request);
     }
     return events.rest().size() != unread;
 }

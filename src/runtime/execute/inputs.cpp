@@ -89,7 +89,7 @@ public:
         if (transcriber_.settles_inputs()) return obey_log(objection);
         if (objection) return turn_away(*objection, /*was_tried=*/false);
         if (only_uses_number()) return take_blank();
-        shard_.hold ? apply_or_keep() : try_to_apply();
+        shard_.hold || waits_ ? apply_or_keep() : try_to_apply();
     }
 
     void answer_held() {
@@ -123,9 +123,14 @@ private:
             return std::nullopt;
         }
         if (process_ != nullptr && process_->has_holds()) query_holds(turn_, *process_);
-        if (is_overloaded() || has_inputs_ahead() || must_await_switch(shard_, input_)) return answer::Busy{};
+        if (has_inputs_ahead()) [[unlikely]] {
+            if (!turn_.has_old_rules) shard_.waited_at.emplace(input_.process);
+            return answer::Busy{};
+        }
+        if (is_overloaded() || must_await_switch(shard_, input_)) return answer::Busy{};
         if (shard_.consumers && has_full_refusal_queue(turn_, input_.producer, notes_.owner())) return answer::Busy{};
-        if (!is_ready_for(shard_, process_, input_.message)) {
+        if (turn_.is_watchful && !schedule()) return answer::Busy{};
+        if (waits_ || !is_ready_for(shard_, process_, input_.message)) {
             if (shard_.consumers && would_feed_full_backlog()) return answer::Busy{};
             if (schema::Problem problem = check_input(turn_, input_)) return refusal(std::move(*problem));
             if (schema::Problem problem = decode_on_trial()) return refusal(std::move(*problem));
@@ -136,6 +141,13 @@ private:
         if (!line_.has_missed_its_turn()) return std::nullopt;
         tidy_unless_started();
         return answer::Refused{"when its turn came, the input was invalid or did not start its process"};
+    }
+
+    // False if it must wait at its gateway.
+    [[gnu::noinline]] bool schedule() {
+        const InputFate fate = schedule_input(turn_, input_.process, process_, as_event());
+        waits_ = fate == InputFate::waits;
+        return fate != InputFate::is_turned_away;
     }
 
     answer::Refused refusal(std::string why) { return {turn_.workspace.refusal = std::move(why)}; }
@@ -174,15 +186,10 @@ private:
     [[nodiscard]] bool is_overloaded() const {
         if (transcriber_.bytes_so_far() > limits::transcript_bytes) return true;
         if (shard_.respite.covers(input_.process, input_.message)) return true;
-        return process_ != nullptr && (process_->pressed || process_->awaits_deploy() ||
-                                       (!shard_.hold && must_input_wait(*process_, input_)) ||
-                                       (process_->ties && process_->ties->has_had_its_inputs()));
-    }
-
-    void count_if_held_back(Ties& ties) {
-        if (!ties.limits_inputs() || ties.parked || shard_.hold) return;
-        ++ties.inputs_since_tick;
-        if (ties.needs_tick_at_once()) shard_.awaiting_tick.emplace(process_->name());
+        return process_ != nullptr &&
+               (process_->pressed || process_->awaits_deploy() ||
+                (!shard_.hold && must_input_wait(*process_, input_)) ||
+                (turn_.has_old_rules && process_->ties && process_->ties->paced.has_had_its_inputs()));
     }
 
     // No new input joins them, so the wait ends however many messages the process gets.
@@ -190,7 +197,7 @@ private:
         if (process_ == nullptr || !process_->is_behind() || shard_.hold) return false;
         if (process_->awaits_deploy()) return process_->ties->inputs_in_mail != 0;
         if (process_->is_parked()) return false;
-        // The timer on which it had parked is spent, so an input that overtook it could not cancel it.
+        // A timer in the mail is spent, so an input that overtook it could not cancel it.
         return process_->is_working_off_inputs() || process_->ties->mail.front().cause == Cause::timer;
     }
 
@@ -204,7 +211,7 @@ private:
         const ProcessType& type = *shard_.type_of(input_.process);
         const bool is_accepted = type.find_accepted(input_.message) != nullptr;
         const ByteView message = is_accepted ? input_.message : turn_.workspace.converted.view();
-        const bool will_be_kept = shard_.hold || (process_ != nullptr && process_->is_parked());
+        const bool will_be_kept = shard_.hold || waits_ || (process_ != nullptr && process_->is_parked());
         if (!will_be_kept && !type.find_accepted(message)->may_arrive_changed) return std::nullopt;
         return check_decodable(turn_, type, message, rules_for_clients());
     }
@@ -425,7 +432,7 @@ private:
 
     void apply_or_keep() {
         turn_.workspace.reply.clear();
-        const bool must_wait = shard_.hold || has_inputs_ahead() || must_input_wait(*process_, input_);
+        const bool must_wait = shard_.hold || waits_ || has_inputs_ahead() || must_input_wait(*process_, input_);
         deliver_taken_input(turn_, *process_, as_event(), must_wait);
         count_as_taken();
     }
@@ -442,10 +449,15 @@ private:
         if ((!reply.empty() || process_->is_behind()) && input_.seq != 0 && shard_.protocol < since::owned_producers)
             process_->producers.note_replied_to(input_.producer, notes_.caller);
         if (process_->ties && !process_->ties->waiters.empty()) forget_waiter(*process_->ties, waiter_id_of(input_));
-        if (!had_slow_inputs_ && process_->has_slow_inputs()) [[unlikely]]
-            shard_.respite.on_slow_input(input_.process, input_.message, shard_.now);
-        if (process_->ties) count_if_held_back(*process_->ties);
-        acknowledge(answer::Saved{reply});
+        if (process_->ties && turn_.has_old_rules)
+            protocol_10::count_input(shard_, *process_, input_.message, had_slow_inputs_);
+        if (waits_) [[unlikely]] {
+            // Its answer must tell what its handler did, so its gateway asks again.
+            shard_.waited_at.emplace(input_.process);
+            answer(answer::Withheld{});
+        } else {
+            acknowledge(answer::Saved{reply});
+        }
         shard_.processes.tidy(*process_);
     }
 
@@ -463,6 +475,7 @@ private:
     KeyId key_;  // For a numbered input, the low half is its producer.
     InputDigest digest_ = 0;
     bool needs_purge_ = false;
+    bool waits_ = false;  // If it is taken, it is kept as mail for lack of time.
     bool skips_ = false;  // If the input is taken, the numbers before it are used up too.
 };
 

@@ -23,7 +23,7 @@ namespace tandem::runtime {
     process.rate.count(shard.now);
     if (handled.fed_congestion) [[unlikely]] {
         if (handled.filled_backlog) reconsider(turn, process);
-        if (event.is_from_process()) press_feeder(turn, process, event.sender);
+        if (event.is_from_process()) press_feeder(turn, process, event);
     }
     if (handled.exits) {
         --tally.processes;
@@ -31,19 +31,17 @@ namespace tandem::runtime {
     } else if (is_audit_due(process)) {
         audit(turn, process);
     }
-    // After an exit, its mail may have been waiting for a slice.
+    // After an exit, its mail may start it again.
     if (process.ties && (handled.exits || !process.ties->unsent.empty())) reconsider(turn, process);
-}
-
-[[gnu::always_inline]] inline bool is_to_be_timed(const Turn& turn, const Process& process) {
-    return turn.outputs != nullptr && turn.workspace.stopwatch.is_due(process, turn.shard.now);
 }
 
 // Null unless the event is routine.
 [[gnu::always_inline]] inline const ProcessType::Accepted* find_routine(const Turn& turn, const Process& process,
                                                                         ByteView message) {
     const ShardState& shard = turn.shard;
-    if (!process.instance || process.ties || is_to_be_timed(turn, process)) return nullptr;
+    if (!process.instance || process.ties) return nullptr;
+    if (turn.old.times_events && protocol_10::is_to_be_timed(turn, process)) [[unlikely]]
+        return nullptr;
     if (!turn.parks.empty() || shard.puts_events_off() || shard.has_full_disks || shard.caution.is_raised(shard.now))
         return nullptr;
     if (turn.workspace.transcriber.logs_a_failure() || is_left_behind(shard, process)) return nullptr;
@@ -62,17 +60,20 @@ namespace tandem::runtime {
     return !handled.malformed;
 }
 
+[[gnu::always_inline]] inline void end_event(Turn& turn, Process& process, const Event& event, bool has_run) {
+    if (turn.workspace.handler_time.has_sample()) [[unlikely]]
+        charge_time(turn, process, event, has_run);
+    turn.workspace.transcriber.end_event(turn, process, event.cause);
+}
+
 // Encloses `run`, which is called unless the event must be kept as mail.
 [[gnu::always_inline]] inline void run_or_keep(Turn& turn, Process& process, const Event& event, const auto& run) {
-    if (process.rate.begins_surge(turn.shard.now)) [[unlikely]]
-        begin_trial(turn, process);
     turn.workspace.transcriber.begin_event(turn, process);
-    if (process.must_keep(event.cause)) [[unlikely]] {
-        keep_mail(turn, process, event, MailEnd::back);
-    } else {
-        run();
+    if (turn.is_watchful || process.ties) [[unlikely]] {
+        if (must_keep(turn, process, event)) return keep_event(turn, process, event);
     }
-    turn.workspace.transcriber.end_event(turn, process, event.cause);
+    run();
+    end_event(turn, process, event, /*has_run=*/true);
 }
 
 [[gnu::always_inline]] inline Process& receiver_of(Turn& turn, const letter::Message& letter) {

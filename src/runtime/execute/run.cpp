@@ -5,6 +5,7 @@
 #include "runtime/execute/delivery.hpp"
 #include "runtime/execute/letters.hpp"
 #include "runtime/flow/pressure.hpp"
+#include "runtime/state/envelope.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -26,11 +27,19 @@ bool send_unsent(Turn& turn, Process& process) {
     return ties.unsent.size() != waiting;
 }
 
+// If the event is told to wait, the run does nothing more.
+bool ends_run(Turn& turn, const Process& process, const Event& next) {
+    if (!must_wait(turn, process, next)) return false;
+    turn.budget = 0;
+    turn.has_cut_run_short = true;
+    return true;
+}
+
 bool handle_mail(Turn& turn, Process& process, bool in_tick) {
     if (turn.budget <= 0 || !process.ties || process.ties->mail.empty() || process.is_parked()) return false;
-    if (process.ties->on_trial && !in_tick) return false;
-    if (std::ranges::count(turn.held_back, process.name()) != 0) return false;
-    if (process.ties->has_used_slice() && !process.ties->try_next_slice(turn.shard.now, in_tick)) return false;
+    if (turn.has_old_rules ? !protocol_10::may_handle_mail(turn, process, in_tick)
+                           : ends_run(turn, process, process.ties->mail.front()))
+        return false;
     --turn.budget;
     handle_first_mail(turn, process);
     return true;
@@ -40,19 +49,36 @@ bool handle_mail(Turn& turn, Process& process, bool in_tick) {
 bool has_starved_timer(const ShardState& shard, const Process& process) {
     const std::optional<TimerKey> earliest = process.timers.earliest();
     if (!earliest || earliest->due > shard.now - limits::timer_overtakes_mail_after || process.pressed ||
-        process.is_parked() || !process.ties || !process.ties->is_held_back())
+        process.is_parked() || !process.ties)
         return false;
+    const Ties& ties = *process.ties;
+    if (!ties.paced.is_held_back() && (!ties.outlasts_turn || ties.mail.front().cause == Cause::timer)) return false;
     // It waits for its own reply, and for the inputs that the process saved while it was parked. Both waits end, since
     // later mail goes behind them, and new inputs are turned away meanwhile.
-    return !(process.ties->replies_in_mail.has(earliest->id) || process.is_working_off_inputs());
+    return !(ties.replies_in_mail.has(earliest->id) || process.is_working_off_inputs());
 }
 
-bool fire_timer(Turn& turn, Process& process) {
+[[gnu::noinline]] bool ends_run_before_timer(Turn& turn, Process& process, bool in_round) {
+    const ByteView timer = process.timers.message_of(process.timers.earliest().value_or(TimerKey{}).id);
+    if (!ends_run(turn, process, {Cause::timer, process.name(), event_of_timer(timer)})) return false;
+    // Otherwise it would stay at the head of the shard's timers, ahead of all others.
+    if (!in_round && !process.is_behind()) keep_earliest_timer(turn, process);
+    return true;
+}
+
+bool fire_timer(Turn& turn, Process& process, bool in_round) {
     const WallTime now = turn.shard.now;
     if (!process.timers.empty()) process.timers.follow_clock_steps(turn.shard.clock_stepped);
     if (turn.budget <= 0 || !(process.has_timer_to_fire(now) || has_starved_timer(turn.shard, process))) return false;
     if (turn.shard.holds_timers()) return false;
     if (has_broadcast_to_handle(process) && must_timer_wait(turn, process)) return false;
+    if (!turn.has_old_rules) {
+        if (!turn.is_watchful) [[likely]] {
+            turn.workspace.transcriber.take_place();
+        } else if (ends_run_before_timer(turn, process, in_round)) {
+            return false;
+        }
+    }
     --turn.budget;
     fire_earliest_timer(turn, process);
     return true;
@@ -108,10 +134,12 @@ void drop_messages_to_itself(Turn& turn, Process& author) {
     if (ties.unsent.empty()) ties.unsent_age = {};
 }
 
-void finish_long_run(Turn& turn, std::string_view process) {
+void finish_long_run(Turn& turn, std::string_view process, bool is_command) {
     deliver_local_letters(turn);
     if (turn.shard.awaiting_tick.empty() || turn.shard.hold || !turn.shard.awaiting_tick.contains(process)) return;
-    keep_at(turn, process, [&](Process& found) { return work_off_backlog(turn, found, false); });
+    keep_at(turn, process, [&](Process& found) {
+        return is_command || turn.has_old_rules ? work_off_backlog(turn, found, false) : send_unsent(turn, found);
+    });
 }
 
 void run_broadcasts_in_mail(Turn& turn, const request::Input& input) {
@@ -125,15 +153,15 @@ void run_broadcasts_in_mail(Turn& turn, const request::Input& input) {
     }
     // There was no time for them when they became mail, or when an earlier input came.
     const Ties& ties = *behind->ties;
-    const bool is_left_to_ticks = (ties.on_trial && ties.mail.front().cause == Cause::broadcast) ||
-                                  (!ties.waiters.empty() && ties.waiters.back().broadcasts_ahead != 0) ||
-                                  std::ranges::count(turn.held_back, process) != 0;
+    const bool is_left_to_ticks = (!ties.waiters.empty() && ties.waiters.back().broadcasts_ahead != 0) ||
+                                  (turn.has_old_rules && protocol_10::leaves_mail_to_ticks(turn, *behind));
     begin_run(turn, hash64(process, ~std::uint64_t{turn.logged_runs}), is_left_to_ticks ? 0 : limits::steps_per_event,
               limits::send_bytes_per_timer_run);
     keep_at(turn, process, [&](Process& found) {
         if (!has_broadcast_to_handle(found)) return false;
         move_broadcasts_forward(turn, found);
-        const bool goes_on = turn.budget-- > 0;
+        const bool goes_on =
+            turn.budget-- > 0 && (turn.has_old_rules || !ends_run(turn, found, found.ties->mail.front()));
         goes_on ? handle_first_mail(turn, found) : add_waiter(turn.shard, found, id);
         return goes_on;
     });
@@ -143,11 +171,35 @@ void run_timers(Turn& turn, std::string_view process) {
     if (turn.shard.broadcasts) catch_up_before_run(turn, process);
     begin_run(turn, hash64(process, turn.logged_runs), limits::steps_per_event, limits::send_bytes_per_timer_run);
     keep_at(turn, process, [&](Process& found) {
-        const bool fired = fire_timer(turn, found);
+        const bool fired = fire_timer(turn, found, /*in_round=*/false);
         if (!found.pressed && !found.is_behind()) turn.shard.timers.enqueue(found);  // Otherwise `reconsider` will.
         if (!found.has_timer_to_fire(turn.shard.now)) return false;
         if (!fired) turn.shard.awaiting_tick.emplace(found.name());
         return fired;
+    });
+}
+
+void run_turn(Turn& turn, std::string_view process, std::int64_t members_of_round) {
+    begin_turn(turn);
+    if (turn.shard.broadcasts) catch_up_before_run(turn, process);
+    const Process* const member = turn.shard.processes.find_to_read(process);
+    const Ties* const ties = member == nullptr ? nullptr : member->ties.get();
+    const std::int64_t mail = ties == nullptr ? 0 : std::ssize(ties->mail);
+    const std::int64_t steps = std::max(limits::steps_per_tick / members_of_round, limits::steps_per_event) +
+                               std::min(mail, limits::mail_per_tick / members_of_round);
+    begin_run(
+        turn, turn.logged_runs++, steps,
+        std::max(limits::send_bytes_per_entry / members_of_round, ties == nullptr ? 0 : ties->first_unsent_weight()));
+    turn.has_cut_run_short = false;
+    bool has_worked = false;
+    keep_at(turn, process, [&](Process& found) {
+        // The timer comes first, since a turn may have time for only one event.
+        const bool fired = fire_timer(turn, found, /*in_round=*/true);
+        const bool worked = work_off_backlog(turn, found, /*in_tick=*/true) || fired;
+        has_worked |= worked;
+        if (turn.has_cut_run_short && has_worked && found.is_behind() && !found.is_parked())
+            found.ties->outlasts_turn = true;
+        return worked;
     });
 }
 
@@ -158,7 +210,7 @@ void run_backlog(Turn& turn, std::string_view process, std::int64_t steps, std::
     begin_run(turn, turn.logged_runs++, steps, std::max(bytes, first_letter));
     keep_at(turn, process, [&](Process& found) {
         const bool worked = work_off_backlog(turn, found, true);
-        return fire_timer(turn, found) || worked;
+        return fire_timer(turn, found, /*in_round=*/true) || worked;
     });
 }
 

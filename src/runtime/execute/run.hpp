@@ -53,21 +53,22 @@ template <class Letter>
     if (must_queue || !send_within_run(turn, letter)) keep_unsent(turn, author, letter);
 }
 
-void finish_long_run(Turn& turn, std::string_view process);
-
-// Delivers the letters within the group, and gives the rest of the run to the work that waits at `process`.
+// Delivers the letters within the group, and gives the rest of the run to the letters that `process` has yet to send.
+// Its mail is left to Ticks, unless the run is that of a command, which may have resumed it.
+void finish_long_run(Turn& turn, std::string_view process, bool is_command);
 inline void finish_run(Turn& turn, std::string_view process) {
     const ShardState& shard = turn.shard;
     if (!shard.local_letters.empty() || !shard.awaiting_tick.empty()) {
-        finish_long_run(turn, process);
+        finish_long_run(turn, process, /*is_command=*/false);
     }
 }
 
 // A whole run, before that of an input (all/broadcast_mail.hpp). If any are left, the input must wait.
 void run_broadcasts_in_mail(Turn& turn, const request::Input& input);
 
-// These two are whole runs of a Tick. The second also sends the process's unsent letters and works off its mail.
+// These are whole runs of a Tick. The last two also send the process's unsent letters and work off its mail.
 void run_timers(Turn& turn, std::string_view process);
+void run_turn(Turn& turn, std::string_view process, std::int64_t members_of_round);
 void run_backlog(Turn& turn, std::string_view process, std::int64_t steps, std::size_t bytes);
 
 }  // namespace tandem::runtime

@@ -2,10 +2,10 @@
 
 #include "runtime/all/broadcast_mail.hpp"
 #include "runtime/deploy/walk.hpp"
-#include "runtime/execute/agenda.hpp"
 #include "runtime/execute/producer_expiry.hpp"
 #include "runtime/execute/replies.hpp"
 #include "runtime/execute/watches.hpp"
+#include "runtime/flow/planner.hpp"
 #include "runtime/flow/pressure.hpp"
 
 namespace tandem::runtime {

@@ -12,11 +12,6 @@
 namespace tandem::runtime {
 namespace {
 
-void fill_entry(Turn& turn) {
-    turn.is_full = true;
-    turn.budget = 0;
-}
-
 // For lines that the process's handler has not asked for on this copy. Returns the reply among them.
 ByteView adopt_lines(Turn& turn, Process& process, ByteView lines, bool has_failed) {
     ByteView reply;
@@ -34,9 +29,9 @@ ByteView adopt_lines(Turn& turn, Process& process, ByteView lines, bool has_fail
             const Event note{.cause = Cause::call_count, .producer = drawn.counter, .seq = drawn.count};
             has_failed ? keep_note_second(turn, process, note) : apply_or_keep_note(turn, process, note);
         },
-        [&](line::Overran /*overran*/) { hold_back(turn, process); },
-        [&](line::SlowInputs slow) { limit_slow_inputs(turn, process, slow.per_tick); },
-        [&](line::FilledEntry /*filled*/) { fill_entry(turn); },
+        [&](line::Overran /*overran*/) { protocol_10::hold_back(turn, process); },
+        [&](line::SlowInputs slow) { protocol_10::limit_slow_inputs(turn, process, slow.per_tick); },
+        [&](line::FilledEntry /*filled*/) { protocol_10::fill_entry(turn); },
         [](const auto& /*other*/) {},
     };
     wire::for_each_frame<line::Any>(lines, adopt);
@@ -62,11 +57,10 @@ void Transcriber::begin_entry(const Turn& turn) {
     resumed_.clear();
     killed_.clear();
     shown_.clear();
+    waits_.clear();
     lines_ = {};
     next_ = 0;
     may_have_lines_ = has_failed_ = went_by_clock_ = false;
-    overruns_.drop_sample();
-    handler_time_before_entry_ = handler_time();
     if (!turn.shard.has_begun()) {  // The entry that names a log's first protocol has no transcript.
         mode_ = Mode::off;
     } else if (turn.transcript) {
@@ -108,10 +102,11 @@ void Transcriber::read_script(ByteView logged) {
                                     [&](const line::Resumed& resumed) { resumed_.push_back(resumed); },
                                     [&](const line::Killed& killed) { killed_.push_back(killed); },
                                     [&](const line::Shown& shown) { shown_.push_back(shown); },
+                                    [&](const line::Waits& waits) { waits_.push_back(waits); },
                                     [](const auto& /*other*/) {}};
         const bool is_read = wire::read_frame<line::Any>(reader, read);
-        if (is_read &&
-            !(turned_away_.empty() && out_of_time_.empty() && resumed_.empty() && killed_.empty() && shown_.empty()))
+        if (is_read && !(turned_away_.empty() && out_of_time_.empty() && resumed_.empty() && killed_.empty() &&
+                         shown_.empty() && waits_.empty()))
             continue;
         if (!is_read || script_.empty()) throw std::runtime_error("a transcript is malformed");
         ByteView& lines = script_.back().lines;
@@ -119,6 +114,7 @@ void Transcriber::read_script(ByteView logged) {
         script_.back().end = transcript.size() - reader.rest().size();
     }
     std::ranges::sort(by_place_);
+    std::ranges::sort(waits_, {}, &line::Waits::place);
 }
 
 const line::TurnedAway* Transcriber::find_turned_away() const {
@@ -164,6 +160,16 @@ bool Transcriber::note_shown(wire::Fixed64 version, ByteView state) {
     return mode_ == Mode::writing;
 }
 
+const line::Waits* Transcriber::find_wait() const {
+    const auto found = std::ranges::lower_bound(waits_, place_, {}, &line::Waits::place);
+    return found == waits_.end() || found->place != place_ ? nullptr : &*found;
+}
+
+void Transcriber::note_wait(bool is_turned_away) {
+    wire::put_frame<line::Any>(written_last_, line::Waits{place_, is_turned_away});
+    went_by_clock_ = true;
+}
+
 const line::PlaceInTick* Transcriber::find_end(std::uint32_t logged_runs, TickWork work) const {
     for (const line::OutOfTime& end : out_of_time_) {
         if (end.logged_runs == logged_runs && end.work == work) return &end.before;
@@ -199,31 +205,7 @@ void Transcriber::find_lines(Turn& turn, const Process& process) {
     lines_ = script_[next_++].lines;
 }
 
-void Transcriber::charge_for_time(Turn& turn, Process& process, Cause cause) {
-    if (mode_ != Mode::writing || !process.instance || process.is_parked()) return overruns_.drop_sample();
-    if (cause == Cause::input) {  // It cannot wait as mail.
-        // A backup that limits them before its primary does is loaded again.
-        const bool is_patient = process.has_slow_inputs() || turn.outputs == nullptr;
-        const auto per_tick = overruns_.charge_inputs(turn.shard.id, turn.shard.now, is_patient);
-        if (!per_tick) return;
-        // Each such line can have the backups loaded again.
-        if (process.has_slow_inputs() && 2 * *per_tick > process.ties->slow_inputs) return;
-        pass(turn, process, line::SlowInputs{*per_tick});
-        went_by_clock_ = true;
-        return limit_slow_inputs(turn, process, *per_tick);
-    }
-    if (!overruns_.charge(process.name(), turn.shard.now)) return;
-    pass(turn, process, line::Overran{});
-    went_by_clock_ = true;
-    hold_back(turn, process);
-}
-
 void Transcriber::finish_lines(Turn& turn, Process& process, Cause cause) {
-    if (overruns_.has_sample()) [[unlikely]] {
-        const bool is_long = written_.size() > limits::transcript_bytes;
-        if (is_long && !turn.is_full && pass(turn, process, line::FilledEntry{})) fill_entry(turn);
-        charge_for_time(turn, process, cause);
-    }
     Buffer& reply = turn.workspace.reply;
     if (mode_ != Mode::following) {
         // After any other event the buffer still has the reply to an earlier input, which may be of another shard.

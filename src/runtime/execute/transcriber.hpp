@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "runtime/flow/overruns.hpp"
+#include "runtime/flow/handler_time.hpp"
 #include "runtime/state/process.hpp"
 
 namespace tandem::runtime {
@@ -15,7 +15,6 @@ struct Turn;
 
 // The last is done outside Ticks: the rest of broadcasts that can wait no longer.
 enum class TickWork : std::uint8_t { timers, broadcasts, backlogs, overdue_broadcasts };
-inline constexpr std::size_t kinds_of_tick_work = 4;
 
 // A transcript is frames of this family.
 namespace line {
@@ -63,7 +62,7 @@ struct PutOff {
     bool has_run = false;  // It ran on trial, and was undone.
 };
 
-// After this event the process was held back for the time that it had taken (flow/overruns.hpp). It comes last.
+// After this event the process was held back for the time that it had taken (protocol_10/overruns.hpp). It comes last.
 struct Overran {};
 
 // The event made a call to a service that has no name, and so drew this count for its key.
@@ -96,7 +95,7 @@ struct PlaceInTick {
     friend auto operator<=>(const PlaceInTick&, const PlaceInTick&) = default;
 };
 
-// That part of a Tick ended before this place (tick_part.hpp).
+// That part of a Tick ended before this place (protocol_10/tick_part.hpp).
 struct OutOfTime {
     std::uint32_t logged_runs = 0;
     TickWork work = TickWork::timers;
@@ -124,20 +123,29 @@ struct Shown {
     ByteView state;
 };
 
+// The event at this place was told to wait (flow/scheduler.hpp). From protocol 11 on, it replaces Overran, SlowInputs,
+// FilledEntry and OutOfTime.
+struct Waits {
+    Place place;
+    bool is_turned_away = false;  // It is an input, and waits at its gateway.
+};
+
 using Any = std::variant<Heading, AtAddressee, Record, DeferredReply, Reply, Failure, PutOff, Overran, TurnedAway,
-                         OutOfTime, CallCount, Resumed, SlowInputs, Killed, FilledEntry, Shown>;
+                         OutOfTime, CallCount, Resumed, SlowInputs, Killed, FilledEntry, Shown, Waits>;
 
 }  // namespace line
 
 class Transcriber {
 public:
-    explicit Transcriber(const std::atomic<Duration>* handler_time) : overruns_(handler_time) {}
+    explicit Transcriber(HandlerTime& handler_time) : handler_time_(handler_time) {}
 
     void begin_entry(const Turn& turn);
     // Empty unless this run of the entry has written a transcript. Valid until the next entry.
     [[nodiscard]] std::optional<ByteView> written();
     // Whether it says that work was left undone for lack of time. Another copy would do more or less of that.
     [[nodiscard]] bool went_by_clock() const { return went_by_clock_; }
+    void note_went_by_clock() { went_by_clock_ = true; }
+    [[nodiscard]] bool is_writing() const { return mode_ == Mode::writing; }
     // How much of the transcript comes before the logged run that has just begun. It is the same on every copy.
     [[nodiscard]] std::size_t bytes_so_far() const { return next_ == 0 ? written_.size() : script_[next_ - 1].end; }
     // Adopts the lines of the events that have not come about on this copy, though they were due by that logged run.
@@ -164,7 +172,7 @@ public:
         if (may_have_lines_) find_lines(turn, process);
     }
     [[gnu::always_inline]] void end_event(Turn& turn, Process& process, Cause cause) {
-        if (cause == Cause::input || !lines_.empty() || overruns_.has_sample()) finish_lines(turn, process, cause);
+        if (cause == Cause::input || !lines_.empty()) finish_lines(turn, process, cause);
     }
 
     // Returns the line that takes effect in place of this one, if any does.
@@ -175,7 +183,7 @@ public:
             if (!std::exchange(has_heading_, true)) write_heading(turn, process);
             wire::put_frame<line::Any>(written_, own);
             if (written_.size() > limits::transcript_bytes) [[unlikely]]
-                overruns_.ask_for_sample();  // So `end_event` needs no test of its own for this.
+                handler_time_.ask_for_sample();  // So that the scheduler learns of it.
         }
         return own;
     }
@@ -227,8 +235,13 @@ public:
     [[nodiscard]] const line::Shown* find_shown() const;
     bool note_shown(wire::Fixed64 version, ByteView state);
 
-    [[nodiscard]] Duration handler_time() const { return overruns_.handler_time(); }
-    [[nodiscard]] Duration handler_time_before_entry() const { return handler_time_before_entry_; }
+    // Gives a place to something that may be told to wait, and is not an event that has begun.
+    void take_place() { ++place_.nth; }
+    [[nodiscard]] bool has_waits() const { return !waits_.empty(); }
+    // These two are for the present place. That of an input is the first of its run.
+    [[nodiscard]] const line::Waits* find_wait() const;
+    void note_wait(bool is_turned_away);
+
     // Null unless the log has that part of the Tick end early.
     [[nodiscard]] const line::PlaceInTick* find_end(std::uint32_t logged_runs, TickWork work) const;
     // False if this copy may not decide that.
@@ -258,7 +271,6 @@ private:
     void find_lines(Turn& turn, const Process& process);
     void finish_lines(Turn& turn, Process& process, Cause cause);
     void adopt_next(Turn& turn);
-    void charge_for_time(Turn& turn, Process& process, Cause cause);
 
     Mode mode_ = Mode::off;
     bool has_heading_ = false;
@@ -269,8 +281,7 @@ private:
     ByteView addressee_;
     ByteView lines_;  // What is left of the present event's, when following.
     std::size_t next_ = 0;
-    Overruns overruns_;
-    Duration handler_time_before_entry_{};
+    HandlerTime& handler_time_;
     std::vector<Part> script_;
     std::vector<std::pair<line::Place, std::size_t>> by_place_;  // Sorted, with each part's place in `script_`.
     std::vector<line::TurnedAway> turned_away_;                  // By run.
@@ -278,6 +289,7 @@ private:
     std::vector<line::Resumed> resumed_;  // By run.
     std::vector<line::Killed> killed_;    // By run.
     std::vector<line::Shown> shown_;      // By run.
+    std::vector<line::Waits> waits_;      // By place.
     Buffer written_;
     Buffer written_last_;  // The lines that have no heading.
     Buffer scratch_;  // A long transcript is logged compressed. This has the form that it was not made or given in.

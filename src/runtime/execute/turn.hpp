@@ -1,7 +1,6 @@
 // The execution of one entry: the shard's state, and the ways out of it.
 #pragma once
 
-#include <array>
 #include <span>
 
 #include "base/protocol_11.hpp"
@@ -44,19 +43,17 @@ struct Turn {
     std::size_t allowance = ~std::size_t{0};  // How many more bytes it may send through the log.
     std::size_t allowance_per_byte = 1;
     bool has_events = false;
-    bool is_full = false;  // See line::FilledEntry.
+    bool has_old_rules = false;      // The entry began in protocol 10 (protocol_10/rules.hpp).
+    bool is_watchful = false;        // Its events may be told to wait (flow/scheduler.hpp).
+    bool has_cut_run_short = false;  // For lack of time, since the present turn began.
     bool ticked = false;
     bool killed = false;
     bool changed_calls = false;  // To services.
     bool has_inherited = false;
-    bool has_new_places = false;                            // A split has numbered the processes afresh.
-    bool tries_loading = false;                             // Every state, once the entry's events have run.
-    std::optional<Pace> new_pace;                           // For the primary to propose.
-    std::vector<TimedBacklog> timed_backlogs;               // For its Planner.
-    std::array<TickCost, kinds_of_tick_work> tick_costs{};  // Likewise. By TickWork.
-    // These have overrun, and get no more mail in this entry. A Park counts steps, and would name another event
-    // if the entry were run again and they overran elsewhere.
-    std::vector<std::string> held_back;
+    bool has_new_places = false;  // A split has numbered the processes afresh.
+    bool tries_loading = false;   // Every state, once the entry's events have run.
+    Round round;
+    protocol_10::EntryState old;
     std::optional<Finding> finding;
 
     [[nodiscard]] bool changed_census() const { return steps != 0 || killed || changed_calls; }

@@ -102,9 +102,10 @@ void apply_watch(Turn& turn, Process& process, const Event& note) {
 void on_exited(Turn& turn, const letter::Exited& letter) {
     Process* const watcher = turn.shard.processes.find(letter.to);
     if (watcher == nullptr || !is_watching(*watcher, letter.from, letter.id)) return;
-    const bool waits = letter.id != 0 && will_keep(turn, *watcher, Cause::exit);
+    const std::string exited = exited_message(letter.from);
+    const bool waits = letter.id != 0 && will_keep(turn, *watcher, {Cause::exit, letter.from, exited});
     if (!waits) accept_exit(turn, *watcher, letter.from, letter.id);
-    deliver(turn, *watcher, {Cause::exit, letter.from, exited_message(letter.from), {}, waits ? letter.id : 0});
+    deliver(turn, *watcher, {Cause::exit, letter.from, exited, {}, waits ? letter.id : 0});
     turn.shard.processes.tidy(*watcher);
 }
 

@@ -8,7 +8,8 @@
 #include "runtime/execute/transcriber.hpp"
 #include "runtime/execute/worklist.hpp"
 #include "runtime/flow/loops.hpp"
-#include "runtime/flow/pacing.hpp"
+#include "runtime/flow/scheduler.hpp"
+#include "runtime/protocol_10/rules.hpp"
 #include "runtime/serve/held_state.hpp"
 #include "runtime/serve/producer_listing.hpp"
 
@@ -26,26 +27,29 @@ struct Occasion {
 struct Workspace {
     explicit Workspace(const NodeOptions& options)
         : first_layout(options.shard_count),
-          stopwatch(options.clock),
           chores{activity, options.distrusted},
-          transcriber(options.handler_time),
+          handler_time(options.handler_time),
+          transcriber(handler_time),
+          scheduler{options.clock},
           first_module(options.first_module),
           programs(options.modules, chores),
           table_values(options.seal),
           spill(options.spill),
-          records(options.cold) {
+          records(options.cold),
+          old{protocol_10::Stopwatch(options.clock)} {
         activity.unspilled_bytes = &spill.unwritten_bytes();
         checks_indexes = options.checks_indexes;
     }
 
     Layout first_layout;
-    Stopwatch stopwatch;
     Observer* observer = nullptr;
     const Occasion* occasion = nullptr;  // Null for a plain message.
     Activity activity;
     Chores chores;
     Worklist worklist;
+    HandlerTime handler_time;
     Transcriber transcriber;
+    Scheduler scheduler;
     Buffer events;                 // Of the running entry, if they came compressed.
     Buffer encoded;                // An answer on its way out.
     Buffer reply;                  // The running handler's, to a client.
@@ -59,7 +63,6 @@ struct Workspace {
     std::size_t leaked_bytes = 0;  // By crashes that were undone, as their saved states measure it.
     bool has_freed_much = false;
     bool checks_indexes = false;
-    WallTime wary_of_ticks_until;  // See tick_part.hpp.
     ModuleHash first_module;
     Programs programs;
     TableValues table_values;  // After the modules that destroy them.
@@ -68,6 +71,7 @@ struct Workspace {
     HeldState held_state;
     ProducerListings producer_listings;
     Loops loops;
+    protocol_10::Timing old;
     std::map<ShardId, std::shared_ptr<Half>> bequeathed;  // By child, until that runs its event::Inherit.
 };
 

@@ -98,44 +98,6 @@ void raise_caution(ShardState& shard, const Ties& ties) {
     shard.caution.raise(schema::fingerprint_in(ties.mail.front().message), shard.now);
 }
 
-void set_pace(Turn& turn, const Pace& pace) {
-    Process* const process = turn.shard.processes.find(pace.process);
-    if (process == nullptr || !process->instance) return;
-    Ties& ties = ensure(process->ties);
-    ties.slice = pace.slice;
-    ties.slow_inputs = 0;
-    // The quick events that lift a pace may be inputs, which say nothing of the mail that they overtook.
-    ties.on_trial = pace.slice == 0 && !ties.mail.empty();
-    ties.begin_slice(turn.shard.now);
-    reconsider(turn, *process);
-    turn.shard.processes.tidy(*process);
-}
-
-void begin_trial(Turn& turn, Process& process) {
-    if (process.ties && process.ties->is_held_back()) return;
-    ensure(process.ties).on_trial = true;
-    reconsider(turn, process);
-}
-
-void hold_back(Turn& turn, Process& process) {
-    if (!process.instance) return;
-    TANDEM_RARE("a process that overruns is held back");
-    Ties& ties = ensure(process.ties);
-    ties.slice = ties.slice_used = 0;
-    ties.on_trial = true;
-    turn.budget = 0;
-    turn.held_back.emplace_back(process.name());
-    reconsider(turn, process);
-}
-
-void limit_slow_inputs(Turn& turn, Process& process, std::uint32_t per_tick) {
-    if (!process.instance) return;
-    Ties& ties = ensure(process.ties);
-    ties.slow_inputs = per_tick;
-    ties.inputs_since_tick = ties.slow_inputs;
-    reconsider(turn, process);
-}
-
 void unpark(Turn& turn, Process& process) {
     raise_caution(turn.shard, *process.ties);
     clear_parked(turn, process);
@@ -155,8 +117,7 @@ void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end) {
         ties.mail.push_back(turn.workspace.spill, event);
     }
     reconsider(turn, process);
-    if (process.pressed ? event.is_from_process() : event.cause == Cause::broadcast)
-        press_feeder(turn, process, event.sender);
+    if (process.pressed ? event.is_from_process() : event.cause == Cause::broadcast) press_feeder(turn, process, event);
 }
 
 Mail take_mail(Process& process) {
@@ -187,6 +148,8 @@ void remove_mail_if(Turn& turn, Process& process, const std::function<bool(const
 
 void reconsider(Turn& turn, Process& process) {
     Ties& ties = *process.ties;
+    if (!turn.has_old_rules) ties.paced = {};
+    if (ties.mail.empty() || ties.parked) ties.outlasts_turn = false;
     if (process.awaits_deploy() && !turn.shard.puts_events_off()) clear_parked(turn, process);
     enforce_quotas(turn, process);
     if (ties.broadcasts_in_mail == 0 || ties.parked) ties.presses_broadcasters = false;
@@ -197,7 +160,9 @@ void reconsider(Turn& turn, Process& process) {
         for (const std::string& feeder : ties.feeders) turn.post(letter::Pressure{feeder, process.name(), signal});
         if (signal.hops == 0) ties.feeders.clear();
     }
-    if (ties.has_backlog()) turn.shard.awaiting_tick.emplace(process.name());
+    if (ties.signal.hops == 0) ties.feeding.clear();
+    if (Names& waiting = turn.shard.awaiting_tick; ties.has_backlog() && !waiting.contains(process.name()))
+        waiting.emplace(process.name());
     if (process.has_deadlines()) tend_deadlines(turn.shard, process);
     if (!process.pressed && !process.is_behind()) turn.shard.timers.enqueue(process);
 }
@@ -208,9 +173,15 @@ bool feeds_congestion(const Turn& turn, const Process& process, std::string_view
     return turn.shard.outbox.lags(to_shard);
 }
 
-void press_feeder(Turn& turn, Process& process, std::string_view sender) {
+void press_feeder(Turn& turn, Process& process, const Event& message) {
     Ties& ties = *process.ties;
+    const std::string_view sender = message.sender;
     if (ties.signal.hops == 0 || ties.feeders.contains(sender)) return;
+    // One broadcast is a message for every receiver, and full disks have no room even for one from each sender.
+    const bool spares_light_senders =
+        !turn.has_old_rules && !(ties.presses_broadcasters && message.cause == Cause::broadcast) &&
+        !turn.shard.has_full_disks && ties.mail_bytes <= limits::press_all_senders_mail_bytes;
+    if (spares_light_senders && !ties.feeding.adds_to_flood(sender, message.message.size())) return;
     TANDEM_RARE("pressure passed upstream");
     ties.feeders.emplace(sender);
     turn.post(letter::Pressure{sender, process.name(), ties.signal});

@@ -2,7 +2,7 @@
 // same event.
 //
 // A process is congested when its sends are stuck or its mail piles up. It is then *pressed*: it takes no inputs or
-// timers. It asks the same of each process that feeds the congestion, and they of theirs, for a few hops. A request
+// timers. It asks the same of each process that floods it, and they of theirs, for a few hops. A request
 // stands until it is lifted, so nothing leaks through while a shard is stopped for hours.
 #pragma once
 
@@ -17,16 +17,6 @@ void unpark(Turn& turn, Process& process);
 // If the process is parked on an event, makes the shard cautious of such events.
 void raise_caution(ShardState& shard, const Ties& ties);
 
-// Holds a slow process to the pace that the log has set for it. pacing.hpp says how that is chosen.
-void set_pace(Turn& turn, const Pace& pace);
-// For a process that has a surge of events. It does nothing if that is paced.
-[[gnu::cold]] void begin_trial(Turn& turn, Process& process);
-// For one that has overrun (overruns.hpp). Its run ends, and it is on trial whatever pace it had.
-[[gnu::cold]] void hold_back(Turn& turn, Process& process);
-// For one whose inputs have overrun. It takes no more until the next Tick, and then only a few for each.
-// A further overrun at least halves that number.
-[[gnu::cold]] void limit_slow_inputs(Turn& turn, Process& process, std::uint32_t per_tick);
-
 // Keeps the event for later, behind the other mail, or ahead of it if it is the one that failed.
 enum class MailEnd : std::uint8_t { front, back };
 void keep_mail(Turn& turn, Process& process, const Event& event, MailEnd end);
@@ -40,8 +30,8 @@ void reconsider(Turn& turn, Process& process);
 
 // Whether a send by this pressed process adds to the congestion.
 bool feeds_congestion(const Turn& turn, const Process& process, std::string_view to);
-// Passes the process's signal, if it has one, to a sender that feeds the congestion.
-void press_feeder(Turn& turn, Process& process, std::string_view sender);
+// For a message that feeds the congestion. Passes the process's signal, if it has one, to a sender that floods it.
+void press_feeder(Turn& turn, Process& process, const Event& message);
 
 void on_pressure(Turn& turn, const letter::Pressure& letter);
 // A recovery can take either shard back, and the hold would then never be lifted. So a held process asks now and then.

@@ -41,7 +41,7 @@ public:
     }
     // True at one count only, so that a process has one trial for it.
     [[nodiscard, gnu::always_inline]] bool begins_surge(WallTime now) const {
-        return counts_.latest == limits::surge_events + 2 * counts_.before && counts_.second == second_of(now);
+        return counts_.latest == protocol_10::surge_events + 2 * counts_.before && counts_.second == second_of(now);
     }
     [[nodiscard]] std::chrono::seconds quiet_for(WallTime now) const {
         return std::chrono::seconds(second_of(now) - counts_.second);
@@ -103,20 +103,13 @@ struct Process {
     }
     // New events must wait behind the mail.
     [[nodiscard]] bool is_behind() const { return ties && (ties->parked || !ties->mail.empty()); }
-    [[nodiscard]] bool must_keep(Cause cause) const {
-        if (!ties) return false;
-        // An input overtakes waiting messages, since its answer must tell what its handler did.
-        if (cause == Cause::input) return is_parked();
-        if (ties->slice == 0 || ties->parked) return is_behind() || ties->on_trial;
-        return is_behind() || ties->has_used_slice();
-    }
-    // It has been resumed, and has not yet run all the inputs that it took while it was parked.
+    // It has taken inputs that have yet to run, while it was parked or had no time for them.
     [[nodiscard]] bool is_working_off_inputs() const { return ties && ties->inputs_in_mail != 0 && !ties->parked; }
     [[nodiscard]] bool has_timer_to_fire(WallTime now) const {
         const std::optional<TimerKey> earliest = timers.earliest();
         return earliest && earliest->due <= now && !pressed && !is_behind();
     }
-    [[nodiscard]] bool has_slow_inputs() const { return ties && ties->slow_inputs != 0; }
+    [[nodiscard]] bool has_slow_inputs() const { return ties && ties->paced.slow_inputs != 0; }
     [[nodiscard]] bool has_holds() const { return ties && !ties->holds.empty(); }
     [[nodiscard]] bool has_log() const { return ties && !ties->log.lines.empty(); }
     [[nodiscard]] bool has_deadlines() const { return timers.has_deadlines(); }

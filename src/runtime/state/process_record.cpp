@@ -33,11 +33,18 @@ struct TiesAfterMail {
     LogLines log;
 };
 
+struct TiesOfTurns {
+    bool outlasts_turn = false;
+    std::vector<std::uint64_t> feeding;
+    friend bool operator==(const TiesOfTurns&, const TiesOfTurns&) = default;
+};
+
 struct TiesOfFlow {
     UnsentAge unsent_age;
     bool presses_broadcasters = false;
     std::uint32_t slow_inputs = 0;
     std::vector<Waiter> waiters;
+    wire::Tail<TiesOfTurns> turns;
     friend bool operator==(const TiesOfFlow&, const TiesOfFlow&) = default;
 };
 
@@ -95,20 +102,21 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
     std::vector<SavedHold> holds;
     holds.reserve(ties.holds.size());
     for (const auto& [receiver, signal] : ties.holds) holds.push_back({receiver, signal});
-    wire::put(out, SavedTies{ties.parked, ties.mail_bytes, ties.inputs_in_mail, ties.slice, ties.slice_used, pressed,
-                             ties.debt, std::move(holds), ties.signal, views_of(ties.feeders), views_of(ties.watchers),
-                             views_of(ties.watching)});
+    wire::put(out, SavedTies{ties.parked, ties.mail_bytes, ties.inputs_in_mail, ties.paced.slice, ties.paced.slice_used,
+                             pressed, ties.debt, std::move(holds), ties.signal, views_of(ties.feeders),
+                             views_of(ties.watchers), views_of(ties.watching)});
     wire::put(out, ties.mail.size());
     ties.mail.save(out);
-    wire::put(out, TiesAfterMail{ties.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
+    wire::put(out, TiesAfterMail{ties.paced.slice_ends, values_of(ties.watchers), values_of(ties.watching), ties.log});
     wire::put(out, ties.unsent.size());
     ties.unsent.save(out);
     wire::Tail<RareTies> latest{{{},
                                  {ties.claims.begin(), ties.claims.end()},
-                                 ties.on_trial,
-                                 ties.inputs_since_tick,
+                                 ties.paced.on_trial,
+                                 ties.paced.inputs_since_tick,
                                  ties.holds_queried,
-                                 {{ties.unsent_age, ties.presses_broadcasters, ties.slow_inputs, ties.waiters}}}};
+                                 {{ties.unsent_age, ties.presses_broadcasters, ties.paced.slow_inputs, ties.waiters}}}};
+    latest.flow.turns = {{ties.outlasts_turn, ties.feeding.saved()}};
     for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
     wire::put(out, latest);
 }
@@ -126,15 +134,15 @@ void load_ties(Process& process, wire::Reader& in, Spill* spill) {
     ties.parked = saved.parked;
     ties.mail_bytes = saved.mail_bytes;
     ties.inputs_in_mail = saved.inputs_in_mail;
-    ties.slice = saved.slice;
-    ties.slice_used = saved.slice_used;
+    ties.paced.slice = saved.slice;
+    ties.paced.slice_used = saved.slice_used;
     ties.debt = saved.debt;
     for (const SavedHold& hold : saved.holds) ties.holds.set(hold.receiver, hold.signal);
     ties.signal = saved.signal;
     ties.feeders = names_of(saved.feeders);
     load_spool(ties.mail, in, spill);
     const auto later = in.get<TiesAfterMail>();
-    ties.slice_ends = later.slice_ends;
+    ties.paced.slice_ends = later.slice_ends;
     ties.log = later.log;
     ties.watchers = map_of(saved.watchers, later.watcher_ids);
     ties.watching = map_of(saved.watching, later.watching_ids);
@@ -142,13 +150,15 @@ void load_ties(Process& process, wire::Reader& in, Spill* spill) {
     const auto latest = in.get<wire::Tail<RareTies>>();
     for (const auto& [of, sweeps] : latest.told) ties.told_of.emplace(of, sweeps);
     ties.claims = {latest.claims.begin(), latest.claims.end()};
-    ties.on_trial = latest.on_trial;
-    ties.inputs_since_tick = latest.inputs_since_tick;
+    ties.paced.on_trial = latest.on_trial;
+    ties.paced.inputs_since_tick = latest.inputs_since_tick;
     ties.holds_queried = latest.holds_queried;
     ties.unsent_age = latest.flow.unsent_age;
     ties.presses_broadcasters = latest.flow.presses_broadcasters;
-    ties.slow_inputs = latest.flow.slow_inputs;
+    ties.paced.slow_inputs = latest.flow.slow_inputs;
     ties.waiters = latest.flow.waiters;
+    ties.outlasts_turn = latest.flow.turns.outlasts_turn;
+    ties.feeding.load(latest.flow.turns.feeding);
     ties.mail.for_each([&](const Event& mail) {
         ties.broadcasts_in_mail += mail.cause == Cause::broadcast ? 1 : 0;
         ties.replies_in_mail.add(mail.message);

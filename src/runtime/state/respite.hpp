@@ -1,8 +1,8 @@
 // An event that loops or overruns its memory costs a restart of the node, and the shard answers nobody until it has
 // run its whole log again. A bug usually strikes many processes at once. So after every few such failures in a row, the
 // shard takes a *respite*: it puts off the events that are like those, until it has served the others for a moment.
-// It does the same when the inputs of one process after another overrun their time, since a limit on one process's
-// inputs is no help if each has only one.
+// In protocol 10 it does the same when the inputs of one process after another overrun their time, since a limit on one
+// process's inputs is no help if each has only one.
 #pragma once
 
 #include <vector>
@@ -34,7 +34,7 @@ struct Respite {
 
     // The process has parked on that message, by this verdict of the log.
     void on_failure(const event::Park& park, std::string_view process, ByteView message, WallTime now);
-    // That input has had its process's inputs limited (flow/overruns.hpp).
+    // That input has had its process's inputs limited (protocol_10/overruns.hpp).
     void on_slow_input(std::string_view process, ByteView message, WallTime now);
     // The shard has come to the entry that has the verdict.
     void on_park(const event::Park& park);

@@ -103,7 +103,7 @@ struct ShardState {
     Duration clock_stepped{};  // The sum of all its ClockSteps, and its ancestors'.
     std::vector<LogPause> pauses;
     std::vector<EarlierRun> earlier_runs;
-    EarlyBroadcasts early_broadcasts;
+    protocol_10::EarlyBroadcasts early_broadcasts;
     std::vector<HeldGroup> held_groups;  // By name.
     ShownStates shown_states;
     CallKeyBasis call_keys;

@@ -10,6 +10,8 @@
 #include "base/spool.hpp"
 #include "protocol/requests.hpp"
 #include "runtime/limits.hpp"
+#include "runtime/protocol_10/paced.hpp"
+#include "runtime/state/feeding.hpp"
 #include "runtime/state/holds.hpp"
 #include "runtime/state/letters.hpp"
 #include "runtime/state/log_lines.hpp"
@@ -87,7 +89,8 @@ struct Waiter {
 
 struct Ties {
     std::optional<Parked> parked;
-    Spool<Event> mail;  // Events that wait, because it is parked or has not yet worked off what gathered then.
+    Spool<Event>
+        mail;  // Events that wait, because it is parked, or slow, or has not yet worked off what gathered then.
     std::uint64_t mail_bytes = 0;
     std::uint64_t inputs_in_mail = 0;
     std::uint64_t broadcasts_in_mail = 0;  // It follows from the mail.
@@ -99,18 +102,14 @@ struct Ties {
     std::uint64_t unsent_leaving = 0;      // So many of those leave its group. It follows from them.
     UnsentAge unsent_age;
 
-    std::uint32_t slice = 0;  // How many messages it may handle before `slice_ends`. Zero: any number.
-    std::uint32_t slice_used = 0;
-    WallTime slice_ends;
-    bool on_trial = false;
-    std::uint32_t slow_inputs =
-        0;  // How many it takes for each Tick, since they have overrun. The next Pace ends this.
-    std::uint32_t inputs_since_tick = 0;  // Counted only while they are limited.
+    bool outlasts_turn = false;  // Its last turn ran out of time before the mail did.
+    protocol_10::Paced paced;
 
     Debt debt;
     Holds holds;
     Signal signal;  // What it asks of `feeders`.
     Names feeders;
+    Feeding feeding;  // Empty unless it has a signal.
     WallTime holds_queried;
 
     std::map<std::string, std::uint64_t, std::less<>> watchers;  // Each with the id of its latest watch.
@@ -121,33 +120,8 @@ struct Ties {
 
     LogLines log;
 
-    void begin_slice(WallTime now) {
-        slice_used = 0;
-        slice_ends = now + limits::slice_period;
-    }
-    // A Tick shows that the node has caught up, so it may begin a slice in every period. Other events begin one only in
-    // every second period, which leaves a late node time to catch up. Slices that a process has missed meanwhile are
-    // made up for, as far back as `slice_arrears`.
-    bool try_next_slice(WallTime now, bool in_tick) {
-        if (now >= slice_ends + limits::slice_period) {
-            slice_used = 0;
-            slice_ends = std::max(slice_ends, now - limits::slice_arrears) + 2 * limits::slice_period;
-        } else if (in_tick && now >= slice_ends) {
-            begin_slice(now);
-        }
-        return !has_used_slice();
-    }
-    [[nodiscard]] bool has_used_slice() const { return slice != 0 && slice_used >= slice; }
-    [[nodiscard]] bool is_held_back() const { return slice != 0 || on_trial; }
-    [[nodiscard]] bool limits_inputs() const { return is_held_back() || slow_inputs != 0; }
-    [[nodiscard]] std::uint32_t inputs_per_tick() const {
-        if (slow_inputs != 0) return slow_inputs;
-        return std::max(limits::least_inputs_per_tick, limits::input_slices_per_tick * slice);
-    }
-    [[nodiscard]] bool has_had_its_inputs() const { return limits_inputs() && inputs_since_tick >= inputs_per_tick(); }
-    // It asks early, so that inputs which trickle in never have to wait.
     [[nodiscard]] bool needs_tick_at_once() const {
-        return !unsent.empty() || (on_trial && !parked) || 2 * inputs_since_tick >= inputs_per_tick();
+        return !unsent.empty() || paced.needs_tick_at_once(parked.has_value());
     }
     [[nodiscard]] bool has_backlog() const { return needs_tick_at_once() || (!mail.empty() && !parked); }
     [[nodiscard]] std::size_t first_unsent_weight() const {
@@ -157,7 +131,7 @@ struct Ties {
     }
 
     [[nodiscard]] bool has_no_work() const {
-        return !parked && !on_trial && mail.empty() && unsent.empty() && debt == Debt{};
+        return !parked && !paced.on_trial && mail.empty() && unsent.empty() && debt == Debt{};
     }
     [[nodiscard]] bool awaits_sweep() const {
         return !holds.empty() || !told_of.empty() || !claims.empty() || !waiters.empty();
@@ -168,8 +142,8 @@ struct Ties {
         return has_no_work() || (parked && !parked->ends_by_itself() && debt == Debt{});
     }
     [[nodiscard]] bool empty() const {
-        return has_no_work() && !awaits_sweep() && feeders.empty() && slice == 0 && watchers.empty() &&
-               slow_inputs == 0 && watching.empty() && log.lines.empty();
+        return has_no_work() && !awaits_sweep() && feeders.empty() && !paced.limits_inputs() && watchers.empty() &&
+               watching.empty() && log.lines.empty();
     }
 };
 

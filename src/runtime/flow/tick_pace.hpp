@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/ids.hpp"
-#include "runtime/flow/pacing.hpp"
 
 namespace tandem::runtime {
 
@@ -55,26 +54,6 @@ private:
     WallTime wary_until_;
     bool is_behind_ = false;
     bool is_late_ = false;
-};
-
-// How many runs one part of a Tick has time for, by what the last ones cost. No lateness overrides this.
-class AffordableRuns {
-public:
-    [[nodiscard]] std::size_t most() const { return most_; }
-
-    void learn(TickCost cost) {
-        constexpr Duration planned = std::chrono::milliseconds(50);
-        if (cost.took > planned) {
-            most_ = std::max<std::size_t>(1, cost.runs * planned.count() / cost.took.count());
-        } else if (cost.runs != 0 && 2 * cost.took <= planned) {
-            most_ = std::min(2 * most_, any_number);
-        }
-    }
-
-private:
-    static constexpr std::size_t any_number = 1U << 20U;
-
-    std::size_t most_ = any_number;
 };
 
 }  // namespace tandem::runtime

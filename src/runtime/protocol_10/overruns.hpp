@@ -5,42 +5,25 @@
 // what a paced process takes (journal/slow-handlers.md).
 #pragma once
 
-#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
 #include "base/ids.hpp"
 
-namespace tandem::runtime {
+namespace tandem::runtime::protocol_10 {
 
 class Overruns {
 public:
-    // As NodeOptions::handler_time.
-    explicit Overruns(const std::atomic<Duration>* handler_time)
-        : handler_time_(handler_time != nullptr ? *handler_time : no_time) {}
-
-    // Whether the event that has just run is to be charged. That is so for about one in every 10 ms.
-    [[nodiscard, gnu::always_inline]] bool has_sample() const {
-        return handler_time_.load(std::memory_order_relaxed) != counted_;
-    }
-    [[nodiscard]] Duration handler_time() const { return handler_time_.load(std::memory_order_relaxed); }
-    void ask_for_sample() { counted_ -= Duration{1}; }
-    void drop_sample() { counted_ = handler_time_.load(std::memory_order_relaxed); }
     // True if the process must now wait. `now` is the logged time, which pays its debt off.
-    bool charge(std::string_view process, WallTime now);
+    bool charge(std::string_view process, WallTime now, Duration sample);
     // For an input. All of a shard's have one debt, since they are cut short only as a last resort.
     // If they have overrun, returns how many such inputs a process may take between two Ticks.
-    std::optional<std::uint32_t> charge_inputs(ShardId shard, WallTime now, bool is_limited_already);
+    std::optional<std::uint32_t> charge_inputs(ShardId shard, WallTime now, Duration sample, bool is_limited_already);
 
 private:
-    static constexpr std::atomic<Duration> no_time{};
-
-    Duration take_sample();
     WallTime& paid_off_at(std::uint64_t debtor);
 
-    const std::atomic<Duration>& handler_time_;
-    Duration counted_{};
     boost::unordered_flat_map<std::uint64_t, WallTime> paid_off_at_;  // By the hash of the name, or by shard.
 };
 
-}  // namespace tandem::runtime
+}  // namespace tandem::runtime::protocol_10

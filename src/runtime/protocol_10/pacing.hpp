@@ -12,7 +12,7 @@
 
 #include "runtime/state/process.hpp"
 
-namespace tandem::runtime {
+namespace tandem::runtime::protocol_10 {
 
 inline constexpr Duration slow_event{20};
 
@@ -65,4 +65,4 @@ private:
     Duration longest_{};
 };
 
-}  // namespace tandem::runtime
+}  // namespace tandem::runtime::protocol_10

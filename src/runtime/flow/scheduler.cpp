@@ -1,0 +1,168 @@
+#include "runtime/flow/scheduler.hpp"
+
+#include "base/rare.hpp"
+#include "runtime/execute/turn.hpp"
+#include "runtime/protocol_10/rules.hpp"
+
+namespace tandem::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration round_time = 30ms;
+// Events that run where they are logged may take three quarters of the time that passes. With this much more, the node
+// begins to keep accounts, and with the second amount, slow events wait.
+constexpr Duration debt_to_watch = 20ms;
+constexpr Duration debt_to_act = 50ms;
+constexpr Duration most_debt = 1s;
+// Beyond these, events run however slow they are, so that their senders wait and memory does not grow.
+constexpr std::size_t most_bytes_of_mailboxes = 256 * limits::mib;
+constexpr std::size_t most_waiting_beside_inputs = 4096;  // Their gateways ask for each answer again and again.
+
+Instant read_clock(const Scheduler& scheduler) {
+    return scheduler.clock == nullptr ? Instant{} : scheduler.clock();
+}
+
+// Its transcript is held and copied whole.
+bool is_entry_full(const Turn& turn) {
+    return turn.workspace.transcriber.bytes_so_far() > limits::transcript_bytes;
+}
+
+// While the node is watchful, every event is asked about and counted. Otherwise it pays nothing.
+void choose_watchfulness(Turn& turn) {
+    turn.is_watchful =
+        turn.workspace.scheduler.debt > debt_to_watch || turn.round.phase != Round::Phase::none || is_entry_full(turn);
+    if (turn.is_watchful) turn.workspace.handler_time.ask_for_sample();
+}
+
+bool should_wait(const Turn& turn, std::string_view name, const Event& event) {
+    const Round& round = turn.round;
+    const Scheduler& scheduler = turn.workspace.scheduler;
+    if (is_entry_full(turn)) return true;
+    if (round.phase == Round::Phase::serving) {
+        if (round.is_out_of_time()) return true;
+        if (round.used_in_turn * round.members < round_time) return false;
+    } else if (round.phase == Round::Phase::none && scheduler.debt <= debt_to_act) {
+        return false;
+    }
+    return scheduler.accounts.is_slow(Payers::of(name, event));
+}
+
+bool has_room_for_mailbox(const ShardState& shard, const Event& event) {
+    return shard.awaiting_tick.size() * (sizeof(Ties) + event.message.size()) <= most_bytes_of_mailboxes;
+}
+
+// For the event at the transcriber's present place.
+bool waits(Turn& turn, const Process& process, const Event& event) {
+    Transcriber& transcriber = turn.workspace.transcriber;
+    if (!transcriber.is_writing()) return transcriber.find_wait() != nullptr;
+    if (!should_wait(turn, process.name(), event)) return false;
+    if (!process.is_behind() && !has_room_for_mailbox(turn.shard, event)) return false;
+    TANDEM_RARE("an event waits for its turn");
+    transcriber.note_wait(/*is_turned_away=*/false);
+    return true;
+}
+
+}  // namespace
+
+bool Round::is_out_of_time() const {
+    return used >= round_time;
+}
+
+void begin_scheduling(Turn& turn, WallTime entry_time) {
+    constexpr Duration most_skew_of_shards = 10s;
+    const Transcriber& transcriber = turn.workspace.transcriber;
+    turn.workspace.handler_time.take_sample();
+    if (turn.has_old_rules) return protocol_10::begin_entry(turn);
+    turn.is_watchful = transcriber.has_waits();
+    if (!transcriber.is_writing()) return;
+    Scheduler& scheduler = turn.workspace.scheduler;
+    if (entry_time > scheduler.now) {
+        const Duration free = entry_time - std::clamp(scheduler.taken_until, scheduler.now, entry_time);
+        scheduler.debt = std::max(scheduler.debt - free * 3 / 4, Duration{});
+        scheduler.accounts.age(entry_time - scheduler.now);
+    }
+    if (entry_time < scheduler.now - most_skew_of_shards) scheduler.now = scheduler.taken_until = entry_time;
+    scheduler.now = std::max(scheduler.now, entry_time);
+    // An entry that has failed should come to that event again, or its Park would miss it.
+    const auto is_here = [&](const event::Park& park) { return park.step.index == turn.shard.position.index; };
+    if (std::ranges::any_of(turn.parks, is_here)) scheduler.debt = {};
+    choose_watchfulness(turn);
+}
+
+void expect_round(Turn& turn, std::size_t members) {
+    if (!turn.workspace.transcriber.is_writing()) return;
+    turn.round.phase = Round::Phase::coming;
+    turn.round.members = members;
+    turn.round.began = read_clock(turn.workspace.scheduler);
+    choose_watchfulness(turn);
+}
+
+void begin_turn(Turn& turn) {
+    turn.round.phase = Round::Phase::serving;
+    turn.round.used_in_turn = {};
+    turn.round.served += turn.round.is_out_of_time() ? 0 : 1;
+}
+
+// A Tick is logged only once the node has run the one before, so it shows that the node has caught up.
+void end_round(Turn& turn) {
+    turn.round.phase = Round::Phase::none;
+    if (!turn.workspace.transcriber.is_writing()) return;
+    Scheduler& scheduler = turn.workspace.scheduler;
+    if (Round& round = turn.round; round.is_out_of_time()) {
+        // Slow work takes at most three quarters of the time, so that a copy which has fallen behind can catch up.
+        const Duration took = read_clock(scheduler) - round.began;
+        round.rest = (took + std::min(scheduler.debt, took)) * 4 / 3;
+        scheduler.taken_until = scheduler.now + 3 * took;
+    }
+    scheduler.debt = {};
+    choose_watchfulness(turn);
+}
+
+bool must_keep(Turn& turn, Process& process, const Event& event) {
+    if (turn.has_old_rules) return protocol_10::must_keep(turn, process, event.cause);
+    if (process.ties) process.ties->paced = {};
+    // An input overtakes the mail, and `schedule_input` has been asked about it.
+    if (event.cause == Cause::input) return process.is_parked();
+    return process.is_behind() || (turn.is_watchful && waits(turn, process, event));
+}
+
+bool must_wait(Turn& turn, const Process& process, const Event& event) {
+    turn.workspace.transcriber.take_place();
+    return waits(turn, process, event);
+}
+
+InputFate schedule_input(Turn& turn, std::string_view name, const Process* process, const Event& input) {
+    if (turn.has_old_rules || turn.shard.hold || (process != nullptr && process->is_parked())) return InputFate::runs;
+    Transcriber& transcriber = turn.workspace.transcriber;
+    if (!transcriber.is_writing()) {
+        const line::Waits* const logged = transcriber.find_wait();
+        if (logged == nullptr) return InputFate::runs;
+        return logged->is_turned_away ? InputFate::is_turned_away : InputFate::waits;
+    }
+    if (!should_wait(turn, name, input)) return InputFate::runs;
+    // Behind other mail it would wait for all of that, whereas its repeat can overtake it.
+    const bool is_turned_away = (process != nullptr && process->is_behind()) ||
+                                turn.shard.awaiting_tick.size() >= most_waiting_beside_inputs ||
+                                !has_room_for_mailbox(turn.shard, input);
+    TANDEM_RARE("an input waits for its turn");
+    transcriber.note_wait(is_turned_away);
+    return is_turned_away ? InputFate::is_turned_away : InputFate::waits;
+}
+
+void charge_time(Turn& turn, Process& process, const Event& event, bool has_run) {
+    const Duration sample = turn.workspace.handler_time.take_sample();
+    if (!turn.workspace.transcriber.is_writing()) return;
+    if (turn.has_old_rules) return protocol_10::charge_time(turn, process, event.cause, sample);
+    Scheduler& scheduler = turn.workspace.scheduler;
+    if (turn.round.phase == Round::Phase::serving) {
+        turn.round.used += sample;
+        turn.round.used_in_turn += sample;
+    } else {
+        scheduler.debt = std::min(scheduler.debt + sample, most_debt);
+    }
+    choose_watchfulness(turn);
+    if (turn.is_watchful && has_run) scheduler.accounts.charge(Payers::of(process.name(), event), sample);
+}
+
+}  // namespace tandem::runtime

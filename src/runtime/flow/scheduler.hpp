@@ -1,0 +1,61 @@
+// Lets a slow or busy process cost only itself (docs/scheduling.md).
+//
+// An event runs where it is logged, unless its process has mail or the event is told to *wait*, and then it joins that
+// mail. Ticks serve the mail in a *round*, in which each process that the agenda names has a turn. A turn ends when its
+// next event is told to wait. The copy that writes the entry's transcript decides who waits, and logs a line::Waits for
+// each. Every other copy obeys those lines and reads no clock. So the lines are part of the protocol, and the reasons
+// for them are not.
+#pragma once
+
+#include "runtime/flow/time_accounts.hpp"
+#include "runtime/state/process.hpp"
+
+namespace tandem::runtime {
+
+struct Turn;
+
+// What a node knows of its time. Its shards share it.
+struct Scheduler {
+    Instant (*clock)() = nullptr;  // As NodeOptions::clock.
+    TimeAccounts accounts;
+    // By how much the events that ran where they were logged have overdrawn their share of the time. A round clears it.
+    Duration debt{};
+    WallTime now;
+    WallTime taken_until;  // By rounds. That time pays no debt.
+};
+
+// Of the running entry. Only the copy that decides has a use for it.
+struct Round {
+    enum class Phase : std::uint8_t { none, coming, serving };
+
+    Phase phase = Phase::none;
+    Instant began;
+    Duration used{};
+    Duration used_in_turn{};
+    Duration rest{};  // The next round should not begin until this long after this one began.
+    std::size_t members = 0;
+    std::size_t served = 0;  // So many had their turn while there was time.
+
+    [[nodiscard]] bool is_out_of_time() const;
+};
+
+void begin_scheduling(Turn& turn, WallTime entry_time);
+// Before a Tick that has a round does anything else, before each of its turns, and after the last.
+void expect_round(Turn& turn, std::size_t members);
+void begin_turn(Turn& turn);
+void end_round(Turn& turn);
+
+// For an event that has just begun (Transcriber::begin_event): whether it joins the process's mail.
+[[nodiscard]] bool must_keep(Turn& turn, Process& process, const Event& event);
+// For one that has not: the first piece of mail, a timer that is due, or an exit.
+[[nodiscard]] bool must_wait(Turn& turn, const Process& process, const Event& event);
+
+// For a new input, at most once in its run. A process has at most one that waits so, and the rest stay with their
+// gateways. `process` is null if it has no record yet.
+enum class InputFate : std::uint8_t { runs, waits, is_turned_away };
+[[nodiscard]] InputFate schedule_input(Turn& turn, std::string_view name, const Process* process, const Event& input);
+
+// After an event, if HandlerTime has a sample.
+[[gnu::cold]] void charge_time(Turn& turn, Process& process, const Event& event, bool has_run);
+
+}  // namespace tandem::runtime
