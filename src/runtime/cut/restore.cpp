@@ -209,7 +209,6 @@ private:
         // The old cluster's back pressure came from its outboxes, which this one does not have.
         process.ties->holds.clear();
         process.ties->feeders.clear();
-        process.ties->feeding.clear();
         owe_only_unsent(turn_, process);
     }
 

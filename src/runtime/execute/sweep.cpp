@@ -98,6 +98,7 @@ void begin_sweep(Turn& turn) {
     shard.displaced_inputs.expire(shard.served());
     shard.subscriptions.expire(shard.now, shard.processes);
     shard.endings.expire();
+    shard.feeding.halve();
     shard.processes.forget_idle_index();
     expire_consumers(shard);
     forget_finished_backlogs(shard);

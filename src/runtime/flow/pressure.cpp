@@ -160,7 +160,6 @@ void reconsider(Turn& turn, Process& process) {
         for (const std::string& feeder : ties.feeders) turn.post(letter::Pressure{feeder, process.name(), signal});
         if (signal.hops == 0) ties.feeders.clear();
     }
-    if (ties.signal.hops == 0) ties.feeding.clear();
     if (Names& waiting = turn.shard.awaiting_tick; ties.has_backlog() && !waiting.contains(process.name()))
         waiting.emplace(process.name());
     if (process.has_deadlines()) tend_deadlines(turn.shard, process);
@@ -181,7 +180,7 @@ void press_feeder(Turn& turn, Process& process, const Event& message) {
     const bool spares_light_senders =
         !turn.has_old_rules && !(ties.presses_broadcasters && message.cause == Cause::broadcast) &&
         !turn.shard.has_full_disks && ties.mail_bytes <= limits::press_all_senders_mail_bytes;
-    if (spares_light_senders && !ties.feeding.adds_to_flood(sender, message.message.size())) return;
+    if (spares_light_senders && !turn.shard.feeding.adds_to_flood(sender, message.message.size())) return;
     TANDEM_RARE("pressure passed upstream");
     ties.feeders.emplace(sender);
     turn.post(letter::Pressure{sender, process.name(), ties.signal});

@@ -1,9 +1,11 @@
-// How much each sender has added to a process's congestion since that began, so that only those who flood it are
-// pressed (flow/pressure.hpp). A million senders take about 10 MB.
+// How much each sender has lately added to the congestion of a shard's processes, so that only those who flood are
+// pressed (flow/pressure.hpp). It is the shard's, since a flood may bring each receiver only one message.
+// A million senders take about 10 MB.
 #pragma once
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <utility>
 #include <vector>
 
 #include "base/hash.hpp"
@@ -21,8 +23,11 @@ public:
         units = std::min(units + std::max<std::size_t>(message_bytes / bytes_per_unit, 1), flood);
         return units == flood;
     }
-    void clear() {
-        if (!units_.empty()) *this = {};
+    // For each sweep.
+    void halve() {
+        for (const auto& [sender, units] : std::exchange(units_, {})) {
+            if (units > 1) units_.emplace(sender, units / 2);
+        }
     }
 
     // Each is a sender's hash, and its count in the lowest byte.
@@ -34,6 +39,7 @@ public:
         return counts;
     }
     void load(const std::vector<std::uint64_t>& counts) {
+        units_.clear();
         for (const std::uint64_t count : counts) units_[count >> 8U] = static_cast<std::uint8_t>(count);
     }
 

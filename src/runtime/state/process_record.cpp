@@ -35,7 +35,6 @@ struct TiesAfterMail {
 
 struct TiesOfTurns {
     bool outlasts_turn = false;
-    std::vector<std::uint64_t> feeding;
     friend bool operator==(const TiesOfTurns&, const TiesOfTurns&) = default;
 };
 
@@ -116,7 +115,7 @@ void save_ties(const Ties& ties, bool pressed, Buffer& out) {
                                  ties.paced.inputs_since_tick,
                                  ties.holds_queried,
                                  {{ties.unsent_age, ties.presses_broadcasters, ties.paced.slow_inputs, ties.waiters}}}};
-    latest.flow.turns = {{ties.outlasts_turn, ties.feeding.saved()}};
+    latest.flow.turns = {{ties.outlasts_turn}};
     for (const auto& [of, sweeps] : ties.told_of) latest.told.push_back({of, sweeps});
     wire::put(out, latest);
 }
@@ -158,7 +157,6 @@ void load_ties(Process& process, wire::Reader& in, Spill* spill) {
     ties.paced.slow_inputs = latest.flow.slow_inputs;
     ties.waiters = latest.flow.waiters;
     ties.outlasts_turn = latest.flow.turns.outlasts_turn;
-    ties.feeding.load(latest.flow.turns.feeding);
     ties.mail.for_each([&](const Event& mail) {
         ties.broadcasts_in_mail += mail.cause == Cause::broadcast ? 1 : 0;
         ties.replies_in_mail.add(mail.message);

@@ -18,6 +18,7 @@
 #include "runtime/state/channels.hpp"
 #include "runtime/state/displaced_inputs.hpp"
 #include "runtime/state/endings.hpp"
+#include "runtime/state/feeding.hpp"
 #include "runtime/state/keys.hpp"
 #include "runtime/state/last_records.hpp"
 #include "runtime/state/process_table.hpp"
@@ -107,6 +108,7 @@ struct ShardState {
     std::vector<HeldGroup> held_groups;  // By name.
     ShownStates shown_states;
     CallKeyBasis call_keys;
+    Feeding feeding;
 
     // Deploys.
     std::vector<ComingDeploy> coming_deploys;

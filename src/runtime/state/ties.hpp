@@ -11,7 +11,6 @@
 #include "protocol/requests.hpp"
 #include "runtime/limits.hpp"
 #include "runtime/protocol_10/paced.hpp"
-#include "runtime/state/feeding.hpp"
 #include "runtime/state/holds.hpp"
 #include "runtime/state/letters.hpp"
 #include "runtime/state/log_lines.hpp"
@@ -109,7 +108,6 @@ struct Ties {
     Holds holds;
     Signal signal;  // What it asks of `feeders`.
     Names feeders;
-    Feeding feeding;  // Empty unless it has a signal.
     WallTime holds_queried;
 
     std::map<std::string, std::uint64_t, std::less<>> watchers;  // Each with the id of its latest watch.
