@@ -20,8 +20,8 @@ Placement fetch_placement(rest::Client& http) {
     for (const boost::json::value& names : shards.at("shards").as_array()) {
         Placement::Holders& holders = placement.shards.emplace_back();
         for (const boost::json::value& name : names.as_array()) holders.push_back(places.at(name.as_string()));
-        for (const char* const list : {"spares", "second_spares"}) {
-            if (!shards.as_object().contains(list)) continue;  // 0.5.1 has no second spares.
+        for (const char* const list : {"spares", "second_spares", "third_spares"}) {
+            if (!shards.as_object().contains(list)) continue;  // Earlier releases have fewer.
             const boost::json::value& spare = shards.at(list).at(placement.shards.size() - 1);
             if (!spare.is_null()) holders.push_back(places.at(spare.as_string()));
         }

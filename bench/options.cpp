@@ -67,7 +67,7 @@ void add_cluster_flags(CLI::App& app, Options& options) {
              app.add_option("--nodes", options.nodes, "Nodes on each box")->check(CLI::Range(1, 1000)),
              app.add_option("--lanes", options.lanes, "Host threads on each box; 0 as in `tandem up`"),
              app.add_option("--shards", options.shards, "Shards; 0 as in `tandem up`"),
-             app.add_option("--spares", options.spares, "Members of a shard beyond three")->check(CLI::Range(0, 2)),
+             app.add_option("--spares", options.spares, "Members of a shard beyond three")->check(CLI::Range(0, 3)),
              app.add_option("--memory", options.memory_bytes, "What each box may spend on processes, as in `tandem up`")
                  ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description("")),
              app.add_option("--journal-bytes", options.journal_bytes, "Trim a journal above this; 0 as in `tandem up`"),

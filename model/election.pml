@@ -67,7 +67,8 @@ inline find_quorum() {
         is_all = is_all && WITHIN(members[j], counted);
         WHEN(!WITHIN(members[j], counted) || BOXES_IN(members[j] & further) >= 3)
             is_quorum = is_quorum && vouching + (PLANTED(ONE_VOUCHER_DOES) -> 3 : 2) >=
-                        (PLANTED(TWO_VOUCHERS_OF_FIVE_DO) -> 4 : BOXES_IN(members[j]))
+                        (PLANTED(TWO_VOUCHERS_OF_FIVE_DO) -> 4 :
+                         (PLANTED(THREE_VOUCHERS_OF_SIX_DO) -> 5 : BOXES_IN(members[j])))
         END
     NEXT(j);
     WHEN(PLANTED(ANY_TWO_ANSWERS_DO)) is_quorum = BOXES_IN(counted) >= 2 END

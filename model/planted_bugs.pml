@@ -49,6 +49,7 @@
 /* Spares. */
 #define TWO_VOUCHERS_OF_FIVE_DO 32       /* As they do of four. */
 #define SPARE_SAVES_AN_OLDER_SNAPSHOT 33 /* One that was on its way while the spare saved a later one. */
+#define THREE_VOUCHERS_OF_SIX_DO 34      /* As they do of five. */
 
 #ifndef BUG
 #define BUG NONE

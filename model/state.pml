@@ -1,7 +1,7 @@
 /* The bounds of a run, and the state of one shard. */
 
 #ifndef BOXES
-#define BOXES 4 /* At most 5. */
+#define BOXES 4 /* At most 6. */
 #endif
 #ifndef MEMBERS
 #define MEMBERS 4 /* Of the first line-up. */
@@ -64,7 +64,7 @@
 #define HAS(set, n) (((set) >> (n)) & 1)
 #define WITHIN(part, whole) (((part) & ~(whole)) == 0)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
-#define BOXES_IN(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define BOXES_IN(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5))
 
 #define BEGIN(term) (2 * (term))
 #define TERM_OF(entry) ((entry) / 2)
@@ -140,6 +140,7 @@ inline choose(choice, set) {
     :: HAS(set, 2) -> choice = 2
     :: HAS(set, 3) -> choice = 3
     :: HAS(set, 4) -> choice = 4
+    :: HAS(set, 5) -> choice = 5
     fi
 }
 

@@ -30,6 +30,7 @@ constexpr Protocol bases_at_upgrades = protocol_of_0_7;  // An upgrade ends once
 constexpr Protocol bundles = protocol_of_0_7;            // Inputs travel in bundles, with one answer.
 constexpr Protocol one_beat = protocol_of_0_7;           // The cluster keeps one beat.
 constexpr Protocol reported_room = protocol_of_0_7;      // Boxes report how much room they have.
+constexpr Protocol third_spares = protocol_of_0_7;       // A shard may have six members.
 constexpr Protocol token_shares = protocol_of_0_7;       // Tokens have priorities and rates.
 constexpr Protocol open_repeats = protocol_of_0_7;       // A repeat of an open input is not logged in full.
 constexpr Protocol mended_copies = protocol_of_0_7;      // A copy is mended from a peer, in place of a load.

@@ -60,6 +60,16 @@ void count_shard(const Map& map, ShardId shard, std::size_t members_wanted, Heal
     health.without_spare += complete < members_wanted && members_wanted > copies_per_shard ? 1 : 0;
 }
 
+// For each shard, once every box is up.
+std::size_t members_wanted_in(const Map& map) {
+    std::map<std::string_view, std::size_t> taken;
+    const auto uncrowded = static_cast<std::size_t>(std::ranges::count_if(map.boxes, [&](const Box& box) {
+        return box.counts() && (box.zone.empty() || taken[box.zone]++ < faulty_at_once);
+    }));
+    const auto counted = static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::counts));
+    return std::min({map.members_per_shard(), counted, std::max(uncrowded, five_members)});
+}
+
 // A zone may hold two of a shard's members, and less than half of the boxes.
 bool can_lose_a_zone(const Map& map) {
     std::map<std::string_view, std::size_t> sizes;
@@ -161,7 +171,7 @@ Health health_of(const Map& map) {
     health.boxes.resize(map.boxes.size());
     health.spare_boxes = static_cast<std::uint32_t>(spare_by_numbers(serving, counted));
     std::set<BoxId> awaited;
-    const std::size_t members_wanted = std::min(map.members_per_shard(), counted);
+    const std::size_t members_wanted = members_wanted_in(map);
     for (ShardId shard = 0; shard < map.shard_count(); ++shard)
         count_shard(map, shard, members_wanted, health, awaited);
     health.awaited.assign(awaited.begin(), awaited.end());

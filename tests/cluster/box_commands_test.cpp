@@ -83,7 +83,7 @@ TEST_F(Boxes, TheSparesChangeWhileTheClusterRunsAndARestartedBoxKeepsToThat) {
     cluster.wait_healthy();
     EXPECT_EQ(cluster.status().at_pointer("/shards/spares"), 0);
 
-    EXPECT_THAT(cluster.tandem({"spares", "3"}), fails_with("0 to 2"));
+    EXPECT_THAT(cluster.tandem({"spares", "4"}), fails_with("0 to 3"));
     EXPECT_THAT(cluster.tandem({"spares", "2", "--backups", "1"}), prints("2 spares"));
     EXPECT_TRUE(
         eventually([&] { return members() == 5 && cluster.status().at_pointer("/shards/without_spare") == 0; }));

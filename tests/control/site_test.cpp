@@ -46,7 +46,7 @@ TEST_F(Site, ZonesAndSparesReachTheMap) {
     EXPECT_THAT(init({"--zone", "b7=east"}), fails_with("names none of the boxes"));
     EXPECT_THAT(init({"--zone", "b0=far east"}), fails_with("cannot name a zone"));
     EXPECT_THAT(init({"--zone", "b0=east", "--zone", "b0=west"}), fails_with("two zones"));
-    EXPECT_THAT(init({"--spares", "3"}), fails_with("--spares"));
+    EXPECT_THAT(init({"--spares", "4"}), fails_with("--spares"));
     ASSERT_THAT(init({"--zone", "b0=east", "--zone", "b1=west", "--spares", "0"}), prints());
     LocalCluster cluster(options());
     cluster.start_all();

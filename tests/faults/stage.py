@@ -93,8 +93,8 @@ class Stage:
         """Its holders and then its spares, once it has one."""
         def listed() -> list[Box]:
             answer = self.ask(f"/v1/processes/{process}?state=false")
-            names = [*answer["boxes"], answer["spare"], answer.get("second_spare")] if answer["spare"] else []
-            return [self.named(name) for name in names if name]
+            names = [*answer["boxes"], answer["spare"], answer.get("second_spare"), answer.get("third_spare")]
+            return [self.named(name) for name in names if name] if answer["spare"] else []
         members: list[Box] = self.until(f"{process} to have a spare", listed)
         return members
 

@@ -436,7 +436,7 @@ void Nemesis::upgrade() {
 
 // Nobody waits for this answer either. It is refused before the upgrade.
 void Nemesis::change_spares() {
-    const change::SetSpares set{for_spares_.one_of<std::uint8_t>({0, 1, 2, 2, 2}), for_spares_.chance(0.3)};
+    const change::SetSpares set{for_spares_.one_of<std::uint8_t>({0, 1, 2, 2, 3}), for_spares_.chance(0.3)};
     Host* const host = cluster_.host(static_cast<BoxId>(for_spares_.below(cluster_.box_count())));
     if (host == nullptr || host->frozen()) return;
     world_.trace("an operator asks for {} spares{}", set.spares, set.has_one_backup ? " and one backup" : "");

@@ -1,5 +1,6 @@
 // Work follows room: primaries leave a box that is short, and do not swing back and forth.
 #include "base/box_ids.hpp"
+#include "cluster/health.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -102,6 +103,59 @@ TEST(Room, ATakeOverPassesABoxThatIsShort) {
     cluster.run_for(1s);
     EXPECT_EQ(cluster.host(robbed)->lane(0).look_at_work().counts.successions[work::Succession::take_over], 0);
     EXPECT_EQ(led_by(cluster, 0) + led_by(cluster, 3) + led_by(cluster, 6), 0);
+}
+
+// With five members, two shards in three would have only three left, and would wait for it.
+TEST(SixMembers, CommitPastABoxThatIsSlowAfterASitesLossAndNeedNoNewCopy) {
+    Story story(costly_sites(3), {.cells = 200, .gap = 40ms});
+    Cluster& cluster = story.cluster;
+    for (std::size_t client = 0; client < story.workload.load().clients; ++client)
+        story.workload.client(client).reconnect(1);
+    story.workload.start();
+    cluster.run_for(1s);
+    for (const BoxId box : {0, 3, 6}) cluster.power_off(box);
+    cluster.run_for(2s);
+    const std::uint64_t copied = cluster.bytes_copied();
+    cluster.network().set_weather(robbed, {.delay = 150ms});
+    cluster.run_for(2s);
+    const Instant relieved = cluster.world().now();
+    cluster.run_for(cluster.options().cluster_tuning.grace);
+    const Instant end = cluster.world().now();
+    EXPECT_EQ(cluster.bytes_copied(), copied);
+    EXPECT_THAT(story.boxes_ever_down(), testing::ElementsAre(0, 3, 6));
+    story.finish();
+    EXPECT_LT(story.workload.history().waits_begun(relieved, end).back(), 100ms);
+}
+
+TEST(SixMembers, AreNotGivenWhereAZoneWouldHaveThree) {
+    Options options = with_spares(3, with_boxes(6));
+    options.zones = 3;
+    options.boxes_dealt_at_once = 2;
+    Story story(options);
+    Cluster& cluster = story.cluster;
+    EXPECT_EQ(cluster.plan_of(story.cell).complete_count(), 6);
+    options.zones = 2;
+    Story in_two_zones(options);
+    EXPECT_EQ(in_two_zones.cluster.plan_of(story.cell).complete_count(), 5);
+    EXPECT_EQ(health_of(in_two_zones.cluster.map()).without_spare, 0);
+}
+
+TEST(SixMembers, WaitForTheUpgrade) {
+    Options options = with_spares(2, with_boxes(6));
+    options.protocol = since::third_spares - 1;
+    Story story(options);
+    EXPECT_THAT(story.cluster.change(change::SetSpares{3}), testing::Optional(testing::HasSubstr("tandem upgrade")));
+}
+
+TEST(Room, ABoxThatStallsAfterASitesLossIsNotTakenDown) {
+    for (const int spares : {2, 3}) {
+        Story story(costly_sites(spares));
+        for (const BoxId box : {0, 3, 6}) story.cluster.power_off(box);
+        story.cluster.run_for(2s);
+        story.cluster.pause(robbed, 400ms);
+        story.cluster.run_for(1s);
+        EXPECT_THAT(story.boxes_ever_down(), testing::ElementsAre(0, 3, 6));
+    }
 }
 
 TEST(Room, ADeadBoxsBusyPrimariesAreSharedOutUntilItReturns) {

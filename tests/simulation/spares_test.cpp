@@ -243,7 +243,7 @@ TEST(Spares, TheirNumberChangesWhileTheClusterRuns) {
         EXPECT_EQ(office.cluster.map().shards[0].complete_count(), copies_per_shard + spares);
         EXPECT_EQ(office.executing(), 3);
     }
-    EXPECT_THAT(office.cluster.change(change::SetSpares{3}), testing::Optional(HasSubstr("2 spares at most")));
+    EXPECT_THAT(office.cluster.change(change::SetSpares{4}), testing::Optional(HasSubstr("3 spares at most")));
 }
 
 TEST(Spares, WithOneBackupASpareDecidesWhetherAProcessIsDeterministic) {

@@ -66,6 +66,8 @@ Refusal make(Map& map, const change::AdvanceRestore& advance) {
 
 Refusal make(Map& map, const change::SetSpares& set) {
     if (set.spares > most_spares) return fmt::format("a shard has {} spares at most", most_spares);
+    if (set.spares == most_spares && map.protocol < since::third_spares)
+        return "a third spare needs 0.7.0 on every box, and then `tandem upgrade`";
     map.spares = set.spares;
     map.later.since_9.has_one_backup = set.has_one_backup;
     return std::nullopt;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "base/box_ids.hpp"
 #include "base/rare.hpp"
 #include "cluster/liveness/exchange.hpp"
@@ -25,6 +27,17 @@ Duration own_stall(const agent_frame::Report& report) {
 bool is_noisy(const Map& map) {
     const auto came_back = [](const Box& box) { return box.serves() && box.strikes > 0; };
     return std::cmp_greater(std::ranges::count_if(map.boxes, came_back), faulty_at_once);
+}
+
+bool has_lost_a_zone(const Map& map) {
+    std::set<std::string_view> lost;
+    for (const Box& box : map.boxes) {
+        if (box.counts() && !box.zone.empty()) lost.insert(box.zone);
+    }
+    for (const Box& box : map.boxes) {
+        if (box.serves()) lost.erase(box.zone);
+    }
+    return !lost.empty();
 }
 
 bool takes_a_copy(const Map& map, BoxId box) {
@@ -211,10 +224,12 @@ bool Diagnosis::is_ailing(BoxId box, Instant now) const {
     return witness.silent_since != far_ahead || now - witness.stood_aside < tuning_.out_of_touch;
 }
 
-// A silent box is given as long as a stuck lane is, if its shards would hide a further death meanwhile.
+// A silent box is given as long as a stuck lane is, if its shards would hide a further death meanwhile. So it is
+// while a zone is lost, when to take a sound box down would leave its shards to wait for whole copies.
 bool Diagnosis::may_only_stall(const Map& map, BoxId box, Instant now) const {
-    return map.spares == most_spares && now - witnesses_[box].was_reset > tuning_.out_of_touch &&
-           !zone_verdict_.finds(map.boxes[box], BoxFault::silent) && !is_relied_on(map, box, now, copies_per_shard + 1);
+    return map.members_per_shard() >= five_members && now - witnesses_[box].was_reset > tuning_.out_of_touch &&
+           !zone_verdict_.finds(map.boxes[box], BoxFault::silent) &&
+           (has_lost_a_zone(map) || !is_relied_on(map, box, now, copies_per_shard + 1));
 }
 
 // Whether a shard that it holds has fewer than so many other sound holders.

@@ -10,8 +10,11 @@
 namespace tandem {
 
 constexpr std::size_t copies_per_shard = 3;  // The disks that a commit waits for.
-constexpr std::size_t most_spares = 2;
+constexpr std::size_t most_spares = 3;
 constexpr std::size_t most_members = copies_per_shard + most_spares;
+// A sixth member is there so that a lost zone leaves four (journal/sixth-member.md). As a third in its zone it would
+// only make the shard depend on that zone, so no shard has more than five unless the zones have room for them.
+constexpr std::size_t five_members = 5;
 
 // The flags are what the primary last reported. They guide placement and the status. No commit relies on them, and a
 // claim only to pass a hole after a blackout.

@@ -1,10 +1,10 @@
 // Where each shard would like to be: on its home box and the next few, on one of a few rings of boxes. For one that
 // is not up, half the shards take the next box ahead and half the next behind. So a box has about `scatter_width`
 // partners, few sets of three boxes share a shard, and a dead box's copies all come home when it returns.
-// With two spares, the four boxes after a home take turns as its shards' first and second backups. So each takes over a
-// quarter of them if it dies.
-// A box with several times the nodes of the smallest has as many *slots* in each ring, and so that many times its
-// share. With two spares and every box in a zone, the homes stay, but columns take the rings' place (zone_columns.hpp).
+// With two spares or more, the four boxes after a home take turns as its shards' first and second backups. So each
+// takes over a quarter of them if it dies. A box with several times the nodes of the smallest has as many *slots* in
+// each ring, and so that many times its share. With two spares or more and every box in a zone, the homes stay, but
+// columns take the rings' place (zone_columns.hpp).
 #pragma once
 
 #include <optional>
@@ -29,13 +29,13 @@ public:
         if (shard >= homes_.starts.size()) return;
         const Start start = homes_.starts[shard];
         const std::vector<Slot>& ring = homes_.rings[start.ring];
-        if (members_ == most_members && !homes_.columns.empty())
+        if (members_ >= five_members && !homes_.columns.empty())
             return homes_.columns.walk(ring[start.place], start.turn, take);
-        const bool is_shuffled = members_ == most_members && ring.size() >= most_members;
+        const bool is_shuffled = members_ >= five_members && ring.size() >= five_members;
         for (std::size_t step = 0; step < ring.size(); ++step) {
             std::size_t ahead = step;
             if (step >= members_ && start.turn % 2 == 0) ahead = ring.size() - (step - members_ + 1);
-            if (step < members_ && step > 0 && is_shuffled) ahead = 1 + ((step - 1) ^ (start.turn % 4));
+            if (step < five_members && step > 0 && is_shuffled) ahead = 1 + ((step - 1) ^ (start.turn % 4));
             if (!take(box_in(ring[(start.place + ahead) % ring.size()]))) return;
         }
     }

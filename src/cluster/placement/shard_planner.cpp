@@ -60,6 +60,7 @@ void ShardPlanner::take_in_order(ShardId shard, Members& members, std::size_t wa
         for (const Member& member : of_parent) members.push_back({.box = member.box});
     }
     for (const std::size_t most_in_zone : {std::size_t{1}, faulty_at_once, most_members}) {
+        if (most_in_zone > faulty_at_once) wanted = std::min(wanted, five_members);
         placement_.walk(shard, [&](BoxId id) {
             if (members.size() >= wanted) return false;
             if (in_zone_of(id, members) < most_in_zone && !has(members, id) && suits(id))

@@ -42,7 +42,7 @@ void ZoneColumns::order_others(std::size_t row) {
     for (std::size_t step = 1; step < rows_.size(); ++step) others.push_back((row + step) % rows_.size());
     const auto short_rows = std::ranges::stable_partition(
         others, [&](std::size_t other) { return 2 * rows_[other].slots.size() > columns_; });
-    rows_[row].taking_turns = std::min(others.size() - short_rows.size(), most_members - 1);
+    rows_[row].taking_turns = std::min(others.size() - short_rows.size(), five_members - 1);
 }
 
 BoxId ZoneColumns::box_at(Cell home, std::size_t turn, std::size_t round, std::size_t step) const {

@@ -28,12 +28,13 @@ Holders holders_of(const Map& map, ShardId shard, std::optional<BoxId> primary) 
         return std::tuple(member.box != primary, !map.boxes[member.box].serves(), !member.complete);
     });
     Holders holders;
+    std::size_t spares = 0;
     for (const Member& member : members) {
         const std::string_view name = map.boxes[member.box].name;
         if (holders.boxes.size() < copies_per_shard) {
             holders.boxes.push_back(name);
         } else {
-            (holders.spare ? holders.second_spare : holders.spare) = name;
+            holders.spares.at(spares++) = name;
         }
     }
     return holders;
@@ -41,20 +42,20 @@ Holders holders_of(const Map& map, ShardId shard, std::optional<BoxId> primary) 
 
 std::string shards_json(const Map& map, const Calls& calls) {
     json::array shards;
-    json::array spares;
-    json::array second_spares;
+    std::array<json::array, most_spares> spares;
     const auto name_or_null = [](std::optional<std::string_view> name) {
         return name ? json::value(*name) : json::value();
     };
     for (ShardId shard = 0; shard < map.shard_count(); ++shard) {
         const Holders holders = holders_of(map, shard, calls.primary(shard));
         shards.push_back(json::array(holders.boxes.begin(), holders.boxes.end()));
-        spares.push_back(name_or_null(holders.spare));
-        second_spares.push_back(name_or_null(holders.second_spare));
+        for (std::size_t nth = 0; nth < most_spares; ++nth)
+            spares.at(nth).push_back(name_or_null(holders.spares.at(nth)));
     }
     return json::serialize(json::object{{"shards", std::move(shards)},
-                                        {"spares", std::move(spares)},
-                                        {"second_spares", std::move(second_spares)},
+                                        {"spares", std::move(spares[0])},
+                                        {"second_spares", std::move(spares[1])},
+                                        {"third_spares", std::move(spares[2])},
                                         {"splits", rest::splits_json(calls.layout())}});
 }
 

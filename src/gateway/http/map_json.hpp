@@ -1,6 +1,7 @@
 // The parts of the map that clients may see. Unlike the status, these ask no other box, so they are cheap to poll.
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "gateway/dispatch/calls.hpp"
@@ -13,8 +14,7 @@ std::string shards_json(const Map& map, const Calls& calls);
 // The names of a shard's members: the primary, two backups that are keeping up if there are, and the spares.
 struct Holders {
     std::vector<std::string_view> boxes;
-    std::optional<std::string_view> spare;
-    std::optional<std::string_view> second_spare;
+    std::array<std::optional<std::string_view>, most_spares> spares;
 };
 Holders holders_of(const Map& map, ShardId shard, std::optional<BoxId> primary);
 

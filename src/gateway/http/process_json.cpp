@@ -26,15 +26,18 @@ void append_process_members(const Services& services, const ProcessSummary& proc
     std::vector<std::string> boxes;
     const Holders holders = holders_of(services.map(), shard, services.dispatcher.calls().primary(shard));
     std::ranges::transform(holders.boxes, std::back_inserter(boxes), json_string);
-    out.append(fmt::format(R"("name":{},"box":{},"boxes":[{}],"spare":{},"second_spare":{},"shard":{},"events":{},)"
+    const auto spare = [&](std::size_t nth) {
+        const std::optional<std::string_view> name = holders.spares.at(nth);
+        return name ? json_string(*name) : "null";
+    };
+    out.append(fmt::format(R"("name":{},"box":{},"boxes":[{}],"spare":{},"second_spare":{},"third_spare":{},)"
+                           R"("shard":{},"events":{},)"
                            R"("events_per_second":{},"records":{},)"
                            R"("cpu_ms_per_second":{},"memory_bytes":{},"mail":{},"timers":{},"pressed":{},"parked":)",
                            json_string(process.name), boxes.empty() ? "null" : boxes.front(), fmt::join(boxes, ","),
-                           holders.spare ? json_string(*holders.spare) : "null",
-                           holders.second_spare ? json_string(*holders.second_spare) : "null", shard, process.events,
-                           process.events_per_second, process.records,
-                           process.cpu_per_second / std::chrono::milliseconds(1), process.memory_bytes, process.mail,
-                           process.timers, process.pressed));
+                           spare(0), spare(1), spare(2), shard, process.events, process.events_per_second,
+                           process.records, process.cpu_per_second / std::chrono::milliseconds(1), process.memory_bytes,
+                           process.mail, process.timers, process.pressed));
     if (process.parked) return append_parking(services.catalog, *process.parked, reach, out);
     out.append("false");
 }

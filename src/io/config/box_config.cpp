@@ -107,7 +107,7 @@ void read_cluster(const Section& cluster, BoxConfig& config) {
     config.lanes = cluster.number<LaneId>("lanes", 1, most_lanes);
     config.shards = cluster.number<std::uint32_t>("shards", config.lanes, most_shards);
     // A file of 0.4.0 has none. It may be written again for a box of 0.5.1, which took it for 1 and allows no more.
-    config.spares = cluster.has("spares") ? cluster.number<std::uint8_t>("spares", 0, 2) : 1;
+    config.spares = cluster.has("spares") ? cluster.number<std::uint8_t>("spares", 0, 3) : 1;
 }
 
 void read_secrets(const Section& secrets, BoxConfig& config) {

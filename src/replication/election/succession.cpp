@@ -39,9 +39,10 @@ std::tuple<bool, bool, std::uint64_t> rank_as_successor(const LaneContext& lane,
     // A box goes by its own room only where the others know it, or two would take the same turn.
     const Room* const room =
         box == lane.self.box && map.protocol >= since::reported_room ? &lane.rooms.own() : lane.rooms.of(box);
-    // Only with two spares does the placement vary the order of the members (cluster/placement/placement.hpp).
+    // Only with five members or more does the placement vary the order of the members
+    // (cluster/placement/placement.hpp).
     return {room != nullptr && room->is_short(), box != map.shards[shard].home,
-            map.spares == most_spares ? place : mix(shard, box)};
+            map.members_per_shard() >= five_members ? place : mix(shard, box)};
 }
 
 std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator) {

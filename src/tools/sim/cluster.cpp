@@ -13,9 +13,10 @@ namespace {
 std::size_t places_for_members(const Map& map) {
     const bool one_is_down = std::ranges::count(map.boxes, BoxState::down, &Box::state) > 0;
     std::map<std::string_view, std::size_t> taken;
-    return static_cast<std::size_t>(std::ranges::count_if(map.boxes, [&](const Box& box) {
-        return box.state == BoxState::up && (!one_is_down || box.zone.empty() || taken[box.zone]++ < faulty_at_once);
+    const auto uncrowded = static_cast<std::size_t>(std::ranges::count_if(map.boxes, [&](const Box& box) {
+        return box.state == BoxState::up && (box.zone.empty() || taken[box.zone]++ < faulty_at_once);
     }));
+    return one_is_down ? uncrowded : std::max(uncrowded, five_members);
 }
 
 }  // namespace

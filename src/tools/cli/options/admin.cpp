@@ -79,7 +79,7 @@ void add_box_commands(CommandLine& line, AdminArguments& given) {
     CLI::App& spares =
         line.remote(line.root(), "spares", "Set how many members each shard has beyond three, which only log",
                     [&](Session& session) { set_spares(session, given.spares, given.backups); });
-    spares.add_option("N", given.spares, "0, 1 or 2")->required()->check(CLI::Range(0, 2));
+    spares.add_option("N", given.spares, "From 0 to 3")->required()->check(CLI::Range(0, 3));
     spares.add_option("--backups", given.backups, "How many backups execute: 2, or 1 to save cores")
         ->check(CLI::Range(1, 2));
 

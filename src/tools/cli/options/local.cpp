@@ -48,7 +48,7 @@ void add_shape(CLI::App& command, LocalArguments& given) {
         .add_option_function<unsigned>(
             "--spares", [&spec](unsigned count) { spec.spares = static_cast<std::uint8_t>(count); },
             "Members of each shard beyond three, which only log; by default 2")
-        ->check(CLI::Range(0, 2));
+        ->check(CLI::Range(0, 3));
     command
         .add_option("--memory", spec.memory_bytes,
                     "What each box may spend on processes, such as 16GiB; by default half of its machine's")
