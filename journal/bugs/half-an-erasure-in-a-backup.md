@@ -6,5 +6,5 @@
 - **Fix.** From protocol 10 on, a shard that does not own the process stores a different key. It still honours the owner's, which it may have from a split, a restore or an earlier protocol.
 - **Rejected, by reasoning.** The restore cannot drop the neighbours' keys. They have no name in a backup, and neither has the owner's once it has forgotten the process.
 - **Cost.** One more look-up of a key in those shards.
-- **Not covered.** An erasure that broke off before `tandem upgrade` left the same key everywhere. Erase under a new key.
-- **Tests.** `MergedErasure.*`, and `KnownBugMergedErasure.*` for what is not covered.
+- **Earlier erasures.** One that broke off before the upgrade to 0.6.1 left the same key everywhere. From protocol 11 on, [its repeat gets 409](../guarded-erasures.md#old-keys).
+- **Tests.** `MergedErasure.*`, and `OldErasure.ThatBrokeOff*`.

@@ -1,5 +1,7 @@
 # A late repeat put an erased input back on disk
 
+Since 0.7.0 [no such repeat is logged](../guarded-erasures.md), and the purges that this page describes are gone.
+
 **Found by** a model checking what the manual admits. A client repeated an input after its process had been erased. It was not applied, but five data files had its text again.
 
 **Cause.** Every request is logged before the shard reads it, and an erasure purged only the log up to itself.

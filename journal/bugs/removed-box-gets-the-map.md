@@ -11,4 +11,7 @@
   - The headers that the box had are known to it, and the service cannot tell who sends them. Nor can an operator's etcd, whose login is in the file and which holds the map.
   - A box with an empty disk, and a client, know only the authority. They must trust that certificate if its box was never removed, and see the same bytes if it was.
   - A file from before 0.6.1 has [the first admin token](removed-box-has-the-admin-token.md), whose requests are the operator's own.
-- **Tests.** `RemovedBox.ItsFileAndDiskGetNoSecretAndSignNoSession`, and `KnownBugRemovedBox.*` for what is left.
+- **The alert.** Since 0.7.0 the map lists fingerprints of the secrets that were in use at each removal, and the status names those that still are. Dates would not do, since a header can be set again to the same value.
+  An alert that only a rotation ends would follow every planned removal, and operators would learn to ignore alerts. So `box remove --wiped` ends it too. A box that was removed before the upgrade has none, since nothing tells what has been replaced since.
+- **The dashboard blamed the token.** A session that the new salt had ended got "the token is unknown or has been revoked". A session's key names the map in which it began, so one from before the last change of boxes is now told that a removal ends all sessions.
+- **Tests.** `RemovedBox.*`.

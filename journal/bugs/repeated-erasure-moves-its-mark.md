@@ -8,5 +8,5 @@
 - **Wrong at first.** The map refused a mark from before its shard's last recovery, so after a recovery every repeat failed. It now judges the positions of the answers.
 - **Rejected, by reasoning.** Listing no repeat at all is wrong, since the first request may have failed before it reached the map.
 - **Cost.** One more idempotency key of about 140 bytes for a day, in each shard that takes the erasure. A recovery of any of those shards during the command now makes it fail, where only that of the owner did.
-- **Not covered.** An erasure from before `tandem upgrade` has no such key, so its repeat still moves the mark. Its own key lasts a day.
+- **Earlier erasures.** One from before the upgrade to 0.6.1 has no such key. From protocol 11 on, [its repeat gets 409](../guarded-erasures.md#old-keys).
 - **Tests.** `RepeatedErasure.*` and `RestoredErasure.KeepsItsMark*`.

@@ -1,4 +1,6 @@
-# Two kinds of late repeat stayed in the journals, and one still does
+# Two kinds of late repeat stayed in the journals
+
+Since 0.7.0 [no such repeat is logged](../guarded-erasures.md), and the purges that this page describes are gone.
 
 **Found by** a model testing erasures.
 
@@ -9,12 +11,12 @@
   It notes that an input came, and asks for one purge when the loading ends, if its part of the backup has the remains of any erasure.
 - **Cost.** Such a shard is purged once even if the inputs that came during its loading were harmless. That takes a whole snapshot, and `tandem replay` does not reach back past it.
 - **Not covered.** An input that reaches the new cluster before `tandem restore` has begun.
-- **Tests.** `HeldRepeat.*` and `RestoredErasure.*`.
+- **Tests.** `EarlierBackup.*` and `RestoredErasureOfProtocol10.*`.
 
-## Open: the erasure came before `tandem upgrade`
+## Left open by 0.6.1: the erasure came before `tandem upgrade`
 
 - **Cause.** Protocol 9 marks no number as erased, so the repeat looks like one to a process that has exited. Erasing again cures it.
 - **Tried, and taken out.** In a shard that has had any erasure, a repeat counted as erased if its process was not running and its producer had sent nothing since the upgrade. The test below then passed, but two more stories failed.
   A repeat to a neighbour that had only exited ordered a purge, which ends the shard's past for replays. And the repeat of an erased input still stayed if its name had begun again.
 - **Rejected, by reasoning.** The shard's keys name the erasures of the last day, and the map the last 256. Neither has the number at which an erased life ended, and nothing names the earlier ones.
-- **Test.** `KnownBugLateRepeats.OfAnErasureFromBeforeTheUpgradeNeedAPurge`.
+- **Test.** `OldErasure.HasItsRepeatsAnsweredByTheirProbes`.
