@@ -1,5 +1,7 @@
 #include "control/departure.hpp"
 
+#include <utility>
+
 #include "base/box_ids.hpp"
 
 namespace tandem {
@@ -7,9 +9,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t neighbours = 4;
-constexpr std::size_t mass_departure = 3;  // Of those neighbours.
-constexpr Duration notice = 100ms;         // For hearing whether they were told to stop at the same moment.
+// For hearing who else was told to stop at the same moment. Once several have, it may be the whole cluster, and some of
+// its boxes must first open links to say so.
+constexpr Duration notice = 100ms;
+constexpr Duration notice_in_a_crowd = 1s;
+constexpr std::ptrdiff_t crowd = 3;
 
 constexpr Duration seat_patience = 5s;
 constexpr Duration map_patience = 2s;  // A drain outlasts an election in etcd.
@@ -17,10 +21,10 @@ constexpr Duration map_patience = 2s;  // A drain outlasts an election in etcd.
 }  // namespace
 
 std::vector<BoxId> Departure::begin(const MapPtr& map, Instant now, Duration limit) {
-    ask_at_ = now + notice;
+    began_ = now;
     deadline_ = now + limit;
     std::vector<BoxId> told;
-    for (std::size_t step = 1; map && step < map->boxes.size() && told.size() < neighbours; ++step) {
+    for (std::size_t step = 1; map && step < map->boxes.size(); ++step) {
         const auto box = static_cast<BoxId>((self_ + step) % map->boxes.size());
         if (map->boxes[box].serves()) told.push_back(box);
     }
@@ -31,32 +35,36 @@ Departure::Next Departure::next(const Facts& facts, Instant now) {
     if (facts.map_can_change) needs_map_by_ = now + map_patience;
     if (now >= std::min(deadline_, needs_map_by_)) return Next::leave;
     if (!drain_can_help(facts))
-        return facts.is_needed_beside_silent_seats && now < ask_at_ + seat_patience ? Next::wait : Next::leave;
+        return facts.is_needed_beside_silent_seats && now < began_ + notice + seat_patience ? Next::wait : Next::leave;
     const Box& self = facts.map->boxes[self_];
     if (self.state == BoxState::drained) {
         deadline_ = std::min(deadline_, now + seat_patience);
         return facts.can_pass_seat_on ? Next::wait : Next::leave;
     }
     if (!self.serves()) return Next::leave;
-    if (self.state == BoxState::draining || now < ask_at_ || asked_) return Next::wait;
+    if (self.state == BoxState::draining || now < time_to_ask(*facts.map) || asked_) return Next::wait;
     asked_ = true;
     return Next::ask_for_drain;
+}
+
+bool Departure::is_leaving(const Map& map, BoxId box) const {
+    const auto said = leaving_.find(box);
+    return said != leaving_.end() && said->second == map.boxes[box].incarnation;
+}
+
+Instant Departure::time_to_ask(const Map& map) const {
+    const auto goes = [&](BoxId box) { return map.boxes[box].serves() && is_leaving(map, box); };
+    return began_ + (std::ranges::count_if(box_ids(map.boxes.size()), goes) >= crowd ? notice_in_a_crowd : notice);
 }
 
 bool Departure::drain_can_help(const Facts& facts) const {
     if (!facts.map) return false;
     const std::vector<Box>& boxes = facts.map->boxes;
     if (self_ >= boxes.size() || boxes[self_].incarnation != facts.incarnation) return false;
-    std::size_t staying = 0;
-    std::size_t going = 0;
-    for (const BoxId box : box_ids(boxes.size())) {
-        if (box == self_ || !boxes[box].serves()) continue;
-        const auto said = leaving_.find(box);
-        const bool goes = said != leaving_.end() && said->second == boxes[box].incarnation;
-        going += goes ? 1 : 0;
-        staying += !goes && boxes[box].state == BoxState::up ? 1 : 0;
-    }
-    return staying >= copies_per_shard && going < mass_departure;
+    const auto stays = [&](BoxId box) {
+        return box != self_ && boxes[box].state == BoxState::up && !is_leaving(*facts.map, box);
+    };
+    return std::cmp_greater_equal(std::ranges::count_if(box_ids(boxes.size()), stays), copies_per_shard);
 }
 
 }  // namespace tandem

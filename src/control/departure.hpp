@@ -1,5 +1,5 @@
 // Decides, with no I/O, what a host that was told to stop should do next. It waits to be drained only while that can
-// help: not when too few boxes would be left, the cluster is out of reach, or its neighbours are stopping too.
+// help: not when too few boxes would be left, as when the whole cluster stops, or when the cluster is out of reach.
 #pragma once
 
 #include <map>
@@ -22,19 +22,21 @@ public:
 
     explicit Departure(BoxId self) : self_(self) {}
 
-    // Returns the boxes to tell, whose `on_neighbour_leaving` should then be called.
+    // Returns the boxes to tell, whose `on_box_leaving` should then be called.
     std::vector<BoxId> begin(const MapPtr& map, Instant now, Duration limit);
-    void on_neighbour_leaving(BoxId box, std::uint64_t incarnation) { leaving_[box] = incarnation; }
+    void on_box_leaving(BoxId box, std::uint64_t incarnation) { leaving_[box] = incarnation; }
     void on_drain_refused() { deadline_ = {}; }
     // Only after `begin`.
     Next next(const Facts& facts, Instant now);
 
 private:
+    [[nodiscard]] bool is_leaving(const Map& map, BoxId box) const;
+    [[nodiscard]] Instant time_to_ask(const Map& map) const;
     [[nodiscard]] bool drain_can_help(const Facts& facts) const;
 
     BoxId self_;
     std::map<BoxId, std::uint64_t> leaving_;  // With the incarnation that said so.
-    Instant ask_at_;
+    Instant began_;
     Instant deadline_;
     Instant needs_map_by_;
     bool asked_ = false;

@@ -8,6 +8,7 @@
 #include "base/os/log_relay.hpp"
 #include "cluster/map/map_codec.hpp"
 #include "control/config_check.hpp"
+#include "control/exposure.hpp"
 #include "control/folder_stamp.hpp"
 #include "io/config/keys.hpp"
 #include "module/module_file.hpp"
@@ -258,18 +259,17 @@ void Control::Plane::on_packet(Endpoint from, ByteView packet) {
     if (agent_.newest() && agent_.newest()->has_removed(from.box)) return on_removed_box(from.box, packet, now);
     wire::for_each_frame<control_frame::Any>(
         packet,
-        wire::Overloaded{[&](const control_frame::ForAgent& inner) {
-                             if (is_kin(from.box, inner.origin)) agent_.on_frame(from.box, inner.frame, now);
-                         },
-                         [&](const control_frame::ForSeats& inner) {
-                             if (is_kin(from.box, inner.origin)) store_.seats().on_frame(from.box, inner.frame, now);
-                         },
-                         [&](const control_frame::Leaving& leaving) {
-                             departure_.on_neighbour_leaving(from.box, leaving.incarnation);
-                         },
-                         [&](const control_frame::Search& search) { search_.on_frame(from.box, search); },
-                         [&](const control_frame::Expelled& expelled) { on_expelled(from.box, expelled.map, now); },
-                         [](const control_frame::RanApart& /*stale*/) {}});
+        wire::Overloaded{
+            [&](const control_frame::ForAgent& inner) {
+                if (is_kin(from.box, inner.origin)) agent_.on_frame(from.box, inner.frame, now);
+            },
+            [&](const control_frame::ForSeats& inner) {
+                if (is_kin(from.box, inner.origin)) store_.seats().on_frame(from.box, inner.frame, now);
+            },
+            [&](const control_frame::Leaving& leaving) { departure_.on_box_leaving(from.box, leaving.incarnation); },
+            [&](const control_frame::Search& search) { search_.on_frame(from.box, search); },
+            [&](const control_frame::Expelled& expelled) { on_expelled(from.box, expelled.map, now); },
+            [](const control_frame::RanApart& /*stale*/) {}});
 }
 
 void Control::Plane::on_removed_box(BoxId box, ByteView packet, Instant now) {
@@ -479,6 +479,7 @@ ClusterView Control::Plane::view() {
                      .ran_apart = expulsions_.ran_apart(),
                      .site_etcd_is_away = store_.seats().site_etcd_is_away(moment)};
     for (const BoxId box : box_ids(view.map->boxes.size())) view.heard.push_back(agent_.hears_of(box, moment));
+    view.exposures = exposure_alerts(*view.map, config_);
     return view;
 }
 

@@ -71,6 +71,7 @@ public:
             seats_filled_ += is_filled(seat) ? 1 : 0;
         }
         for (const auto& [box, of_box] : figures) add_box(box, of_box);
+        for (const auto& [box, text] : view.exposures) alerts_.push_back({{"box", name(box)}, {"text", text}});
         if (!view.in_touch) longest_wait_ = std::max(longest_wait_, figures.at(view.self).refusing_for);
         find_shards_without_room();
         Map heard = map_without(doubted_);

@@ -42,7 +42,8 @@ struct BoxFigures {
 // What the control thread knows at one moment.
 struct ClusterView {
     BoxId self = 0;
-    std::string keys;  // A hash of this box's.
+    std::string keys;                                      // A hash of this box's.
+    std::vector<std::pair<BoxId, std::string>> exposures;  // As exposure.hpp has them.
     WallTime now;
     MapPtr map;  // Before there is one, the map that the cluster will start with.
     bool founded = false;

@@ -12,6 +12,8 @@
 #include "base/hash.hpp"
 #include "protocol/sender_limits.hpp"
 
+#include "cluster/coordinator/changes.hpp"
+
 namespace tandem::gateway {
 namespace {
 
@@ -20,6 +22,7 @@ constexpr std::array<std::string_view, 3> role_names{"read", "send", "admin"};
 constexpr char version_mark = '.';
 constexpr char serial_mark = '-';
 constexpr std::string_view bearer_prefix = "session-";
+constexpr const char* ended_by_removal = "the session has ended, as all do when a box is removed. Sign in again";
 constexpr const char* unknown_token = "the token is unknown or has been revoked";
 
 using Digest = std::array<unsigned char, SHA256_DIGEST_LENGTH>;
@@ -30,6 +33,12 @@ const unsigned char* bytes_of(std::string_view text) {
 
 std::string signature(std::string_view key, std::string_view text) {
     return boost::algorithm::hex_lower(raw_signature(key, text));
+}
+
+// A session's key names the map in which it began.
+bool may_have_ended_by_removal(const Map* map, const SessionId& session) {
+    return map != nullptr && map->removed_count() != 0 && session != SessionId{} &&
+           session.map_version < std::max(version_for(*map, change::RemoveBox{}), map->history);
 }
 
 // Starts a session's key, so that checking a pass need not sign every token.
@@ -175,7 +184,7 @@ Grant Access::authenticate(std::string_view secret, Judging judging) const {
     if (secret.starts_with(bearer_prefix)) {
         const std::string_view key = secret.substr(std::min(secret.size(), bearer_prefix.size() + 2 * sizeof(Digest)));
         const bool is_signed = is_same_secret(secret, signed_bearer(map, key));
-        return admit(seen, is_signed ? session_in(map, key) : std::nullopt, judging);
+        return admit_session(seen, key, is_signed ? session_in(map, key) : std::nullopt, judging);
     }
     const std::string hash = hash_of_token(split_secret(secret).first);
     const Token* const token = find(map, [&](const Token& each) { return each.hash == hash; });
@@ -186,7 +195,14 @@ Grant Access::authenticate(const SessionPass& pass, Judging judging) const {
     const View seen = view();
     std::optional<Grant> found = session_in(seen.map.get(), pass.key);
     if (found && !is_same_secret(pass.cookie, signed_pass(seen.map.get(), *found, {}).cookie)) found.reset();
-    return admit(seen, found, judging);
+    return admit_session(seen, pass.key, found, judging);
+}
+
+Grant Access::admit_session(const View& seen, std::string_view key, const std::optional<Grant>& found,
+                            Judging judging) const {
+    if (found || !may_have_ended_by_removal(seen.map.get(), session_named_by(key))) return admit(seen, found, judging);
+    seen.require_current();
+    throw Refusal(ended_by_removal, Status::unauthorized);
 }
 
 Grant Access::admit(const View& seen, const std::optional<Grant>& found, Judging judging) const {
@@ -240,8 +256,15 @@ void Access::require_valid_in(const View& seen, const Grant& grant, Judging judg
     if (judging == Judging::by_current_map && !grant.is_first_token) seen.require_current();
     if (has_expired(grant)) throw Refusal("the token has expired", Status::unauthorized);
     if (is_listed_in(seen.map.get(), grant)) return;
-    throw Refusal(grant.session ? "the session has ended, or its token has been revoked" : unknown_token,
-                  Status::unauthorized);
+    throw Refusal(grant.session ? why_revoked(grant) : unknown_token, Status::unauthorized);
+}
+
+const char* Access::why_revoked(const Grant& grant) const {
+    if (!grant.session) return "the token has been revoked";
+    const MapPtr map = newest_map_();
+    const bool is_by_removal =
+        map && (map->needs_new_pass_salt() || may_have_ended_by_removal(map.get(), *grant.session));
+    return is_by_removal ? ended_by_removal : "the session has ended, or its token has been revoked";
 }
 
 // Like a secret, the key names a map that lists its token.

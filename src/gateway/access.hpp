@@ -101,6 +101,8 @@ public:
     [[nodiscard]] Grant authenticate(const SessionPass& pass, Judging judging = Judging::by_current_map) const;
     void require_still_valid(const Grant& grant, Judging judging = Judging::by_current_map) const;
     [[nodiscard]] bool is_revoked(const Grant& grant) const;
+    // For a grant that is.
+    [[nodiscard]] const char* why_revoked(const Grant& grant) const;
     [[nodiscard]] const Grant& first_token() const { return admin_; }
 
     // Begins a session.
@@ -124,6 +126,8 @@ private:
     [[nodiscard]] bool has_expired(const Grant& grant) const;
     [[nodiscard]] const Token* find(const Map* map, const std::function<bool(const Token&)>& matches) const;
     [[nodiscard]] std::optional<Grant> session_in(const Map* map, std::string_view key) const;
+    [[nodiscard]] Grant admit_session(const View& seen, std::string_view key, const std::optional<Grant>& found,
+                                      Judging judging) const;
     [[nodiscard]] Grant admit(const View& seen, const std::optional<Grant>& found, Judging judging) const;
     void require_valid_in(const View& seen, const Grant& grant, Judging judging) const;
     [[nodiscard]] std::string signing_key(const Map* map) const;

@@ -1,5 +1,6 @@
 #include "gateway/services.hpp"
 
+#include "control/exposure.hpp"
 #include "gateway/service_secrets.hpp"
 #include "io/config/keys.hpp"
 
@@ -9,6 +10,7 @@ namespace {
 std::optional<change::Any> next_step_for_secrets(const Map& map, const BoxConfig& config) {
     const bool is_first_serving = std::ranges::find_if(map.boxes, &Box::serves) - map.boxes.begin() == config.self;
     if (is_first_serving && map.needs_new_pass_salt()) return change::RenewPassSalt{make_token(), map.removed_count()};
+    if (auto note = is_first_serving ? next_exposure_to_note(map, config) : std::nullopt) return std::move(*note);
     return next_sealing_step(map, config);
 }
 

@@ -76,7 +76,8 @@ struct Services {
     void change_with_consent(const change::Any& change, const std::function<void(const ChangeResult&)>& done,
                              const Consent& consent, bool needs_majority = false);
 
-    // Renews the salt of sessions and seals services' headers, a step at a time. Call it for each new map.
+    // Renews the salt of sessions, lists what a removed box knows, and seals services' headers, a step at a time.
+    // Call it for each new map.
     void tend_secrets();
 
     // Turns a continuation into a callback for Control, which calls back on a thread of its own.

@@ -13,6 +13,7 @@
 #include "base/os/fd.hpp"
 #include "base/os/file.hpp"
 #include "control/control.hpp"
+#include "host/address_watch.hpp"
 #include "host/heap.hpp"
 #include "host/host_log.hpp"
 #include "host/lane_thread.hpp"
@@ -64,6 +65,7 @@ int run_host(const BoxConfig& config, const std::filesystem::path& data) {
     const sigset_t stop_signals = prepare_process(config);
     const HostLog log;
     net::Listener listener(config);
+    AddressWatch address(config);
     os::create_folder(data);
     const os::File lock = os::lock_folder(data);  // Before the control plane, which clears etcd's files.
     Control control(config, data, listener);
@@ -76,7 +78,14 @@ int run_host(const BoxConfig& config, const std::filesystem::path& data) {
 
     HeapTrimmer trimmer(config.lanes);
     int signal = 0;
-    while ((signal = ::sigtimedwait(&stop_signals, nullptr, &trimmer_interval)) < 0) trimmer.look();
+    while ((signal = ::sigtimedwait(&stop_signals, nullptr, &trimmer_interval)) < 0) {
+        trimmer.look();
+        if (const std::optional<std::string> moved = control.in_touch() ? std::nullopt : address.look()) {
+            spdlog::error("this box's address is now {}, so the host stops. Start it again to listen there", *moved);
+            control.stop();
+            return EXIT_FAILURE;
+        }
+    }
     if (signal == SIGTERM) {
         spdlog::info("draining before the stop; a second signal stops at once");
         control.drain(longest_drain, [] { ::kill(::getpid(), SIGINT); });

@@ -20,6 +20,7 @@ std::uint64_t memory_of_machine_or_group() {
     auto bytes = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
     for (const std::filesystem::path& group : control_groups("memory")) {
         heed_limit_in(group / "memory.max", bytes);
+        heed_limit_in(group / "memory.high", bytes);  // Beyond it, the kernel stalls the group.
         heed_limit_in(group / "memory.limit_in_bytes", bytes);
     }
     return bytes;

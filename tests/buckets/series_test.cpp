@@ -324,6 +324,43 @@ TEST_F(SeriesOfCuts, IsNotPrunedForTheSakeOfACutThatIsDamaged) {
     EXPECT_TRUE(restored(first) == state);
 }
 
+TEST_F(SeriesOfCuts, IsReplacedIfSomethingOfItCannotBeReadButOutlastsAnOutage) {
+    SeriesWriter writer(store, following);
+    for (const char* request : {"get data/", "list data/", "get series/"}) {
+        const Series before = add(writer).series;
+        store.meddle = [](const std::string& /*step*/) { throw std::runtime_error("away"); };
+        EXPECT_THROW(add(writer), std::runtime_error);
+        store.meddle = [request, before](const std::string& step) {
+            if (step.starts_with(request + before.name())) throw std::runtime_error("503");
+        };
+        store.now += 10min;
+        Failures().note_from([&] { add(writer); });
+        EXPECT_NE(add(writer).series.name(), before.name()) << request;
+        at_step("none", {});
+        EXPECT_TRUE(restored() == state);
+    }
+    const Series last = add(writer).series;
+    store.meddle = [](const std::string& /*step*/) { throw std::runtime_error("away"); };
+    EXPECT_THROW(add(writer), std::runtime_error);
+    at_step("none", {});
+    EXPECT_EQ(add(writer).series.name(), last.name());
+}
+
+TEST_F(SeriesOfCuts, AndEveryOtherObjectIsDeletedThoughOneNeverCanBe) {
+    SeriesWriter writer(store, following, 5s);
+    const AddedCut first = add(writer);
+    const std::string stuck = first.series.cut_key(first.taken);
+    store.meddle = [&](const std::string& step) {
+        if (step == "remove " + stuck) throw std::runtime_error("locked");
+    };
+    for (int cut = 0; cut < 3; ++cut) {
+        add(writer);
+        EXPECT_THROW(prune_all_but_the_last_cut(5s), std::runtime_error);
+        EXPECT_EQ(store.list("data/", "").size(), 2);
+        EXPECT_EQ(store.list(data_folder_of(first.series.name()), "").size(), 1);
+    }
+}
+
 TEST_F(SeriesOfCuts, IsPrunedByItsOwnKeepWhoeverPrunes) {
     std::optional<SeriesWriter> for_ever(std::in_place, store, following);
     const WallTime first = add(*for_ever).taken;

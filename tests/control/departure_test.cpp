@@ -10,7 +10,7 @@ using Next = Departure::Next;
 
 class DepartureTest : public testing::Test {
 protected:
-    void SetUp() override { ASSERT_THAT(departure.begin(map, now, 30s), testing::ElementsAre(4, 5, 6, 0)); }
+    void SetUp() override { ASSERT_THAT(departure.begin(map, now, 30s), testing::ElementsAre(4, 5, 6, 0, 1, 2)); }
     Next after(Duration wait) { return departure.next(facts, now += wait); }
 
     std::shared_ptr<Map> map =
@@ -43,14 +43,20 @@ TEST_F(DepartureTest, GivesUpAtTheLimit) {
     EXPECT_EQ(after(1s), Next::leave);
 }
 
-TEST_F(DepartureTest, LeavesAtOnceWhenItsNeighboursStopToo) {
-    for (const BoxId box : {0, 1, 2}) departure.on_neighbour_leaving(box, 1);
+TEST_F(DepartureTest, LeavesAtOnceWhenTooManyOthersStopToo) {
+    for (const BoxId box : {0, 1, 2, 4}) departure.on_box_leaving(box, 1);
     EXPECT_EQ(after(0s), Next::leave);
 }
 
-TEST_F(DepartureTest, NeighboursThatHaveComeBackAreNotLeaving) {
-    for (const BoxId box : {0, 1, 2}) {
-        departure.on_neighbour_leaving(box, 1);
+TEST_F(DepartureTest, DrainsInACrowdThatLeavesEnoughBoxes) {
+    for (const BoxId box : {0, 1, 2}) departure.on_box_leaving(box, 1);
+    EXPECT_EQ(after(500ms), Next::wait);
+    EXPECT_EQ(after(500ms), Next::ask_for_drain);
+}
+
+TEST_F(DepartureTest, BoxesThatHaveComeBackAreNotLeaving) {
+    for (const BoxId box : {0, 1, 2, 4}) {
+        departure.on_box_leaving(box, 1);
         map->boxes[box].incarnation = 2;
     }
     EXPECT_EQ(after(1s), Next::ask_for_drain);

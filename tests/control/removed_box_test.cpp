@@ -1,15 +1,21 @@
 // What a box that has left its cluster still knows.
 #include "cluster/map/map_codec.hpp"
 #include "control/control_frames.hpp"
+#include "control/exposure.hpp"
 #include "control/map_journal.hpp"
 #include "gateway/access.hpp"
 #include "gateway/service_secrets.hpp"
+#include "io/config/keys.hpp"
 #include "io/net/links.hpp"
 #include "support/outcomes.hpp"
 #include "support/test_cluster.hpp"
 
 namespace tandem::support {
 namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
 
 // Calls box 0 with a box's own configuration. Null if no map comes.
 MapPtr map_told_to(const BoxConfig& config) {
@@ -78,14 +84,47 @@ TEST(RemovedBox, ItsFileHasNoToken) {
     EXPECT_EQ(leaked.find(cluster.cluster_file().token), std::string::npos);
 }
 
-TEST(KnownBugRemovedBox, ItsFileAndDiskOpenNoHeaderThatIsStillInUse) {
-    const BoxConfig leaked{.sealing_key = "the same on every box"};
+TEST(RemovedBox, EndsSessionsWithoutBlamingTheirTokensAndAlertsUntilItIsWiped) {
+    TestCluster cluster({.module = TALLY_MODULE, .boxes = 4});
+    const boost::json::value begun = cluster.client().ask({"POST", "/v1/session?bearer=true"});
+    const std::string bearer = "Bearer " + std::string(begun.at("token").as_string());
+    ASSERT_THAT(cluster.tandem({"box", "drain", "b3"}), prints());
+    cluster.kill(3);
+    ASSERT_THAT(cluster.tandem({"box", "remove", "b3"}), prints("--wiped"));
+    const auto alerts = [&] { return serialize(cluster.status().at("alerts")); };
+    EXPECT_TRUE(eventually([&] { return alerts().find("tandem rotate") != std::string::npos; }));
+    ASSERT_THAT(cluster.tandem({"token", "create", "later"}), prints());
+    EXPECT_THAT(cluster.call(0, {"GET", "/v1/status", "", {{"Authorization", bearer}}}).body,
+                AllOf(HasSubstr("a box is removed"), Not(HasSubstr("revoked"))));
+    ASSERT_THAT(cluster.tandem({"box", "remove", "b3", "--wiped"}), prints("destroyed"));
+    EXPECT_TRUE(eventually([&] { return alerts() == "[]"; }));
+    EXPECT_THAT(cluster.tandem({"box", "remove", "b9", "--wiped"}), fails_with("no box of that name"));
+}
+
+// Nothing can make a copy of its files forget them (docs/promises.md).
+TEST(RemovedBox, RaisesAnAlertUntilEachSecretInItsFilesIsReplaced) {
+    BoxConfig config{
+        .admin_token = "in the clear", .sealing_key = "the same on every box", .keys = {make_authority().certificate}};
     Map map{.boxes = {{.name = "b0"}}};
-    const ServicePlace on_its_disk = gateway::with_sealed_headers({.headers = {"Key: secret"}}, leaked, map);
-    ASSERT_EQ(apply_change(map, change::SetService{on_its_disk}), std::nullopt);
+    const auto set_header = [&](const char* line) {
+        const ServicePlace place = gateway::with_sealed_headers({.name = "bank", .headers = {line}}, config, map);
+        ASSERT_EQ(apply_change(map, change::SetService{place}), std::nullopt);
+    };
+    const auto alert = [&] { return exposure_alerts(map, config).at(0).second; };
+    set_header("Key: secret");
     ASSERT_EQ(apply_change(map, change::RemoveBox{"b0"}), std::nullopt);
-    EXPECT_NE(gateway::with_open_headers(on_its_disk, leaked),
-              gateway::with_open_headers(map.later.since_9.services.at(0), leaked));
+    ASSERT_EQ(apply_change(map, next_exposure_to_note(map, config).value()), std::nullopt);
+    EXPECT_EQ(next_exposure_to_note(map, config).has_value(), false);
+
+    set_header("Key: secret");
+    EXPECT_THAT(alert(), AllOf(HasSubstr("rotate"), HasSubstr("bank"), HasSubstr("admin token")));
+    set_header("Key: new");
+    config.admin_token = "another";
+    const std::string next_authority = make_authority().certificate;
+    config.keys.ca += "\n" + next_authority;
+    EXPECT_THAT(alert(), AllOf(HasSubstr("rotate"), Not(HasSubstr("bank")), Not(HasSubstr("admin token"))));
+    config.keys.ca = next_authority;
+    EXPECT_THAT(exposure_alerts(map, config), testing::IsEmpty());
 }
 
 }  // namespace

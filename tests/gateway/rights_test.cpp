@@ -96,6 +96,7 @@ const std::vector<Row> rows{
     {"POST /v1/tokens", ""},
     {"GET /v1/tokens", ""},
     {"DELETE /v1/tokens/*", ""},
+    {"POST /v1/boxes/*/wiped", ""},
     {"POST /v1/cuts", ""},
     {"POST /v1/cuts/*/stored", ""},
     {"POST /v1/cuts/*", ""},

@@ -34,6 +34,10 @@ TEST_F(ProcessFigures, AListingInAnotherOrderShowsTheSizeToo) {
     for (int count = 0; count < 2; ++count) rig.run(a, {{add, 1}});
     rig.run(a, {{grow, 8'000'000}});
     EXPECT_EQ(first_by(ProcessOrder::name).memory_bytes / 1000, 8000);
+    for (const int megabytes : {9, 17, 18}) {
+        rig.run(a, {{grow, megabytes * 1'000'000}});
+        EXPECT_GE(first_by(ProcessOrder::name).memory_bytes / 1'000'000, megabytes);
+    }
 }
 
 TEST_F(ProcessFigures, AQuickHandlerThatIsSampledByChanceDoesNotSeemBusy) {

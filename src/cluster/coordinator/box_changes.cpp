@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "base/protocol_11.hpp"
 #include "cluster/coordinator/making.hpp"
 #include "cluster/health.hpp"
 #include "cluster/map/shard_edits.hpp"
@@ -33,6 +34,11 @@ void part_from(Map& map, const std::vector<BoxId>& gone) {
         const ShardPlan& plan = map.shards[shard];
         if (plan.is_placed() && last_holders(map, plan).empty()) fork_history(map, shard);
     }
+}
+
+void mark_removed(Map& map, BoxId box) {
+    map.boxes[box].state = BoxState::removed;
+    if (map.protocol >= since::guarded_erasures) map.since_11().exposed_boxes.push_back({box});
 }
 
 }  // namespace
@@ -81,7 +87,7 @@ Refusal make(Map& map, const RemoveBox& remove) {
         return fmt::format("shards may still need the disk of {}; wait for their repair, or use `tandem recover`",
                            remove.name);
     }
-    map.boxes[*id].state = BoxState::removed;
+    mark_removed(map, *id);
     return std::nullopt;
 }
 
@@ -100,7 +106,7 @@ Refusal make(Map& map, const Recover& recover) {
     }
     if (gone.empty() && map.lost.empty()) return "no shard is lost, and no box was named as gone";
     const bool names_a_majority = is_a_majority(map, gone);
-    for (const BoxId box : gone) map.boxes[box].state = BoxState::removed;
+    for (const BoxId box : gone) mark_removed(map, box);
     if (!gone.empty()) map.history = map.version;
     for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
         ShardPlan& plan = map.shards[shard];

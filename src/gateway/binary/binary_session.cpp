@@ -90,7 +90,7 @@ public:
     void on_cluster_change() override {
         if (!token_) return;
         if (!services_.is_serving()) return leave(Fault::unknown, not_serving);
-        if (services_.access.is_revoked(*token_)) leave(Fault::unauthorized, "the token has been revoked");
+        if (services_.access.is_revoked(*token_)) leave(Fault::unauthorized, services_.access.why_revoked(*token_));
     }
 
     [[nodiscard]] bool is_idle() const override { return !token_; }

@@ -3,6 +3,7 @@
 
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
+#include <ranges>
 
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/map_changes.hpp"
@@ -67,6 +68,20 @@ void drain_box(Exchange& exchange) {
 
 void remove_box(Exchange& exchange) {
     make_change(exchange, change::RemoveBox{exchange.target.segments().at(2)}, "removed");
+}
+
+// A name can be used again, so this is for the last removed box that had it.
+void post_wiped_box(Exchange& exchange) {
+    const MapPtr map = exchange.services.control.last_known_map();
+    const std::string& name = exchange.target.segments().at(2);
+    for (const ExposedBox& exposed : std::views::reverse(map->since_11().exposed_boxes)) {
+        if (map->boxes.at(exposed.box).name == name)
+            return make_change(exchange, change::NoteExposure{{exposed.box}}, "wiped");
+    }
+    const auto was_it = [&](const Box& box) { return box.name == name && box.state == BoxState::removed; };
+    if (std::ranges::none_of(map->boxes, was_it))
+        throw Refusal("no box of that name has been removed", Status::conflict);
+    exchange.reply.done("wiped");
 }
 
 void post_split(Exchange& exchange) {

@@ -68,7 +68,7 @@ void EventStream::before_write() {
 
 void EventStream::on_cluster_change() {
     if (!services_.is_serving()) return end(not_serving);
-    if (services_.access.is_revoked(token_)) end("the token has been revoked");
+    if (services_.access.is_revoked(token_)) end(services_.access.why_revoked(token_));
 }
 
 Buffer& EventStream::events() {

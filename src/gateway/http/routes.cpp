@@ -94,6 +94,7 @@ constexpr auto routes = std::to_array<Route>({
     of_the_map(versioned({verb::put, "/v1/spares", put_spares, admin, cluster})),
     {verb::post, "/v1/upgrade", post_upgrade, admin, cluster},
     of_the_map(versioned({verb::delete_, "/v1/boxes/*", remove_box, admin, cluster})),
+    of_the_map({verb::post, "/v1/boxes/*/wiped", post_wiped_box, admin, cluster}),
     even_in_an_outage(versioned({verb::post, "/v1/recover", post_recover, admin, cluster})),
     of_the_map(versioned({verb::post, "/v1/tokens", add_token, admin, cluster})),
     of_the_map({verb::get, "/v1/tokens", list_tokens, admin, cluster}),

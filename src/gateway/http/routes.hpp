@@ -124,6 +124,7 @@ void post_split(Exchange& exchange);
 void put_spares(Exchange& exchange);
 void post_upgrade(Exchange& exchange);
 void remove_box(Exchange& exchange);
+void post_wiped_box(Exchange& exchange);
 void post_recover(Exchange& exchange);
 void add_token(Exchange& exchange);
 void list_tokens(Exchange& exchange);

@@ -80,7 +80,7 @@ public:
     }
     void on_all_sent() override { read_on(); }
     void on_cluster_change() override {
-        if (services_.access.is_revoked(token_)) break_off("the token has been revoked");
+        if (services_.access.is_revoked(token_)) break_off(services_.access.why_revoked(token_));
     }
     [[nodiscard]] bool owes_answer() const override { return !has_ended_; }
 

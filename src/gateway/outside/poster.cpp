@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sys/epoll.h>
-#include <sys/socket.h>
 
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
@@ -17,6 +16,7 @@
 #include "base/os/priority.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/outside/curl_library.hpp"
+#include "gateway/outside/service_sockets.hpp"
 #include "module/schema/json_reader.hpp"
 
 namespace tandem::gateway {
@@ -84,11 +84,6 @@ bool may_be_cut_short(const Transfer& transfer, long status) {
     if (transfer.head.frames_body || status / 100 != 2 || status == 204 || status == 205) return false;
     if (body.empty()) return transfer.head.announces_json;
     return is_unfinished_object(body);
-}
-
-// A node that the host starts must not inherit it.
-curl_socket_t open_private_socket(void* /*unused*/, curlsocktype /*purpose*/, curl_sockaddr* address) {
-    return ::socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
 }
 
 void list_headers(Transfer& transfer) {
@@ -199,7 +194,10 @@ private:
         curl_.easy_setopt(handle, CURLOPT_WRITEFUNCTION, &take_body);
         curl_.easy_setopt(handle, CURLOPT_HEADERDATA, &transfer);
         curl_.easy_setopt(handle, CURLOPT_HEADERFUNCTION, &take_header);
-        curl_.easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, &open_private_socket);
+        curl_.easy_setopt(handle, CURLOPT_OPENSOCKETDATA, &sockets_);
+        curl_.easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, &ServiceSockets::open);
+        curl_.easy_setopt(handle, CURLOPT_CLOSESOCKETDATA, &sockets_);
+        curl_.easy_setopt(handle, CURLOPT_CLOSESOCKETFUNCTION, &ServiceSockets::close);
         curl_.easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
         curl_.easy_setopt(handle, CURLOPT_PROXY, "");
         curl_.easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
@@ -282,6 +280,9 @@ private:
         } else {
             result.text = std::move(why);
         }
+        if (long port = 0; code == CURLE_OPERATION_TIMEDOUT &&
+                           curl_.easy_getinfo(transfer.handle, CURLINFO_LOCAL_PORT, &port) == CURLE_OK)
+            sockets_.shut_if_silent(port, transfer.post.patience);
         results_.push_back(std::move(result));
         curl_.multi_remove_handle(multi_, transfer.handle);
         idle_.push_back(&transfer);
@@ -296,6 +297,7 @@ private:
     std::vector<Post> new_posts_;
     std::vector<PostResult> results_;
     boost::unordered_flat_map<std::string, Doubt> doubts_;  // By key.
+    ServiceSockets sockets_;
     CURLM* multi_ = curl_.multi_init();
 };
 

@@ -35,11 +35,34 @@ CpuSamples::Shares cpu_shares(const Turn& turn) {
     return samples == nullptr ? CpuSamples::Shares() : samples->shares(steady_now());
 }
 
-// Only saving a state tells its size, and the shard waits meanwhile. So one request saves only so many bytes, and the
-// states beyond that keep the size of their last audit or snapshot.
+// Only saving a state tells its size, and the shard waits meanwhile. So one request saves only so many bytes, and one
+// state that is larger than that. The others keep the size of their last audit or snapshot.
 class StateScale {
 public:
-    explicit StateScale(std::size_t bytes) : bytes_left_(bytes) {}
+    explicit StateScale(const ShardState& shard)
+        : draw_(hash64({}, static_cast<std::uint64_t>(shard.position.index))) {}
+
+    // Another with each request, so that a few of them cover what one cannot.
+    [[nodiscard]] std::uint64_t draw() const { return draw_; }
+
+    void weigh(const Process& process) {
+        constexpr std::size_t cost_of_a_call = 128;
+        if (!is_outdated(process)) return;
+        if (process.instance.last_saved_size() >= bytes_left_) return passed_over_.push_back(&process);
+        bytes_left_ -= std::min(bytes_left_, save(process) + cost_of_a_call);
+    }
+
+    void weigh_one_that_was_passed_over() {
+        if (passed_over_.empty()) return;
+        std::vector<const Process*> large;
+        std::ranges::copy_if(passed_over_, std::back_inserter(large),
+                             [](const Process* process) { return process->instance.last_saved_size() >= most_bytes; });
+        const std::vector<const Process*>& choice = large.empty() ? passed_over_ : large;
+        save(*choice[draw_ % choice.size()]);
+    }
+
+private:
+    static constexpr std::size_t most_bytes = 16 * limits::mib;
 
     static bool is_outdated(const Process& process) {
         const Instance& instance = process.instance;
@@ -47,38 +70,27 @@ public:
                !instance.type().chores->distrusts(instance.type().saving(process.name()));
     }
 
-    void weigh(const Process& process) {
-        constexpr std::size_t cost_of_a_call = 128;
-        const Instance& instance = process.instance;
-        if (!is_outdated(process) || instance.last_saved_size() >= bytes_left_) return;
+    std::size_t save(const Process& process) {
         state_.clear();
         process.save_state(state_);
-        bytes_left_ -= std::min(bytes_left_, state_.size() + cost_of_a_call);
+        return state_.size();
     }
 
-private:
-    std::size_t bytes_left_;
+    std::uint64_t draw_;
+    std::size_t bytes_left_ = most_bytes;
+    std::vector<const Process*> passed_over_;
     Buffer state_;
 };
 
-constexpr std::size_t bytes_weighed_to_show = limits::mib;
-constexpr std::size_t bytes_weighed_to_sort = 16 * limits::mib;
-
-// From another place each time, so that a large and busy shard is covered by a few listings.
-void weigh_changed_states(const ShardState& shard, std::string_view prefix) {
-    StateScale scale(bytes_weighed_to_sort);
-    const std::size_t count = shard.processes.size();
-    const std::uint64_t draw = hash64({}, static_cast<std::uint64_t>(shard.position.index));
-    const std::size_t start = draw % (count + 1);
-    std::vector<const Process*> too_large;
+// `place_at` gives the place of each of `count` processes.
+void weigh_changed_states(const ShardState& shard, std::size_t count, std::string_view prefix, const auto& place_at) {
+    StateScale scale(shard);
+    const std::size_t start = scale.draw() % (count + 1);
     for (std::size_t step = 0; step < count; ++step) {
-        const Process* const process = shard.processes.awake_at((start + step) % count);
-        if (process == nullptr || !process->name().starts_with(prefix) || !StateScale::is_outdated(*process)) continue;
-        if (process->instance.last_saved_size() >= bytes_weighed_to_sort) too_large.push_back(process);
-        scale.weigh(*process);
+        const Process* const process = shard.processes.awake_at(place_at((start + step) % count));
+        if (process != nullptr && process->name().starts_with(prefix)) scale.weigh(*process);
     }
-    // No listing has room for these, so each takes one of them besides.
-    if (!too_large.empty()) StateScale(SIZE_MAX).weigh(*too_large[draw % too_large.size()]);
+    scale.weigh_one_that_was_passed_over();
 }
 
 // All that a listing can be sorted by.
@@ -125,7 +137,7 @@ void keep_least(std::vector<Candidate>& heap, std::size_t most, const Candidate&
 
 ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail) {
     const CpuSamples* const samples = turn.workspace.activity.cpu_samples;
-    StateScale(bytes_weighed_to_show).weigh(process);
+    StateScale(turn.shard).weigh(process);
     ProcessSummary summary = summarize(turn, process, detail, {});
     if (samples != nullptr) summary.cpu_per_second = samples->share_of(process.name(), steady_now());
     return summary;
@@ -133,7 +145,8 @@ ProcessSummary summarize(const Turn& turn, const Process& process, Detail detail
 
 answer::Processes list_processes(const Turn& turn, const request::List& list) {
     const CpuSamples::Shares cpu = cpu_shares(turn);
-    if (list.order == ProcessOrder::most_memory) weigh_changed_states(turn.shard, list.prefix);
+    const bool sorts_by_size = list.order == ProcessOrder::most_memory;
+    if (sorts_by_size) weigh_changed_states(turn.shard, turn.shard.processes.size(), list.prefix, std::identity());
     answer::Processes page;
     std::vector<Candidate> candidates;
     const ProcessTable& processes = turn.shard.processes;
@@ -154,10 +167,10 @@ answer::Processes list_processes(const Turn& turn, const request::List& list) {
     }
     std::ranges::sort_heap(candidates);
     for (const Candidate& candidate : candidates) processes.prefetch(candidate.place);
-    StateScale scale(bytes_weighed_to_show);
+    if (!sorts_by_size)
+        weigh_changed_states(turn.shard, candidates.size(), {}, [&](std::size_t at) { return candidates[at].place; });
     for (const Candidate& candidate : candidates) {
         turn.shard.processes.peek(candidate.place, [&](const Process& process) {
-            scale.weigh(process);
             page.processes.push_back(summarize(turn, process, Detail::brief, cpu));
         });
     }

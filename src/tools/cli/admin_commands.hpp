@@ -30,7 +30,8 @@ void drain_box(Session& session, const std::string& name, bool wait);
 void split_shards(Session& session, std::uint32_t to);
 // Without `backups`, as many execute as before.
 void set_spares(Session& session, unsigned spares, std::optional<unsigned> backups);
-void remove_box(Session& session, const std::string& name);
+// `is_wiped` is the operator's word that nobody can have its files. The box may then have been removed already.
+void remove_box(Session& session, const std::string& name, bool is_wiped);
 
 // Asks at the terminal unless `confirmed`.
 void recover(Session& session, const std::vector<std::string>& named, bool confirmed);

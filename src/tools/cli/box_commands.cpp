@@ -122,11 +122,26 @@ void drain_box(Session& session, const std::string& name, bool wait) {
     say("{0} is drained and may be stopped. It serves again once restarted, unless you `tandem box remove {0}`.", name);
 }
 
-void remove_box(Session& session, const std::string& name) {
-    const BoxAddress box = address_of(box_named(session.status(), name));
+void remove_box(Session& session, const std::string& name, bool is_wiped) {
+    const json::value status = session.status();
+    const auto say_wiped = [&] { return session.change({"POST", box_path(name) + "/wiped"}); };
+    const auto awaits_word = [&](const json::value& alert) {
+        return text_at(alert, "box") == name && text_at(alert, "text").find("--wiped") != std::string::npos;
+    };
+    // A new box may have the name by now, and is not the one that the alert means.
+    if (is_wiped && (!find_box(status, name) || std::ranges::any_of(list_at(status, "alerts"), awaits_word)))
+        return session.report(say_wiped(), fmt::format("Noted that the files of {} are destroyed.", name));
+    const BoxAddress box = address_of(box_named(status, name));
     const rest::Response response = session.change({"DELETE", box_path(name)});
     forget_box(session, box);
-    session.report(response, fmt::format("Removed {}. Stop its host and erase its disk and its configuration.", name));
+    if (!is_wiped) {
+        return session.report(response,
+                              fmt::format("Removed {0}. Stop its host and erase its disk and its configuration, which "
+                                          "have secrets. Then say so with `tandem box remove {0} --wiped`.",
+                                          name));
+    }
+    say_wiped();
+    session.report(response, fmt::format("Removed {}.", name));
 }
 
 }  // namespace tandem::cli

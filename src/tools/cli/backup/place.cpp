@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 
+#include "base/hash.hpp"
 #include "tools/cli/backup/threads.hpp"
 #include "tools/cli/moment.hpp"
 #include "tools/cli/stores/bucket.hpp"

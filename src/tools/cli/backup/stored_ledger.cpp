@@ -51,7 +51,9 @@ StoredLedger::Pieces StoredLedger::read_pieces() const {
             std::optional<Ledger>& piece = read[place];
             piece ? pieces.sound.merge(std::move(*piece)) : pieces.damaged.push_back(keys[place]);
         }
-        if (pieces.damaged.empty() || std::ranges::includes(keys = list(), pieces.damaged)) return pieces;
+        if (pieces.damaged.empty()) return pieces;
+        keys = list();
+        if (std::ranges::includes(keys, pieces.damaged)) return pieces;
     }
 }
 

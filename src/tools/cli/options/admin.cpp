@@ -17,6 +17,7 @@ struct AdminArguments {
     std::string name;
     std::vector<std::string> names;
     bool no_wait = false;
+    bool is_wiped = false;
     std::uint32_t split_to = 0;
     unsigned spares = 0;
     std::optional<unsigned> backups;
@@ -96,10 +97,10 @@ void add_box_commands(CommandLine& line, AdminArguments& given) {
     drain.add_option("BOX", given.name, "Its name")->required();
     drain.add_flag("--no-wait", given.no_wait, "Return as soon as the draining has begun");
 
-    line.remote(box, "remove", "Forget a drained or dead box for good",
-                [&](Session& session) { remove_box(session, given.name); })
-        .add_option("BOX", given.name, "Its name")
-        ->required();
+    CLI::App& remove = line.remote(box, "remove", "Forget a drained or dead box for good",
+                                   [&](Session& session) { remove_box(session, given.name, given.is_wiped); });
+    remove.add_option("BOX", given.name, "Its name")->required();
+    remove.add_flag("--wiped", given.is_wiped, "Its disk and its configuration are destroyed, so raise no alert");
 }
 
 void add_token_commands(CommandLine& line, AdminArguments& given) {

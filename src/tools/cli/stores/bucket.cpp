@@ -241,6 +241,8 @@ private:
         set(CURLOPT_PASSWORD, access_.secret.c_str());
         set(CURLOPT_USERAGENT, "tandem");
         set(CURLOPT_NOSIGNAL, 1L);
+        // With HTTP/2, libcurl would end only the stream that timed out, and use a dead connection again.
+        set(CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
         set(CURLOPT_CONNECTTIMEOUT, 5L);
         set(CURLOPT_LOW_SPEED_LIMIT, 1L);  // A request that moves nothing for 10 s is made again.
         set(CURLOPT_LOW_SPEED_TIME, 10L);
