@@ -190,11 +190,12 @@ struct LaneContext {
     Generation last_generation = 0;
     std::uint64_t last_ticket = 0;
     bool new_petition = false;
-    bool is_catching_up = false;  // Some copy is, so this lane is handed no shard that could stay where it is.
-    bool has_loading = false;     // Some copy may be ready for its next piece.
-    bool has_births = false;      // Some copy may have a part in a split.
-    bool has_election = false;    // Some shard has just lost its primary, or been refused.
-    Instant hand_home_at;         // No shard is handed to its home box before then, so that they go one by one.
+    bool is_catching_up = false;        // Some copy is, so this lane is handed no shard that could stay where it is.
+    bool primaries_lack_cores = false;  // They wait for their nodes, and no core is idle. Backups then give way.
+    bool has_loading = false;           // Some copy may be ready for its next piece.
+    bool has_births = false;            // Some copy may have a part in a split.
+    bool has_election = false;          // Some shard has just lost its primary, or been refused.
+    Instant hand_home_at;               // No shard is handed to its home box before then, so that they go one by one.
     // Of entries that copies have read from the disk, or are reading.
     std::size_t unreplayed_bytes = 0;
     Instant pressed_until;

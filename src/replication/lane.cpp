@@ -33,6 +33,13 @@ std::size_t lanes_in_long_beat(const Map& map) {
     return static_cast<std::size_t>(std::ranges::count_if(map.boxes, &Box::serves)) * map.lanes;
 }
 
+bool do_primaries_lack_cores(const Cores& cores, std::span<Membership* const> memberships) {
+    constexpr std::uint32_t least_idle_percent = 12;
+    return cores.percent(cores.idle) < least_idle_percent && std::ranges::any_of(memberships, [](Membership* each) {
+               return each->primary && (each->primary->holds_inputs() || each->node_lag() >= Room::long_delay);
+           });
+}
+
 }  // namespace
 
 Lane::Lane(Endpoint self, NodeId nodes, Ports& ports, Store& store, const Tuning& tuning)
@@ -89,8 +96,9 @@ void Lane::sweep() {
     std::ranges::fill(lane_.holding_primaries, 0);
     for (const Membership* each : memberships_)
         lane_.holding_primaries[each->replica.node()] += each->primary && each->primary->holds_inputs() ? 1 : 0;
+    lane_.primaries_lack_cores = do_primaries_lack_cores(lane_.rooms.own().cores, memberships_);
     const auto pushes_back = [](const Membership* each) { return each->primary && each->primary->pushes_back(); };
-    if (lane_.rooms.own().is_late() || std::ranges::count(late, true) > 0 ||
+    if (lane_.primaries_lack_cores || lane_.rooms.own().is_late() || std::ranges::count(late, true) > 0 ||
         std::ranges::any_of(memberships_, pushes_back))
         lane_.pressed_until = lane_.now + pressure_lingers;
     const Room room = lane_.rooms.own();

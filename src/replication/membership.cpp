@@ -244,7 +244,8 @@ Duration Membership::wait_before_claiming() const {
     });
     const auto last_turns = static_cast<std::ptrdiff_t>(lane_.map->member_limit());
     if (successor) turns += last_turns;
-    if (replica.readiness() != peer::Readiness::ready || replica.difference() || lane_.shuns_the_lead())
+    if (replica.readiness() != peer::Readiness::ready || replica.lags() || replica.difference() ||
+        lane_.shuns_the_lead())
         turns += last_turns;
     if (lane_.map->is_being_born(replica.shard())) {  // It may need a half from this box's copy of its parent.
         const Replica* const parent = lane_.find_replica(lane_.map->parent_of(replica.shard()));

@@ -5,6 +5,7 @@
 
 #include "protocol/requests.hpp"
 #include "replication/log/allowance.hpp"
+#include "replication/log/replay_debt.hpp"
 #include "replication/stepped_shard.hpp"
 
 namespace tandem {
@@ -109,6 +110,38 @@ TEST(Allowance, SettlesAtWhatTheNodeRunsInTheTimeGiven) {
     }
     for (int round = 0; round < 1000; ++round) allowance.on_run(0, 10ms, 50ms, true);
     EXPECT_EQ(allowance.inputs(), Tuning().first_inputs) << "timers that it keeps up with cost a later burst nothing";
+}
+
+TEST_F(AdmissionTest, AGatewayIsNotRefusedForTheBacklogOfAnother) {
+    for (stepped::Box& box : shard.boxes) box.node_stuck = true;
+    send(allowance, "a", RequestKind::input, 3);
+    send(40, std::string(1U << 20U, 'a'), RequestKind::input, 3);
+    send(1, "b");
+    shard.run(150);
+    EXPECT_THAT(heard<peer::Busy>(), IsEmpty());
+}
+
+TEST(ReplayDebt, CountsAsTheTimeToReplayAndIsBorrowedOnlyOnce) {
+    using namespace std::chrono_literals;
+    const Tuning tuning;
+    ReplayDebt debt(tuning);
+    Instant now;
+    debt.on_fed(LogIndex{1}, 10'000);
+    debt.on_executed(LogIndex{1}, 10ms, now);
+    debt.on_fed(LogIndex{2}, 100'000);
+    EXPECT_FALSE(debt.is_too_large(1s, now));
+    EXPECT_TRUE(debt.is_too_large(2s, now));
+    EXPECT_TRUE(debt.is_too_large(1s, now + 1s)) << "its node is silent";
+    EXPECT_TRUE(debt.borrows(true, 100'000, now));
+    EXPECT_FALSE(debt.borrows(true, 200'000, now));
+    debt.on_fed(LogIndex{3}, 500'000);
+    EXPECT_TRUE(debt.is_too_large(1s, now));
+
+    debt.on_executed(LogIndex{3}, 600ms, now += 1s);
+    EXPECT_FALSE(debt.borrows(true, 1, now));
+    EXPECT_FALSE(debt.borrows(false, 1, now));
+    EXPECT_TRUE(debt.borrows(true, 1, now));
+    EXPECT_FALSE(debt.borrows(true, 1, now + 1500ms));
 }
 
 TEST_F(AdmissionTest, AShardThatRefusesEveryInputGrantsLittleCredit) {

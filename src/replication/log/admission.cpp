@@ -17,7 +17,10 @@ constexpr std::uint32_t always_held = 256;  // So many inputs of a gateway may w
 bool Admission::hold(Endpoint from, const peer::Request& input) {
     Line& line = lines_[place_of(input.kind)];
     Account& account = line.accounts[from];
-    if (held_bytes_ > lane_.tuning.tail_that_stops) {
+    // One that has little here is not refused for the others' backlogs, or it would never have a turn.
+    const std::size_t most = lane_.tuning.tail_that_stops;
+    const bool has_its_share = account.held.size() * (line.turns.size() + 1) >= most;
+    if (held_bytes_ > (has_its_share ? most : 2 * most)) {
         // With its old credit the gateway would overflow this again at once, and leave gaps among what is taken.
         account.credit = std::min(account.credit, std::max(account.held_count / 2, 1U));
         account.was_refused = true;

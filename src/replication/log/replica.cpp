@@ -36,7 +36,9 @@ peer::Readiness Replica::readiness() const {
     if (state_ != State::live || saved_.is_installing() || woken_at_) return peer::Readiness::unready;
     if (awaits_half() && log_.committed() >= lineage_.birth()->at) return peer::Readiness::unready;
     if (!lags()) return peer::Readiness::ready;
-    return is_replaying_ ? peer::Readiness::unready : peer::Readiness::behind;
+    if (is_replaying_) return peer::Readiness::unready;
+    const bool is_behind = debt_.is_too_large(lag(), lane_.now) || supplied() < log_.base().index;
+    return is_behind ? peer::Readiness::behind : peer::Readiness::ready;
 }
 
 void Replica::wake() {
@@ -172,11 +174,19 @@ void Replica::catch_up_at_once() {
     catch_up();
 }
 
+bool Replica::gives_way() {
+    if (is_replaying_ || woken_at_ || fed_ < log_.base().index || fed_ >= log_.committed()) return false;
+    if (!debt_.borrows(lane_.primaries_lack_cores, log_.between(fed_, log_.committed()).size(), lane_.now))
+        return false;
+    TANDEM_RARE("a backup gives way to its box's primaries");
+    return true;
+}
+
 // A backup's node replays in runs, because most of what a single entry costs it is cache misses. A take-over waits
 // for one run, so they come more often where handlers take long.
 void Replica::catch_up() {
     if (state_ == State::live) {
-        if (!ahead_ && lane_.now < replay_at_ && !orders_.awaits_checkpoint()) return;
+        if (!ahead_ && !orders_.awaits_checkpoint() && (lane_.now < replay_at_ || gives_way())) return;
         replay_at_ = lane_.now + replay_interval_;
         feed();
     }
@@ -218,6 +228,7 @@ bool Replica::run_draft(const Entry& entry) {
     wire::put(lane_.scratch, entry);
     lane_.order(node_, to_node::Execute{lane_.scratch.view()});
     fed_ = entry.position.index;
+    debt_.on_fed(fed_, lane_.scratch.size());
     transcripts_.on_fed_without_transcript(fed_);  // Another primary may be the one to log it.
     return true;
 }
@@ -266,6 +277,7 @@ std::size_t Replica::give_due(std::size_t most_bytes) {
         }
         lane_.order(node_, execute);
         bytes += entry.size();
+        debt_.on_fed(fed_ + 1, entry.size());
         if (stored_ && stored_->next == stored_->chain.entries.size()) stored_.reset();
         orders_.on_fed(fed_ + 1, node_);
     }
@@ -280,6 +292,7 @@ void Replica::forget_node() {
     awaited_.clear();
     fault_.reset();
     difference_.reset();
+    debt_.forget_node();
     orders_.forget_node();
 }
 
@@ -329,6 +342,7 @@ void Replica::on(const from_node::Executed& executed) {
     executed_ = executed.index;
     transcripts_.on_executed(executed.index, executed.transcripts, lane_.owner_of_node_frames);
     transcripts_.on_went_by_clock(executed.went_by_clock);
+    debt_.on_executed(executed.index, executed.took, lane_.now);
     settle_transcripts();
     if (state_ != State::live) return;
     lane_.has_loading |= is_replaying_;

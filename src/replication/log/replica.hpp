@@ -11,6 +11,7 @@
 #include "replication/context.hpp"
 #include "replication/log/log.hpp"
 #include "replication/log/parks.hpp"
+#include "replication/log/replay_debt.hpp"
 #include "replication/log/shard_clock.hpp"
 #include "replication/log/snapshot_orders.hpp"
 #include "replication/log/transcripts.hpp"
@@ -241,6 +242,7 @@ private:
         return log_.committed() < lead_proved_by_ || lane_.tuning.runs_only_committed;
     }
     [[nodiscard]] LogIndex runnable() const;
+    [[nodiscard]] bool gives_way();
     void feed();
     std::size_t give_due(std::size_t most_bytes = std::numeric_limits<std::size_t>::max());
     // The node needs nothing from the log up to here.
@@ -301,6 +303,7 @@ private:
     LogIndex executed_{};
     LogIndex ran_before_{};  // Committed and executed, before the last reload.
     Fifo<Awaited> awaited_;
+    ReplayDebt debt_{lane_.tuning};
     Instant replay_at_;
     Duration replay_interval_ = lane_.tuning.replay_interval;
     std::optional<event::Park> fault_;
