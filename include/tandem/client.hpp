@@ -90,6 +90,9 @@ struct ClientOptions {
     // A call that waits throws ClientError when nothing has been answered for this long. No input is given up.
     std::chrono::milliseconds patience{30'000};
     std::optional<std::size_t> first_endpoint;  // By default a random one.
+    // A client that polls without a pause, and has many inputs under way, may hold further ones this long to send them
+    // together. It holds them for at most a sixth of the time that their answers take. Zero sends in each poll.
+    std::chrono::milliseconds longest_hold{8};
 };
 
 struct SendOptions {
@@ -281,7 +284,7 @@ public:
     void unfollow(ReaderId reader);
 
     // Sends what is queued and handles what has arrived. If nothing has, waits up to `wait` for something.
-    // Inputs travel in batches, one for each poll, so poll after a burst of sends rather than after each.
+    // Inputs travel in batches, at most one for each poll, so poll after a burst of sends rather than after each.
     // Throws ClientError if the cluster turns down the token or a reader.
     void poll(std::chrono::microseconds wait = {});
     // Waits until every input and acknowledgement has its outcome, and every reader its starting position.

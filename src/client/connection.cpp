@@ -13,6 +13,7 @@ Connection::Connection(const Target& target, const from_client::Hello& hello, Du
 }
 
 void Connection::send() {
+    outbox_.take_queued();
     outbox_.seal();
     socket_.send();
 }

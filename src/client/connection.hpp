@@ -4,8 +4,10 @@
 
 #include <poll.h>
 
+#include <functional>
 #include <span>
 
+#include "client/batching.hpp"
 #include "client/socket.hpp"
 #include "protocol/client_frames.hpp"
 
@@ -27,7 +29,12 @@ public:
 
     template <class Frame>
     void put(const Frame& frame) {
+        const std::size_t before = frames_.size();
         wire::put_frame<from_client::Any>(frames_, frame);
+        queued_.bytes += frames_.size() - before;
+        queued_.inputs += std::is_same_v<Frame, from_client::Input> ? 1 : 0;
+        queued_.has_other_calls |=
+            !std::is_same_v<Frame, from_client::Input> && !std::is_same_v<Frame, from_client::Received>;
         if (frames_.size() >= full_batch) seal();
     }
 
@@ -36,7 +43,12 @@ public:
         frames_.clear();
     }
 
+    // What has been put since the last `take_queued`.
+    [[nodiscard]] const Batching::Queued& queued() const { return queued_; }
+    Batching::Queued take_queued() { return std::exchange(queued_, {}); }
+
 private:
+    Batching::Queued queued_;
     Buffer frames_;
     Buffer& batches_;
 };
@@ -49,6 +61,8 @@ public:
 
     Outbox& outbox() { return outbox_; }
     void send();
+    // The socket has yet to take some of what was sent.
+    [[nodiscard]] bool is_blocked() const { return socket_.is_blocked(); }
     // Asks the gateway to speak now.
     void ping();
     // Boxes that `tandem recover` has removed may run on, with an earlier history. The first call asks the gateway for
@@ -59,8 +73,9 @@ public:
     [[nodiscard]] std::uint64_t mark() const { return mark_; }
 
     // Calls `handle` with each frame but Welcome, History, Mark and Goodbye, and returns whether any bytes had arrived.
+    // Each batch is shown to `foresee` first.
     template <class Handler>
-    bool receive(Instant now, Handler&& handle) {
+    bool receive(Instant now, Handler&& handle, const std::function<void(ByteView)>& foresee = nullptr) {
         const bool heard = listen(now);
         const wire::Overloaded take{[this](const to_client::Welcome&) { is_welcomed_ = true; },
                                     [this](const to_client::History& told) { history_ = told.history; },
@@ -68,6 +83,7 @@ public:
                                     [this](const to_client::Goodbye& goodbye) { on(goodbye); },
                                     [&](const auto& frame) { handle(frame); }};
         while (const auto frames = next_frames()) {
+            if (foresee) foresee(*frames);
             if (!wire::for_each_frame<to_client::Any>(*frames, take).empty()) fail("it sent a malformed frame");
         }
         return heard;

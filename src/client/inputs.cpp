@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/prefetch.hpp"
 #include "protocol/expiring_producer.hpp"
 #include "protocol/notice.hpp"
 
@@ -142,6 +143,15 @@ void Inputs::detach() {
         process.unsent = &call;
         if (call.status) retry_soon(process);  // No answer will come to settle it.
     }
+}
+
+void Inputs::expect_answers(ByteView frames) {
+    const auto expect = [this](const to_client::Saved& saved) {
+        if (saved.id < calls_.size()) prefetch_bytes(expected_.emplace_back(&calls_[saved.id]), sizeof(Call));
+    };
+    wire::for_each_frame<to_client::Any>(frames, wire::Overloaded{expect, [](const auto& /*other*/) {}});
+    for (const Call* call : expected_) prefetch_bytes(call->to, sizeof(Process));
+    expected_.clear();
 }
 
 Inputs::Call* Inputs::take_answered(CallId id) {

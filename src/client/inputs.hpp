@@ -40,6 +40,8 @@ public:
     // The gateway is gone. What it was sent may still reach the cluster.
     void detach();
 
+    // Only a hint, which saves waiting for memory: these frames of to_client::Any are about to be handled.
+    void expect_answers(ByteView frames);
     // `id` counts from zero. One that is not awaited is ignored.
     void on_saved(CallId id, ByteView reply);
     void on_gap(CallId id, std::uint64_t expected);
@@ -113,6 +115,7 @@ private:
     const std::string* named_producer_ = nullptr;  // The one that the gateway was told last.
     std::deque<Call> calls_;  // By id. Freed calls keep their memory, so a steady stream allocates nothing.
     std::vector<Call*> free_;
+    std::vector<const Call*> expected_;
     std::deque<Process> processes_;
     boost::unordered_flat_map<std::string_view, Process*, std::hash<std::string_view>> by_name_;
     std::deque<Process*> retrying_;

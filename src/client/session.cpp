@@ -74,7 +74,7 @@ void Session::wait_until(const std::function<bool()>& condition, Kind doubt) {
     Instant progressed = steady_now();
     while (!condition()) {
         const std::uint64_t before = answers_;
-        poll(client_heartbeat_interval);
+        poll(client_heartbeat_interval, Sending::at_once);
         if (answers_ != before) progressed = steady_now();
         if (steady_now() - progressed < options_.patience) continue;
         throw ClientError(fmt::format("no answer for {} ms{}; {}", options_.patience.count(),
@@ -83,17 +83,18 @@ void Session::wait_until(const std::function<bool()>& condition, Kind doubt) {
     }
 }
 
-void Session::poll(Duration wait) {
+void Session::poll(Duration wait, Sending sending) {
     require_no_callback();
     const Instant start = steady_now();
-    for (Instant now = start; !turn(now) && now - start < wait; now = steady_now()) {
+    for (Instant now = start; !turn(now, sending) && now - start < wait; now = steady_now()) {
         const bool has_retries = inputs_.has_retries() || queries_.has_retries() || consumers_.has_retries();
-        boxes_.wait(std::min(wait - (now - start), has_retries ? retry_interval : Duration::max()));
+        const Duration hold = held_until_ > now ? held_until_ - now : Duration::max();
+        boxes_.wait(std::min({wait - (now - start), has_retries ? retry_interval : Duration::max(), hold}));
     }
 }
 
 // Returns whether anything happened that the caller may be waiting for.
-bool Session::turn(Instant now) {
+bool Session::turn(Instant now, Sending sending) {
     in_turn_ = true;
     if (failures_.empty()) {
         queries_.resume();
@@ -113,8 +114,17 @@ bool Session::turn(Instant now) {
         is_eventful = is_eventful || inputs_.size() != before;
     }
     in_turn_ = false;
-    if (boxes_.current() != nullptr) boxes_.current()->send();
+    if (boxes_.current() != nullptr) send_if_due(*boxes_.current(), now, sending);
     return tend_boxes(now) || is_eventful;
+}
+
+void Session::send_if_due(Connection& connection, Instant now, Sending sending) {
+    const Batching::Queued& queued = connection.outbox().queued();
+    held_until_ = batching_.hold_until(now, queued, answers_, inputs_.size());
+    if (sending == Sending::at_once || queued.inputs == 0 || connection.is_blocked()) held_until_ = now;
+    if (now < held_until_) return;
+    if (queued.inputs != 0) batching_.on_sent(now);
+    connection.send();
 }
 
 // Returns whether a box has welcomed the client.
@@ -167,7 +177,9 @@ bool Session::receive(Instant now) {
                                   [this](const to_client::Consumed& frame) { consumers_.on(frame); },
                                   [this](const to_client::Failed& frame) { on(frame); }};
     return boxes_.current() != nullptr &&
-           boxes_.current()->receive(now, [&](const auto& frame) { failures_.keep_any_from([&] { handle(frame); }); });
+           boxes_.current()->receive(
+               now, [&](const auto& frame) { failures_.keep_any_from([&] { handle(frame); }); },
+               [this](ByteView frames) { inputs_.expect_answers(frames); });
 }
 
 void Session::on(const to_client::Failed& frame) {

@@ -10,13 +10,15 @@ namespace tandem::client {
 
 class Session {
 public:
+    enum class Sending : std::uint8_t { when_due, at_once };
+
     Session(const Access& access, const ClientOptions& options);
 
     void submit(std::string_view process, const LocalType& type, ByteView message, ByteView key,
                 Client::OnOutcome done);
     [[nodiscard]] bool has_room() const;
     // Both throw ClientError if the token is turned down, and leave every other failure in `failures`.
-    void poll(Duration wait);
+    void poll(Duration wait, Sending sending = Sending::when_due);
     // Polls until the condition holds. Throws a ClientError of the kind `doubt` when the client's patience runs out.
     void wait_until(const std::function<bool()>& condition, ClientError::Kind doubt);
     // For a call that will wait, before it has done anything. Once it has, another's failure would pass for its own.
@@ -41,7 +43,8 @@ public:
 
 private:
     [[nodiscard]] bool is_awaiting() const { return inputs_.size() != 0 || !queries_.empty() || !consumers_.empty(); }
-    bool turn(Instant now);
+    bool turn(Instant now, Sending sending);
+    void send_if_due(Connection& connection, Instant now, Sending sending);
     bool receive(Instant now);
     bool tend_boxes(Instant now);
     void on(const to_client::Failed& frame);
@@ -56,6 +59,8 @@ private:
     Queries queries_{catalogue_};
     Consumers consumers_{catalogue_};
 
+    Batching batching_{options_.longest_hold};
+    Instant held_until_;
     Instant next_retry_;
     std::uint64_t answers_ = 0;  // Those that ended a call.
     bool in_turn_ = false;
