@@ -155,11 +155,17 @@ struct ReadPart {
     wire::Fixed64 checksum{};
 };
 
-// Never answered. The client has the replies to its inputs through that number.
+// Never answered. The client has the replies to its inputs through that number. It leaves an owned producer alone.
 struct ReleaseReplies {
     ByteView process;
     ProducerId producer{};
     std::uint64_t through = 0;
+};
+
+// The same, for a producer that has this owner. From `since::owned_producers` on.
+struct ReleaseOwnReplies {
+    ReleaseReplies release;
+    OwnerId owner{};
 };
 
 // Answered by Numbers. With a prefix it is for every shard.
@@ -240,15 +246,16 @@ struct TryLoading {
     LogIndex since{};  // It does nothing if the states have been tried after this entry.
 };
 
-using Any = std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Unused, Switch,
-                         WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
-                         AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge,
-                         DeleteConsumer, ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced,
-                         NextTable, AdoptTable, FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures,
-                         ListPauses, Guarded, RunAgain, DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall,
-                         ListCalls, RaisePosition, ReadPosition, FollowPart, AcknowledgePart, KeyResumeAll,
-                         SetTableOnce, ListProducersInSlices, PrepareIfFit, RepeatEarlierErasures, ReadRemains,
-                         RaiseOwnPosition, FindLogEnd, EraseInRestore, Cancel, ListWaiting, FinishCommandOfAll>;
+using Any =
+    std::variant<Input, Read, Subscribe, Renew, Unsubscribe, ForgetProducer, List, Kill, Resume, Unused, Switch,
+                 WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
+                 AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
+                 ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
+                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded, RunAgain, DryCheck,
+                 KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition, FollowPart,
+                 AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit,
+                 RepeatEarlierErasures, ReadRemains, RaiseOwnPosition, FindLogEnd, EraseInRestore, Cancel, ListWaiting,
+                 FinishCommandOfAll, ReleaseOwnReplies>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {

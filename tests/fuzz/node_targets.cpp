@@ -119,6 +119,7 @@ Seeds request_seeds() {
     add(request::FindNumbers{"w/", true, producer_id("p")});
     add(request::ListProducers{});
     add(request::ReleaseReplies{name, producer_id("p"), 1});
+    add(request::ReleaseOwnReplies{{name, producer_id("p"), 1}, InputNotes{}.owner()});
     add(request::Check{rig::second_version, {"Echo.heard"}});
     add(request::Read{name});
     add(request::ReadPart{name, 1});

@@ -136,9 +136,7 @@ TEST_F(Binary, RefusesAReusedNumberAndAllThatFollowsIt) {
     EXPECT_EQ(first_life.next<to_client::Saved>().reply, "");
 }
 
-using KnownBugReleasedReplies = GatewayTest;
-
-TEST_F(KnownBugReleasedReplies, AreOnlyThoseOfTheTokensOwnProducers) {
+TEST_F(Binary, ReleasesOnlyTheRepliesOfTheTokensOwnProducers) {
     const std::string add = encode_message(Add{10});
     Speaker owner(connect(), admin_token());
     owner.say(from_client::Input{1, "tally/a", 1, add});

@@ -95,7 +95,11 @@ TEST_F(Inputs, AnEarlierReplyIsKeptBrieflyAndTheLatestForMinutes) {
 TEST_F(Inputs, AReplyGoesOnceItsClientHasIt) {
     submit("p", 1, asking_for_much);
     EXPECT_GT(bytes_of_producers(), 1'000'000);
-    rig.ask(request::ReleaseReplies{a, producer_id("p"), 1});
+    const request::ReleaseReplies release{a, producer_id("p"), 1};
+    rig.ask(release);
+    rig.ask(0, request::ReleaseOwnReplies{release, owner_id("stranger")});
+    EXPECT_GT(bytes_of_producers(), 1'000'000);
+    rig.ask(0, request::ReleaseOwnReplies{release, InputNotes{}.owner()});
     EXPECT_LT(bytes_of_producers(), 200);
 }
 

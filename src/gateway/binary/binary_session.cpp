@@ -344,10 +344,14 @@ private:
 
     void on_frame(const from_client::Received& received) {
         checked_type_of(received.to);
-        // The producer may be another's. Replies that nobody releases expire.
-        if (!producer_ || token_->limits.is_narrow()) return;
+        if (!producer_) return;
         Calls& calls = services_.calls();
-        calls.tell(calls.shard_of(received.to), request::ReleaseReplies{received.to, *producer_, received.seq});
+        const ShardId shard = calls.shard_of(received.to);
+        const request::ReleaseReplies release{received.to, *producer_, received.seq};
+        if (calls.speaks(since::owned_producers))
+            return calls.tell(shard, request::ReleaseOwnReplies{release, owner_id(token_->owner)});
+        // The producer may be another's. Replies that nobody releases expire.
+        if (!token_->limits.is_narrow()) calls.tell(shard, release);
     }
 
     void on_frame(const from_client::SubscribeInEra& frame) { on_frame(frame.subscribe, frame.era); }

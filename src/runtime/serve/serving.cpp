@@ -80,9 +80,13 @@ public:
         answer(answer::Done{});
     }
 
-    void operator()(const request::ReleaseReplies& release) {
-        Process* const process = shard_.processes.find(release.process);
-        if (process != nullptr) process->producers.drop_replies(release.producer, release.through);
+    void operator()(const request::ReleaseReplies& release) { (*this)(request::ReleaseOwnReplies{release}); }
+
+    void operator()(const request::ReleaseOwnReplies& own) {
+        const auto& [name, producer, through] = own.release;
+        Process* const process = shard_.processes.find(name);
+        if (process != nullptr && process->producers.owner(producer) == own.owner)
+            process->producers.drop_replies(producer, through);
     }
 
     void operator()(const request::FindReply& find) { serve_reply(turn_, client_, find); }
