@@ -17,7 +17,8 @@ A gap also shows that a number is unused, so a whole series is cleared in one ro
 
 It deletes `LatePurges`. The shard's `latest_trace`, `NeedsPurge` and `SeenInRestore` are in the states and digests of protocol 10, so they are frozen behind `since::guarded_erasures` and go with that protocol.
 
-**Cost.** Once a cluster has erased anything, as every upgrade does, each input costs its gateway one more hash and look-up. Each gateway keeps a set of the names' hashes. An input to an erased name is logged twice, once without its body, and waits for the next round of retries, which is 20 ms.
+**Cost.** Once a cluster has erased anything, as every upgrade does, each input costs its gateway one more hash and look-up. Each gateway keeps a set of the names' hashes. An input to an erased name is logged twice, once without its body.
+At first its body waited for the next round of retries, and a lone input took 44 ms where another took 2.2. It now follows at once, unless others of its series are open, and took 4.0 ms against 2.0. Each is one run of 50 inputs on three boxes, on a crowded machine.
 
 ### The race with the erasure itself
 
@@ -56,6 +57,13 @@ An erasure from before 0.6.1 has no time. It is guarded, but a restore does not 
 
 An erasure from before the upgrade to 0.6.1 left a key and no mark. Its repeat cannot tell [where it lay in the log](bugs/repeated-erasure-moves-its-mark.md), nor [whether it was finished](bugs/half-an-erasure-in-a-backup.md).
 Either guess is wrong in one history, so it gets 409 and asks for a new key. Such keys expire within a day of serving.
+
+## Seen on real boxes
+
+Six clients repeated a keyed input through all three boxes while its process was erased, for 11 processes in turn. Two runs had 37,319 and 19,908 repeats. All were acknowledged, and no file had any of the texts afterwards, while that of a process that was not erased was found on each box.
+A restore of an encrypted follower's first cut left out all 11, and one of its last cut kept the two lives that had begun since. Erasing at full size, and the cost of the look-up under the main load, were not measured.
+
+The outside scripts that found the earlier bugs of erasure still pass. That of the dead HTTP/2 connection was run from a copy whose module says that it ignores late replies, as 0.7.0 demands.
 
 ## Tests
 

@@ -73,8 +73,10 @@ TEST_F(GuardedErasures, AProbeIsMadeAgainOnlyIfItsOwnNameIsErasedAgain) {
     send("w/1", 1);
     send("w/2", 1);
     for (const SentRequest& probe : rig.sent()) ask_for_body(probe);
+    for (const SentRequest& input : rig.sent()) EXPECT_EQ(body_of(input), "secret");
     announce("w/1");
-    const std::vector<SentRequest> sent = sent_soon();
+    rig.fail_over();
+    const std::vector<SentRequest> sent = rig.sent();
     EXPECT_EQ(body_of(sent.at(0)), "");
     EXPECT_EQ(body_of(sent.at(1)), "secret");
 }

@@ -122,7 +122,9 @@ bool Calls::absorbs_answer_to_probe(Slot slot, RequestId id, const answer::Any& 
     if (!asks_for_body) return false;
     TANDEM_RARE("dispatch: a request for an erased name is no repeat");
     call.attempts.close(id);
-    if (call.attempts.is_latest(id) && call.stage == Stage::sent) defer_from(slot);
+    if (!call.attempts.is_latest(id) || call.stage != Stage::sent) return true;
+    // The rest of a series is about to meet gaps, and then goes in one round.
+    call.in_series.earlier == no_slot&& call.in_series.later == no_slot ? offer(slot) : defer_from(slot);
     return true;
 }
 
