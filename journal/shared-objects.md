@@ -59,9 +59,21 @@ The first version had 0.4% more. The last change makes a struct from a sample wi
 - We meant to treat an `undefined` field as an undeclared one. That made a common state six times as dear, and the order of keys now records it.
 - A field that `--drop` resets keeps its path, so its default would have taken a shared object's id and overwritten it. Nothing in the bytes shows a reset, so that deploy is refused.
 
+## Handlers that began with copies
+
+Deleting the guesses first left such a handler with no check at all, so it lost a change in silence where 0.6.1 mostly parked.
+
+| Option | Verdict |
+|---|---|
+| Refuse the first deploy while any waits | A handler can wait for months, and those of 0.6 cannot be cancelled |
+| Bring back the checks of 0.6.1 | About 560 lines of the runtime, and the compiler's part, for handlers that are dying out |
+| **One check, when the handler ends** | Chosen. It is `runtime/stored_copies.ts` |
+
+The journal of 0.6.1 already has the way to each object that a call stored, and the place of its copy. The process parks if the object has changed since, and no copy in that place equals it. Two patterns of the old manual pass. One makes the same change inside `ctx.state`, and the other fills one object afresh for each entry.
+Where it cannot tell, it parks, so it stops some sound programs that 0.6.1 let through. If the place has no copy, it searches up to 3,000 of the process's objects for one that was moved. A module of 0.6.0 recorded no ways, so what that stored is not checked, as it was not in 0.6.1.
+
 ## What is left
 
-- A handler that began with copies no longer has the checks that parked it for a lost change. They were the guesses, and only handlers that wait through the first deploy are affected.
 - A handler holds all that a result leads to, even if it reads one field of it. It also holds each object that it has ever stored, for as long as the process does.
 - A misfit in a Store's object is reported when the event ends, with its key but without the line of the `set`.
 - A C++ hook cannot take a TypeScript state that has notes, because it must have exactly the same fields. Move the type first, and add the hook in a second deploy.

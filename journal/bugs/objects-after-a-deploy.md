@@ -30,16 +30,26 @@ Loading after a deploy marks such fields as `may_be_stale`, and the first event 
 
 **Tests.** `NarrowerPlace.*`, `TypedArray.*`, and in `objects.test.ts` "are converted, and lose a dropped field" and "stores a typed array and a view of it".
 
+## Fixed later
+
+These were open at first. Each is now cured, or ends in a refusal or a parking that names the way out.
+
+| What happened | Now | Why so |
+|---|---|---|
+| Added fields got copies, though their initialisers share an object or name a constant | The deploy is refused, and advises a copy or a hook | Loading cannot tell an added field from an earlier one with the same bytes, and a state of 0.6.1 does not say which fields it had. The gateway has both types, and the module lists the paths of such initial objects |
+| A field was no longer `===` to a constant that the deploy renamed | It follows the one new constant of its value. If there are several, the process parks until an alias names one | A note now has a mark for each constant that looked like its own, up to eight. So `none` is not taken for an `empty` that was there all along. Listing all of a module's constants in each process would have cost every process hundreds of bytes |
+| An object's wider place was removed before its narrower one was loaded | An index lists the stale copies. The event that removes the last place of some type rewrites them | Rewriting them at the first event after a deploy would park a process that has the object in ten thousand entries, even if the deploy changed nothing of it |
+| One Store had the object under over 64 keys as different types | One copy of each type is compared, and the notes tell the types | The bound of 64 was a guess |
+| A handler wrote to its own typed array, of which the process kept a `subarray`. The reverse lost writes too | The journal records that one array is a view of another, and the handler holds the stored one | Refusing views would have parked each handler that stores a part of a message |
+| A deploy added a required field that holds an object, which the handler's new code keeps in a variable | The handler's object takes the place of the default. If that object is empty, it takes what others have put into the default. If both have contents, the process parks | We first meant to fill the handler's object from the process, as for any other. That would have zeroed the handler's own message in `{ id, request: message }` |
+| `--drop` removed the only place of a handler's object | The deploy is refused | Nothing says whether the object has changed since the wait began. Two checks are needed, because a class that loses its last object field loses its notes too |
+
+**Tests.** `AddedField.*`, `RenamedConstant.*` and `WaitingHandler.*`, and their neighbours in `objects.test.ts`.
+
+One case is a choice. If a deploy deletes a constant and adds another with the same value, that counts as a renaming. A field that held the first is then the second, and so is frozen as it was before.
+
 ## Open
 
-| What happens | Cause | Test |
-|---|---|---|
-| Added fields get copies, though their initialisers share an object or name a constant | The node copies the defaults' bytes, and not their notes | `KnownBugAddedField.*` |
-| A field is no longer `===` to a constant that the deploy renamed | A note knows a constant by its name | `KnownBugRenamedConstant.*` |
-| A deploy converts or drops a field, and the object's wider place is then removed before any event has loaded its narrower one. Or one Store has the object under over 64 keys, and only a later one has the wider type | The narrower copy has nothing to be compared with, and keeps the earlier value | None |
-| A waiting handler writes to its own typed array, of which the process keeps only a `subarray` | The view is stored by itself. Refusing that would also park every handler that stores a part of a message's bytes | None |
-| A deploy adds a required field that holds an object, and the handler's new code keeps that object in a variable before its wait. Later changes through the variable are lost | The field's default replaces the handler's object | `KnownBugWaitingHandler.Keeps*` |
-| `--drop` removes the only place of a handler's object, and the handler misses what other events did to it since its wait began | The last copy goes with the field | `KnownBugWaitingHandler.Sees*` |
+One deploy converts or drops a field, and a second drops the object's wider place before any event has loaded its narrower one. The narrower copy keeps the earlier value of a field that no type declares any more. `KnownBugNarrowerPlace.*` shows it.
 
-The first two rows need more than the notes have. Loading cannot tell an added field from an earlier one with the same bytes, so the node's conversion would have to name the fields that it added.
-Taking a constant that is gone for another that looks like it would be a guess. If `const none = []` is deleted while `const empty = []` stays, the field would become that frozen list, and a `push` would park. The notes would have to list the earlier module's constants.
+A cure must compare the copies while the first deploy loads the state, where there is no engine, or refuse the second deploy. We tried the refusal on paper. Every deploy that changes any type marks such copies as stale, and only an event that loads one clears its mark. So nearly every refusal would be needless, and would have no easy way out.

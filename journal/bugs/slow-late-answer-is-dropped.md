@@ -9,4 +9,4 @@
   That was built: a shard handed a call out once more after its timeout if its attempt had not been answered. The process then got its `Late` reply. But a service whose first attempt had failed got a second one after the timeout,
   and under random faults one process had 20 late replies for 19 timeouts. It was taken out.
   No rule can serve both cases. The boxes that are left hold the same bytes whether the first attempt paid or not, and the only question that a service takes is the call itself.
- `ServiceCalls.AnAnswerThatTakesAsLongAsAnAttemptMayIsLateOnce`. `KnownBugServiceCalls.*` shows what is open, and `ServiceCalls.OneThatHasTimedOutIsNotMadeAgainWhenTheCallingBoxDies` its twin.
+ `ServiceCalls.AnAnswerThatTakesAsLongAsAnAttemptMayIsLateOnce`. `ServiceCalls.ATimeoutSaysThatAPaymentMayHaveBeenMade*` shows what the process is told when the answer is lost, and `ServiceCalls.OneThatHasTimedOutIsNotMadeAgainWhenTheCallingBoxDies` its twin.

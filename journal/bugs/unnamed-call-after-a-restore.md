@@ -13,4 +13,4 @@ Two cures were built. Each passed this bug's test, and was taken out again.
 
 The first would turn a rare lost payment into a repeat of every payment since the cut. [No rule can be right in both cases](../../docs/promises.md#calls-without-a-name-after-a-restore), since they have the same backup and the same request.
 
-**Test.** `KnownBugCallKeys.*`.
+**Test.** `CallKeys.AnUnnamedCallGetsTheKeyOfAnEqualOneThatARestoreHasUndone`. Deploys, `tandem up` and `tandem init` now refuse a request with no name, unless it is declared harmless to repeat.

@@ -7,6 +7,7 @@
 #include "module/module.hpp"
 #include "module/module_file.hpp"
 #include "module/numbered_enums.hpp"
+#include "module/schema/call_names.hpp"
 #include "module/stored_file.hpp"
 
 namespace tandem {
@@ -25,7 +26,7 @@ int run(const std::function<void()>& command) {
 
 }  // namespace
 
-int run_check_module(const std::filesystem::path& file) {
+int run_check_module(const std::filesystem::path& file, bool founds_cluster) {
     const auto refuse_for = [&](const schema::Problem& problem) {
         if (problem) throw std::runtime_error(fmt::format("{} is refused:\n{}", file.string(), *problem));
     };
@@ -33,7 +34,8 @@ int run_check_module(const std::filesystem::path& file) {
         const std::string content = read_module_file(file);
         refuse_for(check_module(content));
         Library library = open_library(copy_to_memory(content));
-        Module::load(file, [&](const auto&) { return library; });
+        const auto module = Module::load(file, [&](const auto&) { return library; });
+        if (founds_cluster) refuse_for(schema::check_new_requests_are_named(nullptr, module->schema()));
         refuse_for(check_statics(content, base_of(library.get())));
     });
 }

@@ -6,7 +6,7 @@
 namespace tandem {
 
 // `tandem check-module FILE`: checks it and loads it. Prints nothing if all is well.
-int run_check_module(const std::filesystem::path& file);
+int run_check_module(const std::filesystem::path& file, bool founds_cluster = false);
 
 // `tandem describe-module FILE`: writes the description's bytes, for schema::Schema, to stdout. Hosts run both as
 // children, because loading a module runs its constructors.

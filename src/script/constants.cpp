@@ -1,13 +1,89 @@
 #include "script/constants.hpp"
 
 #include <deque>
+#include <tandem/kinds.hpp>
 #include <unordered_set>
 
 #include "script/contents.hpp"
 
 namespace tandem::script {
+namespace {
+
+constexpr std::size_t most_marks = 8;
+
+// Alike objects have the same, whatever the order of their keys. It does not look into the objects that they hold.
+std::uint64_t looks_of(const Engine& engine, Value object) {
+    const Contents contents(engine, object);
+    std::uint64_t sum = contents.kind + contents.parts.size() + contents.bytes.size();
+    for (const Value part : contents.parts) {
+        detail::ShapeHash hash;
+        if (has_tag(part, engine_tag_name)) {
+            hash.add(part);
+        } else if (engine.kind_of(part) == engine_string) {
+            hash.add(engine.text_of(part));
+        } else if (engine.kind_of(part) == engine_number) {
+            hash.add(std::to_string(engine.number_of(part)));
+        }
+        sum += hash.value();
+    }
+    return sum;
+}
+
+std::string mark_of(std::string_view name) {
+    constexpr std::uint64_t marks = 100'000;
+    detail::ShapeHash hash;
+    hash.add(name);
+    return '\0' + std::to_string(marks + hash.value() % marks);
+}
+
+// All but its variable.
+std::string_view way_in(std::string_view name) {
+    return name.substr(std::min(name.find('.'), name.size()));
+}
+
+}  // namespace
 
 void Constants::add_all(const Engine& engine, Value variables) {
+    name_all(engine, variables);
+    for (const auto& [name, object] : objects_) by_looks_[looks_of(engine, object)].push_back(object);
+    for (const auto& [looks, alike] : by_looks_) {
+        if (alike.size() == 1) continue;
+        std::string marks(1, '\0');  // Alone, it says that there are too many.
+        for (std::size_t place = 0; alike.size() <= most_marks && place < alike.size(); ++place)
+            marks += mark_of(labels_.at(alike[place]));
+        for (const Value object : alike) labels_.at(object) += marks;
+    }
+}
+
+Value Constants::find(std::string_view label) const {
+    if (label.empty()) return undefined;
+    const std::string name = name_in(label);
+    auto found = objects_.find(name);
+    const auto alias = found == objects_.end() ? aliases_.find(name.substr(0, name.find('.'))) : aliases_.end();
+    if (alias != aliases_.end()) found = objects_.find(std::string(alias->second).append(way_in(name)));
+    return found == objects_.end() ? undefined : found->second;
+}
+
+Value Constants::original_of(const Engine& engine, std::string_view label, Value copy, Unsure& unsure) const {
+    if (label.empty()) return undefined;
+    const auto is_alike = [&](Value constant) { return engine(tandem_engine_are_alike, constant, copy) != 0; };
+    if (const Value named = find(label); named != undefined) return is_alike(named) ? named : undefined;
+    const auto lookalikes = by_looks_.find(looks_of(engine, copy));
+    if (lookalikes == by_looks_.end()) return undefined;
+    engine.burn(lookalikes->second.size());
+    const std::string earlier = name_in(label);
+    std::vector<Value> heirs;
+    for (const Value constant : lookalikes->second) {
+        if (label.find(mark_of(name_in(labels_.at(constant)))) == std::string_view::npos && is_alike(constant))
+            heirs.push_back(constant);
+    }
+    if (heirs.size() > 1 || label.ends_with('\0'))
+        std::erase_if(heirs, [&](Value heir) { return way_in(name_in(labels_.at(heir))) != way_in(earlier); });
+    if (heirs.size() > 1) unsure.emplace_back(engine.keep(copy), earlier);
+    return heirs.size() == 1 ? heirs.front() : undefined;
+}
+
+void Constants::name_all(const Engine& engine, Value variables) {
     constexpr std::size_t longest_name = 300;  // A long chain of objects would need room by the square of its length.
     std::deque<std::pair<std::string, Value>> unnamed;
     std::unordered_set<Value> seen;
@@ -25,7 +101,8 @@ void Constants::add_all(const Engine& engine, Value variables) {
         if (engine(tandem_engine_is_scratch, object) != 0) continue;
         while (objects_.contains(name)) name += '\'';  // Two files may have a variable of one name.
         if (kind >= engine_object) {
-            names_.emplace(object, &objects_.emplace(name, object).first->first);
+            objects_.emplace(name, object);
+            labels_.emplace(object, name);
             last_ = std::max(last_, object);
         }
         if (kind == engine_array || kind == engine_map || kind == engine_set) {
@@ -41,6 +118,11 @@ void Constants::add_all(const Engine& engine, Value variables) {
             add_labelled(name + ".", parts);
             engine.release(parts);
         }
+    }
+    for (std::size_t place = 0; place < engine(tandem_engine_length_of, variables); place += 2) {
+        const std::string name = engine.text_of(engine.item(variables, place));
+        const auto named = labels_.find(engine.item(variables, place + 1));
+        if (named != labels_.end() && !objects_.contains(name)) aliases_.emplace(name, named->second);
     }
 }
 

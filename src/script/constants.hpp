@@ -1,4 +1,7 @@
 // Names the objects of a module's variables, so that a process which stores one finds that very object there later.
+//
+// A note knows a constant by its *label*: its name, and a mark for each other constant that looks like it. If a deploy
+// takes that name away, a constant of the same value whose name is new is the renamed one.
 #pragma once
 
 #include <map>
@@ -10,26 +13,34 @@ namespace tandem::script {
 
 class Constants {
 public:
+    // Copies that may each be one of several constants, with the name that is gone.
+    using Unsure = std::vector<std::pair<Value, std::string>>;
+
     // Each object is named by the shortest way to it, such as "tariffs.night". The array has each variable's name, and
     // then its value.
     void add_all(const Engine& engine, Value variables);
 
     // Null if it is none.
-    [[nodiscard]] const std::string* name_of(Value object) const {
+    [[nodiscard]] const std::string* label_of(Value object) const {
         if (object > last_) return nullptr;
-        const auto found = names_.find(object);
-        return found == names_.end() ? nullptr : found->second;
+        const auto found = labels_.find(object);
+        return found == labels_.end() ? nullptr : &found->second;
     }
+    static std::string name_in(std::string_view label) { return std::string(label.substr(0, label.find('\0'))); }
 
-    // Undefined if there is none.
-    [[nodiscard]] Value find(const std::string& name) const {
-        const auto found = objects_.find(name);
-        return found == objects_.end() ? undefined : found->second;
-    }
+    // Undefined if none has that name.
+    [[nodiscard]] Value find(std::string_view label) const;
+    // The constant of which a process has stored this copy. It is undefined if a deploy has changed or removed that
+    // constant, and the process then keeps the value that it had.
+    Value original_of(const Engine& engine, std::string_view label, Value copy, Unsure& unsure) const;
 
 private:
+    void name_all(const Engine& engine, Value variables);
+
     std::map<std::string, Value> objects_;
-    std::unordered_map<Value, const std::string*> names_;
+    std::map<std::string, std::string, std::less<>> aliases_;  // Of variables that hold another's very object.
+    std::unordered_map<Value, std::string> labels_;
+    std::unordered_map<std::uint64_t, std::vector<Value>> by_looks_;
     Value last_ = 0;  // The objects of an event lie after it.
 };
 

@@ -9,6 +9,8 @@ namespace tandem::script {
 namespace {
 
 constexpr std::size_t fuel_for_a_copy = 20;
+// As QuickJS's JSTypedArrayEnum lists them.
+constexpr auto sizes_of_items = std::to_array<std::size_t>({1, 1, 1, 2, 2, 4, 4, 8, 8, 4, 8});
 
 // Two equal strings, or bigints, may lie in different places.
 bool is_same(const Engine& engine, Value one, Value other) {
@@ -168,13 +170,36 @@ void fill(const Engine& engine, Value data, const Contents& contents) {
 }
 
 Value make_empty(const Engine& engine, std::uint32_t kind, std::size_t bytes) {
-    // As QuickJS's JSTypedArrayEnum lists them.
-    constexpr auto sizes_of_items = std::to_array<std::size_t>({1, 1, 1, 2, 2, 4, 4, 8, 8, 4, 8});
     if (kind == engine_object) return engine(tandem_engine_new_object, undefined);
     if (kind == engine_date) return engine(tandem_engine_new_date, 0);
     if (kind < engine_typed_array) return engine(tandem_engine_new_collection, kind);
     const std::size_t length = bytes / sizes_of_items.at(kind - engine_typed_array);
     return Engine::checked(engine(tandem_engine_new_typed_array, kind, length));
+}
+
+Span span_of(const Engine& engine, Value typed_array) {
+    const std::uint64_t bytes = engine(tandem_engine_bytes_of, typed_array);
+    return {static_cast<EngineAddress>(bytes), bytes >> 32U};
+}
+
+Value make_view(const Engine& engine, std::uint32_t kind, Value base, std::size_t offset, std::size_t bytes) {
+    if (engine.kind_of(base) < engine_typed_array || offset + bytes > span_of(engine, base).size) return undefined;
+    const std::size_t length = bytes / sizes_of_items.at(kind - engine_typed_array);
+    return Engine::checked(engine(tandem_engine_new_view, kind, base, offset, length));
+}
+
+bool is_blank(const Engine& engine, Value value, std::size_t depth) {
+    const std::uint32_t kind = engine.kind_of(value);
+    if (kind == engine_number) return engine.number_of(value) == 0;
+    if (kind == engine_string) return engine.text_of(value).empty();
+    if (kind == engine_bigint) return engine.text_of(value) == "0";
+    if (!is_object(value)) return value != tagged(engine_tag_bool, 1);
+    if (kind < engine_object || depth == 0) return false;
+    const Contents contents(engine, value);
+    if (kind != engine_object && kind != engine_date) return contents.parts.empty() && contents.bytes.empty();
+    return std::ranges::all_of(contents.parts, [&](Value part) {
+        return has_tag(part, engine_tag_name) || is_blank(engine, part, depth - 1);
+    });
 }
 
 void require_plain(const Engine& engine, Value object, std::string_view what) {

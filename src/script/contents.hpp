@@ -47,6 +47,19 @@ Edit edit_between(const Engine& engine, const Contents& earlier, const Contents&
 void fill(const Engine& engine, Value data, const Contents& contents);
 // `bytes` is the size of a typed array.
 Value make_empty(const Engine& engine, std::uint32_t kind, std::size_t bytes);
+
+struct Span {
+    EngineAddress start = 0;
+    std::size_t size = 0;
+
+    [[nodiscard]] std::size_t end() const { return start + size; }
+};
+Span span_of(const Engine& engine, Value typed_array);
+// A typed array with those of the bytes of `base`. Undefined if that lacks them.
+Value make_view(const Engine& engine, std::uint32_t kind, Value base, std::size_t offset, std::size_t bytes);
+
+// Whether it is zero or empty throughout, as a field is that a deploy has added.
+bool is_blank(const Engine& engine, Value value, std::size_t depth = 32);
 // Throws Trap unless `make_empty` and `fill` can make its like. The sentence begins with `what`.
 void require_plain(const Engine& engine, Value object, std::string_view what);
 

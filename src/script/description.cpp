@@ -6,6 +6,7 @@
 
 #include "module/schema/comparison.hpp"
 #include "module/schema/numbered_members.hpp"
+#include "module/schema/shared_objects.hpp"
 #include "module/schema/skip_remark.hpp"
 #include "module/schema/waits.hpp"
 #include "module/slow_vetting.hpp"
@@ -222,8 +223,19 @@ private:
             note_values_within(type.parts[0].type, bytes.substr(1), uses);
     }
 
+    void note_shared_initial_values(State initial) {
+        Store* const notes = program_.notes_of(initial);
+        if (notes == nullptr) return;
+        const auto is_constant = [](const Extra& extra) { return !extra.constant.empty(); };
+        for (const auto& [path, noted] : NoteStore(*notes).find(NoteStore::plain_fields)) {
+            if (!noted.ids.empty() || std::ranges::any_of(noted.extras, is_constant))
+                note(schema::starts_shared_remark, initial.type, path);
+        }
+    }
+
     void add_process(const Class& its_class) {
         const ProcessPlan& plan = *its_class.plan;
+        note_shared_initial_values(its_class.initial);
         description::Process process{plan.name, first_ + plan.state, {}, {}, plan.keep_output_seconds};
         process.keep_output_records = plan.keep_output_records.value_or(0);
         if (plan.keep_output_records) note(remark::counts_records, plan.state, plan.name);

@@ -14,7 +14,8 @@ bool is_passed_over_in_paths(Kind kind) {
     return kind == Kind::optional || kind == Kind::list || kind == Kind::set || kind == Kind::map;
 }
 
-// The type of the innermost values at the path, if there is such a path.
+}  // namespace
+
 std::optional<TypeId> type_at(const Shapes& shapes, TypeId id, std::string_view path) {
     while (is_passed_over_in_paths(shapes[id].type.kind)) id = shapes[id].type.parts.back().type;
     if (path.empty()) return id;
@@ -26,6 +27,8 @@ std::optional<TypeId> type_at(const Shapes& shapes, TypeId id, std::string_view 
     }
     return std::nullopt;
 }
+
+namespace {
 
 // Passes over one value, and gives its notes to another cursor.
 void transcribe(const Shapes& shapes, ValueReader& reader, TypeId id, Notes::Cursor& from, Notes::Cursor& to,
@@ -166,6 +169,11 @@ void Layout::adopt(State& state, Store& notes, std::string_view saved) const {
         move_between_maps_and_stores(kept, saved);
         revise_units(state, kept);
         require_same_enumerators(kept);
+        if (kept.has_lost_held_object()) {
+            throw std::runtime_error(
+                "the deploy drops the only place of an object that a waiting handler has, which would miss what other "
+                "events have done to it. Let the handler end first, or cancel it");
+        }
     }
     if (!orders.empty()) set_orders(kept, orders);
     mark(kept, /*has_untyped_numbers=*/false);

@@ -13,6 +13,9 @@ namespace tandem::script {
 // For each struct whose usual order in some process is not that of its shape: the places of its fields.
 using EarlierOrders = std::map<TypeId, std::vector<std::uint32_t>>;
 
+// The type of the innermost values at the path, if there is such a path.
+std::optional<TypeId> type_at(const Shapes& shapes, TypeId id, std::string_view path);
+
 class Layout {
 public:
     Layout(const Shapes& shapes, const OwnTypes& own, TypeId state);

@@ -26,6 +26,17 @@ StoreKey key_for(char kind, ObjectId id, std::string_view rest = {}) {
     return {0, (kind + spell_id(id)).append(rest)};
 }
 
+std::vector<ObjectId> stale_ids_in(const NotesByPath& notes) {
+    std::vector<ObjectId> stale;
+    for (const auto& [path, noted] : notes) {
+        for (const Extra& extra : noted.extras) {
+            const auto placed = std::ranges::lower_bound(noted.ids, extra.place, {}, &PlacedId::place);
+            if (extra.may_be_stale && placed != noted.ids.end()) stale.push_back(placed->id);
+        }
+    }
+    return stale;
+}
+
 }  // namespace
 
 std::string NoteStore::unit_name(std::string_view store, const StoreKey& key) {
@@ -65,7 +76,10 @@ void NoteStore::keep(std::string_view unit, const NotesByPath& notes) {
     std::string encoded = notes.empty() ? std::string() : encode_value(notes);
     if (encoded == earlier) return;
     if (unit != plain_fields) {
-        for (const ObjectId id : ids_in(decode_notes(earlier))) entries_->erase(key_for('#', id, unit));
+        const NotesByPath replaced = decode_notes(earlier);
+        for (const ObjectId id : ids_in(replaced)) entries_->erase(key_for('#', id, unit));
+        for (const ObjectId id : stale_ids_in(replaced)) entries_->erase(key_for('?', id, unit));
+        for (const ObjectId id : stale_ids_in(notes)) entries_->try_emplace(key_for('?', id, unit), no_notes);
         for (const ObjectId id : ids_in(notes)) entries_->try_emplace(key_for('#', id, unit), no_notes);
     }
     if (notes.empty()) {
@@ -84,7 +98,7 @@ std::vector<std::string> NoteStore::units_in(std::string_view store) const {
 std::vector<std::string> NoteStore::units() const {
     std::vector<std::string> units;
     for (const auto& [key, notes] : *entries_) {
-        if (key.text.find_first_of("#&%=!") != 0) units.push_back(key.text);
+        if (key.text.find_first_of("#?&%=!") != 0) units.push_back(key.text);
     }
     return units;
 }
@@ -110,6 +124,24 @@ ObjectId NoteStore::last_id() const {
 
 bool NoteStore::is_held(ObjectId id) const {
     return has_prefix(key_for('%', id).text);
+}
+
+bool NoteStore::has_stale_copy(ObjectId id) const {
+    return has_prefix(key_for('?', id).text);
+}
+
+bool NoteStore::holds_any(std::int64_t handler) const {
+    return entries_->contains(key_for('&', handler));
+}
+
+bool NoteStore::has_lost_held_object() const {
+    if (!is_any_held()) return false;
+    std::vector<ObjectId> in_plain_fields = ids_in(find(plain_fields));
+    std::ranges::sort(in_plain_fields);
+    return std::ranges::any_of(with_prefix("%"), [&](const auto& entry) {
+        const ObjectId id = id_at_start_of(std::string_view(entry.first.text).substr(1));
+        return !std::ranges::binary_search(in_plain_fields, id) && !has_prefix(key_for('#', id).text);
+    });
 }
 
 void NoteStore::hold(std::int64_t handler, NotesAtPath held) {

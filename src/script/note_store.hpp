@@ -3,6 +3,7 @@
 //   "/", "orders/a"  The notes of the plain fields, and of that entry of a Store.
 //   "@/" id          An object that only waiting handlers still have. It is a unit with no type.
 //   "#" id unit      The index: that unit has the object. Every event loads the plain fields, so they are left out.
+//   "?" id unit      Likewise, for a copy whose undeclared fields may be stale (Extra::may_be_stale).
 //   "&" handler      The id of each object that the handler shares, by the number that its journal gives it. Its
 //                    `objects` and `orders` have the keys of those that the handler made. See Sharing::list_keys.
 //   "%" id handler   The same, the other way round.
@@ -35,8 +36,14 @@ public:
     // No unit in the index, and no handler, has a greater one.
     [[nodiscard]] ObjectId last_id() const;
 
+    [[nodiscard]] bool has_stale_copies() const { return has_prefix("?"); }
+    [[nodiscard]] bool has_stale_copy(ObjectId id) const;
+
     [[nodiscard]] bool is_any_held() const { return has_prefix("%"); }
     [[nodiscard]] bool is_held(ObjectId id) const;
+    [[nodiscard]] bool holds_any(std::int64_t handler) const;
+    // Whether a handler has one that lies in no unit.
+    [[nodiscard]] bool has_lost_held_object() const;
     void hold(std::int64_t handler, NotesAtPath held);
     NotesAtPath let_go(std::int64_t handler);
     // Gives another state's Store all but the units and the layout.

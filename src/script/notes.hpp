@@ -23,7 +23,7 @@ TANDEM_FIELDS(PlacedId, place, id)
 struct Extra {
     std::uint32_t place = 0;
     std::uint8_t traits = 0;    // As in engine/interface.h.
-    std::string constant;       // Its name, if the object is one of the module's.
+    std::string constant;       // Its label, if the object is one of the module's. See constants.hpp.
     std::string undeclared;     // The fields that its type lacks. See untyped.hpp.
     std::vector<ObjectId> ids;  // Within those.
     bool has_numbers = false;   // Likewise. A number may be a member of an enum.

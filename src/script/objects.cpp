@@ -21,6 +21,7 @@ void Objects::bind(State& state, const Layout& layout) {
     layout_ = &layout;
     Store* const notes = program_.notes_of(state);
     notes_ = NoteStore(notes == nullptr ? no_notes_ : *notes);
+    has_stale_copies_ = notes_.has_stale_copies();
     earlier_orders_.clear();
     for (auto& [type, places] : layout.earlier_orders(notes_))
         earlier_orders_.try_emplace(type, engine_, program_.shapes.field_names[type], std::move(places));
@@ -120,12 +121,27 @@ void Objects::clear(Store& store) {
     store.entries.clear();
 }
 
-// The unit is about to go, and may have the last copy of an object that a waiting handler has.
+// The unit is about to go, and may have the last copy of an object that a waiting handler has, or the only one that a
+// deploy has converted.
 void Objects::rescue(const std::string& name) {
-    if (!notes_.is_any_held() || loaded_.contains(name)) return;
-    if (std::ranges::none_of(ids_in(notes_.find(name)), [&](ObjectId id) { return notes_.is_held(id); })) return;
+    if ((!notes_.is_any_held() && !has_stale_copies_) || loaded_.contains(name)) return;
+    const auto is_needed = [&](ObjectId id) { return notes_.is_held(id) || notes_.has_stale_copy(id); };
+    if (std::ranges::none_of(ids_in(notes_.find(name)), is_needed)) return;
     load(name);
     settle();
+}
+
+Value Objects::list_loaded_entries() const {
+    const Value list = engine_(tandem_engine_new_collection, engine_array);
+    for (const auto& [name, unit] : loaded_) {
+        if (unit.store == nullptr) continue;
+        const bool is_text = has_text_keys(program_.shapes, *unit.store);
+        const Value key =
+            is_text ? engine_.string(unit.key.text) : engine_.number(static_cast<double>(unit.key.number));
+        for (const Value part : {engine_.string(*unit.store->name), key, engine_.keep(unit.value)})
+            engine_(tandem_engine_add, list, part, undefined);
+    }
+    return list;
 }
 
 void Objects::take_back(const std::vector<PlacedId>& held, const std::vector<Value>* numbered) {
@@ -154,12 +170,11 @@ Value Objects::meet(Notes::Cursor::Noted noted, TypeId type, Value fresh) {
     if (const Extra* const extra = noted.extra) {
         if (!extra->undeclared.empty()) add_untyped_fields(*extra, fresh);
         if (extra->traits != 0) engine_(tandem_engine_set_traits, fresh, extra->traits);
-        // After a deploy that has changed the constant, the process keeps the value that it had.
-        const Value constant = program_.constants.find(extra->constant);
-        if (constant != undefined && engine_(tandem_engine_are_alike, constant, fresh) != 0)
-            return engine_.keep(constant);
+        const Value constant = program_.constants.original_of(engine_, extra->constant, fresh, unsure_constants_);
+        if (constant != undefined) return engine_.keep(constant);
     }
     if (noted.id == 0) return fresh;
+    if (has_stale_copies_ && notes_.has_stale_copy(noted.id)) witnesses_.emplace(noted.id, type);
     const auto found = known_.find(noted.id);
     if (noted.extra != nullptr && noted.extra->may_be_stale && (found == known_.end() || !found->second.type))
         doubt(noted.id, type, fresh);
@@ -178,11 +193,12 @@ Value Objects::meet(Notes::Cursor::Noted noted, TypeId type, Value fresh) {
 }
 
 void Objects::add_untyped_fields(const Extra& extra, Value object) {
-    Untyped::read(program_, engine_, extra, object, [&](ObjectId id, Value fresh) {
+    const auto meet_untyped = [&](ObjectId id, Value fresh) {
         const auto found = known_.find(id);
         Known& known = found != known_.end() ? found->second : know(id, {fresh, std::nullopt, /*is_empty=*/true});
         return std::pair(known.object, std::exchange(known.is_empty, false));
-    });
+    };
+    Untyped::read(program_, engine_, extra, object, meet_untyped, unsure_constants_);
 }
 
 // The object lies in places of two types, and a deploy may have added a field to only one of them.
@@ -228,15 +244,26 @@ void Objects::check_doubts(Doubts& doubts, Value object, TypeId type, Value fres
     if (!edit.added.empty()) std::ignore = apply(engine_, edit, object);
 }
 
-// The entries of one Store nearly always have the object as one type, and all of them may be more than an event can
-// load.
+// The structs as which a Store's entry has the object. It is not loaded for this.
+std::set<TypeId> Objects::types_in(std::string_view unit, ObjectId id) const {
+    std::set<TypeId> types;
+    const Store* const store = state_->find_store(NoteStore::store_of(unit));
+    if (store == nullptr) return types;
+    for (const auto& [path, noted] : notes_.find(unit)) {
+        if (std::ranges::count(noted.ids, id, &PlacedId::id) == 0) continue;
+        if (const std::optional<TypeId> type = type_at(program_.shapes, store->type, path)) types.insert(*type);
+    }
+    return types;
+}
+
+// One copy of each type is enough, and all of them may be more than an event can load.
 void Objects::load_witnesses(ObjectId id) {
-    constexpr std::size_t most_of_one_store = 64;
-    std::map<std::string, std::size_t> loads;
+    std::set<TypeId> seen;
     for (const std::string& name : unloaded_units_of(id)) {
         if (doubts_.at(id).empty()) return;
-        const std::string store(NoteStore::store_of(name));
-        if (store != NoteStore::untyped && ++loads[store] <= most_of_one_store) load(name);
+        const std::size_t before = seen.size();
+        seen.merge(types_in(name, id));
+        if (seen.size() > before) load(name);
     }
 }
 
@@ -272,15 +299,15 @@ void Objects::watch(ObjectId id) {
         const Value object = left.back();
         left.pop_back();
         for (const Value part : watched_.emplace_back(Watched{object, id, Contents(engine_, object)}).contents.parts) {
-            const bool is_own = is_object(part) && !ids_.contains(part) && name_of_constant(part) == nullptr;
+            const bool is_own = is_object(part) && !ids_.contains(part) && label_of_constant(part) == nullptr;
             if (is_own && engine_.kind_of(part) >= engine_object && owners_.emplace(part, id).second)
                 left.push_back(part);
         }
     }
 }
 
-const std::string* Objects::name_of_constant(Value object) const {
-    return program_.constants.name_of(object);
+const std::string* Objects::label_of_constant(Value object) const {
+    return program_.constants.label_of(object);
 }
 
 std::uint32_t Objects::traits_of(Value object) const {

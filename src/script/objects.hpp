@@ -6,6 +6,7 @@
 // engine. A waiting handler keeps only the ids of its objects.
 #pragma once
 
+#include <set>
 #include <unordered_set>
 
 #include "script/layout.hpp"
@@ -41,6 +42,12 @@ public:
     [[nodiscard]] bool is_shared(Value object) const;
     void hold(std::int64_t handler, std::vector<std::pair<std::uint32_t, Value>> numbered, NotesAtPath keys);
     void save();
+    [[nodiscard]] bool holds_any(std::int64_t handler) const { return notes_.holds_any(handler); }
+    [[nodiscard]] bool has_id(Value object) const { return ids_.contains(object); }
+    // Those that the survey has met.
+    [[nodiscard]] const std::vector<Value>& typed_arrays() const { return typed_arrays_; }
+    // An array with the Store's name, the key and the value of each entry that has been read or set.
+    [[nodiscard]] Value list_loaded_entries() const;
 
     // After a hook has run on this state: from now on the objects are those of the later one. `sources` has, for each
     // of its Stores, the earlier one that it was given, or null.
@@ -60,7 +67,7 @@ public:
         std::uint32_t traits;
         bool is_wider;  // It has fields that its type does not describe.
     };
-    [[nodiscard]] const std::string* name_of_constant(Value object) const;
+    [[nodiscard]] const std::string* label_of_constant(Value object) const;
     [[nodiscard]] std::uint32_t traits_of(Value object) const;
     [[nodiscard]] bool is_surveying() const { return is_surveying_; }
     // In the survey. False if all that the object holds has been counted already.
@@ -99,6 +106,9 @@ private:
     void add_new_fields(Value object, TypeId type, Value fresh);
     void doubt(ObjectId id, TypeId type, Value object);
     void check_doubts(Doubts& doubts, Value object, TypeId type, Value fresh);
+    [[nodiscard]] std::set<TypeId> types_in(std::string_view unit, ObjectId id) const;
+    void refresh_stale_copies();
+    void require_sure_constants() const;
     void load_witnesses(ObjectId id);
     void settle();
     void watch(ObjectId id);
@@ -125,7 +135,11 @@ private:
     std::map<ObjectId, Known> known_;
     std::unordered_map<Value, ObjectId> ids_;
     std::vector<ObjectId> unsettled_;
-    std::map<ObjectId, Doubts> doubts_;    // Of some of those.
+    std::map<ObjectId, Doubts> doubts_;  // Of some of those.
+    // Each object that has a stale copy, and each type as which it was loaded and has not been surveyed since.
+    std::set<std::pair<ObjectId, TypeId>> witnesses_;
+    bool has_stale_copies_ = false;
+    Constants::Unsure unsure_constants_;
     std::vector<const Unit*> unsurveyed_;  // Loaded since the survey began.
     // Each object that also lies in a unit which is not loaded, and all within it that has no id.
     std::vector<Watched> watched_;

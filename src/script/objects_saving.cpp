@@ -25,6 +25,8 @@ bool Objects::count(const Written& written, bool is_in_constant) {
     if (written.object == process_) throw Misfit("plain data", "the process itself. Store a copy of its fields");
     needs_notes_ |= written.constant != nullptr || written.traits != 0 || written.is_wider;
     if (is_in_constant) return true;
+    if (const auto id = witnesses_.empty() ? ids_.end() : ids_.find(written.object); id != ids_.end())
+        witnesses_.erase({id->second, written.type});
     ObjectCounts::Count& count = counts_[written.object];
     const bool is_first = count.times++ == 0;
     needs_notes_ |= !is_first;
@@ -107,6 +109,8 @@ void Objects::survey(Value process) {
     });
     plain_orders_ = write_plain_fields(had_plain_notes_);
     for (auto& [name, unit] : loaded_) unit.orders = write(unit, unit.had_notes);
+    refresh_stale_copies();
+    require_sure_constants();
     if (known_.empty() || !notes_.is_any_held()) return;
     for (const auto& [id, known] : known_) {
         if (!notes_.is_held(id)) continue;
@@ -117,6 +121,25 @@ void Objects::survey(Value process) {
                 "the hook drops or replaces an object that a waiting handler has, whose later changes to it would be "
                 "lost. Change that object in place, or let the handler end first");
         }
+    }
+}
+
+// The last place of some type is gone, and only its copy may have shown what a deploy did to the object's fields.
+void Objects::refresh_stale_copies() {
+    for (const auto& [id, type] : std::exchange(witnesses_, {})) {
+        const auto is_witness = [&, id = id, type = type](std::string_view unit) {
+            return !loaded_.contains(unit) && types_in(unit, id).contains(type);
+        };
+        if (!notes_.any_unit_of(id, is_witness)) pull_in(id);
+    }
+}
+
+void Objects::require_sure_constants() const {
+    for (const auto& [copy, name] : unsure_constants_) {
+        if (counts_.find(copy).times == 0) continue;
+        throw Trap("the process holds the constant " + name +
+                   ", which is gone, and several others look like it. Deploy a module that has its variable again, "
+                   "which may stand for the renamed one, as in const earlier = later");
     }
 }
 
@@ -149,14 +172,12 @@ void Objects::hold(std::int64_t handler, std::vector<std::pair<std::uint32_t, Va
 // Each typed array is stored with bytes of its own, so a write to one would no longer show in the other.
 void Objects::require_separate_bytes() const {
     if (typed_arrays_.size() < 2) return;
-    std::vector<std::pair<EngineAddress, std::size_t>> spans;
+    std::vector<Span> spans;
     for (const Value array : typed_arrays_) {
-        const std::uint64_t bytes = engine_(tandem_engine_bytes_of, array);
-        if (const std::size_t size = bytes >> 32U; size != 0)
-            spans.emplace_back(static_cast<EngineAddress>(bytes), size);
+        if (const Span span = span_of(engine_, array); span.size != 0) spans.push_back(span);
     }
-    std::ranges::sort(spans);
-    const auto overlap = [](const auto& one, const auto& next) { return one.first + one.second > next.first; };
+    std::ranges::sort(spans, {}, &Span::start);
+    const auto overlap = [](Span one, Span next) { return one.end() > next.start; };
     if (std::ranges::adjacent_find(spans, overlap) == spans.end()) return;
     throw Trap(
         "two typed arrays that the process keeps share their bytes, as after subarray, but would be stored apart. Keep "

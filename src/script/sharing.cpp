@@ -9,6 +9,7 @@ namespace tandem::script {
 namespace {
 
 constexpr std::size_t fuel_for_a_node = 30;
+constexpr std::uint32_t mark_of_a_view = 127;  // In place of a kind.
 constexpr std::string_view unnamed_object =
     "ctx.state shares an object that it can reach only through an iterator, a bound function, a promise or the like, "
     "so a replay could not find it again. Keep it in a variable";
@@ -60,20 +61,29 @@ void Sharing::follow_ways(ItemReader& in, Value use) {
     }
 }
 
+Value Sharing::make_again(ItemReader& in, bool is_rehearsal) {
+    const auto kind = static_cast<std::uint32_t>(in.number());
+    if (kind == mark_of_a_view) {
+        const Value base = in.object();
+        const std::size_t offset = in.number();
+        const auto its_kind = static_cast<std::uint32_t>(in.number());
+        const Value view = make_view(engine_, its_kind, base, offset, in.number());
+        if (view == undefined) stray();
+        return view;
+    }
+    if (kind != engine_other) return make_empty(engine_, kind, kind >= engine_typed_array ? in.number() : 0);
+    const std::string name = Constants::name_in(in.text());
+    const std::uint64_t hash = in.number();
+    const Value constant = program_.constants.find(name);
+    if (constant == undefined || (is_rehearsal && Digest(program_, engine_).hash_of_whole(constant) != hash))
+        throw std::invalid_argument("the process gave it the constant " + name + ", which has changed");
+    return constant;
+}
+
 Value Sharing::replay(std::string_view exchange, Value use, bool is_rehearsal) {
     ItemReader in(engine_, program_.to_bigint, exchange, numbered_);
     follow_ways(in, use);
-    for (std::size_t left = in.number(); left > 0; --left) {
-        if (const auto kind = static_cast<std::uint32_t>(in.number()); kind != engine_other) {
-            numbered_.push_back(make_empty(engine_, kind, kind >= engine_typed_array ? in.number() : 0));
-            continue;
-        }
-        const std::string name(in.text());
-        const std::uint64_t hash = in.number();
-        const Value constant = numbered_.emplace_back(program_.constants.find(name));
-        if (constant == undefined || (is_rehearsal && Digest(program_, engine_).hash_of_whole(constant) != hash))
-            throw std::invalid_argument("the process gave it the constant " + name + ", which has changed");
-    }
+    for (std::size_t left = in.number(); left > 0; --left) numbered_.push_back(make_again(in, is_rehearsal));
     for (std::size_t left = in.number(); left > 0; --left) {
         const Value object = in.object();
         if (!apply(engine_, in.edit(), object)) stray();
@@ -85,7 +95,7 @@ Sharing::Node& Sharing::add_node(Value object) {
     engine_.burn(fuel_for_a_node);
     Node& node = nodes_.emplace_back(Node{engine_.keep(object)});
     nodes_by_object_.emplace(object, &node);
-    node.is_constant = program_.constants.name_of(object) != nullptr;
+    node.is_constant = program_.constants.label_of(object) != nullptr;
     if (node.is_constant) return node;
     const bool is_data = engine_.kind_of(object) >= engine_object;
     if (is_data) node.contents = Contents(engine_, object);
@@ -112,7 +122,7 @@ bool Sharing::rejoin(Objects& objects, std::int64_t handler, const std::function
     for (std::size_t place = 0; place < held.objects.size(); ++place) {
         Node& node = nodes_.at(place);
         node.is_own = held.objects[place] != 0;
-        if (node.is_own) keep_added_fields(node, held.orders.at(held.objects[place] - 1));
+        if (node.is_own) keep_added_fields(objects, node, held.orders.at(held.objects[place] - 1));
     }
     for (std::size_t place = held.ids.size(); place < nodes_.size(); ++place)
         look_into(&nodes_[place], nodes_[place].object);
@@ -140,24 +150,101 @@ NotesAtPath Sharing::list_keys(const std::vector<std::pair<std::uint32_t, Value>
 }
 
 // The object has just been filled from the process, which lacks such a field unless the deploy gave it a default.
-void Sharing::keep_added_fields(Node& node, const std::vector<std::string>& earlier_keys) {
+void Sharing::keep_added_fields(const Objects& objects, Node& node, const std::vector<std::string>& earlier_keys) {
     const std::vector<Value>& replayed = node.contents.parts;
     if (node.contents.kind != engine_object || replayed.size() <= 2 * earlier_keys.size()) return;
     const Contents filled(engine_, node.object);
-    const std::vector<Value> filled_keys = keys_in(filled);
     Edit edit{.traits = filled.traits};
-    std::size_t kept_keys = 0;
+    const auto is_earlier = [&](Value key) {
+        return has_tag(key, engine_tag_name) &&
+               std::ranges::count(earlier_keys, name_of(engine_, static_cast<EngineName>(key))) != 0;
+    };
+    // A key that is now spelled in another way must not count twice.
+    if (std::cmp_not_equal(std::ranges::count_if(replayed, is_earlier), earlier_keys.size())) return;
     for (std::size_t place = 0; place < replayed.size(); place += 2) {
-        if (std::ranges::count(earlier_keys, name_of(engine_, static_cast<EngineName>(replayed[place]))) != 0) {
-            ++kept_keys;
-        } else if (std::ranges::count(filled_keys, replayed[place]) == 0) {
-            edit.added.insert(edit.added.end(), {replayed[place], replayed[place + 1]});
+        const Value key = replayed[place];
+        if (is_earlier(key)) continue;
+        const auto stored = std::ranges::find(filled.parts, key);
+        const Value own = replayed[place + 1];
+        if (stored == filled.parts.end()) add_if_new(&node, key, own);
+        const Value value = stored == filled.parts.end() ? own : merge_added(objects, node, key, own, stored[1]);
+        edit.added.insert(edit.added.end(), {key, value});
+    }
+    std::ignore = apply(engine_, edit, node.object);
+}
+
+// Returns the value of a field that both the handler's new code and the deploy have added. The handler may have its own
+// object in a variable too, so that object must stay.
+Value Sharing::merge_added(const Objects& objects, Node& holder, Value key, Value own, Value stored) {
+    if (!is_object(own) || !is_object(stored) || engine_.kind_of(own) != engine_.kind_of(stored)) return stored;
+    const bool is_known = find_node(own) != nullptr || program_.constants.label_of(own) != nullptr;
+    const bool is_untouched = is_blank(engine_, stored) || engine_(tandem_engine_are_alike, own, stored) != 0;
+    if (is_known && !is_untouched) return stored;
+    if (objects.has_id(stored) || (!is_untouched && !is_blank(engine_, own))) {
+        const std::string field = name_of(engine_, static_cast<EngineName>(key));
+        throw Trap("a deploy has added the field " + field +
+                   " to an object of a waiting handler. The handler's new code gives it one object, and the process "
+                   "has since got another. Deploy code that leaves the field out before the wait, and then resume");
+    }
+    add_if_new(&holder, key, own);
+    Node* const node = find_node(own);
+    if (is_untouched || node == nullptr) return own;
+    Contents contents(engine_, stored);
+    for (std::size_t place = 0; contents.kind == engine_object && place < contents.parts.size(); place += 2) {
+        const Value part = engine_.get(own, static_cast<EngineName>(contents.parts[place]));
+        contents.parts[place + 1] = merge_added(objects, *node, contents.parts[place], part, contents.parts[place + 1]);
+    }
+    fill(engine_, own, contents);
+    return own;
+}
+
+// A replay makes each typed array that the process has handed over with bytes of its own, unless it is told that the
+// array lies within another. And the handler must hold each stored array that its writes can reach.
+void Sharing::link_views(const Objects& objects) {
+    struct Array {
+        Span span;
+        bool is_new;  // No replay has it yet.
+        Value object;
+    };
+    std::vector<Array> arrays;
+    for (const Node& node : nodes_) {
+        if (node.contents.kind >= engine_typed_array)
+            arrays.push_back({span_of(engine_, node.object), node.made_in.has_value(), node.object});
+    }
+    if (arrays.empty()) return;
+    for (const Value stored : objects.typed_arrays()) {
+        if (find_node(stored) == nullptr) arrays.push_back({span_of(engine_, stored), true, stored});
+    }
+    std::ranges::stable_sort(
+        arrays, {}, [](const Array& each) { return std::tuple(each.span.start, ~each.span.size, each.is_new); });
+    for (const Array* base = nullptr; const Array& each : arrays) {
+        if (each.span.size == 0) continue;
+        if (base == nullptr || each.span.end() > base->span.end()) {
+            base = &each;
+        } else if (each.is_new && (find_node(each.object) != nullptr || find_node(base->object) != nullptr)) {
+            link_view(each.object, base->object);
         }
     }
-    // A key that is now spelled in another way must not count twice.
-    if (kept_keys != earlier_keys.size() || !apply(engine_, edit, node.object)) return;
-    for (std::size_t place = 0; place < edit.added.size(); place += 2)
-        add_if_new(&node, edit.added[place], edit.added[place + 1]);
+}
+
+void Sharing::link_view(Value view, Value base) {
+    const auto node_for = [&](Value array) -> Node& {
+        if (Node* const known = find_node(array)) return *known;
+        // It needs no edit. The handler cannot see it, and gets its bytes when it resumes.
+        Node& node = add_node(array);
+        node.made_in = exchanges_.size() - 1;
+        exchanges_.back().made.push_back(&node);
+        return node;
+    };
+    Node& part = node_for(view);
+    Node& whole = node_for(base);
+    part.base = &whole;
+    part.is_needed = whole.is_needed = true;
+    if (!whole.made_in || !part.made_in || whole.made_in < part.made_in) return;
+    std::erase(exchanges_[*whole.made_in].made, &whole);
+    whole.made_in = part.made_in;
+    std::vector<Node*>& made = exchanges_[*part.made_in].made;
+    made.insert(made.begin(), &whole);
 }
 
 // Notes the way to each object that the function can reach, or that the handler has put into one that has a node.
@@ -266,6 +353,7 @@ void Sharing::share(std::vector<Value> values) {
         if (unnamed_.contains(value)) throw Trap(std::string(unnamed_object));
         Node& node = add_node(value);
         node.is_needed = true;
+        node.made_in = exchanges_.size() - 1;
         exchange.made.push_back(&node);
         if (node.is_constant) continue;
         require_plain(engine_, value, "what ctx.state gives to its handler");
@@ -311,7 +399,7 @@ std::vector<std::pair<std::uint32_t, Value>> Sharing::number_nodes(const Objects
 }
 
 std::string Sharing::encode(const Exchange& exchange) const {
-    if (exchange.found.empty() && exchange.edits.empty() && !exchange.result) return {};
+    if (exchange.found.empty() && exchange.made.empty() && exchange.edits.empty() && !exchange.result) return {};
     ItemWriter out(engine_, [&](Value object) { return nodes_by_object_.at(object)->number.value(); });
     out.number(exchange.found.size());
     for (const Node* const node : exchange.found) {
@@ -320,10 +408,15 @@ std::string Sharing::encode(const Exchange& exchange) const {
     }
     out.number(exchange.made.size());
     for (const Node* const node : exchange.made) {
+        if (node->base != nullptr) {
+            out.number(mark_of_a_view);
+            out.number(node->base->number.value());
+            out.number(span_of(engine_, node->object).start - span_of(engine_, node->base->object).start);
+        }
         out.number(node->contents.kind);
         if (node->contents.kind >= engine_typed_array) out.number(node->contents.bytes.size());
         if (!node->is_constant) continue;
-        out.text(*program_.constants.name_of(node->object));
+        out.text(*program_.constants.label_of(node->object));
         out.number(Digest(program_, engine_).hash_of_whole(node->object));
     }
     out.number(exchange.edits.size());
@@ -340,6 +433,7 @@ std::vector<std::string> Sharing::save(Objects& objects, std::int64_t handler, V
     objects.survey(process);
     const auto is_lost = [&](Value object) { return find_node(object) == nullptr && objects.is_shared(object); };
     if (std::ranges::count_if(unnamed_, is_lost) != 0) throw Trap(std::string(unnamed_object));
+    link_views(objects);
     const std::vector<std::pair<std::uint32_t, Value>> held = number_nodes(objects);
     objects.hold(handler, held, list_keys(held));
     objects.save();

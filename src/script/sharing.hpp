@@ -42,9 +42,11 @@ private:
         Node* holder = nullptr;   // Null for the call's function.
         Value label = undefined;  // Where it lies in that: a place among its contents, or a label of `parts_of`.
         std::optional<std::uint32_t> number;
-        std::size_t watched_in = 0;  // The count of exchanges when a Watch last took it.
-        bool is_opaque = false;      // It holds more than its contents,
-        bool hides_objects = false;  // and `parts_of` can list that: variables, or #private fields.
+        std::optional<std::size_t> made_in;  // The exchange of this event by which the process has handed it over.
+        Node* base = nullptr;                // Of a typed array that is a view of that one.
+        std::size_t watched_in = 0;          // The count of exchanges when a Watch last took it.
+        bool is_opaque = false;              // It holds more than its contents,
+        bool hides_objects = false;          // and `parts_of` can list that: variables, or #private fields.
         bool is_constant = false;
         bool is_own = false;  // The handler's code makes it in each replay, so a deploy may give it more fields.
         bool is_needed = false;
@@ -63,11 +65,15 @@ private:
     void look_into(Node* holder, Value object);
     void add_if_new(Node* holder, Value label, Value part);
     [[nodiscard]] NotesAtPath list_keys(const std::vector<std::pair<std::uint32_t, Value>>& held) const;
-    void keep_added_fields(Node& node, const std::vector<std::string>& earlier_keys);
+    void keep_added_fields(const Objects& objects, Node& node, const std::vector<std::string>& earlier_keys);
+    Value merge_added(const Objects& objects, Node& holder, Value key, Value own, Value stored);
+    void link_views(const Objects& objects);
+    void link_view(Value view, Value base);
     void record_changes(bool has_watched_opaque);
     void share(std::vector<Value> values);
     std::vector<std::pair<std::uint32_t, Value>> number_nodes(const Objects& objects);
     [[nodiscard]] std::string encode(const Exchange& exchange) const;
+    Value make_again(ItemReader& in, bool is_rehearsal);
     void follow_ways(ItemReader& in, Value use);
 
     const Program& program_;

@@ -17,6 +17,8 @@ public:
             {"saveToWait", &run<SharingCall, &SharingCall::save_to_wait>},
             {"saveProcess", &run<SharingCall, &SharingCall::save_process>},
             {"hasHadObjects", &run<SharingCall, &SharingCall::has_had_objects>},
+            {"holdsAny", &run<SharingCall, &SharingCall::holds_any>},
+            {"loadedEntries", &run<SharingCall, &SharingCall::loaded_entries>},
             {"letGo", &run<SharingCall, &SharingCall::let_go>},
             {"callWithCopies", &run<SharingCall, &SharingCall::call_with_copies>},
         });
@@ -99,6 +101,9 @@ private:
     }
 
     Value has_had_objects() { return tagged(engine_tag_bool, sharing().has_had_objects() ? 1 : 0); }
+
+    Value holds_any() { return tagged(engine_tag_bool, event_.objects().holds_any(next_handler()) ? 1 : 0); }
+    Value loaded_entries() { return event_.objects().list_loaded_entries(); }
 
     Value let_go() {
         const std::vector<PlacedId> held = event_.objects().let_go(next_handler()).ids;

@@ -31,7 +31,7 @@ Untyped::Untyped(const Program& program, const Engine& engine, Value object, std
 std::vector<Value> Untyped::objects() const {
     std::vector<Value> all;
     for (const Record& record : records_) {
-        if (program_.constants.name_of(record.object) == nullptr) all.push_back(record.object);
+        if (program_.constants.label_of(record.object) == nullptr) all.push_back(record.object);
     }
     return all;
 }
@@ -45,7 +45,7 @@ void Untyped::write(Extra& extra, const std::function<ObjectId(Value)>& id_of,
     };
     out.number(records_.size());
     for (const auto& [object, contents] : records_) {
-        const std::string* const constant = program_.constants.name_of(object);
+        const std::string* const constant = program_.constants.label_of(object);
         const ObjectId id = id_of(object);
         if (id != 0) extra.ids.push_back(id);
         out.number(id);
@@ -60,10 +60,11 @@ void Untyped::write(Extra& extra, const std::function<ObjectId(Value)>& id_of,
     extra.undeclared = out.view();
 }
 
-void Untyped::read(const Program& program, const Engine& engine, const Extra& extra, Value object, const Meet& meet) {
+void Untyped::read(const Program& program, const Engine& engine, const Extra& extra, Value object, const Meet& meet,
+                   Constants::Unsure& unsure) {
     struct Read {
         Contents contents;
-        Value constant = undefined;
+        std::string constant;
         bool needs_filling = true;
     };
     std::vector<Value> objects;
@@ -73,7 +74,7 @@ void Untyped::read(const Program& program, const Engine& engine, const Extra& ex
         const ObjectId id = in.number();
         contents.kind = in.number();
         contents.traits = in.number();
-        constant = program.constants.find(std::string(in.text()));
+        constant = in.text();
         contents.bytes = in.text();
         Value& made = objects.emplace_back(make_empty(engine, contents.kind, contents.bytes.size()));
         if (id != 0) std::tie(made, needs_filling) = meet(id, made);
@@ -82,7 +83,6 @@ void Untyped::read(const Program& program, const Engine& engine, const Extra& ex
     const std::vector<Value> keys = in.items();
     std::vector<Value> fields = in.items();
 
-    // After a deploy that has changed a constant, the process keeps the value that it had.
     std::unordered_map<Value, Value> constants;
     const auto fill_all = [&] {
         for (std::size_t place = 0; place < records.size(); ++place) {
@@ -94,9 +94,8 @@ void Untyped::read(const Program& program, const Engine& engine, const Extra& ex
     };
     fill_all();
     for (std::size_t place = 0; place < records.size(); ++place) {
-        const Value constant = records[place].constant;
-        if (constant != undefined && engine(tandem_engine_are_alike, constant, objects[place]) != 0)
-            constants.emplace(objects[place], constant);
+        const Value constant = program.constants.original_of(engine, records[place].constant, objects[place], unsure);
+        if (constant != undefined) constants.emplace(objects[place], constant);
     }
     if (!constants.empty()) {
         for (Read& record : records) name_constants(record.contents.parts);

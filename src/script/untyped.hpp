@@ -2,6 +2,7 @@
 // records that name one another by their places, so they may also hold themselves.
 #pragma once
 
+#include "script/constants.hpp"
 #include "script/items.hpp"
 #include "script/notes.hpp"
 
@@ -24,7 +25,8 @@ public:
     // The object that has this id in the event, which is `fresh` if there is none yet, and whether to fill it.
     using Meet = std::function<std::pair<Value, bool>(ObjectId id, Value fresh)>;
     // Adds the fields to an object that has just been read by its type.
-    static void read(const Program& program, const Engine& engine, const Extra& extra, Value object, const Meet& meet);
+    static void read(const Program& program, const Engine& engine, const Extra& extra, Value object, const Meet& meet,
+                     Constants::Unsure& unsure);
 
 private:
     struct Record {

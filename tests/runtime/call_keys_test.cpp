@@ -231,14 +231,13 @@ TEST_F(CallKeys, ABackupFromBeforeTheServiceHasItsSaltAndSoHasACallBeforeAnyGate
     EXPECT_EQ(key_of(by_text::Payment{}, wire::Fixed64{1}), key);
 }
 
-using KnownBugCallKeys = CallKeys;
-
-TEST_F(KnownBugCallKeys, ANewUnnamedCallDoesNotGetTheKeyOfOneThatARestoreHasUndone) {
+// It cannot be told from the repeat of that call, which must not take effect twice. See docs/promises.md.
+TEST_F(CallKeys, AnUnnamedCallGetsTheKeyOfAnEqualOneThatARestoreHasUndone) {
     first_key_of(by_text::Payment{}, newest_protocol);
     const std::string backup = back_up();
     const std::string undone = key_of(by_text::Payment{});
     restore(backup, {version<&paying_by<by_text::Payment>>()});
-    EXPECT_NE(key_of(by_text::Payment{}), undone);
+    EXPECT_EQ(key_of(by_text::Payment{}), undone);
 }
 
 // Two equal bills have been paid under counted keys, and then the first of those events fails on a replay.

@@ -59,6 +59,13 @@ TEST(Services, AnAnswerThatComesAfterAnErasureReachesNoNewLifeAndStaysInNoFile) 
     EXPECT_TRUE(cluster.state("payer/a").at("refusals").as_array().empty());
 }
 
+TEST(Services, ARequestWithNoNameFoundsNoCluster) {
+    const TempFolder folder;
+    EXPECT_THAT(run_tandem({"up", "--dir", folder / "cluster", "--module", PAYERS_WITH_FEES, "--detach"}),
+                fails_with("Payment has no field idempotency_key"));
+    EXPECT_FALSE(std::filesystem::exists(folder / "cluster" / "cluster.json"));
+}
+
 TEST(Services, PayExactlyOnceThroughFailuresKillsASplitAndADeploy) {
     constexpr int payers = 40;
     constexpr int each = 60;

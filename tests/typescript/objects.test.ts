@@ -12,6 +12,19 @@ const tellStage = `text = ctx.state((p) => p.inbox.get("x")!.stage)`;
 const rows = (count: number): string => `Array.from({ length: ${count} }, (_, price) => ({ seat: "", price }))`;
 
 const asInNode: Record<string, string> = {
+    "a handler's typed array, of which the process keeps a view": process(
+        "head = new Uint16Array(0);",
+        `const own = new Uint16Array(6).subarray(1); ctx.state((p) => { p.head = own.subarray(1, 3); }); await meddle();
+        own[1] = own[2]! + 1; await ctx.sleep(1); await meddle(); text = own + " " + ctx.state((p) => p.head.join())`,
+        "this.head[1] += 5",
+    ),
+    "a view that ctx.state gives of the process's typed array, and of the handler's": process(
+        "all = new Uint8Array([1, 2, 3, 4]);",
+        `const part = ctx.state((p) => p.all.subarray(2)), own = new Uint8Array(2), half = ctx.state(() => own.subarray(1));
+        await meddle(); part[0] = part[1]! + 1; half[0] = 8; await ctx.sleep(1);
+        text = [part, own, ctx.state((p) => p.all.join())].join(" ")`,
+        "this.all[3] += 10",
+    ),
     "a change after others have moved the object twice": process(
         `${inbox} van: Parcel[] = []; done: { parcel: Parcel }[] = [];`,
         `${keep}; await meddle(); parcel.stage = "gone"; await ctx.sleep(1); text = ctx.state((p) => JSON.stringify(p.done))`,
@@ -144,6 +157,12 @@ async function textsAfterTheWait(cluster: Cluster): Promise<string[]> {
     return (await cluster.output<{ text: string }>("p/1", "Told")).map(({ text }) => text);
 }
 
+async function whyParkedAfterTheWait(cluster: Cluster): Promise<string> {
+    await cluster.skip(60_000);
+    await cluster.runFor(5000);
+    return (await cluster.whyParked("p/1")) ?? "";
+}
+
 /** Its handlers begin as those of 0.6.1 did, with no `endings` in their journals. */
 async function buildWithCopies(program: string): Promise<string> {
     const module = await build(program);
@@ -177,6 +196,46 @@ await describe("objects", { concurrency: 3 }, () => {
             const size = JSON.stringify(flows, ["journal", ...Object.keys(flows)]).length;
             assert.ok(size > 400 * 50 && size < 400 * 300, String(size));
             assert.deepEqual(await textsAfterTheWait(cluster), ["450"]);
+        });
+    });
+
+    const places = {
+        "a Store": [inbox, keep],
+        "a list": ["van: Parcel[] = [];", "ctx.state((p) => { p.van.push(parcel); })"],
+        "a Store that it has left": [
+            `${inbox} van: Parcel[] = [];`,
+            `${keep}; await meddle()`,
+            `this.van = [...this.inbox.values()]; this.inbox.clear()`,
+        ],
+    };
+    for (const [place, [field = "", storing = "", moving]] of Object.entries(places)) {
+        test(`park a handler with copies that changes one in ${place}, until it stores that again`, async () => {
+            const program = (again: string): string =>
+                process(
+                    field,
+                    `${storing}; await ctx.sleep(60_000); parcel.stage = "gone"; await ctx.sleep(1); ${again}`,
+                    moving,
+                );
+            await withModule(await buildWithCopies(program("")), async (cluster) => {
+                await deployWhileWaiting(cluster, program(""));
+                assert.match(await whyParkedAfterTheWait(cluster), /has only a copy, since Tandem 0.6 began/);
+                await cluster.deploy(await build(program(storing)));
+                await cluster.resume("p/1");
+                assert.deepEqual(await textsAfterTheWait(cluster), ["right"]);
+                assert.match(JSON.stringify(await cluster.state("p/1")), /gone/);
+            });
+        });
+    }
+
+    test("let a handler with copies fill one afresh for each entry", async () => {
+        const body = `for (let n = 0; n < 3; n++, ticket.price++) { ctx.state((p) => { p.sold.push(ticket); }); await ctx.sleep(20_000); }
+            text = ctx.state((p) => p.sold.map(({ price }) => price).join())`;
+        await withModule(await buildWithCopies(process("sold: Ticket[] = [];", body)), async (cluster) => {
+            await cluster.submit("p/1", "Go");
+            await cluster.runFor(1000);
+            await cluster.skip(20_000);
+            await cluster.skip(20_000);
+            assert.deepEqual(await textsAfterTheWait(cluster), ["5,6,7"]);
         });
     });
 
@@ -328,6 +387,80 @@ await describe("objects", { concurrency: 3 }, () => {
             });
         });
     }
+
+    const removals = {
+        "an entry": ["orders = new Store<Int, Order>();", "this.orders.set(1, it)", "p.orders.delete(1)"],
+        "a field": ["order?: Order;", "this.order = it", "p.order = undefined"],
+        "one of many entries": ["", "this.heads.set(999, { head: it, order: it })", "p.heads.get(0)"],
+    };
+    for (const [place, [field, storing, removing]] of Object.entries(removals)) {
+        test(`are converted in their narrower places, though their only wider one is ${place}, or goes first`, () => {
+            const program = (fields: string, values: string): string =>
+                `interface Order { id: string; ${fields} }
+                ${process(
+                    `heads = new Store<Int, { head: { id: string }; order?: Order }>(); ${field ?? ""}`,
+                    `ctx.state((p) => { ${removing ?? ""}; }); await ctx.sleep(1);
+                    text = ctx.state((p) => Object.values(p.heads.get(7)!.head).map((it) => typeof it).join())`,
+                    `const it = { id: "a", ${values} }; ${storing ?? ""};
+                    for (let n = 0; n < 100; n++) this.heads.set(n, { head: it })`,
+                )}`;
+            return withCluster(program("card: string; n: Int", `card: "4111", n: 1`), async (cluster) => {
+                await cluster.call("p/1", "Meddle");
+                await cluster.deploy(await build(program("n: bigint", "n: 1n")), ["Order.card"]);
+                assert.deepEqual(await cluster.call("p/1", "Go"), { text: "string,bigint" });
+            });
+        });
+    }
+
+    test("that are constants follow a renaming, and are taken for no constant that was there before", () => {
+        const program = (constants: string, first: string, check: string): string =>
+            `${constants} ${process("a: Int[] = []; b: Int[] = [];", `text = ctx.state((p) => String(${check}))`, first)}`;
+        const earlier = program("const none: Int[] = [], gone = [1], one = [1];", "this.a = none; this.b = gone", "");
+        return withCluster(earlier.replace("String()", '""'), async (cluster) => {
+            await cluster.call("p/1", "Meddle");
+            const check = "[p.a === empty, p.b === one]";
+            await cluster.deploy(
+                await build(program("const empty: Int[] = [], nil: Int[] = [], one = [1];", "", check)),
+            );
+            await assert.rejects(cluster.call("p/1", "Go"), /holds the constant none, which is gone/);
+            const told = "const empty: Int[] = [], nil: Int[] = [], none = empty, one = [1];";
+            await cluster.deploy(await build(program(told, "", check)));
+            await cluster.resume("p/1");
+            await cluster.deploy(await build(program("const empty: Int[] = [], one = [1];", "", check)));
+            assert.deepEqual(await cluster.call("p/1", "Go"), { text: "true,false" });
+        });
+    });
+
+    for (const first of ["[]", "['new']"]) {
+        test(`that both a deploy and a handler's ${first} add are one, or else the process parks`, () => {
+            const program = (type: string, before: string, after: string, meddling = ""): string =>
+                process(
+                    `all: { id: string; ${type} }[] = [];`,
+                    `${before}; ctx.state((p) => p.all.push(job)); await ctx.sleep(60_000); ${after}`,
+                    meddling,
+                );
+            const later = program(
+                "log: { steps: string[] }",
+                `const steps: string[] = ${first}, job = { id: "a", log: { steps } }`,
+                `steps.push("y"); await ctx.sleep(1); text = ctx.state((p) => (p.all[0]!.log.steps === steps) + " " + steps)`,
+                `this.all[0]!.log.steps.push("x")`,
+            );
+            return withCluster(program("", `const job = { id: "a" }`, ""), async (cluster) => {
+                await deployWhileWaiting(cluster, later);
+                await cluster.call("p/1", "Meddle");
+                if (first === "[]") assert.deepEqual(await textsAfterTheWait(cluster), ["true x,y"]);
+                else assert.match(await whyParkedAfterTheWait(cluster), /has added the field log/);
+            });
+        });
+    }
+
+    test("that a handler has keep a deploy from dropping the last field that can hold any", () => {
+        const program = (field: string): string =>
+            process(field, `ctx.state((p) => { Object.assign(p, { last: ticket }); }); await ctx.sleep(60_000)`);
+        return withCluster(program("last?: Ticket;"), (cluster) =>
+            assert.rejects(deployWhileWaiting(cluster, program(""), ["P.last"]), /could no longer hold any/),
+        );
+    });
 
     test("get null in place of undefined when a deploy changes an optional field so", () => {
         const program = (field: string, none: string): string =>

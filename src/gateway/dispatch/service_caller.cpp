@@ -2,6 +2,9 @@
 
 #include <set>
 
+#include "base/protocol_11.hpp"
+#include "protocol/call_failures.hpp"
+
 namespace tandem {
 namespace {
 
@@ -15,7 +18,9 @@ constexpr Duration ask_idle_shard_after = 5s;
 constexpr Duration rest_while_all_fail = 1s;
 constexpr Duration busy_tick_interval = 50ms;
 constexpr Duration answer_offered_for = 180s;  // By then its shard could not tell it from a repeat.
-constexpr std::size_t most_namesakes = 256;    // The shard hands the others out again, as if they had failed.
+constexpr Duration failure_told_for = 3s;      // After its rest. The shard has come round to the call by then.
+constexpr std::size_t most_failures_told = 256;
+constexpr std::size_t most_namesakes = 256;  // The shard hands the others out again, as if they had failed.
 
 }  // namespace
 
@@ -35,6 +40,7 @@ public:
           start_by_(owner_->sources_[shard].asked_at + call_is_fresh_for) {}
 
     [[nodiscard]] const ServiceCall& call() const { return call_; }
+    [[nodiscard]] ShardId shard() const { return shard_; }
     [[nodiscard]] Instant start_by() const { return start_by_; }
 
     void add_namesake(std::shared_ptr<Job> job) {
@@ -157,17 +163,34 @@ Duration ServiceCaller::tick_interval() const {
     return is_busy ? busy_tick_interval : 1s;
 }
 
+std::string ServiceCaller::tell_failures(Source& source) {
+    std::erase_if(source.failures, [&](const FailedAttempt& failed) { return failed.told_until < calls_.now(); });
+    CallFailures failures{trouble_};
+    for (const FailedAttempt& failed : source.failures) {
+        if (failed.text != trouble_) failures.others.push_back({failed.key, failed.text});
+    }
+    return failures.others.empty() || calls_.map()->protocol < since::ended_asks ? trouble_ : seal(failures);
+}
+
+void ServiceCaller::note_failure(const Job& job, Duration rest) {
+    std::deque<FailedAttempt>& failures = sources_[job.shard()].failures;
+    std::erase_if(failures, [&](const FailedAttempt& failed) { return failed.key == job.call().key.low; });
+    if (failures.size() == most_failures_told) failures.pop_front();
+    failures.push_back({job.call().key.low, trouble_, calls_.now() + rest + failure_told_for});
+}
+
 void ServiceCaller::ask(ShardId shard, std::uint32_t most) {
     Source& source = sources_[shard];
     source.is_asked = true;
     source.asked_at = calls_.now();
     source.reserved = most;
     reserved_ += most;
+    const std::string trouble = tell_failures(source);
     request::TakeCalls take{.service = service_,
                             .most = most,
                             .salt = wire::Fixed64{calls_.map()->origin},
                             .quota_bytes = place_ ? place_->quota_bytes : 0,
-                            .trouble = trouble_};
+                            .trouble = trouble};
     take.under_way.reserve(source.under_way.size());
     for (const auto& [key, job] : source.under_way) take.under_way.push_back(key);
     std::ranges::sort(take.under_way);  // A hash table's order must not reach the log.
@@ -222,6 +245,7 @@ void ServiceCaller::finish(const std::shared_ptr<Job>& job, CallOutcome outcome)
         trouble_ = std::move(outcome.text);
         const bool all_fail = place_ && ++failures_in_a_row_ > std::max<std::uint64_t>(place_->at_once, 32);
         rest = std::max(outcome.retry_after, all_fail ? rest_while_all_fail : Duration{});
+        note_failure(*job, rest);
         if (rest == Duration{} || is_stopped_) {
             job->end();
         } else {

@@ -37,7 +37,14 @@ public:
 private:
     class Job;
 
+    struct FailedAttempt {
+        wire::Fixed64 key{};
+        std::string text;
+        Instant told_until;
+    };
+
     struct Source {
+        std::deque<FailedAttempt> failures;
         // By key, the job whose turn it is. Asks that have one name have one key.
         boost::unordered_flat_map<wire::Fixed64, std::weak_ptr<Job>> under_way;
         Instant asked_at;
@@ -55,6 +62,8 @@ private:
     };
 
     void list(ShardId shard);
+    std::string tell_failures(Source& source);
+    void note_failure(const Job& job, Duration rest);
     void ask(ShardId shard, std::uint32_t most);
     void admit(Source& source, std::shared_ptr<Job> job);
     void advance();

@@ -167,6 +167,7 @@ Problem check_precautions(const DeployPlan& plan) {
     if (!is_rollback) find_idle_message_hooks(plan, lines);
     check_unset_tables(plan, lines);
     if (const Problem resets = check_resets_of_shared_objects(plan)) lines.push_back(*resets);
+    if (const Problem added = is_rollback ? std::nullopt : check_added_shared_objects(plan)) lines.push_back(*added);
     return problem_of(lines);
 }
 

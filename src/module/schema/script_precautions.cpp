@@ -77,6 +77,27 @@ void find_resets(const DeployPlan& plan, TypeId from_id, TypeId to_id, std::set<
     }
 }
 
+// The start of the path up to a field that only the later struct has. The items of a collection get no initial values.
+std::optional<std::string_view> find_added(const DeployPlan& plan, TypeId from, TypeId to, std::string_view path) {
+    const auto within = [](const Schema& schema, TypeId id) -> const Type& {
+        const Type& type = schema.type(id);
+        return type.kind == Kind::optional ? schema.type(type.parts[0].type) : type;
+    };
+    for (std::size_t start = 1; start < path.size();) {
+        const Type& earlier = within(plan.running, from);
+        const Type& later = within(plan.next, to);
+        const std::string_view name = path.substr(start, path.find('.', start) - start);
+        const description::Part* const field = find_field(later, name);
+        if (earlier.kind != Kind::structure || later.kind != Kind::structure || field == nullptr) break;
+        const description::Part* const had = find_field(earlier, name);
+        if (had == nullptr) return path.substr(0, start + name.size());
+        from = had->type;
+        to = field->type;
+        start += name.size() + 1;
+    }
+    return std::nullopt;
+}
+
 }  // namespace
 
 Problem check_confirmations(const Schema& running, const Schema& next, Confirmations confirmed) {
@@ -103,6 +124,24 @@ Problem check_resets_of_shared_objects(const DeployPlan& plan) {
         if (!plan.drops.empty() && has_notes(plan.running, earlier) && has_notes(plan.next, later) &&
             !find_upgrade_hook(plan.running, earlier.state, plan.next, later))
             find_resets(plan, earlier.state, later.state, seen, lines);
+    });
+    return problem_of(lines);
+}
+
+Problem check_added_shared_objects(const DeployPlan& plan) {
+    Lines lines;
+    for_each_shared_type(plan.running, plan.next, [&](const Process& earlier, const Process& later) {
+        if (find_upgrade_hook(plan.running, earlier.state, plan.next, later)) return;
+        for (const description::Part& remark : plan.next.remarks()) {
+            if (remark.name != starts_shared_remark || remark.type != later.state) continue;
+            const std::optional<std::string_view> added = find_added(plan, earlier.state, later.state, remark.initial);
+            if (!added) continue;
+            add_once(lines, fmt::format("the added field {}{} starts with a module's constant, or with an object that "
+                                        "lies in two places. Processes that exist would get a separate copy. Give it a "
+                                        "copy of its own, as in {{ ...object }}, or add an upgrade hook, whose `this` "
+                                        "starts as a new process does",
+                                        plan.next.type(later.state).name, *added));
+        }
     });
     return problem_of(lines);
 }

@@ -9,6 +9,9 @@ namespace tandem::schema {
 inline constexpr std::string_view notes_field = "keyOrders";
 inline constexpr std::string_view notes_struct = "NotesAtPath";
 
+// In a new process with this state, the object at the path `initial` also lies elsewhere, or is a module's constant.
+inline constexpr std::string_view starts_shared_remark = "starts shared";
+
 inline bool is_notes(const Schema& schema, const description::Part& field) {
     if (field.name != notes_field) return false;
     const Type* type = &schema.type(field.type);

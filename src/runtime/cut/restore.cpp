@@ -272,6 +272,8 @@ bool is_in_a_restore(const ShardState& shard) {
 
 schema::Problem check_unused(const ShardState& shard, wire::Fixed64 backup) {
     if (is_in_a_restore(shard) && (shard.hold->backup == backup || awaits_backup(shard))) return std::nullopt;
+    if (is_in_a_restore(shard) && shard.hold->phase == Phase::loaded)
+        return "this cluster has been restored from another backup or cut, and takes no second. Restore into a new one";
     if (is_in_a_restore(shard)) return "another backup is being restored into this cluster";
     if (!shard.was_restored && !has_readers(shard) && !shard.tables && shard.tallies.empty() &&
         shard.processes.size() == 0)

@@ -6,6 +6,7 @@
 #include <tandem/encoding.hpp>
 
 #include "base/rare.hpp"
+#include "protocol/call_failures.hpp"
 #include "protocol/service_totals.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/delivery.hpp"
@@ -78,8 +79,15 @@ std::optional<Envelope> open_ask(const Process* asker, std::uint64_t ask) {
     return timer && (timer->ask & ask_mark::open_call) != 0 ? timer : std::nullopt;
 }
 
+// From `since::ended_asks` on, the text of a call's last failure follows it in its record.
+std::pair<std::optional<ServiceCall>, ByteView> call_and_failure_in(const KeptRecord& record) {
+    wire::Reader in(record.message);
+    const auto call = in.get<ServiceCall>();
+    return {in.ok() ? std::optional(call) : std::nullopt, in.rest()};
+}
+
 std::optional<ServiceCall> open_call_in(ShardState& shard, const KeptRecord& record) {
-    const std::optional<ServiceCall> call = wire::decode<ServiceCall>(record.message);
+    const std::optional<ServiceCall> call = call_and_failure_in(record).first;
     if (!call) return std::nullopt;
     const Process* const asker = shard.processes.find_to_read(record.process);
     // A step of the clocks may have put the ask's timeout off since.
@@ -98,7 +106,11 @@ Stamp forgotten_through(const ShardState& shard, const Consumer& answered) {
 class CallTaker {
 public:
     CallTaker(Turn& turn, const request::TakeCalls& take)
-        : turn_(turn), shard_(turn.shard), queues_(turn.shard, take.service), under_way_(take.under_way) {
+        : turn_(turn),
+          shard_(turn.shard),
+          queues_(turn.shard, take.service),
+          under_way_(take.under_way),
+          failures_(CallFailures::in(take.trouble)) {
         std::ranges::sort(under_way_);
     }
 
@@ -148,10 +160,12 @@ private:
 
     // False if the call is due, and there is no room to hand it out.
     bool move_on(const KeptRecord& record, ServiceCall call, std::uint32_t most) {
+        ByteView failure = call_and_failure_in(record).second;
         if (call.is_out && !std::ranges::binary_search(under_way_, call.key.low)) {
             TANDEM_RARE("a call to a service has failed");
             call.is_out = false;
             call.due = shard_.now + pause_after(++call.failures);
+            if (shard_.protocol >= since::ended_asks) failure = failures_.of(call.key);
         }
         const bool is_due = !call.is_out && call.due <= shard_.now;
         if (is_due && count_ == most) return false;
@@ -159,9 +173,10 @@ private:
         call.is_out |= is_due;
         encoded_.clear();
         wire::put(encoded_, call);
-        append_call(turn_, queues_.taken, record.process, record.number, encoded_.view());
         if (is_due && turn_.outputs != nullptr)
             wire::put(handed_out_, KeptRecord{record.stamp, record.process, record.number, encoded_.view()});
+        encoded_.append(failure);
+        append_call(turn_, queues_.taken, record.process, record.number, encoded_.view());
         ++(is_due ? count_ : passed_over_);
         return true;
     }
@@ -177,6 +192,7 @@ private:
     ShardState& shard_;
     CallQueues queues_;
     std::vector<wire::Fixed64> under_way_;
+    CallFailures failures_;
     std::uint32_t count_ = 0;
     std::uint32_t passed_over_ = 0;
     Buffer encoded_;
@@ -282,9 +298,10 @@ CallsByAsk find_calls_of(const ShardState& shard, const Names& askers) {
             queue->backlog.read({}, most_bytes_searched, page);
             for_each_kept(page.view(), [&](const KeptRecord& record, ByteView /*bytes*/) {
                 if (!askers.contains(record.process)) return;
-                const ServiceCall call = wire::decode<ServiceCall>(record.message).value_or(ServiceCall{});
-                found[{std::string(record.process), record.number}] = {std::string(call.to), call.failures,
-                                                                       call.failures == 0 ? "" : trouble_in(fresh)};
+                const auto [call, failure] = call_and_failure_in(record);
+                if (call)
+                    found[{std::string(record.process), record.number}] = {std::string(call->to), call->failures,
+                                                                           std::string(failure)};
             });
         }
     });
@@ -337,7 +354,8 @@ void serve_calls(Turn& turn, Subscriber client, const request::TakeCalls& take) 
     Consumer& fresh = call_queue(turn.shard, take.service, "");
     give_salt(fresh, turn.shard.call_keys.salt.value_or(take.salt));
     if (take.quota_bytes != 0) fresh.spec.quota_bytes = take.quota_bytes;
-    fresh.spec.types.assign(take.trouble.empty() ? 0 : 1, std::string(take.trouble));
+    const ByteView trouble = CallFailures::in(take.trouble).latest;
+    fresh.spec.types.assign(trouble.empty() ? 0 : 1, std::string(trouble));
     fresh.life.streams.assign(1, {.reader = client, .last_read = turn.shard.served()});
     CallTaker taker(turn, take);
     turn.answer(client, taker.take(take.most));

@@ -381,6 +381,13 @@ EngineValue engine_new_typed_array(uint32_t kind, uint32_t length) {
     return JS_NewTypedArray(js, 1, arguments, kind - engine_typed_array);
 }
 
+EngineValue engine_new_view(uint32_t kind, EngineValue base, uint32_t offset, uint32_t length) {
+    const JSTypedArray* const array = JS_VALUE_GET_OBJ(base)->u.typed_array;
+    JSValueConst arguments[] = {JS_MKPTR(JS_TAG_OBJECT, array->buffer), JS_NewUint32(js, array->offset + offset),
+                                JS_NewUint32(js, length)};
+    return JS_NewTypedArray(js, countof(arguments), arguments, kind - engine_typed_array);
+}
+
 uint64_t engine_bytes_of(EngineValue typed_array) {
     const JSObject* const object = JS_VALUE_GET_OBJ(typed_array);
     return halves(object->u.array.count << typed_array_size_log2(object->class_id), (uintptr_t)object->u.array.u.ptr);

@@ -123,6 +123,8 @@ EXPORT(uint32_t, length_of, EngineValue array);
 EXPORT(EngineValue, item_at, EngineValue array, uint32_t place);
 
 EXPORT(EngineValue, new_typed_array, uint32_t kind, uint32_t length);
+// Of the same buffer. `offset` counts bytes from the start of `base`.
+EXPORT(EngineValue, new_view, uint32_t kind, EngineValue base, uint32_t offset, uint32_t length);
 // The size of its items in the upper half, and their address in the lower.
 EXPORT(uint64_t, bytes_of, EngineValue typed_array);
 

@@ -4,10 +4,15 @@ import { host, type StateUse, type TypeMark } from "./host.js";
 import { noteUntyped, type Call, type Outcome } from "./journal.js";
 import { addUndeclared, isData, pack, unpack } from "./packed.js";
 import type { Replay } from "./replay.js";
+import { findAliases } from "./stored_copies.js";
 import { packThrown } from "./thrown.js";
 
-export function runWithCopies(use: object, callIt: (process: object) => Outcome): Outcome {
-    const outcome = host.callWithCopies(use, callIt);
+export function runWithCopies(call: Call, use: object, callIt: (process: object) => Outcome): Outcome {
+    const outcome = host.callWithCopies(use, (process) => {
+        const its = callIt(process);
+        call.aliases = findAliases(use, process);
+        return its;
+    });
     try {
         host.saveProcess();
     } catch (misfit) {

@@ -126,13 +126,14 @@ export class Flows {
 
     #handler(process: number, name: string): Handler {
         const owner = this.classes[process] as Record<string, AsyncMethod>;
-        const { state, asyncHandlers } = this.outline.processes[process] as Outline["processes"][0];
+        const { state, holdsObjects, asyncHandlers } = this.outline.processes[process] as Outline["processes"][0];
         const types = asyncHandlers[name];
         const method = owner[name];
         if (!types || !method) return host.fail(`the waiting handler ${name} would be stranded: its class lacks it`);
         return {
             name,
             state,
+            holdsObjects,
             takes: types.takes,
             reply: types.reply,
             run: (replay, message) => method.call(owner, enterFlow(replay), message),

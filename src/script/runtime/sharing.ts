@@ -47,6 +47,7 @@ export class Sharing {
         const ending = exchanges.pop();
         if (ending) (journal.endings ??= [])[journal.results.length] = ending;
         this.#owners.forEach((owner, place) => (owner.exchange = exchanges[place] || undefined));
+        journal.holdsObjects = host.holdsAny(id) || undefined;
         if (host.hasHadObjects()) this.replay.noteType(handler.state);
     }
 }

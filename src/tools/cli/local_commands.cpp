@@ -36,7 +36,7 @@ void check_module(const std::filesystem::path& module) {
     if (!std::filesystem::is_regular_file(module)) {
         throw std::runtime_error(fmt::format("there is no module at {}; name one with --module", module.string()));
     }
-    if (os::Child({this_program(), {"check-module", module}}).wait() != 0) {
+    if (os::Child({this_program(), {"check-first-module", module}}).wait() != 0) {
         throw std::runtime_error(fmt::format("{} cannot be used as a module", module.string()));
     }
 }

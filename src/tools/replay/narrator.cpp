@@ -128,14 +128,15 @@ void Narrator::before_event(const runtime::Process& process, const runtime::Even
     read_transcript();
     notice_deploy();
     constexpr std::array causes{"input", "message", "timer", "exit", /*broadcast*/ "message"};
-    const std::string_view cause = causes.at(static_cast<std::size_t>(event.cause));
+    // The runtime treats a service's answer as a timer's event, though it has a sender.
+    const bool is_answer = event.cause == runtime::Cause::timer && event.sender != process.name();
+    const std::string_view cause = is_answer ? "answer" : causes.at(static_cast<std::size_t>(event.cause));
     const std::string time = time_text(shard_.now);
     const std::string message = message_json(event.message);
     const auto entry = static_cast<std::uint64_t>(shard_.position.index);
     const bool has_caller = event.cause == runtime::Cause::input && program_ != nullptr &&
                             is_worth_showing(event.sender, program_->schema().reads_caller());
-    const bool has_sender =
-        event.is_from_process() || (event.cause == runtime::Cause::timer && event.sender != process.name());
+    const bool has_sender = event.is_from_process() || is_answer;
     const std::string from =
         has_caller || has_sender ? fmt::format(" {} {}", has_caller ? "by" : "from", event.sender) : "";
     ++events_;

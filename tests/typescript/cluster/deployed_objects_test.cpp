@@ -1,4 +1,4 @@
-// Objects that a deploy leaves other than they should be. journal/bugs/objects-after-a-deploy.md has the causes.
+// What a deploy does to objects. journal/bugs/objects-after-a-deploy.md has the bugs that these guard against.
 #include "typescript/cluster/building.hpp"
 
 namespace tandem::support {
@@ -35,17 +35,31 @@ void expect_check_after_deploy(const ShopVersion& earlier, const ShopVersion& la
     EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), prints("yes"));
 }
 
-TEST(KnownBugAddedField, SharesWhatItsInitialiserShares) {
-    expect_check_after_deploy({"", "", "", "true"},
-                              {"", "main = { n: 0 }; all = [this.main];", "", "this.all[0] === this.main"});
+// The deploy is refused, and the hook that the refusal advises gives Node's answer.
+void expect_check_only_with_hook(ShopVersion later, const std::string& refusal) {
+    const TempFolder folder;
+    const ShopVersion earlier{"", "", "", "true"};
+    TestCluster cluster({.module = build_shop_version(folder, "earlier", earlier), .boxes = 3});
+    cluster.send("shop/1", "Prepare", "{}");
+    EXPECT_THAT(cluster.tandem({"deploy", build_shop_version(folder, "later", later)}), fails_with(refusal));
+    later.members += "upgrade(old: Earlier) { this.verdict = old.verdict; }";
+    later.types += "interface Earlier { verdict: string }";
+    deploy_shop_version(cluster, build_shop_version(folder, "hooked", later), "");
+    cluster.send("shop/1", "Check", "{}");
+    EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), prints("yes"));
 }
 
-TEST(KnownBugAddedField, HoldsTheConstantThatItsInitialiserNames) {
-    expect_check_after_deploy({"", "", "", "true"},
-                              {"const nobody = { id: '' };", "owner = nobody;", "", "this.owner === nobody"});
+TEST(AddedField, SharesWhatItsInitialiserShares) {
+    expect_check_only_with_hook({"", "main = { n: 0 }; all = [this.main];", "", "this.all[0] === this.main"},
+                                "the added field Shop.all starts with");
 }
 
-TEST(KnownBugRenamedConstant, IsStillTheObjectThatAFieldHolds) {
+TEST(AddedField, HoldsTheConstantThatItsInitialiserNames) {
+    expect_check_only_with_hook({"const nobody = { id: '' };", "owner = nobody;", "", "this.owner === nobody"},
+                                "the added field Shop.owner starts with");
+}
+
+TEST(RenamedConstant, IsStillTheObjectThatAFieldHolds) {
     const auto shop = [](const std::string& name) {
         return ShopVersion{"const " + name + " = { id: '' };", "owner = " + name + ";", "", "this.owner === " + name};
     };
@@ -98,7 +112,7 @@ void expect_check_after_wait(const ShopVersion& earlier, const ShopVersion& late
     EXPECT_EQ(cluster.state("shop/1").at("verdict"), "ended true");
 }
 
-TEST(KnownBugWaitingHandler, KeepsItsObjectInARequiredFieldThatADeployAdds) {
+TEST(WaitingHandler, KeepsItsObjectInARequiredFieldThatADeployAdds) {
     ShopVersion later =
         shop_that_waits("", "const tally = { n: 0 }, order = { n: 1, tally }", "", "shop.orders[0]!.tally === tally");
     const std::string type = "orders: { n: Int";
@@ -106,11 +120,36 @@ TEST(KnownBugWaitingHandler, KeepsItsObjectInARequiredFieldThatADeployAdds) {
     expect_check_after_wait(shop_that_waits("", "const order = { n: 1 }", "", "true"), later);
 }
 
-TEST(KnownBugWaitingHandler, SeesAChangeToItsObjectThoughADeployDropsItsOnlyPlace) {
+TEST(WaitingHandler, KeepsADeployFromDroppingTheOnlyPlaceOfItsObject) {
+    const TempFolder folder;
     const std::string making = "const order = { n: 1 }";
     const std::string moving = "const it = this.orders.pop()!; it.n = 9; this.done.push(it);";
-    expect_check_after_wait(shop_that_waits("done: { n: Int }[] = [];", making, moving, "order.n === 9"),
-                            shop_that_waits("", making, "", "order.n === 9"), "Shop.done");
+    const ShopVersion earlier = shop_that_waits("done: { n: Int }[] = [];", making, moving, "order.n === 9");
+    TestCluster cluster({.module = build_shop_version(folder, "earlier", earlier), .boxes = 3});
+    cluster.send("shop/1", "Buy", "{}");
+    const auto later = build_shop_version(folder, "later", shop_that_waits("", making, "", "order.n === 9"));
+    EXPECT_THAT(cluster.tandem({"deploy", later, "--drop", "Shop.done"}), fails_with("drops the only place"));
+    cluster.send("shop/1", "Open", "{}");
+    EXPECT_TRUE(eventually([&] { return cluster.state("shop/1").at("verdict") == "ended true"; }));
+    deploy_shop_version(cluster, later, "Shop.done");
+}
+
+TEST(KnownBugNarrowerPlace, LosesADroppedFieldThoughASecondDeployDropsTheWiderPlace) {
+    const TempFolder folder;
+    const auto shop = [](const std::string& field, const std::string& orders, const std::string& prepare) {
+        return ShopVersion{"interface Order { id: string; " + field + " }",
+                           "heads = new Store<Int, { id: string }>();" + orders, prepare,
+                           "!('card' in this.heads.get(1)!)"};
+    };
+    const std::string orders = "orders = new Store<Int, Order>();";
+    const std::string prepare = "const it = { id: 'a', card: '4111' }; this.orders.set(1, it); this.heads.set(1, it);";
+    TestCluster cluster(
+        {.module = build_shop_version(folder, "first", shop("card: string", orders, prepare)), .boxes = 3});
+    cluster.send("shop/1", "Prepare", "{}");
+    deploy_shop_version(cluster, build_shop_version(folder, "second", shop("", orders, "")), "Order.card");
+    deploy_shop_version(cluster, build_shop_version(folder, "third", shop("", "", "")), "Shop.orders");
+    cluster.send("shop/1", "Check", "{}");
+    EXPECT_THAT(cluster.tandem({"inspect", "shop/1"}), prints("yes"));
 }
 
 }  // namespace

@@ -50,6 +50,19 @@ TEST_F(Steering, ShowsAServiceThatIsNotSetAndThenOneThatFails) {
     EXPECT_TRUE(eventually([&] { return !testing::Value(cluster.tandem({"status"}), prints("crews")); }));
 }
 
+TEST_F(Steering, ShowsEachCallItsOwnLastFailure) {
+    const HttpService crews([](const ServiceRequest& request) {
+        return ServiceResponse{500 + request.body.at(request.body.find("job/") + 6) - '0'};
+    });
+    ASSERT_THAT(cluster.tandem({"service", "set", "crews", "--url", crews.url()}), prints());
+    dispatch(4);
+    for (int job = 0; job < 4; ++job) {
+        const std::vector<std::string> list{"ps", fmt::format("job/00{}", job), "--waiting"};
+        ASSERT_TRUE(eventually_prints(list, "the service answered"));
+        EXPECT_THAT(cluster.tandem(list), prints(fmt::format("the service answered 50{}", job)));
+    }
+}
+
 TEST_F(Steering, ListsByPagesAndKillsAllAsOneActionThatARepeatLeavesAlone) {
     constexpr std::size_t jobs = 150;
     dispatch(jobs);

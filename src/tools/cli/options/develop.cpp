@@ -72,6 +72,10 @@ void add_tools(CommandLine& line, DevelopArguments& given) {
                  nullptr);  // Run by main.
 
     line.begin_heading("");  // Hides those that only Tandem itself runs.
+    line.command(line.root(), "check-first-module", "",
+                 [&] { return run_check_module(given.path, /*founds_cluster=*/true); })
+        .add_option("FILE", given.path)
+        ->required();
     line.command(line.root(), "check-module", "", [&] { return run_check_module(given.path); })
         .add_option("FILE", given.path)
         ->required();
