@@ -62,7 +62,8 @@ class Commands:
         keys = [record.process.removeprefix(PREFIX) for record in records]
         self._look_into_outboxes(self.delivery.strangers_among(keys))
         for key, record in zip(keys, records):
-            payload = json.dumps({"number": record.plain_id, "type": record.type, "body": record.body})
+            doubt = {"perhaps_repeated": True} if record.perhaps_repeated else {}
+            payload = json.dumps({"number": record.plain_id, "type": record.type, "body": record.body} | doubt)
             command = self.delivery.add(Command(key, record.plain_id, payload))
             self.unacknowledged.append(Taken(command, record.id if are_own else None, time.monotonic()))
 

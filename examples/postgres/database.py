@@ -19,7 +19,7 @@ COLUMNS = {
         process text NOT NULL,
         number bigint NOT NULL,
         type text NOT NULL,
-        reset boolean NOT NULL,  -- The cluster was restored just before this record, so numbers may come again.
+        reset boolean NOT NULL,  -- A restore or a recovery came just before this record, so numbers may come again.
         body json NOT NULL  -- Not jsonb, which refuses a string with a zero byte.
     """}
 
@@ -125,7 +125,7 @@ class Database:
                          process=[self._as_text(each.process) for each in records],
                          number=[each.number for each in records],
                          type=[self._as_text(each.type or "") for each in records],
-                         reset=[each.reset for each in records],
+                         reset=[each.reset or each.perhaps_repeated for each in records],
                          body=[json.dumps(each.body) for each in records]) == [(1,)]
 
     def _as_text(self, name: str) -> str:

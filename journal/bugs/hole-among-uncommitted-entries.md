@@ -18,7 +18,7 @@
 **What it costs.** Promise 2 does not rest on those witnesses. The model notices no old disk at all, and keeps every commit with any two that are old or damaged.
 With three bad disks one case is no longer noticed: one is damaged, and two were put back from copies of the last moments before the blackout, which no other box had seen pass.
 The same two copies beside an emptied disk, or one that is damaged at its end, were never noticed.
-Nor can three such copies be, by an alert either. If no other box heard from them after the copies were made, every disk is just as after a blackout at that moment, which loses nothing (`KnownBugOldDisks.*`). Only a client can tell.
+Nor can three such copies be, by an alert either. If no other box heard from them after the copies were made, every disk is just as after a blackout at that moment, which loses nothing (`OldDisks.ThreeFromTheLastMoment*`). Only a client can tell.
 
 **Two mistakes in the first version.**
 

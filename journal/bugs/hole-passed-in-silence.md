@@ -8,4 +8,4 @@
 
 **Fix.** It now raises an alert, since the operator knows whether disks were put back. The loss itself stays: no disk has the entry.
 
-**Test.** `EitherWay.AHoleAmongEntriesThatOnlyTwoDisksHadStopsNothing`. `KnownBugOldDisks.*` shows three old disks with no hole, which nothing notices.
+**Test.** `EitherWay.AHoleAmongEntriesThatOnlyTwoDisksHadStopsNothing`. `OldDisks.ThreeFromTheLastMoment*` shows three old disks with no hole, which nothing notices.

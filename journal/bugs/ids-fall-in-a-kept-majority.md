@@ -1,4 +1,6 @@
-# Open: plain ids fall when an operator returns to a majority that was wrongly named as gone
+# Plain ids fall when an operator returns to a majority that was wrongly named as gone
+
+**Closed in protocol 11** by `tandem branch` ([branches](../branches.md)), which is now among the steps for keeping the majority.
 
 **Found by** a model testing the connectors.
 
@@ -9,4 +11,4 @@ So its ids would have to jump after every loss of a box. Even that would not do:
 
 **Meanwhile.** The manual's steps for keeping the majority include clearing the devices' numbers.
 
-**Test.** `KnownBugKeptMajority.*`.
+**Test.** `KeptMajority.*`.

@@ -1,5 +1,7 @@
 # A client that had seen more was let in once a shard had paused 32 times
 
+**In protocol 11,** [branches](../branches.md) replace the pauses, and catch clocks that went back. What no system can tell is in [the promises](../../docs/promises.md#when-every-disk-goes-back).
+
 - **Found by** a model that listed the limits which the manual admits.
 - **How it showed.** Every disk went back, and then 32 take-overs or blackouts came before a client returned. It was not turned away, and read the earlier state.
 - **Cause.** A shard kept only its latest 32 pauses, and the pause around the lost entries is the proof of the loss.
@@ -10,4 +12,4 @@
 - **Still open: a new client.** The disks are those of a blackout.
 - **Still open: a plain id after disks come from images.** Making the ids jump at every founding was built, and no simulated recovery or blackout failed for it. But every blackout then ends the rule that an id is the record's number,
   and gives each consumer's reader `reset`, though nothing was lost. The two starts have the same bytes, so no box can do that for one alone.
-- **Test.** `ClientsAsWitnesses.ShowALossThatLiesFortyBlackoutsBack` and `AreJudgedByTheLatestPausesAndTheLongest`. `KnownBugWitnesses.*` show what is open.
+- **Test.** `ClientsAsWitnesses.ShowALossThatLiesFortyBlackoutsBack` and `AreJudgedByTheLatestPausesAndTheLongest`. `ClientsAsWitnesses.*` show what is open.

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "client/rest/stream_id.hpp"
+#include "cluster/map/branching.hpp"
 #include "gateway/dispatch/commands.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/text.hpp"
@@ -26,6 +27,23 @@ char* write_hex(char* at, std::uint64_t value, std::size_t digits) {
 const char* read_hex(const char* at, auto& value, std::size_t digits) {
     std::from_chars(at, at + digits, value, 16);
     return at + digits;
+}
+
+char* write_provenance(char* at, const Provenance& provenance) {
+    at = write_hex(at, provenance.branch, stream_id::branch_digits);
+    at = write_hex(at, provenance.parent, stream_id::branch_digits);
+    const auto milliseconds = provenance.shared_until.time_since_epoch() / std::chrono::milliseconds(1);
+    return write_hex(at, static_cast<std::uint64_t>(milliseconds), stream_id::time_digits);
+}
+
+Provenance read_provenance(const char* at) {
+    Provenance provenance;
+    std::uint64_t milliseconds = 0;
+    at = read_hex(at, provenance.branch, stream_id::branch_digits);
+    at = read_hex(at, provenance.parent, stream_id::branch_digits);
+    read_hex(at, milliseconds, stream_id::time_digits);
+    provenance.shared_until = WallTime(std::chrono::milliseconds(milliseconds));
+    return provenance;
 }
 
 Refusal silent_shard() {
@@ -97,18 +115,23 @@ void acknowledge_part(Calls& calls, const request::AcknowledgePart& request, OnC
 class HistoryFindings {
 public:
     void take(const Map& map, ShardId shard, const answer::Any& answer) {
-        const auto* const noted = std::get_if<answer::FollowedWithNotes>(&answer);
-        const auto* const found = followed_in(answer);
-        shared_pasts_[shard] = noted != nullptr ? noted->shared_past : SharedPast{};
-        if (shard != 0 || found == nullptr) return;
-        const answer::Backlog& page = found->page;
-        of_shard_0_ = {page.latest / stamps_per_restore,
-                       issuer_of(map, found->birth),
-                       found->restored_birth,
-                       page.restored_from,
-                       page.latest,
-                       noted != nullptr ? noted->restored_recoveries : std::nullopt,
+        const std::optional<answer::FollowedOnBranch> found = followed_in(answer);
+        if (!found) return;
+        const answer::Followed& followed = found->noted.followed;
+        by_shard_[shard] = {found->noted.shared_past, found->branch, found->branches};
+        if (shard != 0) return;
+        of_shard_0_ = {followed.page.latest / stamps_per_restore,
+                       issuer_of(map, followed.birth),
+                       followed.restored_birth,
+                       followed.page.restored_from,
+                       followed.page.latest,
+                       found->noted.restored_recoveries,
                        accepted_losses_in(map)};
+    }
+
+    // Otherwise a change of branch is on its way, and the ends of the last one are not all known.
+    [[nodiscard]] bool are_all_in(BranchId branch) const {
+        return std::ranges::all_of(by_shard_, [&](const auto& each) { return each.second.branch == branch; });
     }
 
     // Empty if there is no such consumer.
@@ -117,16 +140,24 @@ public:
         if (!here) return here;
         // A part's stream may be ahead of shard 0. Its own shards refuse a position that they have not reached.
         if (part) here->reached = ~Stamp{0};
-        here->shared_past = {shared_pasts_.at(0).former_origin, ~Stamp{0}};
-        for (const auto& [shard, shared] : shared_pasts_) {
-            if (!part || part->overlaps(layout.range_of(shard))) here->shared_past.narrow_to(shared);
+        here->shared_past = {by_shard_.at(0).shared_past.former_origin, ~Stamp{0}};
+        for (const auto& [shard, said] : by_shard_) {
+            if (part && !part->overlaps(layout.range_of(shard)) && by_shard_.size() > 1) continue;
+            here->shared_past.narrow_to(said.shared_past);
+            here->ancestry.add(said.branches);
         }
         return here;
     }
 
 private:
+    struct Said {
+        SharedPast shared_past;
+        BranchId branch{};
+        LoggedBranches branches;
+    };
+
     std::optional<ConsumerHistory> of_shard_0_;
-    std::map<ShardId, SharedPast> shared_pasts_;
+    std::map<ShardId, Said> by_shard_;
 };
 
 }  // namespace
@@ -165,10 +196,11 @@ void append_id(std::string_view consumer, Bookmark bookmark, Buffer& out) {
     if (const std::optional<Issuer>& issuer = bookmark.issuer) {
         at = write_hex(at, issuer->cluster, stream_id::cluster_digits);
         at = write_hex(at, issuer->birth, stream_id::birth_digits);
-        at = write_hex(at, issuer->recoveries, stream_id::recoveries_digits);
+        at = bookmark.provenance ? write_provenance(at, *bookmark.provenance)
+                                 : write_hex(at, issuer->recoveries, stream_id::recoveries_digits);
     }
-    write_hex(at, hash64(ByteView(start, at), hash64(consumer)), stream_id::checksum_digits);
-    out.grow(bookmark.issuer ? stream_id::all_digits : stream_id::digits_without_issuer);
+    at = write_hex(at, hash64(ByteView(start, at), hash64(consumer)), stream_id::checksum_digits);
+    out.grow(static_cast<std::size_t>(at - start));
 }
 
 std::optional<Bookmark> bookmark_of(std::string_view consumer, std::string_view id) {
@@ -178,11 +210,15 @@ std::optional<Bookmark> bookmark_of(std::string_view consumer, std::string_view 
         const char* at = read_hex(id.data(), bookmark.position.stamp, stream_id::stamp_digits);
         at = read_hex(at, bookmark.position.point, stream_id::point_digits);
         at = read_hex(at, bookmark.restores, stream_id::restores_digits);
-        if (id.size() == stream_id::all_digits) {
+        if (id.size() == stream_id::all_digits || id.size() == stream_id::digits_of_0_6) {
             Issuer& issuer = bookmark.issuer.emplace();
             at = read_hex(at, issuer.cluster, stream_id::cluster_digits);
             at = read_hex(at, issuer.birth, stream_id::birth_digits);
-            read_hex(at, issuer.recoveries, stream_id::recoveries_digits);
+            if (id.size() == stream_id::all_digits) {
+                bookmark.provenance = read_provenance(at);
+            } else {
+                read_hex(at, issuer.recoveries, stream_id::recoveries_digits);
+            }
         }
     }
     Buffer expected;
@@ -241,11 +277,20 @@ void acknowledge(Services& services, const Token& token, std::string_view consum
     };
     if (!through.issuer) return ask_all();
     const Issuer issuer = *through.issuer;
-    const bool needs_all = issuer.cluster == static_cast<std::uint32_t>(services.map().since_10().former_origin);
+    const Map& map = services.map();
+    const BranchId branch = map.since_11().branches.empty() ? BranchId{} : present_branch(map).id;
+    const bool is_of_an_earlier_history =
+        through.provenance ? through.provenance->branch != short_name_of(branch)
+                           : issuer.cluster == static_cast<std::uint32_t>(map.since_10().former_origin);
+    std::vector<ShardId> judges =
+        is_of_an_earlier_history ? owners_of(calls, part.value_or(all_points)) : std::vector<ShardId>();
+    if (judges.empty() || judges.front() != 0) judges.insert(judges.begin(), 0);
     const auto findings = std::make_shared<HistoryFindings>();
     const auto judge = [=, &calls, done = std::move(done)](const std::vector<ShardId>& silent) {
         // If shard 0 splits meanwhile, its child is asked too.
-        if (needs_all ? !silent.empty() : std::ranges::count(silent, 0) != 0) return done(silent_shard());
+        if (is_of_an_earlier_history ? !silent.empty() : std::ranges::count(silent, 0) != 0)
+            return done(silent_shard());
+        if (through.provenance && !findings->are_all_in(branch)) return done(silent_shard());
         const std::optional<ConsumerHistory> here = findings->for_part(calls.layout(), part);
         if (!here) return done(no_such_consumer());
         if (standing_of(through, *here).is_position_good) return ask_all();
@@ -255,8 +300,7 @@ void acknowledge(Services& services, const Token& token, std::string_view consum
         done(Refusal("that id is not part of this cluster's history", Status::conflict));
     };
     ask_shards(
-        calls, needs_all ? every_shard(calls) : std::vector<ShardId>{0},
-        request::FollowBacklog{{consumer, token.prefix}},
+        calls, judges, request::FollowBacklog{{consumer, token.prefix}},
         [&services, findings](ShardId shard, const answer::Any& answer) {
             findings->take(services.map(), shard, answer);
         },

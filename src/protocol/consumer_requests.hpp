@@ -9,16 +9,10 @@
 #include "base/ids.hpp"
 #include "base/layout.hpp"
 #include "base/wire.hpp"
+#include "protocol/branches.hpp"
 #include "protocol/eras.hpp"
 
 namespace tandem {
-
-// Roughly the microsecond at which a record was kept. It rises with each record of a shard, and on into its children.
-using Stamp = std::uint64_t;
-
-// Above the time, a stamp counts the restores behind it. So a restored cluster's records follow every record of the
-// one that was backed up, even if that runs on.
-inline constexpr Stamp stamps_per_restore = Stamp{1} << 53U;
 
 // A place in a consumer's stream, which has the records of all shards in this order. It names no shard, so it stays
 // good however they are split or restored.
@@ -36,17 +30,19 @@ struct KeptRecord {
     RecordNumber number = 0;
     ByteView message;
     IdOffset id_offset = 0;
+    bool is_perhaps_repeated = false;  // A reader may have had it already, under other ids.
 
     [[nodiscard]] StreamPosition position() const { return {static_cast<Stamp>(stamp), point_of(process)}; }
 };
 
 // A record with no offset is encoded as it was before there were any. Otherwise a zero, which is no record's number,
-// and the offset come before the number.
+// and the offset come before the number. One more zero comes first if it is perhaps repeated, which needs an offset.
 template <class Sink>
 void spell(Sink& sink, const KeptRecord& record) {
     sink.fixed(record.stamp);
     wire::spell(sink, record.process);
     if (record.id_offset != 0) {
+        if (record.is_perhaps_repeated) sink.varint(0);
         sink.varint(0);
         sink.varint(record.id_offset);
     }
@@ -61,6 +57,8 @@ inline void wire::Reader::read(KeptRecord& value) {
     read(value.number);
     if (value.number == 0) {
         read(value.id_offset);
+        value.is_perhaps_repeated = value.id_offset == 0;
+        if (value.is_perhaps_repeated) read(value.id_offset);
         read(value.number);
     }
     read(value.message);
@@ -88,8 +86,8 @@ struct AcknowledgedParts {
     friend bool operator==(const AcknowledgedParts&, const AcknowledgedParts&) = default;
 };
 
-// How far a shard had answered readers before a recovery made its cluster a new one. The former cluster may have served
-// on, so its later ids say nothing of this one's records.
+// Only for the ids of 0.6. How far a shard had answered readers before a recovery made its cluster a new one. The
+// former cluster may have served on, so its later ids say nothing of this one's records.
 struct SharedPast {
     std::uint64_t former_origin = 0;
     Stamp through = 0;  // Without its count of restores.
@@ -189,6 +187,13 @@ struct FollowedWithNotes {
     StreamPosition furthest;
     std::optional<std::uint16_t> restored_recoveries;  // As in item::Recoveries.
     SharedPast shared_past;
+};
+
+// In place of both, once the shard has logged a branch.
+struct FollowedOnBranch {
+    FollowedWithNotes noted;
+    BranchId branch{};
+    LoggedBranches branches;  // Only for a question whose `latest` is zero.
 };
 
 struct Backlogs {

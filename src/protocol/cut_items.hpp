@@ -135,9 +135,14 @@ struct Waiting {
 // In the backup of a shard that is settling, or will be on its release (runtime/cut/hold.hpp).
 struct Unsettled {};
 
+// In the backup of a shard that has logged a branch.
+struct Branches {
+    LoggedBranches branches;
+};
+
 using Any = std::variant<Head, Tables, Letter, Key, Process, State, Fields, Mail, Consumer, Backlog, SharedTable, Clock,
                          ConsumerBirth, Acknowledged, EventHadRun, Positions, AcknowledgedParts, CallKeyBasis,
-                         LeastProtocol, IdsAbove, ClockSteps, Recoveries, Waiting, Unsettled>;
+                         LeastProtocol, IdsAbove, ClockSteps, Recoveries, Waiting, Unsettled, Branches>;
 
 }  // namespace item
 

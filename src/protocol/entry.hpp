@@ -10,6 +10,7 @@
 #include "base/layout.hpp"
 #include "base/version.hpp"
 #include "base/wire.hpp"
+#include "protocol/branches.hpp"
 
 namespace tandem {
 
@@ -127,7 +128,8 @@ struct Outage {
     bool lasts = false;
 };
 
-// Follows the first Begin after a recovery, or a start from copies, that may have lost a part of this shard's log.
+// Follows the first Begin after a recovery that may have lost a part of this shard's log, and under protocol 10 also
+// after a start from copies.
 struct Forked {};
 
 // A NewSplits or Split that makes `child` out of this shard,
@@ -163,15 +165,30 @@ struct ClockStep {
     Duration by{};
 };
 
-// Follows each Begin in a cluster that a recovery without a majority has made.
+// Under protocol 10, follows each Begin in a cluster that a recovery without a majority has made.
 struct Parted {
     std::uint64_t former_origin = 0;
     std::optional<WallTime> first_in_doubt;  // The time of the first entry that is not known to have been committed.
 };
 
+// The rest are from `since::branches` on. This follows each Begin, and each change of the map's list.
+struct Branches {
+    std::vector<Branch> branches;
+};
+
+// So that a recovery knows which records are beyond doubt. It goes with other events, a few times a second.
+struct CommittedBefore {
+    WallTime time;
+};
+
+// Later plain ids exceed this. With zero they jump to the clock, as they must after a start from copies.
+struct IdsAbove {
+    std::uint64_t plain_id = 0;
+};
+
 using Any = std::variant<Unused<0>, Message, Request, Unused<3>, Confirmed, Park, Note, Unused<7>, Begin, Tick,
                          Divergence, Split, UseProtocol, NewSplits, Outage, Unused<15>, Forked, SplitInPlace, Inherit,
-                         Release, OfferSalt, FullDisks, ClockStep, Parted>;
+                         Release, OfferSalt, FullDisks, ClockStep, Parted, Branches, CommittedBefore, IdsAbove>;
 
 }  // namespace event
 

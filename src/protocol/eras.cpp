@@ -10,9 +10,13 @@ constexpr Era one_restore = Era{1} << 43U;
 
 }  // namespace
 
+Era era_like(Era other, WallTime time) {
+    const auto milliseconds = static_cast<Era>(time.time_since_epoch() / std::chrono::milliseconds(1));
+    return other - other % one_restore + milliseconds % one_restore;
+}
+
 Era era_after(Era previous, WallTime now) {
-    const auto time = static_cast<Era>(now.time_since_epoch() / std::chrono::milliseconds(1));
-    return std::max(previous + 1, previous - previous % one_restore + time % one_restore);
+    return std::max(previous + 1, era_like(previous, now));
 }
 
 Era era_after_restore(Era backed_up, WallTime now) {

@@ -24,6 +24,8 @@ struct EraStart {
     RecordNumber first = 0;
 };
 
+// The era that would begin at that time, with as many restores as `other` has.
+Era era_like(Era other, WallTime time);
 // For a term that begins now.
 Era era_after(Era previous, WallTime now);
 // Above every era of the cluster that was backed up, even if that one runs on.

@@ -1,5 +1,5 @@
-// The stretches of time in which a shard's log has no entry, and its primary changed. The request and the answer belong
-// to the families in requests.hpp.
+// The stretches of time in which a shard's log has no entry, and its primary changed. Under protocol 10 they stand in
+// for branches (branches.hpp), and this file goes with that protocol.
 #pragma once
 
 #include <algorithm>
@@ -29,13 +29,6 @@ inline void note_pause(std::vector<LogPause>& pauses, LogPause pause) {
             std::ranges::min_element(pauses.begin(), pauses.begin() + longest_kept + 1, {}, &LogPause::length));
     pauses.push_back(pause);
 }
-
-namespace request {
-
-// For every shard. Answered by Pauses.
-struct ListPauses {};
-
-}  // namespace request
 
 namespace answer {
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/wire.hpp"
+#include "protocol/branches.hpp"
 #include "protocol/input_notes.hpp"
 
 namespace tandem {
@@ -35,6 +36,7 @@ struct RaiseOwnPosition {
     RaisePosition raise;
     std::uint64_t reach = 0;  // Of the token's prefix, even if it raises a position of its own.
     OwnerId owner{};
+    BranchId timeline{};  // In which the producer read its position. In any other, the position does not rise.
 };
 
 // For every shard. Answered by ProducersPosition.

@@ -251,9 +251,9 @@ using Any =
                  WhichModules, ReadPart, ReleaseReplies, FindNumbers, ListProducers, Check, Prepare, OpenCut,
                  AdvanceCut, ReadCut, Restore, RestorePart, PutConsumer, ReadBacklog, Acknowledge, DeleteConsumer,
                  ListConsumers, FindReply, ReadLog, ReadTable, SetTable, Erase, Fenced, NextTable, AdoptTable,
-                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListPauses, Guarded, RunAgain, DryCheck,
-                 KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition, FollowPart,
-                 AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit,
+                 FollowBacklog, Revive, ListTables, KeepTables, RepeatErasures, ListBranches, Guarded, RunAgain,
+                 DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition,
+                 FollowPart, AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit,
                  RepeatEarlierErasures, ReadRemains, RaiseOwnPosition, FindLogEnd, EraseInRestore, Cancel, ListWaiting,
                  FinishCommandOfAll, ReleaseOwnReplies>;
 
@@ -483,7 +483,7 @@ using Any = std::variant<Saved, Duplicate, Gap, Refused, Busy, NotFound, Done, S
                          CutPage, Restoring, Held, Backlog, Backlogs, Log, Table, Erased, Fence, NamedTable, Followed,
                          TableList, Pauses, MayBeRepeat, Uncompared, Expired, Switched, Unfinished, CallsTaken,
                          CallsWait, CallTotals, ProducersPosition, ResumeTally, FollowedWithNotes, NeedsPurge, Remains,
-                         ErasedEarlier, Unvouched, Settling, ErasedInRestore, Waiting>;
+                         ErasedEarlier, Unvouched, Settling, ErasedInRestore, Waiting, Branches, FollowedOnBranch>;
 
 }  // namespace answer
 }  // namespace tandem

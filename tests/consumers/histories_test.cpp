@@ -68,7 +68,7 @@ TEST(ReturningReaders, WithPlainIdsAreToldOfEachRestoreOfOneBackup) {
 }
 
 // The whole cluster's folder is swapped, so that no box sees its own folder move.
-TEST(KnownBugTwins, SkipNoRecordForAnIdOfTheFoldersThatTheyWereCopiedFrom) {
+TEST(Twins, SkipNoRecordForAnIdOfTheFoldersThatTheyWereCopiedFrom) {
     namespace fs = std::filesystem;
     TestCluster cluster({.module = TALKERS, .boxes = 3});
     const TempFolder aside;
@@ -92,6 +92,49 @@ TEST(KnownBugTwins, SkipNoRecordForAnIdOfTheFoldersThatTheyWereCopiedFrom) {
     swap_twins();
     have_all_say(cluster, 1, {});
     EXPECT_THAT(historian.read(cluster, 2), ElementsAre("reset", "1"));
+}
+
+TEST(ReturningReaders, AreNotResetByAChangeOfModeInABlackout) {
+    TestCluster cluster({.module = TALKERS, .boxes = 3});
+    cluster.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});
+    std::array readers{ReturningReader{"/v1/consumers/all/output?"},
+                       ReturningReader{"/v1/processes/talker/0/output?after=0&"}};
+    have_all_say(cluster, 1, {.lines = 2});
+    for (ReturningReader& reader : readers) reader.read(cluster, 1);
+    cluster.stop_all();
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(cluster.folder().path())) {
+        if (entry.is_directory()) std::filesystem::permissions(entry, std::filesystem::perms::owner_all);
+    }
+    cluster.start_all();
+    have_all_say(cluster, 1, {});
+    for (ReturningReader& reader : readers) EXPECT_THAT(reader.read(cluster, 2), ElementsAre("2", "3"));
+
+    constexpr std::uint64_t above = 8'000'000'000'000'000;
+    ASSERT_THAT(cluster.tandem({"branch", "--ids-above", std::to_string(above)}), prints("Plain ids now exceed"));
+    have_all_say(cluster, 1, {});
+    EXPECT_THAT(readers[1].read(cluster, 1), ElementsAre("4"));
+    EXPECT_GT(std::stoull(readers[1].id), above);
+}
+
+TEST(ReturningReaders, KeepTheirPlaceInARestoreThoughABlackoutFollowedTheBackup) {
+    const TempFolder folder;
+    ReturningReader historian{"/v1/consumers/all/output?"};
+    {
+        TestCluster old({.module = TALKERS, .boxes = 3});
+        old.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});
+        have_all_say(old, 1, {.lines = 2});
+        ASSERT_THAT(old.tandem({"backup", "--to", folder.path()}), prints("Backed up"));
+        old.stop_all();
+        old.start_all();
+        have_all_say(old, 1, {});
+        ASSERT_THAT(historian.read(old, 3), ElementsAre("1", "2", "3"));
+    }
+    TestCluster fresh({.module = TALKERS, .boxes = 3, .shards = 1});
+    ASSERT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("nothing runs"));
+    ASSERT_THAT(fresh.tandem({"release"}), prints("Released"));
+    have_all_say(fresh, 1, {});
+    fresh.client().ask(acknowledgement("all", historian.id));
+    EXPECT_THAT(historian.read(fresh, 2), ElementsAre("reset", "3"));
 }
 
 TEST(ReturningReaders, OfTheClientAreToldOfWhatWasAcknowledgedMeanwhile) {

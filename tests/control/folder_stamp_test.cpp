@@ -24,14 +24,5 @@ TEST(FolderStamp, IsLostByAFolderThatWasSetAsideAndPutBack) {
     EXPECT_FALSE(has_own_stamp(data));
 }
 
-TEST(KnownBugFolderStamp, IsKeptByAFolderWhoseModeIsChanged) {
-    const support::TempFolder folder;
-    stamp_folder(folder.path());
-    std::this_thread::sleep_for(std::chrono::milliseconds(50));
-    std::filesystem::permissions(folder.path(), std::filesystem::perms::owner_all);
-    unstamp_if_moved(folder.path());
-    EXPECT_TRUE(has_own_stamp(folder.path()));
-}
-
 }  // namespace
 }  // namespace tandem

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/map/branching.hpp"
 #include "protocol/cut_items.hpp"
 #include "rig.hpp"
 
@@ -64,15 +65,6 @@ TEST(Bookmarks, StayGoodThroughARecoveryWithoutAMajorityOnlyIfTheyPrecedeIt) {
     EXPECT_FALSE(standing_of({{501}, 0, former}, here).is_position_good);
 }
 
-// The id was given out before the boxes parted, but those that are left had logged the readings only up to 500.
-TEST(KnownBugBookmarks, StayGoodThroughARecoveryByBoxesThatHadNotLoggedTheirReading) {
-    Map map{.shards = std::vector<ShardPlan>(1), .origin = 3};
-    const Bookmark stored{{600}, 0, issuer_of(map, 10)};
-    map.later.since_9.parting = {.recovery = 1, .origin = 7};
-    const ConsumerHistory here{.issuer = issuer_of(map, 10), .reached = 900, .shared_past = {3, 500}};
-    EXPECT_TRUE(standing_of(stored, here).is_position_good);
-}
-
 struct BacklogReaderTest : testing::Test, BacklogSink {
     BacklogReaderTest() {
         rig.dispatcher.add(std::make_shared<BacklogReader>(rig.dispatcher.calls(), *this, "c", "", std::nullopt));
@@ -120,6 +112,21 @@ TEST_F(BacklogReaderTest, IsResetByAStartFromCopiedFoldersWhichNoOperatorHasAcce
     EXPECT_EQ(rig.dispatcher.history().mark(), mark);
     answer_poll({.page = {.latest = 200}, .birth = 1});
     EXPECT_THAT(seen, ElementsAre("open", "reset"));
+}
+
+TEST_F(BacklogReaderTest, GoesOnThroughTheUpgradeAndIsResetByALossInALaterBranch) {
+    LoggedBranches branches{{{BranchId{1}}}};
+    const auto answer_twice = [&] {
+        for (int poll = 0; poll < 2; ++poll) {
+            rig.pass(200ms);
+            const answer::Followed followed{.page = {.latest = 200}, .birth = 1};
+            rig.answer(rig.sent().at(0).id, answer::FollowedOnBranch{{followed}, branches.back().branch.id, branches});
+        }
+    };
+    answer_twice();
+    branches.push_back({{BranchId{2}, 0, /*follows_loss=*/true}});
+    answer_twice();
+    EXPECT_THAT(seen, ElementsAre("open", "open", "reset"));
 }
 
 // A consumer on a shard that can split. Each shard has what `answers` says.

@@ -188,6 +188,8 @@ Seeds new_event_seeds() {
     Seeds seeds = event_seeds();
     const auto alone = [](const auto& event) { return wire::encode(frames_of<event::Any>(event)); };
     seeds.push_back(seeds[0] + alone(event::SplitInPlace{rig::shard_count, 0, {{0, 1000}}}) + alone(event::Release{}));
+    seeds.push_back(seeds[1] + alone(event::Branches{{{BranchId{1}}, {BranchId{2}, 1, true}}}) +
+                    alone(event::CommittedBefore{}) + alone(event::IdsAbove{7}));
     seeds.push_back(seeds[1] + alone(event::Outage{true}) + begin + alone(event::Forked{}) +
                     wire::encode(preface_mark + wire::encode(Preface{1, wire::encode(TranscriptPiece{1})})));
     return seeds;

@@ -61,7 +61,7 @@ TEST_F(GivenUp, ACommandThatNamesAVersionDoesNothingAfterALaterOne) {
     const rest::Request box{"POST", "/v1/boxes",
                             fmt::format(R"({{"name":"b3","address":"127.0.0.1","port":{}}})", cluster.port_for(3))};
     const rest::Request kill{"DELETE", "/v1/processes/tally/a"};
-    const rest::Request raise{"PUT", "/v1/producers/p/position", R"({"from":0,"to":500})"};
+    const rest::Request raise = cluster.raising("p", 0, 500);
     const std::vector<std::pair<rest::Request, rest::Request>> late_and_later{
         {{"DELETE", "/v1/consumers/c"}, consumer},
         {consumer, {"DELETE", "/v1/consumers/c"}},
@@ -140,7 +140,7 @@ TEST_F(GivenUp, AKeyedSkipOfAllGetsItsFirstAnswerAfterARestoreIntoOtherShards) {
 
 TEST_F(GivenUp, ARaiseOfAPositionDoesNotKeepOutASkipOfAll) {
     const rest::Request held = with_version({"POST", "/v1/resume", R"({"skip":true})"});
-    EXPECT_EQ(insist({"PUT", "/v1/producers/p/position", R"({"from":0,"to":500})"}).status, 200);
+    EXPECT_EQ(insist(cluster.raising("p", 0, 500)).status, 200);
     EXPECT_EQ(insist(held).status, 200);
 }
 

@@ -90,6 +90,7 @@ const std::vector<Row> rows{
     {"POST /v1/boxes/*/drain", ""},
     {"POST /v1/split", ""},
     {"PUT /v1/spares", ""},
+    {"POST /v1/branch", ""},
     {"POST /v1/upgrade", ""},
     {"DELETE /v1/boxes/*", ""},
     {"POST /v1/recover", ""},
@@ -131,7 +132,7 @@ protected:
         for (const auto& [letter, limits] : kinds) tokens[letter] = issue(std::string(1, letter), limits);
         tokens[session] = insist({"POST", "/v1/session?bearer=true"}).json().at("token").as_string();
         EXPECT_TRUE(as_victim("PUT", "/v1/consumers/victim", R"({"prefix":"tally/victim"})").ok());
-        EXPECT_TRUE(as_victim("PUT", position, R"({"from":0,"to":5})").ok());
+        EXPECT_TRUE(insist(cluster.raising("victim", 0, 5, showing(victim))).ok());
         EXPECT_TRUE(as_victim("PUT", "/v1/producers/victim/refusals").ok());
         EXPECT_TRUE(victim_adds(1).ok());
         victims_session = as_victim("POST", "/v1/session?bearer=true").json();
@@ -169,8 +170,9 @@ protected:
         boost::replace_all(target, "VICTIMS", std::string_view(victims_session.at("session").as_string()));
         const std::string_view body = method == "GET" ? "" : row.body;
         return fmt::format(
-            "{} {} HTTP/1.0\r\nAuthorization: Bearer {}\r\nIdempotency-Key: {}\r\nContent-Length: {}\r\n\r\n{}", method,
-            target, tokens[kind], kind, body.size(), body);
+            "{} {} HTTP/1.0\r\nAuthorization: Bearer {}\r\nIdempotency-Key: {}\r\nTandem-Timeline: {}\r\n"
+            "Content-Length: {}\r\n\r\n{}",
+            method, target, tokens[kind], kind, timeline, body.size(), body);
     }
 
     void check(const Row& row, char kind) {
@@ -212,6 +214,7 @@ protected:
     }
 
     const std::string position = "/v1/producers/victim/position";
+    const std::string timeline = cluster.raising("victim", 0, 0).headers.at("Tandem-Timeline");
     const std::string victim = issue("victim", R"("role":"send")");
     boost::json::value victims_session;
     std::map<char, std::string> tokens;
@@ -283,8 +286,8 @@ TEST_F(Rights, ATokenThatNamesItsMessagesGoesOnFromTheSharedPositionWithItsOwn) 
     };
     EXPECT_EQ(insist({"GET", position, "", narrow}).json().at("position"), 5);
     EXPECT_THAT(send_at(5), HasSubstr("saved"));
-    EXPECT_EQ(insist({"PUT", position, R"({"from":6,"to":900})", narrow}).status, 409);
-    EXPECT_EQ(insist({"PUT", position, R"({"from":5,"to":900})", narrow}).json().at("position"), 900);
+    EXPECT_EQ(insist(cluster.raising("victim", 6, 900, narrow)).status, 409);
+    EXPECT_EQ(insist(cluster.raising("victim", 5, 900, narrow)).json().at("position"), 900);
     EXPECT_THAT(send_at(901), HasSubstr("gap"));
     EXPECT_THAT(send_at(900), HasSubstr("saved"));
     EXPECT_EQ(insist({"GET", position, "", showing(issue("anew", kinds.at('m')))}).json().at("position"), 900);
@@ -294,14 +297,14 @@ TEST_F(Rights, OneOfTwoTokensThatRaceForAPositionOwnsIt) {
     const std::array rivals{issue("one", R"("role":"send")"), issue("other", R"("role":"send")")};
     for (int round = 0; round < 60; ++round) {
         const std::string target = fmt::format("/v1/producers/race-{}/position", round);
-        const auto raise_by = [&](BoxId rival) {
-            return rest::Request{"PUT", target, R"({"from":0,"to":5})", showing(rivals.at(rival))};
-        };
+        const std::string producer = fmt::format("race-{}", round);
+        const std::array raises{cluster.raising(producer, 0, 5, showing(rivals[0])),
+                                cluster.raising(producer, 0, 5, showing(rivals[1]))};
         ASSERT_TRUE(insist({"GET", target, "", showing(rivals[0])}).ok());
-        auto racing = std::async(std::launch::async, [&] { return cluster.call(1, raise_by(1)); });
-        std::ignore = cluster.call(0, raise_by(0));
+        auto racing = std::async(std::launch::async, [&] { return cluster.call(1, raises[1]); });
+        std::ignore = cluster.call(0, raises[0]);
         racing.get();
-        const std::array statuses{insist(raise_by(0)).status, insist(raise_by(1)).status};
+        const std::array statuses{insist(raises[0]).status, insist(raises[1]).status};
         ASSERT_THAT(statuses, testing::UnorderedElementsAre(200, 403)) << round;
     }
 }
@@ -310,10 +313,10 @@ TEST_F(Rights, ATokenWithOtherMessagesDoesNotTakeAPositionsProducerForNew) {
     const std::string target = "/v1/producers/bridge/position";
     const Headers wider = showing(issue("wider", R"("role":"send","messages":["Say","Add"],"as":"m")"));
     EXPECT_EQ(insist({"GET", target, "", wider}).json().at("position"), 0);
-    ASSERT_TRUE(insist({"PUT", target, R"({"from":0,"to":7})", showing(tokens['m'])}).ok());
+    ASSERT_TRUE(insist(cluster.raising("bridge", 0, 7, showing(tokens['m']))).ok());
     EXPECT_THAT(insist({"GET", target, "", wider}), IsProblem(409, "other messages"));
     EXPECT_THAT(as_victim("GET", target), IsProblem(409, "other messages"));
-    ASSERT_TRUE(insist({"PUT", target, R"({"from":0,"to":7})", wider}).ok());
+    ASSERT_TRUE(insist(cluster.raising("bridge", 0, 7, wider)).ok());
     EXPECT_EQ(insist({"GET", target, "", wider}).json().at("position"), 7);
 }
 

@@ -74,16 +74,15 @@ TEST_F(PlantCluster, TakesAnInputThatSkipsNumbersOnlyIfItHasMissedNone) {
             seq, after, position);
         return std::string(cluster.client().ask({"POST", "/v1/inputs", line}).at("status").as_string());
     };
-    const auto raise = [&](int from, int to) {
-        return cluster.client()
-            .call({"PUT", "/v1/producers/log/position", fmt::format(R"({{"from":{},"to":{}}})", from, to)})
-            .status;
+    const auto raise = [&](std::uint64_t from, std::uint64_t to) {
+        return cluster.client().call(cluster.raising("log", from, to)).status;
     };
     EXPECT_EQ(send(9, 5, 0), "gap");
     EXPECT_EQ(send(5, 0, 0), "saved");
     EXPECT_EQ(send(9, 5, 0), "saved");
     EXPECT_EQ(send(5, 0, 0), "duplicate");
     EXPECT_EQ(send(20, 0, 12), "gap");
+    EXPECT_EQ(cluster.client().call({"PUT", "/v1/producers/log/position", R"({"from":0,"to":12})"}).status, 428U);
     EXPECT_EQ(raise(3, 12), 409U);
     EXPECT_EQ(raise(0, 12), 200U);
     EXPECT_EQ(raise(0, 4), 200U);
@@ -91,7 +90,7 @@ TEST_F(PlantCluster, TakesAnInputThatSkipsNumbersOnlyIfItHasMissedNone) {
     EXPECT_EQ(cluster.state("home/a").at("readings"), 3);
 
     const std::string other = token({"other", "--role", "send", "--prefix", "home/b"});
-    EXPECT_EQ(as(other, {"PUT", "/v1/producers/log/position", R"({"from":0,"to":99})"}).status, 200U);
+    EXPECT_EQ(as(other, cluster.raising("log", 0, 99)).status, 200U);
     ASSERT_EQ(cluster.tandem({"split", "--to", "6"}).status, 0);
     EXPECT_EQ(cluster.client().get("/v1/producers/log/position").at("position"), 12);
     cluster.client().ask({"DELETE", "/v1/producers/log"});

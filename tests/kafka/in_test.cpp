@@ -63,8 +63,8 @@ TEST(KafkaIn, StopsIfTheTopicDoesNotFitThePositionOrTheModule) {
 
     kafka.write("readings", std::vector(15, reading("a", 1)));
     kafka.expire("readings", 6);
-    cluster.client().ask({"PUT", "/v1/producers/ahead:0/position", R"({"from":0,"to":100})"});
-    cluster.client().ask({"PUT", "/v1/producers/behind:0/position", R"({"from":0,"to":1})"});
+    cluster.client().ask(cluster.raising("ahead:0", 0, 100));
+    cluster.client().ask(cluster.raising("behind:0", 0, 1));
     const auto ahead = bridge_readings(cluster, kafka, {"--name", "ahead"});
     EXPECT_THAT(bridge_readings(cluster, kafka, {"--name", "behind"})->finish().err,
                 HasSubstr("no longer has the offsets 1 to"));

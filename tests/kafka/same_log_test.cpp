@@ -123,7 +123,7 @@ TEST_F(KafkaLostTail, StopsTheNextBridgeUntilItIsToldWhereToGoOn) {
     for (const std::string kind : {"", ":seen", ":passed"})
         cluster.client().ask({"DELETE", "/v1/producers/meters:0" + kind});
     ASSERT_EQ(position_of(cluster, "meters:0"), 0U);
-    cluster.client().ask({"PUT", "/v1/producers/meters:0/position", R"({"from":0,"to":3})"});
+    cluster.client().ask(cluster.raising("meters:0", 0, 3));
     bridge = start();
     EXPECT_TRUE(has_applied(9));
 }

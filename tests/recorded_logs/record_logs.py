@@ -137,11 +137,15 @@ def wager(cluster: Cluster) -> None:
 
 def send_by_position(cluster: Cluster, first: int) -> None:
     """As the bridge from Kafka does, with a gap, a repeat and a refusal."""
-    cluster.call("GET", "producers/topic/position")  # After a restore, it cannot be raised until it has been read.
+    with cluster.open("GET", "producers/topic/position", None, {}) as read:
+        timeline = {"Tandem-Timeline": read.getheader("Tandem-Timeline", "")}
     for seq, after, kind in [(3, 0, "Echo"), (9, 7, "Echo"), (5, 3, "Echo"), (3, 0, "Echo"), (8, 5, "Nonsense")]:
         cluster.call("POST", "inputs", {"to": "player/9", "type": kind, "body": {}, "producer": "topic",
                                         "seq": first + seq, "after": after and first + after, "position": first})
-    cluster.call("PUT", "producers/topic/position", {"from": first, "to": first + 10})
+    rise = json.dumps({"from": first, "to": first + 10})
+    with cluster.open("PUT", "producers/topic/position", rise, timeline) as put:
+        if put.status != 200:
+            raise RuntimeError(f"the position did not rise: {put.read()!r}")
 
 
 def fill_a_consumer(cluster: Cluster) -> None:

@@ -160,9 +160,9 @@ TEST_F(PartedTail, BeginsAfterWhatAStreamHadDeliveredIfARestartHasForgottenTheCo
 }
 
 // The others never had record 2. They served on, their reader passed its stamp, and then they lost their disks.
-using KnownBugRecoveredTail = ConsumerStreams;
+using RecoveredTail = ConsumerStreams;
 
-TEST_F(KnownBugRecoveredTail, ReachesAReaderThatWentOnWithoutIt) {
+TEST_F(RecoveredTail, ReachesAReaderThatWentOnWithoutIt) {
     rig.ask(0, request::PutConsumer{{"c"}});
     rig.run(a, {{emit, 1}});
     ASSERT_THAT(numbers(1), ElementsAre(1));

@@ -99,8 +99,8 @@ TEST_F(Outputs, AForkIsFoundHoweverManyFailoversFollowIt) {
 }
 
 // Only this copy had record 2. The others gave its number to another in an era of their own, and then lost their disks.
-struct KnownBugRecoveredOutput : Outputs {
-    KnownBugRecoveredOutput() {
+struct RecoveredOutput : Outputs {
+    RecoveredOutput() {
         for (int record = 0; record < 2; ++record) rig.run(a, {{emit, 1}});
         rig.pass(1s);
         era_of_others = era_after(0, rig.now);
@@ -113,11 +113,11 @@ struct KnownBugRecoveredOutput : Outputs {
     Era era_of_others = 0;
 };
 
-TEST_F(KnownBugRecoveredOutput, ResetsAReaderThatHadAnotherRecordOfThatPlainId) {
+TEST_F(RecoveredOutput, ResetsAReaderThatHadAnotherRecordOfThatPlainId) {
     EXPECT_LT(PlainIds(subscribe(0).eras).find(2, 3).number, 2);
 }
 
-TEST_F(KnownBugRecoveredOutput, ResetsAReaderWithErasToBeforeThatRecord) {
+TEST_F(RecoveredOutput, ResetsAReaderWithErasToBeforeThatRecord) {
     EXPECT_LT(find_fork(eras_in(subscribe(0).eras), 3, 3, era_of_others).value_or(3), 2);
 }
 

@@ -23,6 +23,7 @@ TEST(Positions, ARestoreKeepsTheLowestOfTheShardsThatItJoinsAndNoneIsLowest) {
     EXPECT_EQ(position_of(shard, only_last, 0), 0U);
 }
 
+// Until a shard has logged a branch. branches_test.cpp has the rule from then on.
 struct PositionsAfterALoss : rig::Story {
     std::uint64_t read() {
         return std::get<answer::ProducersPosition>(rig.ask(0, request::ReadPosition{producer})).through;
@@ -55,16 +56,6 @@ TEST_F(PositionsAfterALoss, AreDoubtedAfterAFoundingButNotAfterAFailover) {
     rig.shards[0].position.term = term_of(Epoch{100}, 0);
     rig.fail_over();
     EXPECT_EQ(raise(20, 30), 20U);
-}
-
-using KnownBugPositions = PositionsAfterALoss;
-
-// Without a timeline, these are also the requests of a producer that has read its position and sent its inputs again.
-TEST_F(KnownBugPositions, PassNoUndoneInputsThoughAnotherProgramHasReadThem) {
-    read();
-    rig.log(0, event::Forked{});  // It undoes the producer's first ten inputs.
-    read();                       // By a monitor.
-    EXPECT_EQ(raise(0, 10), 0U);
 }
 
 TEST(PartsOfConsumers, ANewDivisionStartsAtTheEarliestOfTheOldPartsThatItOverlaps) {

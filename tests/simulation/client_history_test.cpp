@@ -1,24 +1,9 @@
 // Clients as witnesses: one is turned away if the cluster has lost what it saw, and never otherwise.
-#include "base/box_ids.hpp"
+#include "simulation/marks.hpp"
 #include "simulation/nemesis.hpp"
-#include "simulation/story.hpp"
 
 namespace tandem::sim {
 namespace {
-
-using MarkVerdict = ClientHistory::Verdict;
-
-ClientHistory& client_history_at(Cluster& cluster, BoxId box) {
-    return cluster.host(box)->lane(0).gateway().dispatcher().history();
-}
-
-HistoryMark highest_mark(Cluster& cluster) {
-    HistoryMark mark = 0;
-    for (const BoxId box : box_ids(cluster.box_count())) {
-        if (cluster.host(box) != nullptr) mark = std::max(mark, client_history_at(cluster, box).mark());
-    }
-    return mark;
-}
 
 HistoryMark mark_after_an_input(Story& story) {
     Client& client = story.workload.client(0);
@@ -26,21 +11,6 @@ HistoryMark mark_after_an_input(Story& story) {
     story.workload.send(client, story.cell);
     EXPECT_TRUE(story.cluster.run_until([&] { return story.workload.acknowledged(client) > before; }));
     return highest_mark(story.cluster);
-}
-
-BoxId judging_box(const Cluster& cluster) {
-    return static_cast<BoxId>(std::ranges::find_if(cluster.map().boxes, &Box::serves) - cluster.map().boxes.begin());
-}
-
-MarkVerdict verdict_on(Cluster& cluster, HistoryMark mark) {
-    const BoxId box = judging_box(cluster);
-    ClientHistory& history = client_history_at(cluster, box);
-    if (history.judge(mark) != MarkVerdict::undecided) return history.judge(mark);
-    const auto has_ended = std::make_shared<bool>();
-    cluster.host(box)->lane(0).gateway().post_soon(
-        [=, &history] { history.inquire(mark, [=] { *has_ended = true; }); });
-    EXPECT_TRUE(cluster.run_until([&] { return *has_ended; }));
-    return history.judge(mark);
 }
 
 void restart_every_box(Story& story, const std::function<void(BoxId, Machine&)>& meanwhile) {
@@ -117,7 +87,7 @@ TEST(ClientsAsWitnesses, ShowThatEveryDiskHasGoneBackTogetherWithItsClock) {
     EXPECT_EQ(verdict_on(story.cluster, lost), MarkVerdict::is_lost);
 }
 
-TEST(KnownBugWitnesses, ShowALossOnceTheClocksThatWentBackHavePassedIt) {
+TEST(ClientsAsWitnesses, ShowALossOnceTheClocksThatWentBackHavePassedIt) {
     Story story(with_boxes(3));
     story.expect_loss();
     const HistoryMark lost = put_every_disk_back(story, -20s);
@@ -125,10 +95,14 @@ TEST(KnownBugWitnesses, ShowALossOnceTheClocksThatWentBackHavePassedIt) {
     EXPECT_EQ(verdict_on(story.cluster, lost), MarkVerdict::is_lost);
 }
 
-// The story's own checks find that an acknowledged input is gone.
-TEST(KnownBugWitnesses, AreNotNeededToSpareANewClientTheEarlierState) {
+// Those disks are the disks of a blackout, after which the cluster must serve.
+TEST(ClientsAsWitnesses, AreTheOnlyOnesWhoAreTurnedAway) {
     Story story(with_boxes(3));
-    put_every_disk_back(story, {});
+    story.expect_loss();
+    const HistoryMark lost = put_every_disk_back(story, {});
+    EXPECT_EQ(verdict_on(story.cluster, 0), MarkVerdict::stands);
+    EXPECT_EQ(verdict_on(story.cluster, highest_mark(story.cluster)), MarkVerdict::stands);
+    EXPECT_EQ(verdict_on(story.cluster, lost), MarkVerdict::is_lost);
 }
 
 TEST(ClientsAsWitnesses, AreNotMisledByClocksThatStepInABlackout) {
@@ -142,7 +116,7 @@ TEST(ClientsAsWitnesses, AreNotMisledByClocksThatStepInABlackout) {
     }
 }
 
-// A child inherits its parent's pauses, so none of its own entries may fall into those.
+// A child inherits its parent's branches, so none of its own entries may fall between those.
 TEST(ClientsAsWitnesses, AreNotMisledByAChildThatIsBornAfterTheClocksStepBack) {
     Options options = with_boxes(5);
     options.shards = 1;
@@ -156,7 +130,7 @@ TEST(ClientsAsWitnesses, AreNotMisledByAChildThatIsBornAfterTheClocksStepBack) {
     ASSERT_EQ(cluster.map().shard_count(), 8);
     std::set<HistoryMark> marks;
     for (const BoxId box : box_ids(5)) {
-        story.client_at(box).call(7 - box, request::ListPauses{}, [](const answer::Any&) {});
+        story.client_at(box).call(7 - box, request::ListBranches{}, [](const answer::Any&) {});
         cluster.run_for(100ms);
         marks.insert(client_history_at(cluster, box).mark());
     }
@@ -175,7 +149,7 @@ TEST(ClientsAsWitnesses, AreGivenNoTimeThatARecoveryHasLost) {
     cluster.run_for(1s);
     BoxId survivor = 0;
     while (survivor == away || cluster.map().shards[0].lists(survivor)) ++survivor;
-    story.client_at(survivor).call(0, request::ListPauses{}, [](const answer::Any&) {});
+    story.client_at(survivor).call(0, request::ListBranches{}, [](const answer::Any&) {});
     cluster.run_for(100ms);
     change::Recover recover;
     for (const Member& member : Members(cluster.map().shards[0].members())) {

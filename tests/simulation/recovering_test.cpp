@@ -155,7 +155,7 @@ TEST(Recovering, MakesPlainIdsJumpOnce) {
 }
 
 // The two clusters are the two sides of one cut. The operator recovers the first, and later returns to the second.
-TEST(KnownBugKeptMajority, GivesHigherPlainIdsThanTheClusterThatWasGivenUp) {
+TEST(KeptMajority, GivesHigherPlainIdsThanTheClusterThatWasGivenUpOnTheOperatorsWord) {
     Disaster given_up(11);
     Disaster kept(11);
     const Members members = given_up.cluster.map().shards[0].members();
@@ -163,7 +163,14 @@ TEST(KnownBugKeptMajority, GivesHigherPlainIdsThanTheClusterThatWasGivenUp) {
     kept.cluster.partition({kept.story.outsider()});
     kept.cluster.run_for(10s);
     kept.cluster.end_faults();
-    EXPECT_GT(next_plain_id(kept), next_plain_id(given_up));
+    kept.cluster.run_for(3s);
+    const PlainId taken = next_plain_id(given_up);
+    ASSERT_EQ(kept.cluster.change(change::KeepIdsAbove{taken}), std::nullopt);
+    kept.cluster.run_for(100ms);
+    const PlainId raised = next_plain_id(kept);
+    EXPECT_GT(raised, taken);
+    kept.cluster.power_off(kept.story.member(0));
+    EXPECT_EQ(next_plain_id(kept), raised);
 }
 
 // No survivor's disk is harmed.

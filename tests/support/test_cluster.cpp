@@ -83,6 +83,14 @@ json::value TestCluster::send(std::string_view process, std::string_view message
                         {{"Idempotency-Key", fmt::format("test-{}", ++inputs_sent_)}}});
 }
 
+rest::Request TestCluster::raising(std::string_view producer, std::uint64_t from, std::uint64_t to,
+                                   std::map<std::string, std::string> headers) {
+    headers["Tandem-Timeline"] =
+        client_.call({.target = "/v1/producers/unused/position"}).headers.at("tandem-timeline");
+    return {"PUT", fmt::format("/v1/producers/{}/position", producer),
+            fmt::format(R"({{"from":{},"to":{}}})", from, to), std::move(headers)};
+}
+
 std::vector<BoxId> TestCluster::boxes_of(std::string_view process) {
     const json::value answer = client_.get(rest::process_path(process) + "?state=false");
     std::vector<BoxId> ids;

@@ -57,6 +57,9 @@ public:
     boost::json::value send(std::string_view process, std::string_view message, std::string body);
     boost::json::value inspect(std::string_view process) { return client_.get(rest::process_path(process)); }
     boost::json::value state(std::string_view process) { return inspect(process).at("state"); }
+    // The request that raises a producer's position, in the present timeline.
+    rest::Request raising(std::string_view producer, std::uint64_t from, std::uint64_t to,
+                          std::map<std::string, std::string> headers = {});
     std::vector<BoxId> boxes_of(std::string_view process);  // The primary comes first.
     [[nodiscard]] rest::OutputReader output(std::string_view process, std::optional<std::uint64_t> after = 0) const;
     // The data of an output's first records. There are fewer if they do not come in time.

@@ -20,6 +20,7 @@ class _ConsumedFields(NamedTuple):
 class ConsumedRecord(_ConsumedFields):
     """Programs unpack it as a tuple of six, so its other values are only attributes."""
     missed: bool = False  # Records before this one were acknowledged while this reader was away, so it lacks them.
+    perhaps_repeated: bool = False  # After a recovery or a reset, this reader may have had it under another id.
     _id_offset: int = 0
 
     @property
@@ -66,6 +67,8 @@ class Consumer(Stream[ConsumedRecord]):
             record = ConsumedRecord(data["process"], number, data["type"], data["body"], event.id, self._was_reset)
             if self._has_missed:  # Most records need no attribute of their own, and so no dictionary.
                 record.missed = True
+            if "perhaps_repeated" in data:
+                record.perhaps_repeated = True
             if "plain_id" in data:
                 record._id_offset = data["plain_id"] - number
             self._arrived.append(record)

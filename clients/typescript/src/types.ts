@@ -36,7 +36,8 @@ export type OutputRecord<Outputs = Record<string, unknown>> = {
  * A record from a consumer. Acknowledge its `id`, or store that and resume from it. `reset` says that the cluster went
  * back to an earlier history, so numbers that this reader has seen may come again. `missed` says that records before
  * this one were acknowledged while this reader was away. `plain_id` is there once a restore or a recovery has made it
- * differ from `number`, and goes on rising through those.
+ * differ from `number`, and goes on rising through those. `perhaps_repeated` says that this reader may have had the
+ * record under another id, before a recovery or a reset.
  */
 export type ConsumedRecord<Outputs = Record<string, unknown>> = {
     [Type in keyof Outputs]: {
@@ -46,6 +47,7 @@ export type ConsumedRecord<Outputs = Record<string, unknown>> = {
         id: string;
         reset?: true;
         missed?: true;
+        perhaps_repeated?: true;
         type: Type;
         body: Outputs[Type];
     };

@@ -15,14 +15,18 @@ inline constexpr std::size_t restores_digits = 3;
 inline constexpr std::size_t cluster_digits = 8;
 inline constexpr std::size_t birth_digits = 8;
 inline constexpr std::size_t recoveries_digits = 4;
+// From protocol 11 on, these name its branch in place of the recoveries: the branch, its parent, and a time.
+inline constexpr std::size_t branch_digits = 8;
+inline constexpr std::size_t time_digits = 11;
 inline constexpr std::size_t checksum_digits = 5;
 
 inline constexpr std::size_t place_digits = stamp_digits + point_digits;
 inline constexpr std::size_t digits_before_issuer = place_digits + restores_digits;
 inline constexpr std::size_t digits_without_issuer = digits_before_issuer + checksum_digits;
-inline constexpr std::size_t all_digits = digits_without_issuer + cluster_digits + birth_digits + recoveries_digits;
+inline constexpr std::size_t digits_of_0_6 = digits_without_issuer + cluster_digits + birth_digits + recoveries_digits;
+inline constexpr std::size_t all_digits = digits_of_0_6 - recoveries_digits + 2 * branch_digits + time_digits;
 
-// The rest of an id says who gave it out, which a recovery or a restore changes.
+// The rest of an id says who gave it out, which a blackout, a recovery or a restore changes.
 inline std::string_view place_in(std::string_view id) {
     return id.substr(0, place_digits);
 }
@@ -30,7 +34,7 @@ inline std::string_view place_in(std::string_view id) {
 // The cluster, and which of its consumers of that name. A restore changes this, and so does a recovery that makes a new
 // cluster. Empty for an id with no issuer.
 inline std::string_view consumer_in(std::string_view id) {
-    if (id.size() != all_digits) return {};
+    if (id.size() != all_digits && id.size() != digits_of_0_6) return {};
     return id.substr(digits_before_issuer, cluster_digits + birth_digits);
 }
 

@@ -8,6 +8,7 @@
 #include "base/protocol_11.hpp"
 #include "cluster/coordinator/making.hpp"
 #include "cluster/health.hpp"
+#include "cluster/map/branching.hpp"
 #include "cluster/map/shard_edits.hpp"
 
 namespace tandem::change {
@@ -29,6 +30,7 @@ void part_from(Map& map, const std::vector<BoxId>& gone) {
     // Fewer boxes can commit nothing until the operator adds some.
     const auto is_left = [](const Box& box) { return box.state != BoxState::removed; };
     parting.is_held = std::cmp_greater_equal(std::ranges::count_if(map.boxes, is_left), copies_per_shard);
+    branch_at_loss(map);
     // The majority may go on with any shard, however whole that is here.
     for (ShardId shard = 0; shard < map.shard_count(); ++shard) {
         const ShardPlan& plan = map.shards[shard];

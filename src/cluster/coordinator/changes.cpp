@@ -8,6 +8,7 @@
 #include "base/protocol_11.hpp"
 #include "cluster/coordinator/making.hpp"
 #include "cluster/health.hpp"
+#include "cluster/map/branching.hpp"
 
 namespace tandem {
 namespace {
@@ -81,6 +82,13 @@ Refusal make(Map& map, const change::Upgrade& /*upgrade*/) {
     if (newest <= map.protocol) return std::nullopt;
     map.protocol = newest;
     if (map.protocol >= since::bases_at_upgrades) map.since_11().upgraded_in = map.version;
+    begin_first_branch(map);
+    return std::nullopt;
+}
+
+Refusal make(Map& map, const change::KeepIdsAbove& keep) {
+    if (map.protocol < since::branches) return "this needs `tandem upgrade` first";
+    map.since_11().ids_above = std::max(map.since_11().ids_above, keep.plain_id);
     return std::nullopt;
 }
 

@@ -185,11 +185,16 @@ struct NoteExposure {
     ExposedBox exposed;
 };
 
+// For a cluster that takes the place of another history, whose plain ids devices have kept.
+struct KeepIdsAbove {
+    std::uint64_t plain_id = 0;
+};
+
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
                          SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
                          SetSpares, SetService, RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken,
                          RevokeFirstToken, ListKeyHolder, TurnDeployBack, RenewPassSalt, PurgeProcessWithRemains,
-                         AddTokenAs, GuardName, ListBackupPlace, NoteExposure>;
+                         AddTokenAs, GuardName, ListBackupPlace, NoteExposure, KeepIdsAbove>;
 
 }  // namespace change
 

@@ -21,6 +21,13 @@ constexpr std::size_t tries_remembered = 64;
 constexpr Duration swap_gap_for_each_box{500};
 constexpr Duration plan_gap = std::chrono::milliseconds(2);
 
+// Whether it takes a box down, or finds that none of the last run is left.
+bool rests_on_silence(const Draft& draft) {
+    const std::vector<Branch>& before = draft.base().since_11().branches;
+    return draft.map().failovers != draft.base().failovers ||
+           (!before.empty() && draft.map().since_11().branches.back().run != before.back().run);
+}
+
 }  // namespace
 
 std::vector<BoxId> coordinators_of(const Map& map, const Roster& roster, Instant now) {
@@ -133,7 +140,7 @@ void Coordinator::plan(const Map& map, const std::vector<BoxId>& coordinators, I
     }
     if (const Instant earliest = earliest_swap(draft, rank, now); now < earliest) {
         due_ = std::min(due_, earliest);
-    } else if (draft.map().failovers != map.failovers && !diagnosis_.hears_majority(now)) {
+    } else if (rests_on_silence(draft) && !diagnosis_.hears_majority(now)) {
         call_roll(now);
     } else {
         if (rank > 0) TANDEM_RARE("coordinator: the next in line stands in");

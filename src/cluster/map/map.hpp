@@ -13,6 +13,7 @@
 #include "cluster/map/revocations.hpp"
 #include "cluster/map/service_place.hpp"
 #include "cluster/map/shard_plan.hpp"
+#include "protocol/branches.hpp"
 #include "protocol/erasure.hpp"
 #include "protocol/guarded_names.hpp"
 
@@ -167,6 +168,9 @@ struct MapOfProtocol11 {
     GuardedNames guarded;
     std::vector<BackupPlace> backup_places;  // Oldest first.
     std::vector<ExposedBox> exposed_boxes;
+    std::vector<Branch> branches;  // The latest, oldest first. See branching.hpp.
+    std::uint64_t lost_in = 0;     // The version that last drew a branch for a loss.
+    std::uint64_t ids_above = 0;   // By an operator's word, later plain ids exceed this.
     friend bool operator==(const MapOfProtocol11&, const MapOfProtocol11&) = default;
 };
 

@@ -1,6 +1,7 @@
 #include "cluster/map/shard_edits.hpp"
 
 #include "base/planted.hpp"
+#include "cluster/map/branching.hpp"
 
 namespace tandem {
 
@@ -51,6 +52,7 @@ void fork_history(Map& map, ShardId shard) {
     if (shard >= map.first_shard_count() && shard < map.shard_count() && !is_reseeded) plan.birth = Birth::orphaned;
     std::erase(map.lost, shard);
     if (shard >= map.shard_count()) return;
+    branch_at_loss(map);
     const auto set_back = [&](ShardId id) {
         std::erase_if(map.later.set_back, [&](const SetBack& earlier) { return earlier.shard == id; });
         map.later.set_back.push_back({id, map.version});

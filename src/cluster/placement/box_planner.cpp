@@ -5,6 +5,7 @@
 #include "base/box_ids.hpp"
 #include "base/rare.hpp"
 #include "cluster/health.hpp"
+#include "cluster/map/branching.hpp"
 
 namespace tandem {
 namespace {
@@ -114,11 +115,26 @@ private:
     WallTime time_;
 };
 
+// If boxes are being admitted, and none that was admitted before is heard of, the incarnation of one of them. A host
+// acts only on a map that has admitted it, so this comes before any shard serves, with or without a founding.
+std::optional<std::uint64_t> find_cold_start(const Draft& draft, const std::vector<Condition>& conditions) {
+    std::optional<std::uint64_t> admitted;
+    for (const BoxId box : box_ids(conditions.size())) {
+        const agent_frame::Report* const report = conditions[box].report;
+        if (report == nullptr || draft.base().has_removed(box)) continue;
+        if (draft.base().has_admitted(box, report->incarnation)) return std::nullopt;
+        if (draft.map().has_admitted(box, report->incarnation)) admitted = report->incarnation;
+    }
+    return admitted;
+}
+
 }  // namespace
 
 void plan_boxes(Draft& draft, const std::vector<Condition>& conditions, const ClusterTuning& tuning, WallTime time) {
     BoxPlanner planner(draft, tuning, time);
     for (const BoxId box : box_ids(conditions.size())) planner.note_faults(box, conditions[box]);
+    if (const std::optional<std::uint64_t> random = find_cold_start(draft, conditions))
+        branch_at_cold_start(draft.edit(), *random);
     for (const BoxId box : box_ids(conditions.size())) {
         if (conditions[box].is_let_in) planner.note_recovery(box, conditions[box]);  // Before any other seems needed.
     }

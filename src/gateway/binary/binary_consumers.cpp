@@ -60,16 +60,21 @@ BinaryConsumers::Stream::Stream(BinaryConsumers& owner, const Token& token, cons
       reader_(start_reader(owner.services_, token, consumer_, bookmark_of(consumer_, frame.after), *this)) {}
 
 void BinaryConsumers::Stream::on_open(Bookmark from, bool is_reset) {
+    position_ = from;
     owner_.outlet_.send_frame(to_client::Consuming{call_, id_of(from), is_reset});
 }
 
-void BinaryConsumers::Stream::on_gap(Bookmark /*to*/) {
+void BinaryConsumers::Stream::on_gap(Bookmark to) {
+    position_ = to;
     owner_.outlet_.send_frame(to_client::Missed{call_});
 }
 
 bool BinaryConsumers::Stream::take(const KeptRecord& record, Bookmark bookmark) {
     Outlet& outlet = owner_.outlet_;
     if (!can_describe(owner_.services_, record) || outlet.note_if_full()) return false;
+    // Released clients know no frame for it, but they set `reset` on the record after this one.
+    if (record.is_perhaps_repeated) on_open(position_, /*is_reset=*/true);
+    position_ = bookmark;
     outlet.describe_type_of(record.message);
     outlet.send_frame(to_client::Consumed{call_, record.process, record.number, record.message, id_of(bookmark)});
     return true;

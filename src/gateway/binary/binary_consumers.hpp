@@ -42,6 +42,7 @@ private:
         CallId call_;
         std::string consumer_;
         Buffer id_;
+        Bookmark position_;
         std::shared_ptr<BacklogReader> reader_;
     };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <queue>
 
+#include "cluster/map/branching.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 
 namespace tandem {
@@ -22,9 +23,11 @@ std::uint32_t page_bytes_for(std::size_t shards) {
 
 }  // namespace
 
-const answer::Followed* followed_in(const answer::Any& answer) {
-    const auto* const noted = std::get_if<answer::FollowedWithNotes>(&answer);
-    return noted != nullptr ? &noted->followed : std::get_if<answer::Followed>(&answer);
+std::optional<answer::FollowedOnBranch> followed_in(const answer::Any& answer) {
+    if (const auto* const full = std::get_if<answer::FollowedOnBranch>(&answer)) return *full;
+    if (const auto* const noted = std::get_if<answer::FollowedWithNotes>(&answer)) return {{*noted}};
+    if (const auto* const followed = std::get_if<answer::Followed>(&answer)) return {{{*followed}}};
+    return std::nullopt;
 }
 
 BacklogReader::BacklogReader(Calls& calls, BacklogSink& sink, std::string consumer, std::string reach,
@@ -40,7 +43,7 @@ BacklogReader::BacklogReader(Calls& calls, BacklogSink& sink, std::string consum
 
 void BacklogReader::advance() {
     if (is_stopped()) return;
-    reopen_after_recovery();
+    reopen_after_recovery_of_0_6();
     if (sources_.size() != calls_.shard_count()) start_afresh();
     if (!is_open_ && std::ranges::all_of(sources_, [](const Source& each) { return each.through.has_value(); })) open();
     if (is_open_) deliver();
@@ -76,8 +79,7 @@ void BacklogReader::pass_on_acknowledgement() {
     const Range part = part_.value_or(all_points);
     const auto furthest = std::make_shared<StreamPosition>();
     const auto note = [furthest](ShardId /*shard*/, const answer::Any& answer) {
-        if (const answer::Followed* const followed = followed_in(answer))
-            *furthest = std::max(*furthest, followed->from);
+        if (const auto found = followed_in(answer)) *furthest = std::max(*furthest, found->noted.followed.from);
     };
     const auto pass_on = [&calls = calls_, consumer = consumer_, reach = reach_, part,
                           furthest](const auto& /*silent*/) {
@@ -122,11 +124,16 @@ void BacklogReader::open() {
                                least_latest_,
                                restored_recoveries_,
                                accepted_losses_in(*calls_.map()),
-                               shared_past_.value_or(SharedPast{})};
+                               shared_past_.value_or(SharedPast{}),
+                               ancestry_};
+    provenance_ = ancestry_.provenance();
     const Standing standing = after_ ? standing_of(*after_, here) : Standing{};
-    if (!standing.is_position_good) {
+    if (after_ && !standing.is_position_good) {
+        if (standing.has_seen_other_history) perhaps_seen_ = after_->position;
         // An id of an earlier consumer of this name stands for this one's start.
-        delivered_ = standing.has_seen_other_history ? acknowledged_ : StreamPosition{};
+        delivered_ = standing.has_seen_other_history
+                         ? std::max(acknowledged_, standing.last_good.value_or(acknowledged_))
+                         : StreamPosition{};
         start_afresh();
     }
     if (!after_) delivered_ = acknowledged_;
@@ -138,17 +145,25 @@ void BacklogReader::open() {
     sink_->on_gap(bookmark_at(delivered_));
 }
 
+// Under protocol 10 only the map tells of one.
+void BacklogReader::reopen_after_recovery_of_0_6() {
+    if (!issuer_ || branch_ != BranchId{} || std::exchange(map_, calls_.map()) == calls_.map()) return;
+    if (issuer_of(*map_, 0).recoveries != issuer_->recoveries) reopen();
+}
+
 // The reader is then told just what it would be if it connected again.
-void BacklogReader::reopen_after_recovery() {
-    if (!issuer_ || std::exchange(map_, calls_.map()) == calls_.map()) return;
-    if (issuer_of(*map_, 0).recoveries == issuer_->recoveries) return;
+void BacklogReader::reopen() {
     if (std::exchange(is_open_, false)) after_ = bookmark_at(delivered_);
+    // The shards go on keeping records for the stream, unless a recovery may set it back.
+    const Map& map = *calls_.map();
+    if (map.since_11().branches.empty() || present_branch(map).follows_loss) stream_ = calls_.unique_number();
     issuer_.reset();
+    branch_.reset();
+    ancestry_ = {};
     shared_past_.reset();
     births_.clear();
     acknowledged_ = furthest_part_ = {};
     least_acknowledged_.reset();
-    stream_ = calls_.unique_number();
     latest_ = 0;
     least_latest_ = ~Stamp{0};
     start_afresh();
@@ -178,7 +193,8 @@ void BacklogReader::deliver() {
         const auto [position, records] = queue.top();
         queue.pop();
         wire::Reader in(records->view());
-        const auto record = in.get<KeptRecord>();
+        auto record = in.get<KeptRecord>();
+        record.is_perhaps_repeated |= position <= perhaps_seen_;
         // An acknowledgement may have reached only the other shards when the stream opened.
         if (position > acknowledged_) {
             if (!sink_->take(record, bookmark_at(position))) return;
@@ -202,8 +218,12 @@ void BacklogReader::ask(bool all) {
         ++asked_;
         const StreamPosition after = std::max(delivered_, source.through.value_or(delivered_));
         // Until it is open, its position may be one of another history.
-        const request::ReadBacklog read{consumer_, reach_,    after, is_open_ ? delivered_ : StreamPosition{},
-                                        latest_,   page_bytes};
+        const request::ReadBacklog read{consumer_,
+                                        reach_,
+                                        after,
+                                        is_open_ ? delivered_ : StreamPosition{},
+                                        is_open_ || source.through ? latest_ : 0,
+                                        page_bytes};
         calls_.call(shard,
                     part_ ? request::Any(request::FollowPart{read, *part_}) : request::FollowBacklog{read, stream_},
                     shared_from_this(), round_ << 32U | shard);
@@ -249,16 +269,15 @@ std::optional<BacklogSink::End> BacklogReader::check(ShardId shard, const answer
 void BacklogReader::on_answer(std::uint64_t tag, const answer::Any& answer) {
     Source* const source = answered_source(tag);
     if (source == nullptr) return;
-    const auto* page = std::get_if<answer::Backlog>(&answer);
-    const auto* const noted = std::get_if<answer::FollowedWithNotes>(&answer);
-    if (noted != nullptr && noted->restored_recoveries) restored_recoveries_ = noted->restored_recoveries;
-    if (const auto* const followed = followed_in(answer)) {
-        if (const auto end =
-                check(static_cast<ShardId>(tag), *followed, noted != nullptr ? noted->furthest : StreamPosition{}))
-            return std::exchange(sink_, nullptr)->on_end(*end);
-        page = &followed->page;
-    }
-    if (page == nullptr) return std::exchange(sink_, nullptr)->on_end(BacklogSink::End::no_consumer);
+    const std::optional<answer::FollowedOnBranch> found = followed_in(answer);
+    if (!found) return std::exchange(sink_, nullptr)->on_end(BacklogSink::End::no_consumer);
+    // An id must name the branch of every promise that it rests on. The next tick asks again.
+    if (std::exchange(branch_, found->branch).value_or(found->branch) != found->branch) return reopen();
+    const answer::FollowedWithNotes& noted = found->noted;
+    if (noted.restored_recoveries) restored_recoveries_ = noted.restored_recoveries;
+    if (const auto end = check(static_cast<ShardId>(tag), noted.followed, noted.furthest))
+        return std::exchange(sink_, nullptr)->on_end(*end);
+    const answer::Backlog* const page = &noted.followed.page;
     source->records.append(page->records);
     const StreamPosition through = page->stop.value_or(StreamPosition::last_at(page->latest));
     source->through = std::max(through, source->through.value_or(through));
@@ -268,8 +287,8 @@ void BacklogReader::on_answer(std::uint64_t tag, const answer::Any& answer) {
     if (has_records_for_it(static_cast<ShardId>(tag))) {
         least_latest_ = std::min(least_latest_, page->latest);
         restored_from_ = std::min(restored_from_, page->restored_from);
-        const SharedPast shared = noted != nullptr ? noted->shared_past : SharedPast{};
-        (shared_past_ ? *shared_past_ : shared_past_.emplace(shared)).narrow_to(shared);
+        (shared_past_ ? *shared_past_ : shared_past_.emplace(noted.shared_past)).narrow_to(noted.shared_past);
+        if (!found->branches.empty()) ancestry_.add(found->branches);
     }
     if (!page->records.empty()) last_record_ = calls_.now();
     if (asked_ == 0) advance();

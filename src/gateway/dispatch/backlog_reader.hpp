@@ -8,15 +8,15 @@
 
 namespace tandem {
 
-// With or without notes. Null for any other answer.
-const answer::Followed* followed_in(const answer::Any& answer);
+// Any of the three answers to a stream, in the fullest form.
+std::optional<answer::FollowedOnBranch> followed_in(const answer::Any& answer);
 
 class BacklogSink {
 public:
     virtual ~BacklogSink() = default;
 
     // Every shard has the consumer. `is_reset` if the reader may have seen records that are not part of this history.
-    // A recovery opens the stream again.
+    // A change of branch opens the stream again.
     virtual void on_open(Bookmark from, bool is_reset) = 0;
     // Just after `on_open`: records that follow the reader's position were acknowledged, and the stream goes on at
     // `to`. That is the same position, if the acknowledgement was only for some of its processes.
@@ -63,7 +63,8 @@ private:
     void leave_out_other_shards();
     Source* answered_source(std::uint64_t tag);
     void open();
-    void reopen_after_recovery();
+    void reopen_after_recovery_of_0_6();
+    void reopen();
     [[nodiscard]] std::optional<BacklogSink::End> check(ShardId shard, const answer::Followed& followed,
                                                         StreamPosition furthest);
     void deliver();
@@ -71,7 +72,7 @@ private:
     void remind_of_resumption();
     void pass_on_acknowledgement();
     [[nodiscard]] Bookmark bookmark_at(StreamPosition position) const {
-        return {position, latest_ / stamps_per_restore, issuer_};
+        return {position, latest_ / stamps_per_restore, issuer_, provenance_};
     }
 
     Calls& calls_;
@@ -83,6 +84,10 @@ private:
     std::uint64_t stream_;
     MapPtr map_;  // As it was when `issuer_` was last checked.
     std::optional<Issuer> issuer_;
+    std::optional<BranchId> branch_;  // All answers so far are from this one.
+    Ancestry ancestry_;
+    std::optional<Provenance> provenance_;
+    StreamPosition perhaps_seen_;  // How far the reader had come in another history.
     Stamp restored_birth_ = 0;
     std::optional<std::uint16_t> restored_recoveries_;
     std::optional<SharedPast> shared_past_;

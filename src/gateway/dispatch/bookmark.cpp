@@ -3,53 +3,79 @@
 namespace tandem {
 namespace {
 
-// A reader that has been through a recovery which this history lacks has passed the stamps of the records that were
-// lost there. An id from between two starts from copied folders counts as such a reader's.
-bool has_had_recoveries(const ConsumerHistory& here, std::uint16_t own, std::uint16_t theirs) {
-    return theirs <= here.accepted_losses || static_cast<std::uint16_t>(own - theirs) <= here.accepted_losses;
+using State = LoggedBranch::State;
+
+auto find_named(auto& branches, std::uint32_t name) {
+    return std::ranges::find(branches, name, [](const LoggedBranch& each) { return short_name_of(each.branch.id); });
+}
+
+// The stamp up to which a reader of `ancestor`, or of a branch that left it at `left_at`, has had all that is here.
+Stamp last_good_stamp(const LoggedBranch& ancestor, Stamp left_at) {
+    // A restored cluster's own records follow every stamp of the one that was backed up.
+    if (ancestor.state == State::cut) return left_at >= ancestor.next_after ? ~Stamp{0} : left_at;
+    return std::min(left_at, ancestor.next_after);
 }
 
 }  // namespace
 
-std::uint64_t accepted_losses_in(const Map& map) {
-    std::uint64_t forks = 0;
-    for (const ShardPlan& plan : map.shards) forks += static_cast<std::uint64_t>(plan.forked);
-    return forks;
+void Ancestry::add(const LoggedBranches& of_shard) {
+    if (!shared_) {
+        shared_ = of_shard;
+        return;
+    }
+    std::erase_if(*shared_, [&](LoggedBranch& known) {
+        const auto other = find_named(of_shard, short_name_of(known.branch.id));
+        if (other == of_shard.end()) return true;
+        known.join(*other);
+        if (!other->has_entries()) known.ended = WallTime::min();
+        return false;
+    });
 }
 
-Issuer issuer_of(const Map& map, Stamp birth) {
-    return {static_cast<std::uint32_t>(map.latest_origin()), static_cast<std::uint32_t>(birth),
-            static_cast<std::uint16_t>(accepted_losses_in(map) + map.since_10().start_on_copies)};
+std::optional<Ancestry::Found> Ancestry::find(std::uint32_t name) const {
+    if (!shared_) return std::nullopt;
+    const auto found = find_named(*shared_, name);
+    if (found == shared_->end()) return std::nullopt;
+    const auto follows_loss = [](const LoggedBranch& each) { return each.branch.follows_loss; };
+    return Found{*found, std::any_of(std::next(found), shared_->end(), follows_loss)};
+}
+
+std::optional<Provenance> Ancestry::provenance() const {
+    if (!shared_ || shared_->empty()) return std::nullopt;
+    Provenance provenance{short_name_of(shared_->back().branch.id)};
+    // No backup can have been made in a branch in which some shard logged nothing.
+    const auto parent =
+        std::find_if(std::next(shared_->rbegin()), shared_->rend(), std::mem_fn(&LoggedBranch::has_entries));
+    if (parent == shared_->rend() || parent->state != State::own) return provenance;
+    provenance.parent = short_name_of(parent->branch.id);
+    const WallTime until{Duration(parent->shared_through % stamps_per_restore)};
+    provenance.shared_until = std::chrono::floor<std::chrono::milliseconds>(until);
+    return provenance;
 }
 
 Standing standing_of(const Bookmark& bookmark, const ConsumerHistory& here) {
-    const std::optional<Issuer>& issuer = bookmark.issuer;
-    // No shard of this history can be behind a position that it has given out.
-    const bool is_ahead = bookmark.position.stamp > here.reached;
-    if (issuer && here.issuer) {
-        const bool is_in_line = !is_ahead && has_had_recoveries(here, here.issuer->recoveries, issuer->recoveries);
-        if (issuer->cluster == here.issuer->cluster) {
-            const bool was_recovered = issuer->recoveries != here.issuer->recoveries;
-            if (issuer->birth != here.issuer->birth) return {false, was_recovered};
-            return {is_in_line, is_ahead || was_recovered};
-        }
-        if (const SharedPast& shared = here.shared_past;
-            issuer->cluster == static_cast<std::uint32_t>(shared.former_origin)) {
-            const bool is_shared = bookmark.position.stamp % stamps_per_restore <= shared.through;
-            return {is_in_line && is_shared && issuer->birth == here.issuer->birth, true};
-        }
-    }
-    if (is_ahead) return {false, true};
+    if (!bookmark.provenance) return standing_by_rules_of_0_6(bookmark, here);
+    if (!bookmark.issuer || !here.issuer) return {false, true};
+    const Provenance& provenance = *bookmark.provenance;
+    const Stamp stamp = bookmark.position.stamp;
+    std::optional<Ancestry::Found> ancestor = here.ancestry.find(provenance.branch);
+    const bool is_stranger = !ancestor;
+    if (is_stranger && provenance.parent != 0) ancestor = here.ancestry.find(provenance.parent);
+    if (!ancestor) return {false, true};
 
-    bool is_of_parent = bookmark.restores + 1 == here.restores;  // The cluster that was backed up.
-    const bool is_past_cut = bookmark.position.stamp > here.restored_from;
-    if (!issuer || !here.issuer) return {true, bookmark.restores != here.restores && (!is_of_parent || is_past_cut)};
-    is_of_parent = is_of_parent && issuer->birth == static_cast<std::uint32_t>(here.restored_birth);
-    const bool has_backups_recoveries = issuer->recoveries == here.restored_recoveries.value_or(0);
-    const bool is_in_line = has_backups_recoveries || issuer->recoveries == 0;
-    if (is_of_parent) return {is_in_line, is_past_cut || !has_backups_recoveries};
-    // Nothing shows that its reader ever read this consumer's backlog.
-    return {false, true};
+    const LoggedBranch& logged = ancestor->logged;
+    const bool is_reset = is_stranger || ancestor->precedes_loss || stamp > logged.shared_through;
+    const bool was_restored = logged.state != State::own;
+    const std::uint32_t birth = was_restored ? static_cast<std::uint32_t>(here.restored_birth) : here.issuer->birth;
+    if (bookmark.issuer->birth != birth) return {false, is_reset || was_restored};
+
+    const Stamp left_at =
+        is_stranger ? stamp_like(bookmark.restores * stamps_per_restore, provenance.shared_until) : ~Stamp{0};
+    const Stamp good = last_good_stamp(logged, left_at);
+    if (stamp > good) return {false, true, StreamPosition::last_at(good)};
+    // No shard can be behind a position that its own branch has given out, unless a running machine was set back.
+    if (stamp > here.reached) return {false, true};
+    return {true, is_reset};
 }
 
 }  // namespace tandem

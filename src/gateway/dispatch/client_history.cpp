@@ -1,26 +1,26 @@
 #include "gateway/dispatch/client_history.hpp"
 
-#include "gateway/dispatch/bookmark.hpp"
+#include "base/bounded_time.hpp"
+#include "cluster/map/branching.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 
 namespace tandem {
 namespace {
 
-// Only a mark that is further ahead is worth a question to every shard.
-constexpr Duration usual_lead_of_a_mark = std::chrono::seconds(1);
-constexpr std::size_t most_unreached_marks = 4096;
+// A box that has outlived the others may hear of their new run a little sooner or later than a shard does.
+constexpr Duration time_for_a_map_to_spread = std::chrono::seconds(1);
 
 // A mark's fields, from its highest bits down. It fits a signed 64-bit integer, and rises with the time.
 struct MarkFields {
     static constexpr std::uint64_t times = std::uint64_t{1} << 42U;
     static constexpr std::uint64_t origins = 512;
-    static constexpr std::uint64_t counts = 64;
+    static constexpr std::uint64_t counts = Branch::runs;
     // Lower marks are the bare `Map::history` of protocol 8.
     static constexpr std::uint64_t earliest_time = std::uint64_t{1} << 32U;
 
     std::uint64_t milliseconds = 0;
     std::uint64_t origin = 0;
-    std::uint64_t forks = 0;  // It changes when an operator accepts a loss.
+    std::uint64_t run = 0;  // Under protocol 10 it changes when an operator accepts a loss, and only then.
     std::uint64_t recoveries = 0;
 
     static std::uint64_t milliseconds_of(WallTime time) {
@@ -29,7 +29,7 @@ struct MarkFields {
     }
 
     static MarkFields of(const Map& map) {
-        return {0, map.origin % origins, accepted_losses_in(map) % counts, map.later.since_9.recoveries % counts};
+        return {0, map.origin % origins, present_branch(map).run, map.later.since_9.recoveries % counts};
     }
 
     static MarkFields in(HistoryMark mark) {
@@ -38,7 +38,7 @@ struct MarkFields {
     }
 
     [[nodiscard]] HistoryMark packed() const {
-        return ((milliseconds * origins + origin) * counts + forks) * counts + recoveries;
+        return ((milliseconds * origins + origin) * counts + run) * counts + recoveries;
     }
 };
 
@@ -46,13 +46,15 @@ struct MarkFields {
 
 void ClientHistory::on_map(const Map& map) {
     const MarkFields fields = MarkFields::of(map);
-    // That entry may be among the lost ones, and a mark with the new count would claim that the logs still have it.
-    if (fields.forks != MarkFields::in(timeless_mark_).forks) latest_committed_ = {};
+    // A mark would claim that entry for the new run.
+    if (fields.run != MarkFields::in(timeless_mark_).run) latest_committed_ = {};
     timeless_mark_ = fields.packed();
+    if (std::exchange(branch_, present_branch(map).id) == present_branch(map).id) return;
+    answered_.clear();
+    spans_.clear();
 }
 
 void ClientHistory::on_committed(WallTime time) {
-    if (time > latest_committed_) latest_heard_at_ = calls_.now();
     latest_committed_ = std::max(latest_committed_, time);
     first_committed_ = std::min(first_committed_, time);
 }
@@ -77,20 +79,14 @@ ClientHistory::Verdict ClientHistory::judge(HistoryMark seen) const {
     if (map.parting().recovery != 0 && recoveries_since > map.later.since_9.recoveries - map.parting().recovery)
         return of_former_cluster;
     const std::uint64_t time = theirs.milliseconds;
-    if (theirs.forks != own.forks || time == MarkFields::earliest_time) return stands;
-    if (is_ahead(seen)) return unreached_.contains(seen) ? is_lost : undecided;
-    if (time >= MarkFields::milliseconds_of(first_committed_)) return stands;
-    const auto is_around = [&](const LogPause& pause) {
-        return MarkFields::milliseconds_of(pause.from) < time && time < MarkFields::milliseconds_of(pause.to);
+    if (time == MarkFields::earliest_time) return stands;
+    if (theirs.run == own.run ? time >= MarkFields::milliseconds_of(first_committed_) : map.since_11().branches.empty())
+        return stands;
+    const auto has_it = [&](const Span& span) {
+        return span.from <= time && time <= span.to && span.run.value_or(theirs.run) == theirs.run;
     };
-    if (!answered_.empty() && std::ranges::none_of(shared_pauses_, is_around)) return stands;
+    if (std::ranges::any_of(spans_, has_it)) return stands;
     return answered_.size() < calls_.shard_count() ? undecided : is_lost;
-}
-
-bool ClientHistory::is_ahead(HistoryMark seen) const {
-    if (latest_committed_ == WallTime{}) return false;
-    const WallTime expected = latest_committed_ + (calls_.now() - latest_heard_at_);
-    return MarkFields::in(seen).milliseconds > MarkFields::milliseconds_of(expected + usual_lead_of_a_mark);
 }
 
 void ClientHistory::inquire(HistoryMark seen, std::function<void()> done) {
@@ -105,44 +101,59 @@ void ClientHistory::prepare() {
 void ClientHistory::ask_remaining_shards() {
     if (std::exchange(is_asking_, true)) return;
     std::vector<ShardId> shards = gateway::every_shard(calls_);
-    const bool asks_all = std::ranges::any_of(inquiries_, [&](const Inquiry& each) { return is_ahead(each.seen); });
-    if (!asks_all) std::erase_if(shards, [&](ShardId shard) { return answered_.contains(shard); });
-    for (Inquiry& inquiry : inquiries_) inquiry.awaits_round = !asks_all;
-    const auto on_answer = [this](ShardId shard, const answer::Any& answer) {
-        if (const auto* const listed = std::get_if<answer::Pauses>(&answer)) on_pauses(shard, listed->pauses);
-    };
-    gateway::ask_shards(calls_, shards, request::ListPauses{}, on_answer,
-                        [this, asks_all](const auto& silent) { end_round(asks_all && silent.empty()); });
+    std::erase_if(shards, [&](ShardId shard) { return answered_.contains(shard); });
+    gateway::ask_shards(calls_, shards, request::ListBranches{}, std::bind_front(&ClientHistory::take, this),
+                        [this](const auto& /*silent*/) {
+                            is_asking_ = false;
+                            end_inquiries();
+                        });
 }
 
-void ClientHistory::end_round(bool have_all_answered) {
-    is_asking_ = false;
-    if (unreached_.size() >= most_unreached_marks) unreached_.clear();
-    for (const Inquiry& inquiry : inquiries_) {
-        if (have_all_answered && !inquiry.awaits_round && is_ahead(inquiry.seen)) unreached_.insert(inquiry.seen);
+void ClientHistory::take(ShardId shard, const answer::Any& answer) {
+    if (const auto* const listed = std::get_if<answer::Branches>(&answer)) {
+        if (listed->branches.empty()) return;
+        add_spans(listed->branches);
+        // Its word may prove a loss only if it knows of the same branches as this box.
+        if (listed->branches.back().branch.id == branch_) answered_.insert(shard);
+    } else if (const auto* const of_0_6 = std::get_if<answer::Pauses>(&answer)) {
+        WallTime from;
+        for (const LogPause& pause : of_0_6->pauses) add_span(std::exchange(from, pause.to), pause.from);
+        add_span(from, WallTime::max());
+        answered_.insert(shard);
     }
     end_inquiries();
-    if (!inquiries_.empty()) ask_remaining_shards();
 }
 
-void ClientHistory::on_pauses(ShardId shard, const std::vector<LogPause>& pauses) {
-    std::vector<LogPause> shared = answered_.empty() ? pauses : std::vector<LogPause>();
-    for (const LogPause& known : shared_pauses_) {
-        for (const LogPause& pause : pauses) {
-            const LogPause both{std::max(known.from, pause.from), std::min(known.to, pause.to)};
-            if (both.from < both.to) shared.push_back(both);
-        }
+void ClientHistory::add_spans(const LoggedBranches& branches) {
+    bool is_first = true;
+    for (const LoggedBranch& each : branches) {
+        if (each.state != LoggedBranch::State::own) continue;
+        // What came before the list is not known, and a loss that an operator has accepted turns nobody away.
+        if (std::exchange(is_first, false) || each.branch.follows_loss) add_span({}, each.began);
+        if (!each.has_entries()) continue;
+        add_span(each.began, each.ended, each.branch.run);
+        const WallTime began = bounded(each.began);
+        add_span(began, std::min(each.ended, began + time_for_a_map_to_spread));
+        if (each.ended != WallTime::max())
+            add_span(std::max(began, bounded(each.ended) - time_for_a_map_to_spread), each.ended);
     }
-    shared_pauses_ = std::move(shared);
-    answered_.insert(shard);
-    end_inquiries();
+}
+
+// The shards' spans mostly overlap, so they take little room together.
+void ClientHistory::add_span(WallTime from, WallTime to, std::optional<std::uint64_t> run) {
+    Span added{MarkFields::milliseconds_of(from), MarkFields::milliseconds_of(to), run};
+    std::erase_if(spans_, [&](const Span& known) {
+        if (known.run != run || known.to < added.from || known.from > added.to) return false;
+        added = {std::min(added.from, known.from), std::max(added.to, known.to), run};
+        return true;
+    });
+    spans_.push_back(added);
 }
 
 void ClientHistory::end_inquiries() {
     const bool is_asking = is_asking_;
     for (Inquiry& inquiry : std::exchange(inquiries_, {})) {
-        const bool can_wait = is_asking || (inquiry.awaits_round && is_ahead(inquiry.seen));
-        if (can_wait && judge(inquiry.seen) == Verdict::undecided) {
+        if (is_asking && judge(inquiry.seen) == Verdict::undecided) {
             inquiries_.push_back(std::move(inquiry));
         } else {
             inquiry.done();

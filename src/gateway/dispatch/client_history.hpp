@@ -1,9 +1,8 @@
 // Clients as witnesses of the cluster's history. Disks that all go back to one moment look like those of a blackout, so
 // only someone who saw what came later can tell. Each answer therefore has a *mark*, and a client repeats the highest.
 //
-// A mark has the time of a committed entry. A log's times never fall, so the shard that has that entry has no pause
-// around that time. If every shard has one, the entry is in no log. That holds whatever the clocks do. Nor is it in any
-// if no log has reached that time, as when the clocks have gone back with the disks.
+// A mark has the time of a committed entry, and the run of its branch (protocol/branches.hpp). The shard that has that
+// entry was in that run at that time. If no shard was, the entry is in no log, whatever the clocks have done.
 #pragma once
 
 #include <set>
@@ -40,27 +39,30 @@ public:
     void prepare();
 
 private:
+    // Some shard's log has these milliseconds, in that run or in any.
+    struct Span {
+        std::uint64_t from = 0;
+        std::uint64_t to = 0;
+        std::optional<std::uint64_t> run;
+    };
     struct Inquiry {
         HistoryMark seen = 0;
         std::function<void()> done;
-        bool awaits_round = true;  // Not every shard has been asked since it began.
     };
 
-    // Of every time that this gateway can expect of a shard.
-    [[nodiscard]] bool is_ahead(HistoryMark seen) const;
     void ask_remaining_shards();
-    void on_pauses(ShardId shard, const std::vector<LogPause>& pauses);
-    void end_round(bool have_all_answered);
+    void take(ShardId shard, const answer::Any& answer);
+    void add_spans(const LoggedBranches& branches);
+    void add_span(WallTime from, WallTime to, std::optional<std::uint64_t> run = std::nullopt);
     void end_inquiries();
 
     Calls& calls_;
     HistoryMark timeless_mark_ = 0;
+    BranchId branch_{};
     WallTime latest_committed_;
-    Instant latest_heard_at_;
-    std::set<HistoryMark> unreached_;             // Clients had these before any log had their times.
     WallTime first_committed_ = WallTime::max();  // In this run. No disk has gone back since, as that takes a restart.
-    std::set<ShardId> answered_;
-    std::vector<LogPause> shared_pauses_;  // Of all the shards that have answered.
+    std::set<ShardId> answered_;                  // In this branch.
+    std::vector<Span> spans_;
     bool is_asking_ = false;
     std::vector<Inquiry> inquiries_;
 };

@@ -101,6 +101,18 @@ void put_spares(Exchange& exchange) {
     make_change(exchange, change::SetSpares{static_cast<std::uint8_t>(spares), backups == 1}, "set");
 }
 
+void post_branch(Exchange& exchange) {
+    constexpr std::uint64_t highest = 9'000'000'000'000'000;  // That leaves room for records below 2^53.
+    std::uint64_t above = 0;
+    read_json_fields(exchange.body, {{"ids_above", &above, false}});
+    if (above > highest) throw Refusal(fmt::format("ids_above: expected a plain id, of at most {}", highest));
+    const auto now =
+        static_cast<std::uint64_t>(exchange.services.control.now().time_since_epoch() / std::chrono::microseconds(1));
+    make_change(exchange, change::KeepIdsAbove{std::max(above, now)}, [](const Map& map) {
+        return json::object{{"status", "set"}, {"ids_above", map.since_11().ids_above}};
+    });
+}
+
 // `tandem upgrade` goes on to give every copy a new base, so that the next release need not replay the old protocol. It
 // does so by erasures, each of which reaches a first shard with all that stem from it.
 void post_upgrade(Exchange& exchange) {

@@ -73,6 +73,7 @@ private:
         const fmt::format_int digits(record.number);
         out.append({digits.data(), digits.size()});
         if (record.id_offset != 0) out.append(fmt::format(R"(,"plain_id":{})", record.id_offset + record.number));
+        if (record.is_perhaps_repeated) out.append(R"(,"perhaps_repeated":true)");
         const std::size_t brace = out.size();
         services().catalog.append_json(record.message, out);
         out.data()[brace] = ',';  // The message's members join the record's.

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/protocol_11.hpp"
+#include "cluster/map/branching.hpp"
 #include "gateway/dispatch/commands.hpp"
 #include "gateway/dispatch/fan_out.hpp"
 #include "gateway/http/json_fields.hpp"
@@ -22,12 +23,7 @@ using OnPosition = std::function<void(PositionsFound)>;
 // Changes whenever acknowledged inputs may have been undone: by a restore, a recovery or a blackout, in which the
 // disks may have gone back.
 std::string timeline_of(const Map& map) {
-    std::uint64_t timeline = map.latest_origin() ^ map.since_10().founding_id;
-    for (ShardId shard = 0; shard < map.shards.size(); ++shard) {
-        if (const Epoch since = map.numbers_again_from(shard); since != Epoch{})
-            timeline = hash64(wire::encode(since), timeline + shard);
-    }
-    return fmt::format("{:016x}", timeline);
+    return fmt::format("{:016x}", static_cast<std::uint64_t>(present_branch(map).id));
 }
 
 // Finds the shards' positions, or answers the client with why it cannot.
@@ -93,9 +89,10 @@ OnPosition reporting(const Reply& reply, PositionsFound shared, std::uint64_t wa
     };
 }
 
-request::Any raising_by(const Grant& token, const Calls& calls, const request::RaisePosition& raise) {
+request::Any raising_by(const Grant& token, const Calls& calls, BranchId timeline,
+                        const request::RaisePosition& raise) {
     if (!calls.speaks(since::owned_producers)) return raise;
-    return request::RaiseOwnPosition{raise, reach_of(token), owner_id(token.owner)};
+    return request::RaiseOwnPosition{raise, reach_of(token), owner_id(token.owner), timeline};
 }
 
 // The position under this reach is 1 once some token that names its messages has one of its own.
@@ -142,26 +139,34 @@ void raise_position(Exchange& exchange) {
     read_json_fields(exchange.body, {{"from", &from}, {"to", &to}});
     if (to < from) throw Refusal("to: a position only rises");
     // `from` may have outlasted a loss of the inputs that followed it.
-    const auto is_outdated = [&services = exchange.services,
-                              theirs = std::string(exchange.header("Tandem-Timeline").value_or(""))] {
-        return !theirs.empty() && theirs != timeline_of(services.map());
+    const std::string_view theirs = exchange.header("Tandem-Timeline").value_or("");
+    if (theirs.empty()) {
+        throw Refusal(
+            "this request did nothing. Send it with the header Tandem-Timeline that came with the position, "
+            "so that the position cannot pass inputs which a restore or a recovery has undone",
+            Status::precondition_required);
+    }
+    const BranchId timeline = present_branch(exchange.services.map()).id;
+    const auto is_outdated = [&services = exchange.services, timeline] {
+        return present_branch(services.map()).id != timeline;
     };
-    if (is_outdated())
+    if (theirs != timeline_of(exchange.services.map()))
         throw Refusal(
             "the cluster has had a restore, a recovery or a blackout: read the position, and send again from there",
             Status::conflict);
     const auto raise = [&calls = exchange.services.calls(), reply = exchange.reply, consent = exchange.reply.consent(),
-                        name, from, to, is_outdated,
+                        name, from, to, timeline, is_outdated,
                         token = exchange.token](std::uint64_t reach, PositionsFound shared) {
         const request::RaisePosition request{{producer_id(name), reach, to}, from <= shared.lowest ? 0 : from, name};
         const OnPosition report = reporting(reply, shared, to);
         const auto claim_and_report = [=, &calls](PositionsFound own) {
             if (reach == reach_of(token) || from != 0 || own.lowest == 0) return report(own);
             const request::RaisePosition claim{{producer_id(name), reach_of_claims(token), 1}, 0, name};
-            ask_for_position(calls, reply, raising_by(token, calls, claim),
+            ask_for_position(calls, reply, raising_by(token, calls, timeline, claim),
                              [=](PositionsFound /*one*/) { report(own); });
         };
-        ask_for_position(calls, reply, raising_by(token, calls, request), claim_and_report, consent, is_outdated);
+        ask_for_position(calls, reply, raising_by(token, calls, timeline, request), claim_and_report, consent,
+                         is_outdated);
     };
     with_shared_position(exchange, producer_id(name), raise);
 }

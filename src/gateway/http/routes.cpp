@@ -92,6 +92,7 @@ constexpr auto routes = std::to_array<Route>({
     of_the_map(versioned({verb::post, "/v1/boxes/*/drain", drain_box, admin, cluster})),
     {verb::post, "/v1/split", post_split, admin, cluster},
     of_the_map(versioned({verb::put, "/v1/spares", put_spares, admin, cluster})),
+    of_the_map({verb::post, "/v1/branch", post_branch, admin, cluster}),
     {verb::post, "/v1/upgrade", post_upgrade, admin, cluster},
     of_the_map(versioned({verb::delete_, "/v1/boxes/*", remove_box, admin, cluster})),
     of_the_map({verb::post, "/v1/boxes/*/wiped", post_wiped_box, admin, cluster}),

@@ -122,6 +122,7 @@ void add_box(Exchange& exchange);
 void drain_box(Exchange& exchange);
 void post_split(Exchange& exchange);
 void put_spares(Exchange& exchange);
+void post_branch(Exchange& exchange);
 void post_upgrade(Exchange& exchange);
 void remove_box(Exchange& exchange);
 void post_wiped_box(Exchange& exchange);

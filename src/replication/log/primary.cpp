@@ -33,11 +33,6 @@ bool must_await_guard(const GuardedNames& guarded, GuardCount of_gateway, const 
     return guarded.may_have_named_since(of_gateway, wire::Fixed64{hash64(reader.get<ByteView>())});
 }
 
-std::optional<WallTime> time_of_first_uncommitted(const Log& log) {
-    if (log.committed() == log.last()) return std::nullopt;
-    return wire::Reader(log.between(log.committed(), log.committed() + 1)).get<Entry>().time;
-}
-
 }  // namespace
 
 Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(replica), tick_alarm_(lane, replica) {
@@ -53,10 +48,7 @@ void Primary::begin_term(Term term, std::span<const Vote> votes) {
     self_contained_.clear();
     follow_protocol();
     if (const std::optional<event::ClockStep> step = take_clock_step()) log(*step);
-    const Epoch forked = lane_.map->numbers_again_from(replica_.shard());
-    if (epoch_of(replica_.log().last_position().term) < forked) log(event::Forked{});
-    if (const std::uint64_t former = lane_.map->since_10().former_origin; former != 0)
-        log(event::Parted{former, time_of_first_uncommitted(replica_.log())});
+    log_start_of_history();
     seal();
     ship();
 }
@@ -151,6 +143,7 @@ void Primary::close_entry() {
     admit_inputs();
     if (lane_.now >= draft_due_) log_draft();
     if (draft_.empty() && !events_.empty()) {
+        if (lane_.now >= next_commit_note_) log_committed_time();
         draft_time_ = replica_.time();
         draft_due_ = lane_.now + std::max(lane_.tuning.wait_for_node, lane_.peers.beat() / 3);
         const bool is_running = service() != nullptr && replica_.run_draft(next_entry(draft_time_, events_.view()));
@@ -211,6 +204,7 @@ void Primary::on(const from_node::Leading& leading) {
 
 void Primary::on_map() {
     follow_protocol();
+    follow_branches();
     follow_splits();
 }
 

@@ -146,6 +146,10 @@ private:
     [[nodiscard]] Entry next_entry(WallTime time, ByteView events) const;
     [[nodiscard]] LogIndex open_index() const { return replica_.log().last() + (draft_.empty() ? 1 : 2); }
     void follow_protocol();
+    // These three are in primary_history.cpp.
+    void log_start_of_history();
+    void follow_branches();
+    void log_committed_time();
     void log_outages();
     void mark_ages();
     void log_held_notes(Service& service);
@@ -204,6 +208,9 @@ private:
     bool in_outage_ = false;    // As the log has it.
     bool timers_wait_ = false;  // Likewise. See event::FullDisks.
     Protocol protocol_ = 0;     // The log has at least that.
+    BranchId branch_{};         // Likewise these two.
+    std::uint64_t ids_above_ = 0;
+    Instant next_commit_note_;
     std::optional<SplitWish> wish_;
     std::vector<BoxId> self_contained_;  // The members that have said so in this term.
     std::optional<Step> park_logged_;

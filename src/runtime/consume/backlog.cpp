@@ -158,6 +158,24 @@ void Backlog::drop_among(BlockSite site, std::size_t first, std::size_t count,
     blocks_.insert(blocks_.erase(begin, end), rest.blocks_.begin(), rest.blocks_.end());
 }
 
+void Backlog::rewrite_after(BlockSite site, StreamPosition after, const std::function<void(KeptRecord&)>& edit) {
+    const auto first = std::ranges::upper_bound(blocks_, after, {}, [](const BlockPtr& each) { return each->last; });
+    const std::vector<BlockPtr> blocks(first, blocks_.end());
+    blocks_.erase(first, blocks_.end());
+    const Buffer tail = std::exchange(tail_, {});
+    tail_records_ = 0;
+    const auto rewrite = [&](KeptRecord record, ByteView /*bytes*/) {
+        if (follows(record, after)) edit(record);
+        append(site, record);
+    };
+    for (const BlockPtr& block : blocks) {
+        block_records_ -= block->records;
+        block_bytes_ -= block->bytes;
+        for_each_kept(block->read().view(), rewrite);
+    }
+    for_each_kept(tail.view(), rewrite);
+}
+
 void Backlog::pop_block() {
     block_records_ -= blocks_.front()->records;
     block_bytes_ -= blocks_.front()->bytes;

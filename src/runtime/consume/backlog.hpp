@@ -80,6 +80,8 @@ public:
     // Looks at so many blocks from the `first` on, where the tail counts as the last.
     void drop_among(BlockSite site, std::size_t first, std::size_t count,
                     const std::function<bool(StreamPosition)>& is_dropped);
+    // The edits must leave the records in order.
+    void rewrite_after(BlockSite site, StreamPosition after, const std::function<void(KeptRecord&)>& edit);
     [[nodiscard]] Backlog part(BlockSite site, const ProcessFilter& is_kept) const;
     [[nodiscard]] Backlog share() const;
     // After records of several shards have been appended.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/rare.hpp"
+#include "runtime/consume/branches.hpp"
 #include "runtime/consume/parts.hpp"
 #include "runtime/consume/prompts.hpp"
 #include "runtime/consume/refusal_queues.hpp"
@@ -59,11 +60,15 @@ StreamPosition furthest_acknowledged(const ShardState& shard, const Consumer& co
 }
 
 // `part` is empty for a question that asks for no records.
-void answer_stream(Turn& turn, Subscriber client, const Consumer& consumer, std::optional<Range> part,
-                   const answer::Followed& followed) {
+void answer_stream(Turn& turn, Subscriber client, const Consumer& consumer, const request::ReadBacklog& read,
+                   std::optional<Range> part, const answer::Followed& followed) {
     const StreamPosition furthest = part ? furthest_acknowledged(turn.shard, consumer, *part) : StreamPosition{};
     const answer::FollowedWithNotes noted{followed, furthest > followed.from ? furthest : StreamPosition{},
                                           turn.shard.restored_recoveries, turn.shard.shared_past};
+    if (const BranchId branch = present_branch(turn.shard); branch != BranchId{}) {
+        return turn.answer(
+            client, answer::FollowedOnBranch{noted, branch, read.latest == 0 ? turn.shard.branches : LoggedBranches()});
+    }
     const bool has_notes =
         noted.furthest != StreamPosition{} || noted.restored_recoveries || noted.shared_past != SharedPast{};
     has_notes ? turn.answer(client, noted) : turn.answer(client, followed);
@@ -204,8 +209,7 @@ Stamp surely_committed(const ShardState& shard, WallTime first_in_doubt) {
 }  // namespace
 
 Stamp stamp_at(const Consumer& consumer, WallTime now) {
-    const auto time = static_cast<Stamp>(now.time_since_epoch().count());
-    return consumer.latest - consumer.latest % stamps_per_restore + time % stamps_per_restore;
+    return stamp_like(consumer.latest, now);
 }
 
 std::uint64_t share_of(const ConsumerSpec& spec, const Layout& layout, ShardId shard) {
@@ -332,6 +336,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::PutConsumer& p
 void serve_consumer(Turn& turn, Subscriber client, const request::ReadBacklog& read) {
     Consumer* const consumer = find_reached(turn, client, read);
     if (consumer == nullptr) return;
+    keep_moved_tail_beyond(turn, *consumer, read.latest);  // Only the revival of a shard names one here.
     note_read(turn, *consumer, read);
     if (turn.outputs == nullptr) return;
     if (turn.outputs->size() > limits::answer_bytes) return turn.answer(client, answer::Busy{});
@@ -349,7 +354,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::FollowBacklog&
     answer::Followed followed{.page = {.latest = consumer->latest, .restored_from = consumer->restored_from},
                               .birth = consumer->life.birth,
                               .restored_birth = consumer->life.restored_birth};
-    if (!follow.stream) return answer_stream(turn, client, *consumer, std::nullopt, followed);
+    if (!follow.stream) return answer_stream(turn, client, *consumer, read, std::nullopt, followed);
     followed.from = note_stream(turn, *consumer, {client.gateway, *follow.stream}, read.delivered);
     drop_acknowledged(turn, *consumer);
     prompt_if_stuck(turn, *consumer, all_points, read);
@@ -358,7 +363,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::FollowBacklog&
     Buffer page;
     followed.page.stop = consumer->backlog.read(std::max(read.after, followed.from), read.page_bytes, page);
     followed.page.records = page.view();
-    answer_stream(turn, client, *consumer, all_points, followed);
+    answer_stream(turn, client, *consumer, read, all_points, followed);
 }
 
 void serve_consumer(Turn& turn, Subscriber client, const request::Acknowledge& acknowledge) {
@@ -429,7 +434,7 @@ void serve_consumer(Turn& turn, Subscriber client, const request::FollowPart& fo
         if (follow.part.contains(point_of(record.process))) of_part.append(bytes);
     });
     followed.page.records = of_part.view();
-    answer_stream(turn, client, *consumer, follow.part, followed);
+    answer_stream(turn, client, *consumer, follow.read, follow.part, followed);
 }
 
 void serve_consumer(Turn& turn, Subscriber client, const request::AcknowledgePart& of_part) {

@@ -1,5 +1,6 @@
 #include "runtime/consume/saving.hpp"
 
+#include "runtime/consume/branches.hpp"
 #include "runtime/execute/turn.hpp"
 
 namespace tandem::runtime {
@@ -120,6 +121,8 @@ std::vector<BacklogPart> backlog_parts(const ShardState& shard) {
     add_ready(item::Positions{shard.positions});
     for (const AcknowledgedParts& acknowledged : shard.acknowledged_parts) add_ready(acknowledged);
     add_ready(shard.call_keys);
+    if (LoggedBranches branches = branches_at_cut(shard); !branches.empty())
+        add_ready(item::Branches{std::move(branches)});
     return parts;
 }
 

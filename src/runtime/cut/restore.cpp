@@ -8,6 +8,7 @@
 #include "protocol/notice.hpp"
 #include "protocol/parcel.hpp"
 #include "protocol/plain_ids.hpp"
+#include "runtime/consume/branches.hpp"
 #include "runtime/consume/parts.hpp"
 #include "runtime/consume/saving.hpp"
 #include "runtime/execute/inputs.hpp"
@@ -73,6 +74,11 @@ public:
 
     bool operator()(const item::Recoveries& recoveries) {
         shard_.restored_recoveries = recoveries.hash;
+        return true;
+    }
+
+    bool operator()(const item::Branches& saved) {
+        restore_branches(shard_, saved.branches);
         return true;
     }
 
@@ -257,10 +263,7 @@ void release(Turn& turn) {
     if (!shard.was_restored) return;
     doubt_positions(shard);
     // Another history may have given out ids during the hold. This era has no record yet, so its offset can change.
-    shard.id_offset = id_offset_after(shard.id_offset, shard.now);
-    // A gateway that is told of records which it lacks subscribes again, and so learns of the offset.
-    for (const Subscriber& subscriber : shard.subscriptions.expire(WallTime::max(), shard.processes))
-        turn.answer(subscriber, answer::Reminder{std::numeric_limits<RecordNumber>::max()});
+    jump_plain_ids(turn, 0);
 }
 
 // As `Hold::received`, for a shard that has lost its part of the backup. It may be given that again.

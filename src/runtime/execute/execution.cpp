@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "base/bounded_time.hpp"
 #include "base/protocol_11.hpp"
 #include "protocol/plain_ids.hpp"
+#include "runtime/consume/branches.hpp"
 #include "runtime/cut/restore.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/flat_loop.hpp"
@@ -31,7 +33,7 @@ bool has_set_a_burst_aside(const DebtChanges& changes) {
 
 class EventRunner {
 public:
-    explicit EventRunner(Turn& turn) : turn_(turn), shard_(turn.shard) {}
+    EventRunner(Turn& turn, CommittedMoment last_entry) : turn_(turn), shard_(turn.shard), last_entry_(last_entry) {}
 
     template <int Tag>
     void operator()(const event::Unused<Tag>& /*unused*/) {
@@ -86,6 +88,15 @@ public:
         shard_.id_offset = id_offset_after(shard_.id_offset, shard_.now);
         shard_.subscriptions.expire(WallTime::max(), shard_.processes);
         doubt_positions(shard_);
+        if (shard_.protocol >= since::branches) move_doubtful_tail(turn_);
+    }
+
+    void operator()(const event::Branches& listed) { follow_branches(shard_, listed.branches, last_entry_.time); }
+
+    void operator()(const event::CommittedBefore& before) { note_committed(shard_, bounded(before.time), last_entry_); }
+
+    void operator()(const event::IdsAbove& above) {
+        above.plain_id == 0 ? jump_plain_ids(turn_, 0) : keep_plain_ids_above(turn_, above.plain_id);
     }
 
     void operator()(const event::Parted& parted) { note_parting(shard_, parted); }
@@ -125,6 +136,7 @@ public:
 private:
     Turn& turn_;
     ShardState& shard_;
+    CommittedMoment last_entry_;  // Its times, whether or not it is committed.
 };
 
 void excuse_silence(ShardState& shard, const Entry& entry) {
@@ -177,13 +189,14 @@ void execute(Turn& turn, Entry entry) {
     ShardState& shard = turn.shard;
     if (!shard.has_begun()) [[unlikely]] {
         require_protocol_first(entry);
-    } else if (entry.position.term != shard.position.term) [[unlikely]] {
+    } else if (entry.position.term != shard.position.term && shard.branches.empty()) [[unlikely]] {
         note_pause(shard.pauses, {shard.now, entry.time});
     }
     // Disks that have come back from images look like those of a blackout.
     if (static_cast<std::uint32_t>(epoch_of(entry.position.term)) >=
         static_cast<std::uint32_t>(epoch_of(shard.position.term)) + epochs_skipped) [[unlikely]]
         doubt_positions(shard);
+    const CommittedMoment last_entry{shard.now, shard.served()};
     shard.position = entry.position;
     turn.has_events = !entry.events.empty();
     turn.has_old_rules = shard.protocol < since::mailboxes;
@@ -197,7 +210,8 @@ void execute(Turn& turn, Entry entry) {
     if (shard.now >= shard.next_sweep || (is_sweeping(shard) && !shard.hold)) sweep(turn, silence);
     turn.allowance_per_byte = 1 + limits::send_bytes_per_entry / (entry.events.size() + 1);
     for (wire::Reader events(entry.events); !events.done();) {
-        if (!run_letters_and_requests(turn, events)) wire::read_frame<event::Any>(events, EventRunner(turn));
+        if (!run_letters_and_requests(turn, events))
+            wire::read_frame<event::Any>(events, EventRunner(turn, last_entry));
         if (!events.ok()) throw malformed();
     }
     turn.workspace.transcriber.catch_up(turn, std::numeric_limits<std::uint32_t>::max());

@@ -4,6 +4,7 @@
 
 #include "base/protocol_11.hpp"
 #include "protocol/sender_limits.hpp"
+#include "runtime/consume/branches.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -70,7 +71,7 @@ bool raise_position(Turn& turn, Subscriber client, const request::RaisePosition&
 }  // namespace
 
 void doubt_positions(ShardState& shard) {
-    shard.position_readers.emplace();
+    if (shard.branches.empty()) shard.position_readers.emplace();
 }
 
 void serve_position(Turn& turn, Subscriber client, const request::RaisePosition& raise) {
@@ -83,6 +84,8 @@ void serve_position(Turn& turn, Subscriber client, const request::RaiseOwnPositi
     if (is_anothers_position(turn.shard, owner.producer, own.reach, own.owner))
         return turn.answer(client, answer::Refused{producer_has_other_owner});
     std::vector<ProducerPosition>& positions = turn.shard.positions;
+    if (own.timeline != present_branch(turn.shard))
+        return turn.answer(client, answer::ProducersPosition{position_in(positions, own.raise.to)});
     if (raise_position(turn, client, own.raise, 2 * most_positions) && position_in(positions, owner) == 0)
         positions.insert(place_of_position(positions, owner), owner);
 }

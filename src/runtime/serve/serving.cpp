@@ -214,7 +214,9 @@ public:
         answer(answer::Done{});
     }
 
-    void operator()(const request::ListPauses& /*list*/) { answer(answer::Pauses{shard_.pauses}); }
+    void operator()(const request::ListBranches& /*list*/) {
+        shard_.branches.empty() ? answer(answer::Pauses{shard_.pauses}) : answer(answer::Branches{shard_.branches});
+    }
 
     void operator()(const request::Revive& /*revive*/) { refuse("the request is malformed"); }
     void operator()(const request::ListTables& list) {

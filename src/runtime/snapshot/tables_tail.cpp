@@ -19,7 +19,9 @@ auto tail_groups(auto& shard, std::vector<ConsumerLife>& lives, std::vector<std:
                                shard.has_full_disks, shard.deletions, shard.clock_stepped, shard.restored_clock_stepped,
                                shard.shown_states, shard.respite, shard.bytes_on_full_disks, shard.restored_recoveries,
                                shard.unfit_deploy, shard.latest_trace),
-                      std::tie(shard.seen_in_restore), std::tie(shard.displaced_inputs, shard.is_settling, feeding)};
+                      std::tie(shard.seen_in_restore),
+                      std::tie(shard.displaced_inputs, shard.is_settling, feeding),
+                      std::tie(shard.branches, shard.committed, shard.moved_beyond)};
 }
 
 void for_each_element(const auto& tuple, const auto& visit) {

@@ -23,7 +23,7 @@ std::string end_estate(Buffer estate) {
     return std::string(estate.view());
 }
 
-void load_estate(Turn& turn, ByteView estate) {
+WallTime load_estate(Turn& turn, ByteView estate) {
     ShardState& shard = turn.shard;
     Outbox outbox = std::exchange(shard.outbox, {});
     const std::uint64_t random = shard.random;
@@ -36,6 +36,7 @@ void load_estate(Turn& turn, ByteView estate) {
     const std::optional<wire::Fixed64> salt = shard.call_keys.salt;
     const std::uint64_t former_origin = shard.shared_past.former_origin;
     load_snapshot(shard, estate, turn.workspace);
+    const WallTime set_aside_at = shard.now;
     if (shard.id >= turn.layout().size()) throw std::runtime_error("a parent's state does not name this shard");
     shard.outbox = std::move(outbox);
     shard.random = random;
@@ -59,6 +60,7 @@ void load_estate(Turn& turn, ByteView estate) {
     shard.has_expiring = true;
     shard.cuts.reset();
     for (Tally& tally : shard.tallies) tally = {tally.type};  // The parent keeps the counts so far.
+    return set_aside_at;
 }
 
 void cancel_debts(Turn& turn, std::size_t place) {

@@ -10,7 +10,8 @@ namespace tandem::runtime {
 Buffer begin_estate(ShardState& parent);
 std::string end_estate(Buffer estate);
 // Into a shard that has run nothing. Throws as `load_snapshot` does.
-void load_estate(Turn& turn, ByteView estate);
+// Returns the time of the parent's last entry in it.
+WallTime load_estate(Turn& turn, ByteView estate);
 // For each process that a child has been left, since its parent answers for what was sent. It may remove the record.
 void cancel_debts(Turn& turn, std::size_t place);
 

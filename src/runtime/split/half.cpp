@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "runtime/consume/branches.hpp"
 #include "runtime/split/estate.hpp"
 
 namespace tandem::runtime {
@@ -67,7 +68,8 @@ std::shared_ptr<Half> set_aside_half(Turn& turn, ShardId child) {
 
 void take_half(Turn& turn, Half& half) {
     ShardState& shard = turn.shard;
-    load_estate(turn, half.estate);
+    const LoggedBranches branches = shard.branches;
+    const WallTime set_aside_at = load_estate(turn, half.estate);
     swap_objects(shard, half);
     if (!half.deadlines.empty()) ensure(shard.roll_call).deadlines = std::move(half.deadlines);
     if (half.must_purge) shard.residency.note_erasure();
@@ -79,6 +81,11 @@ void take_half(Turn& turn, Half& half) {
     for (const std::uint32_t place : std::views::reverse(half.unusual)) cancel_debts(turn, place);
     const Range own = turn.layout().range_of(shard.id);
     keep_own_part(turn, [&](ByteView process) { return own.contains(point_of(process)); });
+    // A recovery since may have gone on from a parent whose last entries the others never had.
+    if (continue_branches(shard, branches, set_aside_at)) {
+        jump_plain_ids(turn, 0);
+        move_doubtful_tail(turn);
+    }
 }
 
 }  // namespace tandem::runtime

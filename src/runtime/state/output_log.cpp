@@ -73,6 +73,24 @@ void OutputLog::begin(Era era, IdOffset id_offset) {
     era_ = {era, latest_ + 1};
 }
 
+std::optional<RecordNumber> OutputLog::first_written_since(WallTime time, Era era) const {
+    if (!has_records_since(time)) return std::nullopt;
+    std::size_t block = blocks_.size() - 1;
+    while (block > 0 && blocks_[block - 1].last_written >= time) --block;
+    RecordNumber first = std::max(blocks_[block].first, era_.era < era ? era_.first : 0);
+    for (const EraStart& earlier : eras_in(earlier_eras_)) {
+        if (earlier.era < era) first = std::max(first, earlier.first);
+    }
+    return first;
+}
+
+void OutputLog::move_into(Era era, IdOffset id_offset, RecordNumber first) {
+    enter(era, id_offset);
+    // An era or a jump that is left with no record stays, so that its readers are set back no further than they must.
+    for (EraStart& listed : earlier_eras_) listed.first = std::min(listed.first, first);
+    era_.first = std::min(era_.first, first);
+}
+
 ByteView OutputLog::append(ByteView message, WallTime now, const Retention& retention) {
     if (needs_new_block(now, retention)) {
         blocks_.push_back({latest_ + 1, end_offset(), now});

@@ -48,6 +48,11 @@ public:
         begin(era, id_offset);
         return true;
     }
+    // The first record that may have been written since then, when the shard's era was below `era`. It goes by blocks,
+    // so up to 63 earlier records count too.
+    [[nodiscard]] std::optional<RecordNumber> first_written_since(WallTime time, Era era) const;
+    // The records from `first` on count as emitted in that era, with that offset.
+    void move_into(Era era, IdOffset id_offset, RecordNumber first);
     // Returns the record as it is kept, valid until the next change.
     ByteView append(ByteView message, WallTime now, const Retention& retention);
     void trim(WallTime now, const Retention& retention);

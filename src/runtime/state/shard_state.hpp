@@ -7,6 +7,7 @@
 #include "runtime/all/roll_call.hpp"
 #include "runtime/all/tables.hpp"
 #include "runtime/consume/consumers.hpp"
+#include "runtime/consume/doubtful_tail.hpp"
 #include "runtime/consume/prompts.hpp"
 #include "runtime/cut/cuts.hpp"
 #include "runtime/cut/hold.hpp"
@@ -102,7 +103,10 @@ struct ShardState {
     Respite respite;
     IdOffset id_offset = 0;    // Of the records that are emitted now. It changes only together with the era.
     Duration clock_stepped{};  // The sum of all its ClockSteps, and its ancestors'.
-    std::vector<LogPause> pauses;
+    LoggedBranches branches;
+    CommittedMoment committed;
+    Stamp moved_beyond = 0;        // Where the latest recovery put its doubtful records.
+    std::vector<LogPause> pauses;  // Until it has a branch.
     std::vector<EarlierRun> earlier_runs;
     protocol_10::EarlyBroadcasts early_broadcasts;
     std::vector<HeldGroup> held_groups;  // By name.
@@ -126,7 +130,7 @@ struct ShardState {
     RecentBlanks blanks;
     ProducerExpiry producer_expiry;
     std::vector<ProducerPosition> positions;
-    // Once it may have lost inputs: whose positions have been read since, sorted.
+    // Until it has a branch, and once it may have lost inputs: whose positions have been read since, sorted.
     std::optional<std::vector<wire::Fixed64>> position_readers;
     RecentCommands commands;
     std::vector<wire::Fixed64> table_changes;  // The ids of the latest, oldest first.

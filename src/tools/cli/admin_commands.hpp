@@ -29,6 +29,7 @@ void add_box(Session& session, const AddBoxOptions& options);
 void drain_box(Session& session, const std::string& name, bool wait);
 void split_shards(Session& session, std::uint32_t to);
 // Without `backups`, as many execute as before.
+void keep_ids_above(Session& session, std::uint64_t plain_id);
 void set_spares(Session& session, unsigned spares, std::optional<unsigned> backups);
 // `is_wiped` is the operator's word that nobody can have its files. The box may then have been removed already.
 void remove_box(Session& session, const std::string& name, bool is_wiped);

@@ -1,4 +1,4 @@
-// `tandem split` and `spares`.
+// `tandem split`, `branch` and `spares`.
 #include <fmt/format.h>
 
 #include <thread>
@@ -27,6 +27,12 @@ void split_shards(Session& session, std::uint32_t to) {
     }
     if (session.wants_json()) return say_json({{"status", "split"}, {"shards", done}});
     say("The cluster has {}.", count_of(done, "shard", "shards"));
+}
+
+void keep_ids_above(Session& session, std::uint64_t plain_id) {
+    const rest::Response response =
+        session.change({"POST", "/v1/branch", fmt::format(R"({{"ids_above":{}}})", plain_id)});
+    session.report(response, fmt::format("Plain ids now exceed {}.", count_at(response.json(), "ids_above")));
 }
 
 void set_spares(Session& session, unsigned spares, std::optional<unsigned> backups) {

@@ -173,11 +173,13 @@ private:
 
     void write(const rest::Event& event) {
         std::string_view body;
-        std::array<Header, 5> headers{{{"tandem-number"},
+        bool is_perhaps_repeated = false;
+        std::array<Header, 6> headers{{{"tandem-number"},
                                        {"tandem-plain-id"},
                                        {"tandem-type"},
                                        {"tandem-id", event.whole_id},
-                                       {"tandem-source", source_}}};
+                                       {"tandem-source", source_},
+                                       {"tandem-perhaps-repeated", "true"}}};
         schema::JsonReader json(event.data, event.data.size());
         json.object([&](std::string_view key) {
             if (key == "process") return static_cast<void>(process_ = json.string());
@@ -186,13 +188,14 @@ private:
                 return log("Record {} of {} goes without its body: {}", headers[0].value, process_, json.string());
             if (key == "number") return static_cast<void>(headers[0].value = headers[1].value = json.number());
             if (key == "plain_id") return static_cast<void>(headers[1].value = json.number());
+            is_perhaps_repeated |= key == "perhaps_repeated";
             const bool is_body = key == "body";
             const std::string_view value = json.skip();
             if (is_body) body = value;
         });
         ++batching_.records_in_transaction;
         writer_.write(partitioner_(nullptr, process_.data(), process_.size(), note_.partitions, nullptr, nullptr),
-                      process_, body, headers);
+                      process_, body, std::span(headers).first(is_perhaps_repeated ? 6 : 5));
     }
 
     [[nodiscard]] bool has_news() const { return !latest_id_.empty(); }

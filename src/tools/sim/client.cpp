@@ -126,7 +126,10 @@ public:
     Sink(Connection& connection, Consumption& consumption) : connection_(connection), consumption_(consumption) {}
 
     void on_open(Bookmark /*from*/, bool is_reset) override {
-        if (is_reset) connection_.client.world_.fail("the stream of {} was reset", consumption_.consumer);
+        if (!is_reset) return;
+        std::optional<int>& resets = connection_.client.resets_;
+        if (!resets) return connection_.client.world_.fail("the stream of {} was reset", consumption_.consumer);
+        ++*resets;
     }
     void on_gap(Bookmark /*to*/) override {
         if (connection_.open) connection_.client.world_.fail("the stream of {} has a gap", consumption_.consumer);

@@ -37,6 +37,10 @@ public:
     // From the last acknowledgement on. The run fails if the consumer is missing.
     void consume(const std::string& consumer, OnKept on_record, std::optional<Range> part = std::nullopt);
 
+    // Otherwise the run fails if a consumer's stream is reset.
+    void expect_resets() { resets_ = 0; }
+    [[nodiscard]] int resets() const { return resets_.value_or(0); }
+
     // Keeps to its box, whatever happens to that.
     void stay() { stays_ = true; }
     // Drops the connection, and with it the answers on their way.
@@ -93,6 +97,7 @@ private:
     std::deque<Consumption> consumptions_;
     Instant served_at_;
     Instant repeat_at_;
+    std::optional<int> resets_;
     bool stays_ = false;
     bool reading_ = true;
 };

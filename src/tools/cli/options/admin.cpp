@@ -19,6 +19,7 @@ struct AdminArguments {
     bool no_wait = false;
     bool is_wiped = false;
     std::uint32_t split_to = 0;
+    std::uint64_t ids_above = 0;
     unsigned spares = 0;
     std::optional<unsigned> backups;
     bool confirmed = false;
@@ -77,6 +78,10 @@ void add_box_commands(CommandLine& line, AdminArguments& given) {
         .add_option("--to", given.split_to, "How many shards there should be, at least")
         ->required()
         ->check(CLI::Range(1U, most_shards));
+    line.remote(line.root(), "branch", "Make plain ids jump past those of a cluster that has been given up",
+                [&](Session& session) { keep_ids_above(session, given.ids_above); })
+        .add_option("--ids-above", given.ids_above,
+                    "The highest plain id that it gave out; needed if its clocks were ahead");
     CLI::App& spares =
         line.remote(line.root(), "spares", "Set how many members each shard has beyond three, which only log",
                     [&](Session& session) { set_spares(session, given.spares, given.backups); });

@@ -1,13 +1,13 @@
-// What a restore cannot yet keep. journal/bugs/what-a-restore-cannot-know.md says why.
+// The plain ids of two restores of one backup.
 #include "protocol/plain_ids.hpp"
 #include "runtime/fixture.hpp"
 
 namespace tandem::rig {
 namespace {
 
-class KnownBugRestores : public Story {
+class TwoRestores : public Story {
 protected:
-    KnownBugRestores() {
+    TwoRestores() {
         constexpr CutId cut{7};
         rig.run(a, {{emit, 1}});
         rig.ask(0, request::OpenCut{cut});
@@ -29,13 +29,16 @@ private:
     std::string backup_;
 };
 
-TEST_F(KnownBugRestores, PlainIdsRiseThoughTheSecondHasAnEarlierClock) {
-    const auto offset_after = [&](Duration time) {
-        restore_after(time);
+TEST_F(TwoRestores, GiveRisingPlainIdsOnTheOperatorsWordThoughTheSecondHasAnEarlierClock) {
+    const auto offset = [&] {
         return jumps_in(std::get<answer::Subscribed>(rig.ask(request::Subscribe{a})).eras).at(0).offset;
     };
-    const IdOffset first = offset_after(2h);
-    EXPECT_GT(offset_after(1h), first);
+    restore_after(2h);
+    const IdOffset first = offset();
+    restore_after(1h);
+    rig.log(0, event::IdsAbove{first});
+    rig.ask(0, request::Restore{RestoreStep::release});
+    EXPECT_GT(offset(), first);
 }
 
 }  // namespace
