@@ -9,6 +9,6 @@ A binary input that needs no conversion named none. A module that reads its call
 
 Having the shard turn away every input without a caller was rejected. It is a new rule of replay, and the test kit and the simulator send such inputs on purpose.
 
-**What remains.** Mail that a parked process kept from before the upgrade has no caller, since none was logged. Two tokens that sent the same input left the same bytes, so no rule can tell which it was (`KnownBugOldMail.*`).
+**What remains.** Mail that a parked process kept from before the upgrade has no caller, since none was logged. Two tokens that sent the same input left the same bytes, so no rule can tell which it was. From protocol 11 on, a resume of such a process is therefore refused if the module reads callers, until `--caller` names one (`OldMail.*`). Only a gateway's resume is checked, since the test kit's inputs never have a caller.
 
 **Tests.** `MixedCluster.AModuleThatReadsItsCallerWaitsForTheUpgrade`, and `Catalog.KeepsAnInputWithoutACallerFromModulesThatItHasNotHeardOf`. No test holds a real box's map back.

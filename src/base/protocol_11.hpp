@@ -18,7 +18,8 @@ constexpr Protocol pushed_replies = protocol_of_0_7;  // A deferred reply is sen
 constexpr Protocol small_books = protocol_of_0_7;     // Keys, senders and ended processes take little room.
 constexpr Protocol branches = protocol_of_0_7;        // A shard logs the branch of history that it serves.
 constexpr Protocol guarded_erasures = protocol_of_0_7;  // No input for an erased name is logged unasked.
-constexpr Protocol levelled_copies = protocol_of_0_7;   // Every copy once loads its primary's snapshot.
+constexpr Protocol levelled_copies = protocol_of_0_7;   // At the upgrade, copies compare their whole states.
+constexpr Protocol named_callers = protocol_of_0_7;     // No handler is resumed into an input that lacks its caller.
 constexpr Protocol steady_hashes = protocol_of_0_7;     // A transcript has hashes of what handlers showed and sent.
 constexpr Protocol ended_asks = protocol_of_0_7;        // An ask can be ended, and a waiting handler cancelled.
 

@@ -211,6 +211,13 @@ struct Fenced {
     ByteView command;         // A frame of this family.
 };
 
+// From `since::named_callers` on. Gives this caller to the inputs in the process's mail that have none, as those of
+// 0.5.1 have. Answered by Done. A guarded resume is refused while the module would read a caller that is missing.
+struct NameCaller {
+    ByteView process;
+    ByteView caller;
+};
+
 // A Kill, a Cancel, a Resume or an Erase, with conditions. It is answered as that command is.
 struct Guarded {
     ByteView process;
@@ -255,7 +262,7 @@ using Any =
                  DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition,
                  FollowPart, AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit,
                  RepeatEarlierErasures, ReadRemains, RaiseOwnPosition, FindLogEnd, EraseInRestore, Cancel, ListWaiting,
-                 FinishCommandOfAll, ReleaseOwnReplies>;
+                 FinishCommandOfAll, ReleaseOwnReplies, NameCaller>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {

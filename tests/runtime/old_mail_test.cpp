@@ -15,14 +15,22 @@ void define_doorman(Types& types) {
 }
 
 // The gateways of 0.5.1 logged the same bytes whichever token had sent an input.
-TEST(KnownBugOldMail, HasItsCaller) {
+TEST(OldMail, IsNotResumedUntilItsCallerIsNamed) {
     Rig rig(add_test_module(&module_entry<&define_doorman>), oldest_protocol);
     const std::string name = name_on(0, 0, "doorman");
     rig.input(name, Report{});
     rig.log(0, event::Divergence{name, "it parks"});
     rig.input(name, Report{});
     rig.log(0, event::UseProtocol{newest_protocol});
-    rig.ask(request::Resume{name, false, rig.fresh_key()});
+    const auto resume = [&] {
+        Buffer command;
+        wire::put_frame<request::Any>(command, request::Resume{name, false, rig.fresh_key()});
+        return rig.ask(request::Guarded{.process = name, .command = command.view()});
+    };
+    EXPECT_THAT(std::string(std::get<answer::Refused>(resume()).detail), HasSubstr("--caller"));
+    ASSERT_EQ(rig.summary(name).events, 1);
+    rig.ask(request::NameCaller{name, "admin"});
+    EXPECT_TRUE(is<answer::Done>(resume()));
     ASSERT_EQ(rig.summary(name).events, 2);
     EXPECT_EQ(rig.state<Doorman>(name).last_caller, "admin");
 }

@@ -203,7 +203,8 @@ TEST(Splits, AChildThatLosesEveryDiskServesAgainOnceAnOperatorAcceptsThat) {
         cluster.machine(box).disk.shards.erase(1);
     }
     cluster.end_faults();
-    ASSERT_TRUE(cluster.run_until([&] { return !cluster.map().lost.empty(); }));
+    // The operator learns of it from the box that it then asks.
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.host(0)->agent().newest()->lost.empty(); }));
     ASSERT_EQ(cluster.change(change::Recover{}), std::nullopt);
     come_to_rest(story);
     std::string name = "cell/new";

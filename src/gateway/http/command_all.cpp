@@ -197,6 +197,7 @@ void require_steering(const Exchange& exchange) {
 
 void resume_all(Exchange& exchange) {
     const Resumption resumption(exchange);
+    if (!resumption.caller().empty()) throw Refusal("caller: name it for one process at a time");
     Order order{"resumed", Order::Upon::parked, std::bind_front(&Resumption::request_for, resumption)};
     if (!is_bare(exchange)) order.key = resumption.key_for_all_under(exchange.prefix());
     // A late choice must not follow a command on any one process. A plain resume harms nothing, and a steady run of

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "base/protocol_11.hpp"
 #include "gateway/dispatch/commands.hpp"
 #include "gateway/dispatch/state_reader.hpp"
 #include "gateway/http/identity.hpp"
@@ -76,7 +77,10 @@ void reply_with_state(Services& services, const Reply& reply, const answer::Stat
     });
 }
 
-void command(const Exchange& exchange, const std::string& process, const request::Any& request, const char* done) {
+// `make` is given the process's name. The result starts the command, and may outlast the exchange.
+std::function<void()> command_for(const Exchange& exchange, const std::function<request::Any(ByteView)>& make,
+                                  const char* done) {
+    const std::string process = exchange.process();
     const auto on_answer = [reply = exchange.reply, process, done](ShardId /*shard*/, const answer::Any& answer) {
         if (std::holds_alternative<answer::Done>(answer)) return reply.done(done);
         if (std::holds_alternative<answer::Held>(answer)) return reply.problem(Status::service_unavailable, is_held);
@@ -94,8 +98,10 @@ void command(const Exchange& exchange, const std::string& process, const request
     const auto on_end = [reply = exchange.reply](const std::vector<ShardId>& silent) {
         if (!silent.empty()) reply.failure(Failure::unknown);
     };
-    command_process(exchange.services.calls(), {process, is_bare(exchange)},
-                    {.request = request, .consent = exchange.reply.consent(), .owner_of = process}, on_answer, on_end);
+    return [=, &calls = exchange.services.calls(), is_bare = is_bare(exchange), consent = exchange.reply.consent()] {
+        command_process(calls, {process, is_bare}, {.request = make(process), .consent = consent, .owner_of = process},
+                        on_answer, on_end);
+    };
 }
 
 }  // namespace
@@ -128,19 +134,25 @@ void get_process(Exchange& exchange) {
 }
 
 void kill_process(Exchange& exchange) {
-    const std::string process = exchange.process();
-    command(exchange, process, request::Kill{process, once_for(exchange)}, "killed");
+    const auto kill = [once = once_for(exchange)](ByteView process) { return request::Kill{process, once}; };
+    command_for(exchange, kill, "killed")();
 }
 
 void cancel_process(Exchange& exchange) {
     require_steering(exchange);
-    const std::string process = exchange.process();
-    command(exchange, process, request::Cancel{process, once_for(exchange)}, "cancelled");
+    const auto cancel = [once = once_for(exchange)](ByteView process) { return request::Cancel{process, once}; };
+    command_for(exchange, cancel, "cancelled")();
 }
 
 void resume_process(Exchange& exchange) {
     const std::string process = exchange.process();
-    command(exchange, process, Resumption(exchange).request_for(process), "resumed");
+    const Resumption resumption(exchange);
+    const auto resume = command_for(exchange, std::bind_front(&Resumption::request_for, resumption), "resumed");
+    if (resumption.caller().empty()) return resume();
+    if (!exchange.services.calls().speaks(since::named_callers))
+        throw Refusal("caller: this needs `tandem upgrade` first", Status::conflict);
+    exchange.ask(process, request::NameCaller{process, resumption.caller()},
+                 [resume](const answer::Any& /*done*/) { resume(); });
 }
 
 }  // namespace tandem::gateway

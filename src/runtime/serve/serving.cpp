@@ -24,6 +24,7 @@
 #include "runtime/serve/guards.hpp"
 #include "runtime/serve/listing.hpp"
 #include "runtime/serve/logged_resumes.hpp"
+#include "runtime/serve/missing_callers.hpp"
 #include "runtime/serve/producer_listing.hpp"
 #include "runtime/serve/resume_tallies.hpp"
 #include "runtime/serve/skipping.hpp"
@@ -152,6 +153,11 @@ public:
                 [&](Process& process) { return resume_process(process, FailedEvent::run_again); });
     }
 
+    void operator()(const request::NameCaller& named) {
+        name_missing_callers(turn_, named);
+        answer(answer::Done{});
+    }
+
     void operator()(const request::KeyResumeAll& key) { serve_resume_key(turn_, client_, key, fenced_at_); }
 
     void operator()(const request::Check& check) { answer_check(check, CheckFor::deploy); }
@@ -269,6 +275,7 @@ public:
     }
 
     void operator()(const request::Guarded& guarded) {
+        is_guarded_ = true;
         is_one_of_all_ = guarded.parked_by.has_value();
         if (passes_guard(turn_, client_, guarded)) serve_inner(guarded.command);
     }
@@ -293,17 +300,19 @@ private:
         const EarlierRun* const earlier = find_earlier_run(shard_, process.name());
         if (failed == FailedEvent::run_once && earlier != nullptr && (!earlier->ended || earlier->went_further))
             return rerun_is_unsafe;
+        const bool skips_first =
+            failed == FailedEvent::skip && (parked->why == Parked::Why::event || earlier != nullptr);
+        if (is_guarded_ && would_read_missing_caller(shard_, process, skips_first)) return caller_is_missing;
         if (process.instance) {
             if (schema::Problem problem = upgrade(turn_, process)) return problem;
             // Undoing an event may have left some copies with the bytes, and others with the object.
             if (schema::Problem problem = try_loading(turn_, process.place)) return problem;
         }
-        const bool has_failed_event = parked->why == Parked::Why::event || earlier != nullptr;
-        log_resume(turn_, process, failed == FailedEvent::skip && has_failed_event);
+        log_resume(turn_, process, skips_first);
         if (failed == FailedEvent::skip && earlier != nullptr) forget_skips_of_unset_timers(turn_, process);
         if (failed != FailedEvent::run_once) forget_earlier_run(shard_, process.name());
         tell_fate(turn_.workspace.observer, process, Observer::Fate::resumed);
-        if (failed == FailedEvent::skip && has_failed_event) skip_failed_event(turn_, process);
+        if (skips_first) skip_failed_event(turn_, process);
         unpark(turn_, process);
         return std::nullopt;
     }
@@ -404,6 +413,7 @@ private:
     Subscriber client_;
     const wire::Reader& payload_;
     WallTime fenced_at_ = shard_.now;
+    bool is_guarded_ = false;     // As every resume is that comes through a gateway.
     bool is_one_of_all_ = false;  // The request is a part of a command on all processes.
 };
 

@@ -93,8 +93,9 @@ void print_parking(const std::string& process, const json::value& parked) {
     say("`tandem resume {}` runs that event again, after a deploy perhaps; --skip drops it.", escape_stars(process));
 }
 
-rest::Request resumption(std::string target, FailedEvent failed) {
-    const json::object body{{"skip", failed.skip}, {"again", failed.again}};
+rest::Request resumption(std::string target, const FailedEvent& failed) {
+    json::object body{{"skip", failed.skip}, {"again", failed.again}};
+    if (!failed.caller.empty()) body["caller"] = failed.caller;
     return {"POST", std::move(target), json::serialize(body), {{"Idempotency-Key", fresh_key()}}};
 }
 
@@ -188,14 +189,14 @@ void kill(Session& session, const std::string& process) {
                    fmt::format("Killed {}. Its next message starts it afresh.", process));
 }
 
-void resume(Session& session, const std::string& process, FailedEvent failed) {
+void resume(Session& session, const std::string& process, const FailedEvent& failed) {
     const rest::Request request = resumption(rest::process_path(process) + "/resume", failed);
     session.report(session.command(request),
                    fmt::format("Resumed {}, {}.", process,
                                failed.skip ? "without the event that failed" : "from the event that failed"));
 }
 
-void resume_all(Session& session, const std::string& prefix, FailedEvent failed) {
+void resume_all(Session& session, const std::string& prefix, const FailedEvent& failed) {
     const rest::Response response =
         session.change(resumption("/v1/resume?prefix=" + rest::percent_encode(prefix), failed));
     const json::value answer = response.json();

@@ -41,9 +41,10 @@ void erase(Session& session, const std::string& process);
 struct FailedEvent {
     bool skip = false;
     bool again = false;
+    std::string caller;  // Of the inputs in the mail that have none.
 };
-void resume(Session& session, const std::string& process, FailedEvent failed);
+void resume(Session& session, const std::string& process, const FailedEvent& failed);
 // Throws if any stays parked.
-void resume_all(Session& session, const std::string& prefix, FailedEvent failed);
+void resume_all(Session& session, const std::string& prefix, const FailedEvent& failed);
 
 }  // namespace tandem::cli

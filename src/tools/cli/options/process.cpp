@@ -94,6 +94,7 @@ void add_process_commands(CommandLine& line) {
         resume.add_flag("--skip", given.failed_event.skip, "Drop the event that failed, and do not run it again");
     resume.add_flag("--again", given.failed_event.again, "Let the event send and emit even if it has done so before")
         ->excludes(skip);
+    resume.add_option("--caller", given.failed_event.caller, "The token that sent its inputs from before Tandem 0.6.0");
 }
 
 }  // namespace tandem::cli
