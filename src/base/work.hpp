@@ -118,6 +118,7 @@ struct Counts {
 
     std::array<Sent, 64> sent{};  // To other lanes, by the frame's place in peer::Any.
     By<LoadCause> loads;
+    std::uint64_t mends = 0;  // Of copies that were patched from their primaries, and so not loaded.
     By<Succession> successions;
     std::uint64_t inputs = 0;  // That its primaries have logged.
 };

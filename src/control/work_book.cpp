@@ -64,6 +64,7 @@ work::OfLane sum_of(const std::vector<work::OfLane>& lanes) {
             sum.counts.sent.at(tag).bytes += lane.counts.sent.at(tag).bytes;
         }
         sum.counts.loads += lane.counts.loads;
+        sum.counts.mends += lane.counts.mends;
         sum.counts.successions += lane.counts.successions;
         sum.counts.inputs += lane.counts.inputs;
         sum.letters += lane.letters;
@@ -169,6 +170,7 @@ boost::json::object WorkBook::json(Instant now) const {
             {"frame_bytes", std::move(bytes)},
             {"copies", counts_json(sum.copies)},
             {"loads", counts_json(sum.counts.loads)},
+            {"mends", sum.counts.mends},
             {"successions", counts_json(sum.counts.successions)},
             {"take_downs", std::move(take_downs)},
             {"waits", waits_json(now)}};

@@ -74,6 +74,15 @@ struct Load {
     Position position;
     Shelved snapshot;                // Empty for a shard's beginning.
     std::vector<event::Park> parks;  // Steps in the entries to come that must park in place of running.
+    // If set, the snapshot is a patch for what the node has, which is right but for the entries after this one.
+    std::optional<LogIndex> mends_after;
+};
+
+// Answered by Changes, once the node has run all that it has been given of the shard.
+struct ListChanges {
+    ShardId shard = 0;
+    Generation generation = 0;
+    LogIndex after{};
 };
 
 struct Execute {
@@ -99,6 +108,8 @@ struct TakeSnapshot {
     BinNumber bin = 0;
     bool to_save = false;  // It is for this box's disk, so the next increment counts from it.
     Position extends;      // Of a snapshot on this box's disk or else on another's, if an increment to it will do.
+    // In place of that, a Changes::list. An increment is then a *patch* for the copy that made the list.
+    ByteView patches;
 };
 
 struct Drop {
@@ -118,7 +129,7 @@ struct Bequeath {
     bool is_wanted = false;
 };
 
-using Any = std::variant<Load, Execute, Lead, Follow, Park, TakeSnapshot, Drop, Bequeath>;
+using Any = std::variant<Load, Execute, Lead, Follow, Park, TakeSnapshot, Drop, Bequeath, ListChanges>;
 
 }  // namespace to_node
 
@@ -207,6 +218,13 @@ struct Snapshot {
     wire::Fixed64 digest{};
 };
 
+// Which processes and keys the copy has changed after the entry in the order.
+struct Changes {
+    ShardId shard = 0;
+    Generation generation = 0;
+    ByteView list;  // Empty if it cannot tell.
+};
+
 // Replaying the entries since the last saved snapshot would take long. Repeated until one is taken.
 struct SnapshotDue {
     ShardId shard = 0;
@@ -288,8 +306,9 @@ struct Divided {
     Position at;
 };
 
-using Any = std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,
-                         Differs, Inherited, WantsSplit, ClockMoved, EndedNames, SnapshotWaits, Divided, UnsealedCuts>;
+using Any =
+    std::variant<Executed, Leading, Wake, Propose, Snapshot, SnapshotDue, BinReturned, Faulted, Damaged, Census,
+                 Differs, Inherited, WantsSplit, ClockMoved, EndedNames, SnapshotWaits, Divided, UnsealedCuts, Changes>;
 
 }  // namespace from_node
 }  // namespace tandem

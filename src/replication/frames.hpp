@@ -196,6 +196,12 @@ struct Fetch {
     Instant stamp;
 };
 
+// In place of the first Fetch: the copy is to be a patch (repair/mender.hpp). From `since::mended_copies` on.
+struct FetchPatch {
+    Fetch fetch;
+    ByteView changes;  // As in from_node::Changes.
+};
+
 struct Chunk {
     ShardId shard = 0;
     wire::Fixed64 ticket{};
@@ -323,6 +329,6 @@ using Any =
     std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy,
                  Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding, AskAgeSeen, AgeSeen,
                  Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken, SelfContained, Weaned, Credit,
-                 BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room, LongBeatReport>;
+                 BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room, LongBeatReport, FetchPatch>;
 
 }  // namespace tandem::peer

@@ -99,6 +99,9 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
                 lane_.routes.learn(frame.shard, frame.by, frame.is_new);
         } else if constexpr (std::is_same_v<Frame, Fetch>) {
             if (Membership* membership = find(frame.shard)) uploads_.on(from.box, frame, membership->replica);
+        } else if constexpr (std::is_same_v<Frame, FetchPatch>) {
+            if (Replica* replica = replica_of(frame.fetch.shard))
+                uploads_.on(from.box, frame.fetch, *replica, frame.changes);
         } else if constexpr (std::is_same_v<Frame, Chunk>) {
             to_member(from, frame);
             pace_fetching(lane_, memberships_);
@@ -124,6 +127,9 @@ ByteView Lane::on_node_frames(ByteView frames, std::shared_ptr<const Buffer> own
     lane_.owner_of_node_frames = std::move(owner);
     const ByteView rest = wire::for_each_frame<from_node::Any>(
         frames, wire::Overloaded{[&](const from_node::BinReturned& returned) { lane_.lent_bins.erase(returned.bin); },
+                                 [&](const from_node::Changes& changes) {
+                                     if (Membership* membership = find(changes.shard)) membership->on(changes);
+                                 },
                                  [&](const auto& frame) { handle_node(frame); }});
     lane_.owner_of_node_frames.reset();
     return rest;
@@ -137,6 +143,7 @@ void Lane::handle_node(const Frame& frame) {
     if (replica.state() != Replica::State::live || frame.generation < replica.load_generation()) return;
     lane_.node_heard_at[replica.node()] = lane_.now;
     if constexpr (std::is_same_v<Frame, from_node::Damaged>) {
+        if (replica.take_back_patch()) return;
         ++lane_.figures.divergences;
         replica.mark_damaged(frame.detail);
     } else if constexpr (std::is_same_v<Frame, from_node::Census>) {
@@ -160,7 +167,9 @@ void Lane::on_node_restarted(NodeId node) {
     for (Membership* membership : memberships_) {
         // A faulted copy would only crash the node again. It is loaded once the verdict is committed.
         Replica& replica = membership->replica;
-        if (replica.node() != node || replica.state() != Replica::State::live) continue;
+        if (replica.node() != node) continue;
+        replica.give_up_mend();
+        if (replica.state() != Replica::State::live) continue;
         replica.reload(work::LoadCause::node_restarted);
         if (membership->primary) touch(replica.shard());
     }

@@ -74,6 +74,15 @@ void Membership::on(BoxId from, const peer::CheckpointTaken& taken) {
     checkpoints().on(from, taken);
 }
 
+void Membership::on(const from_node::Changes& changes) {
+    replica.on(changes);
+    tend_mend();
+}
+
+void Membership::tend_mend() {
+    mender_.tend(backup_ ? std::optional(box_of(backup_->term())) : std::nullopt);
+}
+
 // No term of this run's epochs has an entry until a claim has found all that was committed before.
 void Membership::doubt_disk() {
     replica.note_lost_entries();
@@ -402,6 +411,7 @@ void Membership::replace_copy(const ShardSnapshot& snapshot) {
 void Membership::on(BoxId from, const peer::Chunk& chunk) {
     if (const auto snapshot = clean_copy_.on(from, chunk)) return replace_copy(*snapshot);
     checkpoints().on(from, chunk);
+    mender_.on(from, chunk);
     if (claim_) {
         claim_->on(from, chunk);
         return advance_claim();
@@ -426,6 +436,7 @@ void Membership::sweep() {
     if (duties_) duties_->sweep();
     checkpoints().sweep();
     clean_copy_.sweep();
+    tend_mend();
     wake_if_named();
     if (download_ && (download_->is_abandoned() || !is_member() || plan().find(download_->source()) == nullptr)) {
         TANDEM_RARE("a copy is fetched from another box");

@@ -9,6 +9,7 @@
 #include "replication/log/backup.hpp"
 #include "replication/log/primary.hpp"
 #include "replication/repair/clean_copy.hpp"
+#include "replication/repair/mender.hpp"
 #include "replication/spares/checkpoints.hpp"
 #include "replication/spares/duties.hpp"
 
@@ -31,6 +32,7 @@ public:
     void on(BoxId from, const peer::AskForCheckpoint& ask);
     void on(BoxId from, const peer::CheckpointTaken& taken);
     void on(const from_node::SnapshotWaits& snapshot) { waiting_snapshot_ = snapshot; }
+    void on(const from_node::Changes& changes);
     void on_map();
     // The disk has gone back in time, so the copy may lack entries that it held in an earlier run.
     void doubt_disk();
@@ -87,6 +89,7 @@ private:
     Backup* follow(BoxId from, Term term);
     Checkpoints& checkpoints();
     void wake_if_named();
+    void tend_mend();
     void replace_copy(const ShardSnapshot& snapshot);
     void ask_to_try_loading();
     void tend_primary();
@@ -103,6 +106,7 @@ private:
     std::optional<Duties> duties_;  // While it leads.
     Checkpoints checkpoints_{lane_, replica};
     CleanCopy clean_copy_{lane_, replica};
+    Mender mender_{lane_, replica};
     std::optional<Claim> claim_;
     std::optional<Download> download_;
     std::optional<Instant> missing_since_;

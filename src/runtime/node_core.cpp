@@ -101,16 +101,25 @@ public:
 private:
     using Rank = runtime::WorkOrder::Rank;
 
+    // The copy that a patch mends. Both are empty for any other load.
+    struct Earlier {
+        std::unique_ptr<runtime::Copy> copy;
+        std::optional<runtime::Remains> remains;
+    };
+
     struct Loading {
-        Loading(const to_node::Load& load, NodeShelf* shelf, runtime::Workspace& workspace, runtime::Reports& reports)
+        Loading(const to_node::Load& load, NodeShelf* shelf, runtime::Workspace& workspace, runtime::Reports& reports,
+                Earlier earlier)
             : shelved(load.snapshot),
+              earlier(std::move(earlier)),
               bytes(shelved.size == 0 ? nullptr : shelf->map(shelved)),
               copy(std::make_unique<runtime::Copy>(load, workspace, reports)),
-              loader(copy->state(), snapshot(), workspace) {}
+              loader(copy->state(), snapshot(), workspace, this->earlier.remains ? &*this->earlier.remains : nullptr) {}
 
         [[nodiscard]] ByteView snapshot() const { return {bytes.get(), shelved.size}; }
 
         Shelved shelved;
+        Earlier earlier;
         std::shared_ptr<const char> bytes;
         std::unique_ptr<runtime::Copy> copy;
         runtime::SnapshotLoader loader;
@@ -121,7 +130,6 @@ private:
         std::unique_ptr<runtime::Copy> copy;  // Null before a Load and after a Drop.
         std::uint64_t round = 0;              // In which `share_left` was last topped up.
         std::int64_t share_left = 0;
-        std::uint64_t entries = 0;
         Duration unsaved_work{};  // Spent on entries since a snapshot was last saved or said to be due.
         Buffer backlog;           // Frames of to_node::Any.
         std::unique_ptr<runtime::Snapshotter> snapshotter;  // Null unless the copy is running.
@@ -209,8 +217,11 @@ private:
     void unload_idle_code() {
         std::set<const runtime::Program*> in_use;
         for (const auto& [shard, slot] : slots_) {
-            if (const auto& copy = slot.loading ? slot.loading->copy : slot.copy)
-                in_use.insert({copy->state().program, copy->state().prepared});
+            const auto note = [&](const std::unique_ptr<runtime::Copy>& copy) {
+                if (copy) in_use.insert({copy->state().program, copy->state().prepared});
+            };
+            note(slot.loading ? slot.loading->copy : slot.copy);
+            if (slot.loading) note(slot.loading->earlier.copy);
         }
         const auto is_in_use = [&](const runtime::Program& program) { return in_use.contains(&program); };
         workspace_.table_values.keep_initial_values_of(is_in_use);
@@ -237,10 +248,16 @@ private:
     }
 
     void obey(Slot& slot, const to_node::Load& load, Buffer& out) {
+        Earlier earlier = load.mends_after ? set_aside(slot, *load.mends_after, out) : Earlier{};
         drop(slot, out);  // First, so that the node never holds the shard twice.
-        slot.loading = std::make_unique<Loading>(load, shelf_, workspace_, reports_);
+        slot.loading = std::make_unique<Loading>(load, shelf_, workspace_, reports_, std::move(earlier));
         if (load.snapshot.size > snapshot_options_.piece_bytes || !load_piece(slot, out))
             loading_.push_back(load.shard);
+    }
+    void obey(Slot& slot, const to_node::ListChanges& order, Buffer& out) {
+        auto changes = slot.snapshotter ? slot.snapshotter->changes_after(order.after) : std::nullopt;
+        const std::string list = changes ? runtime::ChangeList{order.after, std::move(*changes)}.encode() : "";
+        reports_.put(out, from_node::Changes{order.shard, order.generation, list});
     }
     void obey(Slot& slot, const to_node::Execute& execute, Buffer& out) {
         if (!slot.copy) return;
@@ -256,7 +273,7 @@ private:
         if (slot.copy->take_new_places()) renew_snapshotter(slot, out);
         if (slot.is_snapshot_postponed) begin_snapshot(slot, out);
         if (slot.snapshotter->is_waiting() && slot.snapshotter->try_to_begin_again()) report_waiting(slot, out);
-        if (++slot.entries % runtime::Snapshotter::entries_in_stretch == 0) slot.snapshotter->end_stretch();
+        slot.snapshotter->after_entry();
         if (records().memory().resident() > records().budget()) press_next_shard(slot.copy->state().now);
         const Duration work = now() - entry_began_;
         slot.share_left -= work / time_per_step;
@@ -284,6 +301,7 @@ private:
         if (slot.snapshotter->is_waiting() || slot.is_snapshot_postponed) return_bin(slot, out);
         slot.snapshot_order = take;
         begin_snapshot(slot, out);
+        slot.snapshot_order.patches = {};  // It lies in the order. A snapshot that begins later is whole.
     }
     static void obey(Slot& slot, const to_node::Bequeath& order, Buffer& /*out*/) {
         if (slot.copy) slot.copy->bequeath(order);
@@ -292,6 +310,17 @@ private:
         workspace_.has_freed_much |= slot.copy != nullptr;
         workspace_.bequeathed.erase(order.shard);
         drop(slot, out);
+    }
+
+    // If that leaves nothing, the patch lacks records, and the copy reports as damaged.
+    Earlier set_aside(Slot& slot, LogIndex after, Buffer& out) {
+        std::optional<runtime::Changes> stale =
+            slot.snapshotter ? slot.snapshotter->changes_after(after) : std::nullopt;
+        if (!stale) return {};
+        stop_snapshots(slot, out);
+        runtime::ShardState& state = slot.copy->state();
+        state.cuts.reset();
+        return {std::move(slot.copy), runtime::Remains{state, std::move(*stale)}};
     }
 
     // An idle shard has no entry in which to put its processes to rest.
@@ -319,12 +348,14 @@ private:
         Loading& loading = *slot.loading;
         if (!loading.copy->load_piece(loading.loader, snapshot_options_.piece_bytes, out)) return false;
         slot.copy = std::move(loading.copy);
+        const bool was_mended = loading.earlier.copy != nullptr;
         if (!slot.copy->is_stopped()) {
-            slot.snapshotter = std::make_unique<runtime::Snapshotter>(
-                slot.copy->state(), runtime::sizes_of_layers(loading.snapshot()), snapshot_options_);
+            const auto sizes = was_mended ? runtime::LayerSizes{} : runtime::sizes_of_layers(loading.snapshot());
+            slot.snapshotter = std::make_unique<runtime::Snapshotter>(slot.copy->state(), sizes, snapshot_options_);
         }
         if (loading.shelved.size != 0) reports_.put(out, from_node::BinReturned{loading.shelved.bin});
         slot.loading.reset();
+        if (was_mended) wipe_what_was_dropped();
         return true;
     }
 
@@ -401,9 +432,13 @@ private:
     void drop(Slot& slot, Buffer& out) {
         stop_snapshots(slot, out);
         slot.copy.reset();
+        slot.unsaved_work = {};
+        wipe_what_was_dropped();
+    }
+
+    void wipe_what_was_dropped() {
         workspace_.spill.wipe_free_pages();
         is_wiping_ = records().has_any_on_disk();
-        slot.unsaved_work = {};
     }
 
     runtime::Workspace workspace_;  // Before the copies, whose processes need its modules to the end.

@@ -129,7 +129,12 @@ private:
                 },
                 [&](const to_node::TakeSnapshot& take) {
                     const Shelved saved = bins.write(take.bin, [&](Buffer& bytes) { bytes.append(state); });
-                    report(from_node::Snapshot{0, generation_, position_, saved});
+                    // Its one process always changes, so a patch has it all.
+                    const Position extends = take.patches.empty() ? Position{} : position_;
+                    report(from_node::Snapshot{0, generation_, position_, saved, extends});
+                },
+                [&](const to_node::ListChanges& list) {
+                    report(from_node::Changes{0, list.generation, "all"});
                 },
                 [](const auto&) {}});
         lane->on_node_frames(reports.view());

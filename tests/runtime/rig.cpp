@@ -158,6 +158,7 @@ void Rig::hear(ByteView reports, bool from_primary) {
             last_snapshot_ = in_order({shelf_.map(snapshot.state).get(), snapshot.state.size});
         },
         [](const from_node::SnapshotDue&) {},
+        [](const from_node::Changes&) {},
         [](const from_node::SnapshotWaits&) {},
         [](const from_node::Inherited&) {},
         [](const from_node::Divided&) {},

@@ -1,6 +1,7 @@
 // Boxes that stand still for a moment, or whose links are full. They are sound, so these tests count what that costs in
 // loads, take-overs and boxes taken down.
 #include "base/box_ids.hpp"
+#include "base/protocol_11.hpp"
 #include "simulation/story.hpp"
 
 namespace tandem::sim {
@@ -63,7 +64,7 @@ TEST(Hiccups, AfterTheFirstCostNoTakeOverAndNoLoad) {
     }
 }
 
-TEST(KnownBugHiccups, TheFirstCostsNoLoadEither) {
+TEST(Hiccups, TheFirstCostsNoLoadEither) {
     Story story(three_near_sites(), {.cells = 100, .gap = 5ms});
     story.workload.start();
     story.cluster.run_for(1s);
@@ -161,6 +162,68 @@ TEST(DeposedPrimary, RunsNothingOnWakingAndKeepsItsState) {
         cluster.run_for(3s);
         EXPECT_EQ(cluster.loads(), loads) << "seed " << seed;
     }
+}
+
+// Its own gateway gives it an input for the story's cell, which it runs and no other member ever gets.
+void depose_with_an_entry_run(Story& story) {
+    Cluster& cluster = story.cluster;
+    const BoxId primary = story.member(0);
+    cluster.network().hold_until(primary, cluster.world().now() + 150ms);
+    story.workload.send(story.client_at(primary), story.cell);
+    cluster.run_for(140ms);
+    ASSERT_NE(story.member(0), primary);
+}
+
+Options one_shard_in_three_sites() {
+    Options options = three_near_sites();
+    options.shards = 1;
+    return options;
+}
+
+TEST(DeposedPrimary, IsMendedWithLittleOfItsStateAndLeadsAgain) {
+    Options options = one_shard_in_three_sites();
+    options.entries_per_snapshot = 1'000'000;
+    Story story(options, {.cells = 100, .steps = 1, .ballast = 20'000});
+    Cluster& cluster = story.cluster;
+    for (std::size_t cell = 0; cell < 100; ++cell) story.workload.send(story.workload.client(0), cell_name(cell));
+    cluster.run_for(2s);
+    const BoxId primary = story.member(0);
+    const std::uint64_t loads = cluster.loads();
+    const std::uint64_t bytes = cluster.network().bulk_bytes_to(primary);
+    depose_with_an_entry_run(story);
+    cluster.run_for(200ms);
+    EXPECT_EQ(cluster.mends(), 1);
+    EXPECT_LT(cluster.network().bulk_bytes_to(primary) - bytes, 100'000);
+    story.workload.start();
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.primary_of(story.cell) == primary; }));
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.loads(), loads);
+}
+
+TEST(DeposedPrimary, LoadsItsStateIfNoPatchComes) {
+    Options options = one_shard_in_three_sites();
+    options.zones = 0;  // So that the patch travels unpacked, in packets that are large enough to be garbled.
+    Story story(options, {.ballast = 100'000});
+    Cluster& cluster = story.cluster;
+    story.workload.send(story.workload.client(0), story.cell);
+    cluster.run_for(1s);
+    cluster.network().set_weather(story.member(0), {.garble = 1});
+    depose_with_an_entry_run(story);
+    cluster.run_for(4s);
+    EXPECT_EQ(cluster.mends(), 0);
+    EXPECT_EQ(cluster.loads(work::LoadCause::log_cut), 1);
+}
+
+TEST(DeposedPrimary, LoadsItsStateWhileTheClusterHasTheEarlierProtocol) {
+    Options options = one_shard_in_three_sites();
+    options.protocol = options.program = since::mended_copies - 1;
+    Story story(options);
+    story.workload.send(story.workload.client(0), story.cell);
+    story.cluster.run_for(1s);
+    depose_with_an_entry_run(story);
+    story.cluster.run_for(1s);
+    EXPECT_EQ(story.cluster.mends(), 0);
+    EXPECT_EQ(story.cluster.loads(work::LoadCause::log_cut), 1);
 }
 
 TEST(DeposedPrimary, ThatRunsOnlyCommittedEntriesKeepsItsStateThoughItsLinksStall) {

@@ -279,6 +279,7 @@ constexpr auto work_families = std::to_array<Family>({
 
 constexpr auto work_metrics = std::to_array<Metric>({
     {"work_inputs_total", "/inputs", "Inputs that the box's primaries have logged."},
+    {"work_mends_total", "/mends", "Times that a copy was patched from its primary, in place of a load."},
     {"work_sent_packets_total", "/sent_packets", "Packets that the box's lanes sent to other lanes."},
     {"work_sent_bytes_total", "/sent_bytes", "Their size."},
 });

@@ -121,13 +121,14 @@ void Replica::adopt(const Chain& chain) {
 
 void Replica::cut_after(LogIndex index) {
     TANDEM_RARE("log cut");
+    const LogIndex settled = settled_through();
     log_.cut_after(index);
     transcripts_.cut_after(index);
     parks_.cut_after(index);
     lineage_.cut_after(index);
     if (fed_ > index || (state_ == State::live && transcripts_.has_followed_one_that_was_cut())) {
         TANDEM_RARE("former primary discards its state");
-        reload(work::LoadCause::log_cut);
+        mend_or_reload(settled, work::LoadCause::log_cut);
     }
 }
 
@@ -146,7 +147,7 @@ void Replica::settle_transcripts() {
     if (state_ != State::live && state_ != State::faulted) return;
     if (transcripts_.settle()) return save_committed_increment();
     TANDEM_RARE("a copy has made other records than the log has");
-    reload(work::LoadCause::transcript);
+    mend_or_reload(settled_through(), work::LoadCause::transcript);
 }
 
 LogIndex Replica::settled_through() const {
@@ -160,6 +161,7 @@ LogIndex Replica::settled_through() const {
 
 bool Replica::give_to_node(Parks::Pending& pending) {
     const LogIndex index = pending.park.step.index;
+    if (mend_) return false;                                     // What the node keeps may have run that step.
     if (state_ != State::live) return state_ != State::faulted;  // The next Load will have it.
     if (pending.given_to == load_generation_ || index <= loaded_at_) return true;
     if (index <= fed_) return false;
@@ -215,6 +217,7 @@ void Replica::execute_ahead(bool ahead) {
     ahead_ = ahead;
     lead_proved_by_ = {};
     if (ahead && awaits_turn_to_read()) begin_reading();
+    if (ahead) give_up_mend();
     // A new primary is about to commit these. If they are cut after all, so is what it ran, and it is loaded again.
     if (ahead) std::ranges::for_each(parks_.uncommitted(), [&](Parks::Pending& pending) { give_to_node(pending); });
     feed();
@@ -289,6 +292,8 @@ void Replica::forget_node() {
     load_generation_ = ++lane_.last_generation;
     due_ = fed_ = executed_ = {};
     stored_.reset();
+    mend_.reset();
+    patched_for_.reset();
     awaited_.clear();
     fault_.reset();
     difference_.reset();
@@ -340,6 +345,7 @@ void Replica::mark_damaged(std::string_view why) {
 
 void Replica::on(const from_node::Executed& executed) {
     executed_ = executed.index;
+    patched_for_.reset();
     transcripts_.on_executed(executed.index, executed.transcripts, lane_.owner_of_node_frames);
     transcripts_.on_went_by_clock(executed.went_by_clock);
     debt_.on_executed(executed.index, executed.took, lane_.now);

@@ -1,5 +1,6 @@
 // One copy of a shard on this box, whatever its role: keeps the log, the disk and the node in step.
 // The node's state is only ever a cache of snapshot and log, so every doubt about it has one cure: load it again.
+// Where the doubt is only about its latest entries, a patch from the primary is tried first (repair/mender.hpp).
 #pragma once
 
 #include <limits>
@@ -26,9 +27,18 @@ public:
         opening,  // Reading what an earlier run left on the disk. The log has not begun.
         empty,    // It logs, but lacks the state that the log begins from, so it needs a snapshot from another box.
         logging,  // A spare: its disk has a snapshot and the log, and its node has nothing.
-        reading,  // Waiting for the disk, to load the node again.
+        reading,  // Waiting for the disk or for a patch, to load the node again.
         live,
         faulted,  // A handler failed. Waiting for the primary's verdict.
+    };
+
+    // The node holds a state that is right but for the entries after `after`.
+    struct Mend {
+        Generation generation = 0;
+        LogIndex after{};
+        work::LoadCause cause{};  // Of the load that follows if it fails.
+        Instant began;
+        std::string changes;  // Empty until the node has listed them.
     };
 
     // Starts from whatever the disk has, or else at the shard's beginning.
@@ -143,6 +153,17 @@ public:
         lane_.store.note_snapshot_due(shard_);
     }
 
+    // Mending. The first is set from the doubt until the node is given the patch.
+    [[nodiscard]] const std::optional<Mend>& mend() const { return mend_; }
+    void on(const from_node::Changes& changes);
+    // The log must have committed the patch's position.
+    void apply_patch(const ShardSnapshot& patch);
+    void give_up_mend();
+    // For when the node has reported damage. True if a patch may be to blame, and the copy is being loaded again.
+    bool take_back_patch();
+    // For another copy. False if this one cannot make it.
+    bool request_patch(LogIndex after, wire::Fixed64 ticket, ByteView changes);
+
     // Loading goes in pieces, which `pace_loading` shares out. This copies one from the disk's entries into the log,
     // and is false if there is none to copy.
     bool open_piece();
@@ -236,7 +257,9 @@ private:
     void forget_node();
     void trim(LogIndex unwanted_through = {});
     // `stored` is the entries that lie between the snapshot and the log.
-    void load(Position position, const BinPtr& snapshot, std::span<const ByteView> stored = {});
+    void load(Position position, const BinPtr& snapshot, std::span<const ByteView> stored = {},
+              std::optional<LogIndex> mends_after = std::nullopt);
+    void mend_or_reload(LogIndex sound_through, work::LoadCause cause);
     void settle_transcripts();
     [[nodiscard]] bool is_lead_in_doubt() const {
         return log_.committed() < lead_proved_by_ || lane_.tuning.runs_only_committed;
@@ -286,6 +309,8 @@ private:
     bool is_replaying_ = false;       // From a load until the node is near the log's end.
     std::size_t logged_since_piece_ = 0;
     Instant last_piece_at_;
+    std::optional<Mend> mend_;
+    std::optional<work::LoadCause> patched_for_;  // Until the node has run an entry on top of its patch.
 
     // The node.
     SnapshotOrders orders_{lane_, shard_, saved_};
@@ -296,7 +321,7 @@ private:
     LogIndex lead_proved_by_{};
     Instant lead_proved_at_;
     Generation load_generation_ = 0;
-    LogIndex loaded_at_{};
+    LogIndex loaded_at_{};  // A patch leaves it, since the state still rests on what was run since.
     LogIndex replayable_{};
     LogIndex due_{};  // The node may run this far. Only in a replay has it been given less.
     LogIndex fed_{};

@@ -77,7 +77,7 @@ void Replica::finish_opening() {
 }
 
 std::size_t Replica::unreplayed_bytes() const {
-    if (state_ == State::reading) return awaits_turn_to_read() ? 0 : bytes_to_read_;
+    if (state_ == State::reading) return awaits_turn_to_read() || mend_ ? 0 : bytes_to_read_;
     return stored_ && state_ != State::opening ? stored_->holdings.entries.size() : 0;
 }
 
@@ -116,7 +116,8 @@ void Replica::load(std::unique_ptr<Stored> stored) {
     if (fed_ < due_) stored_ = std::move(stored);
 }
 
-void Replica::load(Position position, const BinPtr& snapshot, std::span<const ByteView> stored) {
+void Replica::load(Position position, const BinPtr& snapshot, std::span<const ByteView> stored,
+                   std::optional<LogIndex> mends_after) {
     transcripts_ = Transcripts(position.index);
     const auto read = [&](const Entry& entry, ByteView /*bytes*/) {
         transcripts_.read(entry);
@@ -131,7 +132,8 @@ void Replica::load(Position position, const BinPtr& snapshot, std::span<const By
     state_ = State::live;
     saved_.set_trusted(true);
     load_generation_ = ++lane_.last_generation;
-    loaded_at_ = due_ = fed_ = executed_ = position.index;
+    due_ = fed_ = executed_ = position.index;
+    if (!mends_after) loaded_at_ = position.index;
     is_replaying_ = true;
     logged_since_piece_ = 0;
     awaited_.clear();
@@ -140,7 +142,7 @@ void Replica::load(Position position, const BinPtr& snapshot, std::span<const By
         shelved = snapshot->contents();
         lane_.lend(node_, snapshot);
     }
-    lane_.order(node_, to_node::Load{shard_, load_generation_, position, shelved, parks_.verdicts()});
+    lane_.order(node_, to_node::Load{shard_, load_generation_, position, shelved, parks_.verdicts(), mends_after});
 }
 
 bool Replica::awaits_piece() const {

@@ -10,8 +10,9 @@ namespace tandem {
 struct ShardSnapshot {
     Position position;
     BinPtr state;
-    Position extends;        // {0, 0} unless it is an increment.
-    wire::Fixed64 digest{};  // As in from_node::Snapshot, if this box's node took it.
+    Position extends;         // {0, 0} unless it is an increment.
+    wire::Fixed64 digest{};   // As in from_node::Snapshot, if this box's node took it.
+    wire::Fixed64 patches{};  // The ticket of the FetchPatch for which it was taken, if any.
 
     [[nodiscard]] bool is_whole() const { return extends == Position{}; }
 };

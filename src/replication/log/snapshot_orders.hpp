@@ -14,7 +14,11 @@ public:
     void want_base() { is_wanted_saved_ = wants_base_ = true; }
     // `extends` is as in peer::SnapshotFrom.
     void want_copy(Position extends) { copy_wanted_ = extends; }
-    [[nodiscard]] bool is_wanted() const { return is_wanted_saved_ || copy_wanted_; }
+    // As in peer::FetchPatch. It goes before any other.
+    void want_patch(wire::Fixed64 ticket, ByteView changes) {
+        if (!is_under_way_ || ordered_patch_ != ticket) patch_wanted_ = {ticket, std::string(changes)};
+    }
+    [[nodiscard]] bool is_wanted() const { return is_wanted_saved_ || copy_wanted_ || patch_wanted_; }
     [[nodiscard]] bool is_copy_wanted() const { return copy_wanted_.has_value(); }
 
     // Of the state after the entries that the node has been given. No other may be under way.
@@ -45,6 +49,12 @@ private:
         Position extends;
     };
 
+    struct Patch {
+        wire::Fixed64 ticket{};
+        std::string changes;
+    };
+
+    void order_patch(NodeId node, const Patch& patch);
     void order_checkpoint(LogIndex fed, NodeId node);
     void send_order(NodeId node, std::optional<Position> copy);
     ShardSnapshot end_order();
@@ -57,6 +67,8 @@ private:
     bool is_under_way_ = false;
     bool is_copy_ordered_ = false;
     std::optional<Position> copy_wanted_;  // What it may extend.
+    std::optional<Patch> patch_wanted_;
+    wire::Fixed64 ordered_patch_{};  // Zero unless the latest order is for one.
     std::optional<Checkpoint> checkpoint_;
     std::optional<ShardSnapshot> taken_;
 };

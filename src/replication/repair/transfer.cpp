@@ -41,8 +41,24 @@ Download::Download(LaneContext& lane, ShardId shard, BoxId source, wire::Fixed64
     fetch(0);
 }
 
+Download::Download(LaneContext& lane, ShardId shard, BoxId source, LogIndex after, ByteView changes)
+    : lane_(lane),
+      shard_(shard),
+      source_(source),
+      snapshot_from_(peer::SnapshotFrom{after}),
+      ticket_{lane.ports.random_seed() | 1U},
+      changes_(changes) {
+    ++of_its_kind();
+    fetch(0);
+}
+
 void Download::fetch(std::uint64_t length) {
-    lane_.send(source_, peer::Fetch{shard_, ticket_, snapshot_from_, asked_, length, lane_.now}, Traffic::bulk);
+    const peer::Fetch fetch{shard_, ticket_, snapshot_from_, asked_, length, lane_.now};
+    if (!changes_.empty() && upload_ == wire::Fixed64{}) {
+        lane_.send(source_, peer::FetchPatch{fetch, changes_}, Traffic::bulk);
+    } else {
+        lane_.send(source_, fetch, Traffic::bulk);
+    }
     if (length != 0) lane_.leeway.spend(Leeway::Use::fetching, std::min(length, whole_->view().size() - asked_));
     asked_ += length;
     probe_at_ = lane_.now + lane_.tuning.fetch_retry_after;
@@ -62,7 +78,7 @@ void Download::fill_window() {
 }
 
 void Download::order_chunks() {
-    const bool is_paced = !is_awaited(lane_, shard_, snapshot_from_);
+    const bool is_paced = changes_.empty() && !is_awaited(lane_, shard_, snapshot_from_);
     while (has_more_to_order() && asked_ - received_ < window_) {
         if (is_paced && !lane_.leeway.allows(Leeway::Use::fetching)) return TANDEM_RARE("a copy is fetched at leisure");
         fetch(lane_.tuning.chunk_bytes);
@@ -104,7 +120,7 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
     if (chunk.offset != received_) return std::nullopt;
     received_ += chunk.bytes.copy(memory_ + received_, whole_->view().size() - received_);
     asked_ = std::max(asked_, received_);
-    if (snapshot_from_ != peer::only_the_checkpoint) lane_.figures.bytes_copied += chunk.bytes.size();
+    if (is_of_a_copy()) lane_.figures.bytes_copied += chunk.bytes.size();
     if (received_ < whole_->view().size()) {
         fill_window();
         return std::nullopt;
@@ -113,25 +129,28 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
     return ShardSnapshot{chunk.position, std::move(whole_), chunk.extends};
 }
 
-void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica) {
+void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica, ByteView changes) {
     const Log& log = replica.log();
     const bool is_of_this_history = epoch_of(log.last_position().term) >= lane_.plan_of(fetch.shard).forked;
     const Key key{fetch.shard, from};
     const auto known = uploads_.find(key);
     if (known == uploads_.end() || known->second.fetch.ticket != fetch.ticket) {
         if (fetch.snapshot_from == peer::only_the_checkpoint) return;
-        uploads_[key] = {.first_asked_at = lane_.now};
+        uploads_[key] = {.first_asked_at = lane_.now, .is_patch = !changes.empty()};
     }
     Upload& upload = uploads_[key];
     upload.fetch = fetch;
     upload.asked_at = lane_.now;
-    const bool is_urgent = is_awaited(lane_, fetch.shard, fetch.snapshot_from);
-    if (!upload.is_ready() && fetch.snapshot_from) {
+    if (!upload.is_ready() && upload.is_patch) {
+        if (!fetch.snapshot_from || changes.empty() || !is_of_this_history ||
+            !replica.request_patch(fetch.snapshot_from->index, fetch.ticket, changes))
+            return static_cast<void>(uploads_.erase(key));
+    } else if (!upload.is_ready() && fetch.snapshot_from) {
         // Silence sends the joiner to another source.
         if (!replica.has_state() || !replica.executes() || !is_of_this_history ||
             log.committed() < fetch.snapshot_from->index)
             return static_cast<void>(uploads_.erase(key));
-        if (is_urgent || lane_.leeway.lets_begin(upload.first_asked_at))
+        if (is_urgent(upload) || lane_.leeway.lets_begin(upload.first_asked_at))
             replica.request_snapshot(false, fetch.snapshot_from->extends);
     } else if (!upload.is_ready() && upload.read_ticket == 0) {
         upload.content.position = replica.reach().value_or(Position{});
@@ -145,13 +164,17 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica) {
     if (fetch.length == 0 && !held_.empty() && held_.back().second.ticket == fetch.ticket) answer(from, fetch, {});
 }
 
+bool Uploads::is_urgent(const Upload& upload) const {
+    return upload.is_patch || is_awaited(lane_, upload.fetch.shard, upload.fetch.snapshot_from);
+}
+
 // The leeway changes only in sweeps, so the fetches of one upload stay in their order.
 void Uploads::answer_held() {
     std::erase_if(held_, [&](const auto& held) {
         const auto& [box, fetch] = held;
         const auto found = uploads_.find({fetch.shard, box});
         if (found == uploads_.end() || found->second.fetch.ticket != fetch.ticket) return true;
-        if (!is_awaited(lane_, fetch.shard, fetch.snapshot_from) && !lane_.leeway.allows(Leeway::Use::sending)) {
+        if (!is_urgent(found->second) && !lane_.leeway.allows(Leeway::Use::sending)) {
             TANDEM_RARE("a source holds a chunk back");
             return false;
         }
@@ -199,14 +222,17 @@ void Uploads::drop(const Erasure& erasure) {
 }
 
 void Uploads::offer(ShardId shard, const ShardSnapshot& snapshot) {
+    const bool is_patch = snapshot.patches != wire::Fixed64{};
     const auto checkpoint = checkpoints_.find(shard);
-    if (checkpoint != checkpoints_.end() && snapshot.position.index >= checkpoint->second.at)
+    if (checkpoint != checkpoints_.end() && !is_patch && snapshot.position.index >= checkpoint->second.at)
         report_checkpoint(checkpoints_.extract(checkpoint).mapped(), snapshot);
     for (auto at = uploads_.lower_bound({shard, 0}); at != uploads_.end() && at->first.first == shard; ++at) {
         Upload& upload = at->second;
         const std::optional<peer::SnapshotFrom> from = upload.fetch.snapshot_from;
         if (upload.is_ready() || !from || snapshot.position.index < from->index) continue;
-        if (snapshot.extends == Position{} || snapshot.extends == from->extends) begin(at->first, upload, snapshot);
+        const bool suits = is_patch ? snapshot.patches == upload.fetch.ticket
+                                    : !upload.is_patch && (snapshot.is_whole() || snapshot.extends == from->extends);
+        if (suits) begin(at->first, upload, snapshot);
     }
 }
 

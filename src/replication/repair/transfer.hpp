@@ -24,6 +24,8 @@ public:
     // Of the snapshot that the source keeps from that checkpoint.
     Download(LaneContext& lane, ShardId shard, BoxId source, wire::Fixed64 checkpoint_ticket,
              std::uint64_t expected_bytes);
+    // Of a patch for a copy that has made those changes after that entry.
+    Download(LaneContext& lane, ShardId shard, BoxId source, LogIndex after, ByteView changes);
     Download(const Download&) = delete;
     Download& operator=(const Download&) = delete;
     ~Download() { --of_its_kind(); }
@@ -38,9 +40,8 @@ public:
     void retry_if_overdue();
 
 private:
-    std::size_t& of_its_kind() {
-        return snapshot_from_ == peer::only_the_checkpoint ? lane_.checkpoint_downloads : lane_.downloads;
-    }
+    [[nodiscard]] bool is_of_a_copy() const { return snapshot_from_ != peer::only_the_checkpoint && changes_.empty(); }
+    std::size_t& of_its_kind() { return is_of_a_copy() ? lane_.downloads : lane_.checkpoint_downloads; }
     void fetch(std::uint64_t length);
     [[nodiscard]] bool has_more_to_order() const {
         return upload_ != wire::Fixed64{} && asked_ < whole_->view().size();
@@ -54,6 +55,7 @@ private:
     BoxId source_;
     std::optional<peer::SnapshotFrom> snapshot_from_;
     wire::Fixed64 ticket_;
+    std::string changes_;  // Empty unless it is of a patch.
     wire::Fixed64 upload_{};
     BinPtr whole_;
     char* memory_ = nullptr;
@@ -71,7 +73,8 @@ class Uploads {
 public:
     explicit Uploads(LaneContext& lane) : lane_(lane) {}
 
-    void on(BoxId from, const peer::Fetch& fetch, Replica& replica);
+    // `changes` are those of a FetchPatch.
+    void on(BoxId from, const peer::Fetch& fetch, Replica& replica, ByteView changes = {});
     void on(BoxId from, const peer::Fetched& fetched);
     void on(const peer::Checkpoint& checkpoint, Replica& replica);
     void offer(ShardId shard, const ShardSnapshot& snapshot);
@@ -88,6 +91,7 @@ private:
         peer::Fetch fetch;  // The latest.
         Instant first_asked_at;
         Instant asked_at;
+        bool is_patch = false;
         std::uint64_t read_ticket = 0;
         std::string unsynced;  // The log in memory when the read began, which the disk may not have yet.
         ShardSnapshot content;
@@ -104,6 +108,7 @@ private:
 
     void report_checkpoint(const peer::Checkpoint& checkpoint, const ShardSnapshot& snapshot);
     void begin(Key key, Upload& upload, const ShardSnapshot& content);
+    [[nodiscard]] bool is_urgent(const Upload& upload) const;
     void answer_held();
     void answer(BoxId to, const peer::Fetch& fetch, const Upload& upload);
 

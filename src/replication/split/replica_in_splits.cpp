@@ -57,7 +57,7 @@ bool Replica::awaits_half() const {
 
 void Replica::move_to(NodeId node) {
     lane_.order(std::exchange(node_, node), to_node::Drop{shard_});
-    if (state_ == State::live || state_ == State::faulted) reload(work::LoadCause::split);
+    if (state_ == State::live || state_ == State::faulted || mend_) reload(work::LoadCause::split);
     lane_.has_election = true;
 }
 

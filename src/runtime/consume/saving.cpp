@@ -60,19 +60,27 @@ void save_record(const Block& block, Buffer& out) {
     wire::put(out, LayerRecord{RecordKind::block, block.checksum, block.read().view()});
 }
 
-void load_consumers(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& tables, Spill& spill) {
+void load_consumers(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& tables, Spill& spill,
+                    std::span<const BlockPtr> kept) {
     const auto all = tables.get<std::vector<SavedConsumer>>();
     if (all.empty()) return;
     const std::map<std::uint64_t, ByteView> blocks = blocks_in(layers);
+    std::map<std::uint64_t, BlockPtr> kept_blocks;
+    for (const BlockPtr& block : kept) kept_blocks.emplace(block->checksum, block);
     const BlockSite site{spill, shard.position.index};
     for (const SavedConsumer& saved : all) {
         Consumer& consumer = ensure(shard.consumers).by_name[saved.spec.name];
         consumer = {saved.spec, saved.latest, saved.restored_from, saved.last_read,
                     Names(saved.held.begin(), saved.held.end())};
         for (const wire::Fixed64 checksum : saved.blocks) {
-            const auto found = blocks.find(static_cast<std::uint64_t>(checksum));
-            if (found == blocks.end()) return tables.fail();
-            consumer.backlog.append(std::make_shared<const Block>(site, found->second));
+            const auto number = static_cast<std::uint64_t>(checksum);
+            if (const auto found = blocks.find(number); found != blocks.end()) {
+                consumer.backlog.append(std::make_shared<const Block>(site, found->second));
+            } else if (const auto own = kept_blocks.find(number); own != kept_blocks.end()) {
+                consumer.backlog.append(own->second);
+            } else {
+                return tables.fail();
+            }
         }
         const auto append = [&](const KeptRecord& record, ByteView /*bytes*/) {
             consumer.backlog.append(site, record);

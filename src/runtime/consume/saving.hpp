@@ -11,7 +11,9 @@ namespace tandem::runtime {
 void save_consumers(const ShardState& shard, Buffer& tables);
 std::vector<BlockPtr> blocks_made_from(const ShardState& shard, LogIndex first_entry);
 void save_record(const Block& block, Buffer& out);
-void load_consumers(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& tables, Spill& spill);
+// Blocks that the layers lack may be among `kept`.
+void load_consumers(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& tables, Spill& spill,
+                    std::span<const BlockPtr> kept);
 // In the order of their names. Empty if all have their defaults.
 std::vector<ConsumerLife> lives_of_consumers(const ShardState& shard);
 // False if they do not fit the shard's consumers.

@@ -54,10 +54,11 @@ std::vector<Layer> read_layers(ByteView snapshot) {
 }
 
 std::vector<std::pair<ByteView, const Layer*>> newest_records(const std::vector<Layer>& layers, RecordKind kind,
-                                                              std::uint64_t first, std::uint64_t count) {
+                                                              std::uint64_t first, std::uint64_t count,
+                                                              std::uint64_t may_lack) {
     std::uint64_t bytes = 0;
     for (const Layer& layer : layers) bytes += layer.records.size();
-    require(count <= bytes);
+    require(count <= bytes + may_lack);
     std::vector<std::pair<ByteView, const Layer*>> newest(count);
     for (const Layer& layer : layers) {
         for (wire::Reader in(layer.records); !in.done();) {
@@ -67,7 +68,8 @@ std::vector<std::pair<ByteView, const Layer*>> newest_records(const std::vector<
                 newest[record.number - first] = {record.bytes, &layer};
         }
     }
-    require(std::ranges::none_of(newest, [](const auto& each) { return each.second == nullptr; }));
+    const auto lacking = std::ranges::count_if(newest, [](const auto& each) { return each.second == nullptr; });
+    require(std::cmp_less_equal(lacking, may_lack));
     return newest;
 }
 

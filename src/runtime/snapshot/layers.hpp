@@ -40,9 +40,11 @@ struct LayerSizes {
 ByteView verified(ByteView summed);
 // The base comes first.
 std::vector<Layer> read_layers(ByteView snapshot);
-// For each of `count` numbers from `first` on, the newest record and its layer.
+// For each of `count` numbers from `first` on, the newest record and its layer. Up to `may_lack` of them may have
+// none, and their layers are then null.
 std::vector<std::pair<ByteView, const Layer*>> newest_records(const std::vector<Layer>& layers, RecordKind kind,
-                                                              std::uint64_t first, std::uint64_t count);
+                                                              std::uint64_t first, std::uint64_t count,
+                                                              std::uint64_t may_lack);
 
 // Of any snapshot that has been loaded.
 LayerSizes sizes_of_layers(ByteView snapshot);

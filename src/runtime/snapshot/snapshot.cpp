@@ -88,19 +88,27 @@ void save_inputs(const ShardState& shard, Buffer& out) {
     shard.producer_names.save(out);
 }
 
-void load_keys(Keys& keys, const std::vector<Layer>& layers, wire::Reader& tables) {
+void load_keys(Keys& keys, const std::vector<Layer>& layers, wire::Reader& tables, const Remains* remains) {
     const std::uint64_t count = keys.load(tables);
-    for (const auto& [record, layer] : newest_records(layers, RecordKind::key, keys.first_number(), count)) {
-        wire::Reader in(record);
+    const std::uint64_t may_lack =
+        remains == nullptr ? 0 : remains->shard.keys.end_number() - remains->shard.keys.first_number();
+    Buffer kept;
+    for (const auto& [record, layer] : newest_records(layers, RecordKind::key, keys.first_number(), count, may_lack)) {
+        if (layer == nullptr) {
+            if (remains == nullptr || !remains->has_key(keys.end_number())) return tables.fail();
+            kept.clear();
+            remains->shard.keys.save_key(keys.end_number(), kept);
+        }
+        wire::Reader in(layer == nullptr ? kept.view() : record);
         keys.load_key(in);
         if (!in.ok() || !in.done()) return tables.fail();
     }
     if (keys.end_number() - keys.first_number() != count) tables.fail();
 }
 
-void load_inputs(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in) {
+void load_inputs(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in, const Remains* remains) {
     in.read(shard.unserved);
-    load_keys(shard.keys, layers, in);
+    load_keys(shard.keys, layers, in, remains);
     shard.producer_names.load(in);
 }
 
@@ -111,19 +119,20 @@ wire::Fixed64 checksum_of_records(const ShardState& shard) {
 
 // Those that come before the processes. Without `programs`, the shard is only fit to be looked at.
 void load_tables(ShardState& shard, const std::vector<Layer>& layers, wire::Reader& in, Workspace& workspace,
-                 Programs* programs) {
+                 Programs* programs, const Remains* remains) {
     if (in.get<bool>()) throw OlderRulesNeeded();
     load_head(shard, in, programs);
     shard.digests.load(in);
     shard.outbox.load(in, workspace.spill);
-    load_inputs(shard, layers, in);
+    load_inputs(shard, layers, in, remains);
     shard.endings.load(in);
     shard.last_records.load(in);
     in.read(shard.caution);
     shard.losses = in.get<AllowedLosses>();
     Cuts::load(shard, in);
     load_splitting(shard, in, workspace);
-    load_consumers(shard, layers, in, workspace.spill);
+    load_consumers(shard, layers, in, workspace.spill,
+                   remains == nullptr ? std::vector<BlockPtr>() : blocks_made_from(remains->shard, {}));
     load_broadcasts(shard, in);
     load_roll_call(shard, in);
     load_shared_tables(shard, in, workspace);
@@ -150,7 +159,7 @@ std::vector<Layer> open_snapshot(ByteView snapshot) {
 // A later record, and the slot in the index for a nearer one.
 void prefetch_for_records(std::span<const std::pair<ByteView, const Layer*>> next, const ProcessTable& processes) {
     constexpr std::size_t lead = 4;
-    if (next.size() <= 2 * lead) return;
+    if (next.size() <= 2 * lead || next[lead].second == nullptr) return;
     prefetch_lines<4>(next[2 * lead].first.data());
     processes.prefetch_slot(hash64(wire::Reader(next[lead].first).get<ByteView>()));
 }
@@ -234,7 +243,7 @@ void examine_snapshot(ByteView snapshot, Workspace& workspace) {
     const std::vector<Layer> layers = open_snapshot(snapshot);
     wire::Reader tables(layers.back().head.tables);
     const auto shard = std::make_unique<ShardState>();
-    load_tables(*shard, layers, tables, workspace, nullptr);
+    load_tables(*shard, layers, tables, workspace, nullptr, nullptr);
     if (!tables.ok()) throw std::runtime_error("the snapshot is malformed");
 }
 
@@ -253,22 +262,58 @@ bool SnapshotLoader::load_piece(std::size_t bytes) {
         if (loaded >= bytes) return false;
         prefetch_for_records(std::span(records_).subspan(next_record_), shard_.processes);
         const auto& [record, layer] = records_[next_record_];
-        wire::Reader in(record);
-        load_process(shard_, in, layer->head.modules, workspace_);
-        if (!in.ok() || !in.done()) tables_.fail();
-        loaded += record.size();
+        loaded += layer != nullptr ? load_record(record, layer->head.modules) : keep_next_process();
     }
     load_after_processes();
     return true;
 }
 
+std::size_t SnapshotLoader::load_record(ByteView record, std::span<const ModuleHash> modules) {
+    wire::Reader in(record);
+    load_process(shard_, in, modules, workspace_);
+    if (!in.ok() || !in.done()) tables_.fail();
+    return record.size();
+}
+
+// One that is awake stays where it lies. One that rests passes as bytes, and no code of its own runs for either.
+std::size_t SnapshotLoader::keep_next_process() {
+    constexpr std::size_t bytes_as_dear = 32;
+    constexpr std::size_t lead = 8;
+    const std::size_t place = shard_.processes.size();
+    if (place != next_record_ || !remains_->has_process(place)) {
+        tables_.fail();
+        return 0;
+    }
+    ProcessTable& earlier = remains_->shard.processes;
+    if (place + lead < earlier.size()) {
+        earlier.prefetch(place + lead);
+        shard_.processes.prefetch_slot(hash64(earlier.name_at(place + lead)));
+    }
+    if (earlier.rests(place)) {
+        Buffer record;
+        earlier.write_record(place, number_among(shard_.ran, earlier.type_at(place)), record);
+        return load_record(record.view(), shard_.ran);
+    }
+    Process* const process = shard_.processes.take_next_from(earlier);
+    if (process == nullptr) {
+        tables_.fail();
+        return 0;
+    }
+    if (process->latest_record() == 0) process->output.reset();
+    if (process->output) process->output->subscribers.clear();  // The tables have those.
+    enrol(shard_, *process);
+    shard_.residency.rest_if_idle(place, workspace_.records);
+    return bytes_as_dear;
+}
+
 void SnapshotLoader::load_up_to_processes() {
     layers_ = open_snapshot(snapshot_);
     tables_ = wire::Reader(layers_.back().head.tables);
-    load_tables(shard_, layers_, tables_, workspace_, &workspace_.programs);
+    load_tables(shard_, layers_, tables_, workspace_, &workspace_.programs, remains_);
     const std::uint64_t count = tables_.varint();
     tables_.read(checksum_);
-    records_ = newest_records(layers_, RecordKind::process, 0, count);
+    records_ = newest_records(layers_, RecordKind::process, 0, count,
+                              remains_ == nullptr ? 0 : remains_->shard.processes.size());
     shard_.processes.reserve(records_.size());
 }
 

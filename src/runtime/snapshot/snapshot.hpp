@@ -4,6 +4,7 @@
 
 #include "runtime/execute/turn.hpp"
 #include "runtime/snapshot/layers.hpp"
+#include "runtime/snapshot/patch.hpp"
 #include "runtime/state/process_record.hpp"
 
 namespace tandem::runtime {
@@ -23,19 +24,25 @@ void load_snapshot(ShardState& shard, ByteView snapshot, Workspace& workspace);
 // Does the same a piece at a time, so that the node's other shards run meanwhile. Its arguments must outlive it.
 class SnapshotLoader {
 public:
-    SnapshotLoader(ShardState& shard, ByteView snapshot, Workspace& workspace)
-        : shard_(shard), snapshot_(snapshot), workspace_(workspace) {}
+    // With `remains`, the snapshot is a patch. The loader takes from them what that lacks, which leaves them unfit for
+    // use.
+    SnapshotLoader(ShardState& shard, ByteView snapshot, Workspace& workspace, const Remains* remains = nullptr)
+        : shard_(shard), snapshot_(snapshot), workspace_(workspace), remains_(remains) {}
 
     // Loads about so many bytes of processes. True once the shard is whole.
     bool load_piece(std::size_t bytes);
 
 private:
     void load_up_to_processes();
+    // These two return about how many bytes' worth of work it was.
+    std::size_t load_record(ByteView record, std::span<const ModuleHash> modules);
+    std::size_t keep_next_process();
     void load_after_processes();
 
     ShardState& shard_;
     ByteView snapshot_;
     Workspace& workspace_;
+    const Remains* remains_;
     std::vector<Layer> layers_;  // Empty before the first piece.
     wire::Reader tables_{{}};
     std::vector<std::pair<ByteView, const Layer*>> records_;

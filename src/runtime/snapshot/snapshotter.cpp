@@ -1,6 +1,7 @@
 #include "runtime/snapshot/snapshotter.hpp"
 
 #include "runtime/consume/saving.hpp"
+#include "runtime/snapshot/patch.hpp"
 #include "runtime/snapshot/snapshot.hpp"
 
 namespace tandem::runtime {
@@ -35,6 +36,7 @@ void Snapshotter::before_process_changes(std::size_t place) {
 void Snapshotter::before_key_changes(KeyNumber key) {
     if (writer_) writer_->save_keys_through(key);
     first_changed_key_ = std::min(first_changed_key_, key);
+    recent_.note_key(key);
 }
 
 void Snapshotter::before_key_expires(KeyNumber key) {
@@ -52,6 +54,21 @@ void Snapshotter::end_stretch() {
     history_.add(shard_.position.index, std::move(changes));
 }
 
+std::optional<Changes> Snapshotter::changes_after(LogIndex index) {
+    if (std::optional<Changes> changes = recent_.since(index)) return changes;
+    end_stretch();
+    return history_.since(index, shard_.keys.end_number());
+}
+
+std::optional<Changes> Snapshotter::patch_for(ByteView list, Position& extends) {
+    const std::optional<ChangeList> theirs = ChangeList::decode(list, shard_.processes.size());
+    if (!theirs) return std::nullopt;
+    extends = {shard_.position.term, theirs->after};
+    std::optional<Changes> changes = changes_after(theirs->after);
+    if (changes) changes->add(theirs->changes);
+    return changes;
+}
+
 // Empty if the snapshot must be whole.
 std::optional<Changes> Snapshotter::increment_for(const to_node::TakeSnapshot& order, std::size_t table_bytes) const {
     if (order.extends == Position{} || order.extends.index < shrunk_at_) return std::nullopt;
@@ -67,9 +84,11 @@ void Snapshotter::begin(const to_node::TakeSnapshot& order) {
     Buffer tables;
     save_tables(shard_, tables);
     had_large_tables_ = tables.size() > LayerWriter::large_table_bytes;
-    std::optional<Changes> increment = increment_for(order, tables.size());
-    taking_ = {shard_.id, 0, shard_.position, {order.bin}, increment ? order.extends : Position{}};
-    std::vector<BlockPtr> blocks = blocks_made_from(shard_, increment ? order.extends.index + 1 : LogIndex{});
+    Position extends = order.extends;
+    std::optional<Changes> increment =
+        order.patches.empty() ? increment_for(order, tables.size()) : patch_for(order.patches, extends);
+    taking_ = {shard_.id, 0, shard_.position, {order.bin}, increment ? extends : Position{}};
+    std::vector<BlockPtr> blocks = blocks_made_from(shard_, increment ? extends.index + 1 : LogIndex{});
     writer_.emplace(shard_, std::move(tables),
                     increment ? std::move(*increment) : Changes{PlaceSet::all_below(shard_.processes.size())},
                     std::move(blocks), order.bin, options_.piece_bytes);

@@ -8,6 +8,7 @@
 #include "runtime/node_core.hpp"
 #include "runtime/snapshot/layer_writer.hpp"
 #include "runtime/snapshot/layers.hpp"
+#include "runtime/snapshot/recent_changes.hpp"
 
 namespace tandem::runtime {
 
@@ -19,9 +20,14 @@ public:
     Snapshotter& operator=(const Snapshotter&) = delete;
     ~Snapshotter() override;
 
-    // Call it about that often, so that another box is sent little more than it has missed.
+    // So often a stretch of the history ends, so that another box is sent little more than it has missed.
     static constexpr std::uint64_t entries_in_stretch = 1024;
-    void end_stretch();
+    void after_entry() {
+        recent_.after_entry();
+        if (++entries_ % entries_in_stretch == 0) end_stretch();
+    }
+    // Between two entries. Empty if this copy was loaded after that entry, or has yet to run it.
+    std::optional<Changes> changes_after(LogIndex index);
 
     // Between two entries, and not while another is being taken.
     void begin(const to_node::TakeSnapshot& order);
@@ -42,6 +48,8 @@ public:
     bool take_news_of_shrinking();
 
 private:
+    void end_stretch();
+    std::optional<Changes> patch_for(ByteView list, Position& extends);
     [[nodiscard]] bool has_shrunk() const;
     [[nodiscard]] std::optional<Changes> increment_for(const to_node::TakeSnapshot& order,
                                                        std::size_t table_bytes) const;
@@ -53,6 +61,8 @@ private:
     ShardState& shard_;
     const SnapshotOptions options_;
 
+    std::uint64_t entries_ = 0;
+    RecentChanges recent_{shard_};
     ChangeHistory history_;
     KeyNumber first_changed_key_;  // Since the history's end. The table knows the same of its processes.
 

@@ -29,6 +29,7 @@ void ProcessTable::watch_for_cut(ChangeWatcher* watcher) {
 void ProcessTable::note_first_change(std::size_t place) {
     if (watcher_ != nullptr && !changes_.contains(place)) watcher_->before_process_changes(place);
     if (cut_watcher_ != nullptr) cut_watcher_->before_process_changes(place);
+    if (listed_changes_ != nullptr) listed_changes_->push_back(static_cast<std::uint32_t>(place));
     changes_.insert(place);
     homes_[place].noted_in = round_;
     if (!rests(place)) unsettle(place);
@@ -99,8 +100,15 @@ void ProcessTable::reserve(std::size_t count) {
     timer_ranks_.reserve(count);
 }
 
-Process& ProcessTable::add(std::string_view name) {
-    std::unique_ptr<Process> fresh = Process::named(name);
+Process* ProcessTable::take_next_from(ProcessTable& other) {
+    TANDEM_CHECK(other.awake_at(size()) != nullptr);
+    if (place_of(other.name_at(size())) != Directory::nowhere) return nullptr;
+    std::unique_ptr<Process> process(std::exchange(other.homes_[size()], {nullptr, 0}).process());
+    process->timers.queued_rank = LeastTree::none;
+    return &add(std::move(process));
+}
+
+Process& ProcessTable::add(std::unique_ptr<Process> fresh) {
     fresh->place = static_cast<std::uint32_t>(size());
     names_.add(fresh->name());
     if (in_order_) [[unlikely]] {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/fifo.hpp"
 #include "base/layout.hpp"
 #include "runtime/state/change_watcher.hpp"
 #include "runtime/state/directory.hpp"
@@ -206,6 +207,9 @@ public:
     void prefetch_head() const { prefetch_lines<2>(this); }
     // The places whose process has changed, come or gone since the last call.
     PlaceSet take_changes();
+    // Appends each place at its first change in a round, and perhaps at later ones.
+    void list_changes_in(Fifo<std::uint32_t>* places) { listed_changes_ = places; }
+    void begin_round();
     // From now on this one too hears of the next change at each place, and perhaps of later ones.
     void watch_for_cut(ChangeWatcher* watcher);
 
@@ -216,6 +220,10 @@ public:
     }
     // For so many processes in all, which are about to be added.
     void reserve(std::size_t count);
+
+    // Takes the other's process at this table's next place, which must be awake. Null if its name is here already.
+    // Afterwards the other is fit only to give up further processes, and to be destroyed.
+    Process* take_next_from(ProcessTable& other);
 
     // For a split. Neither of these tells a snapshot's watcher, so no snapshot that has begun can be finished or
     // extended. The first moves the processes in that range to an empty table, where they keep their order, their
@@ -278,13 +286,13 @@ private:
             note_first_change(place);
     }
     void note_first_change(std::size_t place);
-    void begin_round();
     void unsettle(std::size_t place) { unsettled_count_ += unsettled_.insert(place) ? 1 : 0; }
     void forget_unsettled(std::size_t place) { unsettled_count_ -= unsettled_.erase(place) ? 1 : 0; }
     // Directory::nowhere if there is no such process.
     [[nodiscard]] std::size_t place_of(std::string_view name) const;
     void prefetch_resting(std::size_t place) const;
-    Process& add(std::string_view name);
+    Process& add(std::string_view name) { return add(Process::named(name)); }
+    Process& add(std::unique_ptr<Process> fresh);
     Process& wake(std::size_t place);
     std::unique_ptr<Process> unpack(std::size_t place, Buffer& body) const;
     Process& house_awake(std::unique_ptr<Process> process);
@@ -306,6 +314,7 @@ private:
     Buffer body_;
     ChangeWatcher* watcher_ = nullptr;
     ChangeWatcher* cut_watcher_ = nullptr;
+    Fifo<std::uint32_t>* listed_changes_ = nullptr;
     std::unique_ptr<NamesInOrder> in_order_;
     std::uint64_t narrow_searches_ = 0;  // Since `forget_idle_index`, or since the index was outgrown.
 };

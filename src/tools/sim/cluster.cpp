@@ -220,6 +220,10 @@ std::uint64_t Cluster::loads(std::optional<work::LoadCause> cause) const {
     return total_work([&](const work::Counts& counts) { return cause ? counts.loads[*cause] : counts.loads.sum(); });
 }
 
+std::uint64_t Cluster::mends() const {
+    return total_work([](const work::Counts& counts) { return counts.mends; });
+}
+
 std::uint64_t Cluster::primaries_replaced() const {
     return total_work([](const work::Counts& counts) {
         return counts.successions.sum() - counts.successions[work::Succession::first];

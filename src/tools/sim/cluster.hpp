@@ -76,6 +76,7 @@ public:
     [[nodiscard]] std::uint64_t bytes_copied() const;
     // How often any copy has been loaded, for that cause or for any.
     [[nodiscard]] std::uint64_t loads(std::optional<work::LoadCause> cause = std::nullopt) const;
+    [[nodiscard]] std::uint64_t mends() const;
     // By a take-over or a hand-over.
     [[nodiscard]] std::uint64_t primaries_replaced() const;
     // What the lanes have had to tell an operator, such as that a copy was damaged.
