@@ -214,9 +214,19 @@ bool Membership::has_two_live_copies() const {
     return std::ranges::count_if(executed_while_resting_, still_executes) >= 2;
 }
 
+// After a blackout no member is complete. A box that is no member has no partners, and goes by the map alone.
+bool Membership::is_served_by_others() const {
+    const auto serves = [&](const Member& member) {
+        return member.box != lane_.self.box && member.complete &&
+               !(is_member() && lane_.peers.misses(member.box, lane_.now));
+    };
+    return std::cmp_greater_equal(std::ranges::count_if(plan().members(), serves), copies_per_shard);
+}
+
 bool Membership::awaits_its_disk() const {
-    const bool is_reading = replica.state() == Replica::State::reading || replica.state() == Replica::State::opening;
-    return claim_ || (is_reading && (primary || !has_two_live_copies()));
+    if (claim_) return true;
+    if (replica.state() == Replica::State::opening) return !is_served_by_others();
+    return replica.state() == Replica::State::reading && !replica.mend() && (primary || !has_two_live_copies());
 }
 
 bool Membership::is_catching_up() const {

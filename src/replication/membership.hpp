@@ -80,6 +80,7 @@ private:
     [[nodiscard]] bool is_member() const { return plan().find(lane_.self.box) != nullptr; }
     [[nodiscard]] bool is_to_execute(BoxId box) const { return lane_.map->executes(replica.shard(), box); }
     [[nodiscard]] bool has_two_live_copies() const;
+    [[nodiscard]] bool is_served_by_others() const;
     [[nodiscard]] bool awaits_witnesses() const;
     [[nodiscard]] bool could_lead() const;
     [[nodiscard]] std::optional<Position> reach_to_tell(const peer::Claim& claim) const;

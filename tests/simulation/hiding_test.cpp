@@ -122,7 +122,7 @@ TEST(KnownBugSpares, ABoxThatRestartsIsSentUnderATenthOfItsStateWithItsCheckpoin
     EXPECT_LT(network.log_bytes_to(4) + network.bulk_bytes_to(4) - before, state / 10);
 }
 
-TEST(KnownBugReturningBox, ReadsItsJournalAtLeisureWhileTheOthersServe) {
+TEST(ReturningBox, ReadsItsJournalAtLeisureWhileTheOthersServe) {
     Story story(with_boxes(5));
     story.cluster.crash(4);
     story.cluster.run_for(2s);
@@ -132,6 +132,18 @@ TEST(KnownBugReturningBox, ReadsItsJournalAtLeisureWhileTheOthersServe) {
     story.cluster.set_disk_stuck(4, true);  // So that its reads last until it has heard from the others.
     story.cluster.run_for(200ms);
     EXPECT_TRUE(story.cluster.machine(4).disk.is_read_at_leisure);
+}
+
+TEST(ReturningBox, ReadsItsJournalAtFullSpeedAfterABlackout) {
+    Story story(with_boxes(5));
+    story.promise_no_pause();
+    for (BoxId box = 0; box < 5; ++box) story.cluster.power_off(box);
+    for (BoxId box = 0; box < 5; ++box) story.cluster.start(box);
+    Host& host = *story.cluster.host(4);
+    ASSERT_TRUE(story.cluster.run_until([&] { return host.lane(0).store().reads_waiting() != 0; }));
+    story.cluster.set_disk_stuck(4, true);
+    story.cluster.run_for(200ms);
+    EXPECT_FALSE(story.cluster.machine(4).disk.is_read_at_leisure);
 }
 
 // A spare is sent checkpoints in any case, so those are held against the same story without the restart.

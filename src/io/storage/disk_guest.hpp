@@ -1,5 +1,5 @@
-// Paces a program, such as a backup, that writes much to a disk on which hosts may have their journals. Small synced
-// writes of its own stand in for theirs, so it gives way just as their snapshots do (disk_slack.hpp).
+// Paces a program, such as a backup, that reads or writes much on a disk on which hosts may have their journals. Small
+// synced writes of its own stand in for theirs, so it gives way just as their snapshots do (disk_slack.hpp).
 #pragma once
 
 #include <atomic>
@@ -14,7 +14,7 @@ class DiskGuest {
 public:
     explicit DiskGuest(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
-    // Blocks until so much may be written. From any thread.
+    // Blocks until so much may be read or written. From any thread.
     void await_turn(std::uint64_t bytes);
 
 private:

@@ -49,7 +49,9 @@ Survey EntryFinder::inherit(std::span<const Extent> extents, const std::vector<S
 
 // On several threads at once, each with another extent.
 SurveyedSegment EntryFinder::inherit_segment(Extent extent, const Selection& unsaved) {
-    const Scan scan = scan_segment(folder_, extent, unsaved);
+    const Scan scan = scan_segment(folder_, extent, unsaved, [this](std::size_t bytes) {
+        if (is_at_leisure_) guest_.await_turn(bytes);
+    });
     auto& [highest, sorted] = inherited_.at(extent.serial);
     for (const auto& [shard, found] : scan.found) highest[shard] = found.highest;
     // After a blackout, all the lanes that share the disk sort at once.

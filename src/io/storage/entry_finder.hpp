@@ -11,7 +11,7 @@
 
 #include "base/os/priority.hpp"
 #include "base/os/worker.hpp"
-#include "io/storage/disk_slack.hpp"
+#include "io/storage/disk_guest.hpp"
 #include "io/storage/segment_index.hpp"
 #include "io/storage/snapshot_files.hpp"
 #include "io/storage/sorted_segment.hpp"
@@ -34,7 +34,7 @@ public:
     Survey inherit(std::span<const Extent> extents, const std::vector<SnapshotOutline>& snapshots);
     // Adds each shard's entries in `sources` after its snapshot. Returns the furthest position that each then has.
     ByShard<Position> find(std::map<ShardId, Holdings>& holdings, std::span<const Source> sources, Selection selection);
-    // From any thread. It also affects the call of `find` that is under way.
+    // From any thread. It also affects the call of `inherit` or `find` that is under way.
     void set_leisure(bool at_leisure) { is_at_leisure_ = at_leisure; }
     // From any thread. False if the disk had no room for that.
     [[nodiscard]] bool has_sorted_all() const { return has_sorted_all_; }
@@ -59,6 +59,7 @@ private:
 
     const Folder folder_;
     DiskSlack& slack_;
+    DiskGuest guest_{folder_.path};  // Until the old journal is read, the new one has no writes to go by.
     std::map<Serial, Inherited> inherited_;
     std::atomic<bool> is_at_leisure_ = false;
     std::atomic<bool> has_sorted_all_ = true;
