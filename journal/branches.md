@@ -67,4 +67,5 @@ The folder stamp stays, only to make plain ids jump. So a `chmod` in a blackout 
 ## Tests
 
 `ShardBranches.*` and `BranchBookmarks.*` have the two halves of the rule. `RecoveredReaders.*` cuts a primary off in the simulator before, while or after its last input is shipped, recovers from it, and compares what the reader got with what the process has.
+Two scripts that an earlier model wrote now stop at the 428 of a position's `PUT`: `narrow_token_raises_position.py` and `late_position_after_delete.py`. A copy of the first that sends the timeline passes. The second was not run that way.
 `Twins.*` and `ReturningReaders.*` run real clusters.

@@ -8,4 +8,7 @@
 - **Cost.** A client that dials a box directly by one of the cluster's `names` must name versions too.
 - **Still so.** A proxy that adds no header and has no name in the cluster cannot be told from a client. The box gets the same bytes and the same acknowledgements as from a direct client that has just sent that command,
   and must carry that one out. So only the client can supply what is missing, with `If-Match`. A redirect that the client must follow would prove that it still waits, but `curl` follows none by default.
+- **Tried for 0.7.0: every command must name a version.** A box does just that for a request with `Via`, so nine scripts that use consumers, backups and restores as the manual of 0.6.1 says were run with that header on their own HTTP requests. No code was changed.
+  Five stopped with 428 at their first `PUT` of a consumer, as the first example of [Consumers](../../docs/consumers.md) would. The way out for such scripts would be `If-Match: *`, which is one header in place of a loop, but a late command with `*` undoes a later one just as before.
+  So the rule either makes every `curl` command two requests, or moves the bug behind a header that everyone would copy. It was left out, and the row stays. To ask for a version only of commands that delete was not tried.
 - **Tests.** `BehindAProxy.*`, and `KnownBugSilentProxy.*` for what is still so.
