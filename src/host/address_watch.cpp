@@ -13,16 +13,6 @@ namespace {
 
 using boost::asio::ip::tcp;
 
-// In the resolver's order, so the first is the one that a host binds. Empty if the lookup fails.
-std::vector<std::string> addresses_of(const std::string& name) {
-    boost::asio::io_context io;
-    boost::system::error_code error;
-    std::vector<std::string> addresses;
-    for (const auto& found : tcp::resolver(io).resolve(name, "", error))
-        addresses.push_back(found.endpoint().address().to_string());
-    return addresses;
-}
-
 bool is_of_this_machine(const std::string& address) {
     boost::asio::io_context io;
     boost::system::error_code error;
@@ -40,9 +30,18 @@ struct AddressWatch::Lookup {
     std::atomic<bool> is_done = false;
 };
 
-AddressWatch::AddressWatch(const BoxConfig& config) {
+std::vector<std::string> AddressWatch::ask_system(const std::string& name) {
+    boost::asio::io_context io;
+    boost::system::error_code error;
+    std::vector<std::string> addresses;
+    for (const auto& found : tcp::resolver(io).resolve(name, "", error))
+        addresses.push_back(found.endpoint().address().to_string());
+    return addresses;
+}
+
+AddressWatch::AddressWatch(const BoxConfig& config, Resolve resolve) : resolve_(std::move(resolve)) {
     const std::string name = listening_address(config).address;
-    const std::vector<std::string> found = is_ip_address(name) ? std::vector<std::string>() : addresses_of(name);
+    const std::vector<std::string> found = is_ip_address(name) ? std::vector<std::string>() : resolve_(name);
     if (found.empty()) return;
     name_ = name;
     bound_ = found.front();
@@ -52,8 +51,8 @@ std::optional<std::string> AddressWatch::look() {
     if (name_.empty() || (lookup_ && !lookup_->is_done)) return std::nullopt;
     const std::shared_ptr<Lookup> ended = std::exchange(lookup_, std::make_shared<Lookup>());
     // A stop must not wait for it.
-    std::thread([lookup = lookup_, name = name_] {
-        lookup->found = addresses_of(name);
+    std::thread([lookup = lookup_, name = name_, resolve = resolve_] {
+        lookup->found = resolve(name);
         lookup->is_done = true;
     }).detach();
     if (!ended || ended->found.empty()) return std::nullopt;
