@@ -288,6 +288,7 @@ void LaneThread::turn(unsigned ready, Lane::Entries entries) {
         if ((ready & (1U << source)) != 0) take_input(source);
     }
     nodes_.receive(lane_);
+    log_links_.flush(lane_.take_handed_to());
     lane_.end_turn(entries);
     longest_turn_ = std::max(longest_turn_, steady_now() - now_);
 }

@@ -27,6 +27,10 @@ void LaneContext::announce(const peer::LongBeatReport& report) {
     send_to_all(*this, report);
 }
 
+void LaneContext::wrap_shared_packets() {
+    shared_packets.wrap([this](BoxId box) -> Buffer& { return outbox({box, self.lane}, Traffic::log); });
+}
+
 void LaneContext::sweep_full_disks() {
     tells_of_full_disk = store.is_full();
     if (tells_of_full_disk) full_disks[self.box] = now;

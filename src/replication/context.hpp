@@ -18,6 +18,7 @@
 #include "protocol/store.hpp"
 #include "replication/arrivals.hpp"
 #include "replication/channels/relays.hpp"
+#include "replication/channels/shared_packets.hpp"
 #include "replication/committed_time.hpp"
 #include "replication/election/relief.hpp"
 #include "replication/frames.hpp"
@@ -98,10 +99,14 @@ struct LaneContext {
     void announce(const peer::LongBeatReport& report);
     // It begins with a heartbeat, if one is due.
     Buffer& outbox(Endpoint to, Traffic traffic) {
-        Buffer& outbox = ports.peer_outbox(to, traffic);
+        const bool is_shared = traffic == Traffic::log && shared_packets.carries_frames_to(to);
+        if (is_shared && SharedPackets::is_full(shared_packets.outbox(to))) wrap_shared_packets();
+        Buffer& outbox = is_shared ? shared_packets.outbox(to) : ports.peer_outbox(to, traffic);
         if (outbox.empty() && traffic == Traffic::log) add_heartbeat(to, outbox);
         return outbox;
     }
+    // At the end of each turn.
+    void wrap_shared_packets();
     void add_heartbeat(Endpoint to, Buffer& outbox) {
         auto heartbeat = peers.on_sending(to, now);
         if (!heartbeat) return;
@@ -166,6 +171,7 @@ struct LaneContext {
     std::shared_ptr<const Buffer> owner_of_node_frames;  // While they are being read. It may be null.
     PeerWatch peers{self, ports, tuning};
     Relays relays{*this};
+    SharedPackets shared_packets{self};
     OwnDisk own_disk{*this};
     OwnLinks own_links{*this};
     CommittedTime committed_time;

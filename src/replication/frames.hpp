@@ -310,6 +310,14 @@ struct LongBeatReport {
     bool is_pressed = false;  // Inputs have lately waited for its nodes.
 };
 
+// Frames for another lane of the receiver's box, to which it passes this on as it is (channels/shared_packets.hpp).
+// From `since::one_beat` on.
+struct Handed {
+    Endpoint from;
+    LaneId to = 0;
+    ByteView frames;
+};
+
 // Follows each heartbeat while most of the sender's links are bad (own_links.hpp). From protocol 9 on.
 struct BadLinks {};
 
@@ -329,6 +337,6 @@ using Any =
     std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy,
                  Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding, AskAgeSeen, AgeSeen,
                  Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken, SelfContained, Weaned, Credit,
-                 BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room, LongBeatReport, FetchPatch>;
+                 BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room, LongBeatReport, FetchPatch, Handed>;
 
 }  // namespace tandem::peer

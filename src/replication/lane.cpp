@@ -153,6 +153,7 @@ void Lane::end_turn(Entries entries) {
     entries == Entries::close ? close_entries() : ship_drafts();
     if (std::exchange(events_seen_, lane_.figures.events_logged) != lane_.figures.events_logged)
         lane_.peers.on_work(lane_.now);
+    lane_.wrap_shared_packets();
     for (const Endpoint to : lane_.peers.owed_a_packet(lane_.now))
         lane_.add_heartbeat(to, lane_.ports.peer_outbox(to, Traffic::log));
     expected_at_ = std::max(lane_.now, next_turn());
@@ -258,12 +259,15 @@ void Lane::end_beat() {
     // A cluster that relays is too large for each lane to tell every other.
     if (!lane_.map || lane_.relays.are_in_use()) return;
     if (lanes_in_long_beat_ != 0) {
-        if (const auto report =
-                long_beat_.end_beat(lane_.now, {letters_taken(), lane_.is_pressed()}, lanes_in_long_beat_))
-            lane_.announce(*report);
-        if (long_beat_.length(lane_.now) != Duration{}) return;
+        const LongBeat::Load load{letters_taken(), lane_.is_pressed()};
+        if (const auto report = long_beat_.end_beat(lane_.now, load, lanes_in_long_beat_)) lane_.announce(*report);
     }
-    if (const auto report = beat_vote_.end_beat(lane_.wall)) lane_.announce(*report);
+    if (long_beat_.length(lane_.now) != Duration{}) {
+        lane_.shared_packets.begin(lane_.map->lanes);
+    } else if (const auto report = beat_vote_.end_beat(lane_.wall)) {
+        lane_.announce(*report);
+    }
+    lane_.wrap_shared_packets();
 }
 
 Replica* Lane::replica_of(ShardId shard) {
@@ -292,6 +296,8 @@ void Lane::on_map(MapPtr map) {
     lane_.link_paces.resize(std::max(lane_.link_paces.size(), lane_.map->boxes.size()));
     packs_frames_ = are_frames_worth_packing(*lane_.map);
     lanes_in_long_beat_ = lanes_in_long_beat(*lane_.map);
+    if (lane_.tuning.always_shares_packets && lane_.map->protocol >= since::one_beat)
+        lane_.shared_packets.begin(lane_.map->lanes);
     place_shards(before.get());
     eraser_.on_map();
     lane_.peers.watch_relays(lane_.relays.follow_map(), lane_.now);

@@ -89,6 +89,8 @@ public:
     [[nodiscard]] const Moves& moves() const { return lane_.relief.moves(); }
     // The lanes with which this one shares a shard.
     [[nodiscard]] const std::vector<Endpoint>& partners() const { return lane_.peers.partners(); }
+    // The lanes of this box that were handed frames since the last call. Their outboxes should be sent at once.
+    std::vector<Endpoint> take_handed_to() { return std::exchange(handed_to_, {}); }
     // Some shard has only just lost its primary, so every delay of a turn is a client's wait.
     [[nodiscard]] bool is_in_a_hurry() const { return lane_.now < hurry_until_; }
     // Empty unless this lane takes itself for the shard's primary.
@@ -106,6 +108,7 @@ private:
     NodeId node_for(ShardId shard);
     void dispatch(Endpoint from, ByteView frames);
     void dispatch(Endpoint from, const peer::Packed& packed);
+    void dispatch(Endpoint from, const peer::Handed& handed);
     template <class Frame>
     bool holds_for_map(Endpoint from, const Frame& frame);
     template <class Frame>
@@ -146,6 +149,7 @@ private:
     Instant drafts_due_ = Instant::max();
     std::map<Endpoint, Buffer> awaiting_map_;  // Frames of terms whose epochs the map has yet to show.
     Buffer from_self_;
+    std::vector<Endpoint> handed_to_;
     PacketPacker packer_{lane_.tuning.least_compact_bytes / 8};
     bool packs_frames_ = false;
     Buffer unpacked_;      // Empty unless its frames are being handled.

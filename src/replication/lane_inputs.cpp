@@ -34,6 +34,18 @@ void Lane::dispatch(Endpoint from, const peer::Packed& packed) {
     unpacked_.clear();
 }
 
+void Lane::dispatch(Endpoint from, const peer::Handed& handed) {
+    const Endpoint to{lane_.self.box, handed.to};
+    if (from == handed.from && is_known(to) && to != lane_.self) {
+        wire::put_frame<peer::Any>(lane_.outbox(to, Traffic::log), handed);
+        if (std::ranges::count(handed_to_, to) == 0) handed_to_.push_back(to);
+    } else if (from.box == to.box && to == lane_.self && handed.from.box != to.box) {
+        on_packet(handed.from, handed.frames, Traffic::log);
+    } else {
+        ++lane_.figures.frames_dropped;
+    }
+}
+
 // A member acts only on maps that its own disk has, or a blackout could forget a line-up that has committed.
 template <class Frame>
 bool Lane::holds_for_map(Endpoint from, const Frame& frame) {
@@ -75,7 +87,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
         } else if constexpr (std::is_same_v<Frame, Relayed>) {
             if (lane_.relays.take(frame)) dispatch(frame.from, frame.frame);
-        } else if constexpr (std::is_same_v<Frame, Packed>) {
+        } else if constexpr (is_one_of<Frame, Packed, Handed>) {
             dispatch(from, frame);
         } else if constexpr (std::is_same_v<Frame, Heartbeat>) {
             if (const auto answer = lane_.peers.on(from, frame, lane_.now)) lane_.send(from, *answer);
@@ -93,7 +105,8 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
         } else if constexpr (std::is_same_v<Frame, BeatReport>) {
             beat_vote_.on(frame);
         } else if constexpr (std::is_same_v<Frame, LongBeatReport>) {
-            long_beat_.on(from, frame, lane_.ports.round_trip(from), std::max(lane_.now, lane_.last_packet_at));
+            long_beat_.on(from, frame, lane_.ports.round_trip({from.box, lane_.self.lane}),
+                          std::max(lane_.now, lane_.last_packet_at));
         } else if constexpr (std::is_same_v<Frame, Leads>) {
             if (frame.shard < lane_.routes.size() && box_of(frame.by) == from.box)
                 lane_.routes.learn(frame.shard, frame.by, frame.is_new);

@@ -17,7 +17,7 @@ constexpr Duration longest_when_pressed = 36ms;
 constexpr Duration pressure_lingers = 2s;
 // What a commit may take beyond the round trip. One that takes longer has a short machine on its way.
 constexpr Duration most_work = 12ms;
-constexpr Duration time_to_release = 3ms;  // For packing and sending the packets, and for taking them in.
+constexpr Duration time_to_release = 3500us;  // For packing and sending the packets, and taking them in.
 // With fewer, most lanes would get no packet in a short beat either, and waiting for a long one would gain little.
 constexpr std::uint64_t busy_letters_per_second = 5'000;
 // Lanes that have heard slightly different reports still come to the same length.

@@ -62,6 +62,11 @@ struct Tuning {
     // where cores matter more than waits, and in the simulator, which keeps no beat (journal/the-wait.md).
     bool batches_every_spare_off_the_beat = true;
 
+    // Lanes send one packet to each box even before they have kept a long beat. That halves the packets between boxes
+    // of two lanes. It is off since on the short beat a lane reads too seldom to hand them on in time, and is worth
+    // turning on only in the simulator, which keeps no beat (journal/one-beat.md).
+    bool always_shares_packets = false;
+
     // A primary never runs an entry before its commit, so no take-over costs a load. It is off since each hop then
     // needs a second commit, and the inputs' allowance no longer sees a late node. It is worth turning on only where
     // stalls are frequent and loads take many seconds (journal/deposed-primaries.md).

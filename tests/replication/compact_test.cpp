@@ -243,6 +243,13 @@ TEST_F(PackedPackets, ShrinkRelayedFramesToo) {
     EXPECT_LT(packed_bytes(), frames.size() / 2);
 }
 
+TEST_F(PackedPackets, ShrinkFramesForAnotherLaneToo) {
+    add_traffic(40);
+    const Buffer inner = std::exchange(frames, Buffer());
+    add(peer::Handed{{1, 0}, 1, inner.view()});
+    EXPECT_LT(packed_bytes(), frames.size() / 2);
+}
+
 TEST_F(PackedPackets, MayHoldMoreThanOneWriterTakes) {
     add_traffic(30'000);
     ASSERT_GT(frames.size(), compact::Writer::most_bytes);

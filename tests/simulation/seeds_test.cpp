@@ -32,6 +32,17 @@ TEST(Simulator, KeepsEveryPromiseOnTheSeedsThatOnceFailed) {
         EXPECT_THAT(run_trial(seed).problems, IsEmpty()) << "tandem-simulate --replay " << seed;
 }
 
+// On real machines that begins with the long beat, which the simulator does not keep.
+TEST(Simulator, KeepsEveryPromiseWhileLanesShareTheirPackets) {
+    const auto share = [](Options& options) {
+        options.lanes = std::max<LaneId>(options.lanes, 2);
+        options.lane_tuning.always_shares_packets = true;
+        options.lane_tuning.least_compact_bytes = 64;
+    };
+    for (std::uint64_t seed = 0; seed < seeds_per_batch; ++seed)
+        EXPECT_THAT(run_trial(seed, Shape::small, Trace::off, share).problems, IsEmpty()) << seed;
+}
+
 // The load is so light that hardly an entry or a packet would be long enough otherwise.
 TEST(Simulator, KeepsEveryPromiseWithShortEntriesAndPacketsInTheCompactForm) {
     const auto pack_all = [](Options& options) {

@@ -24,16 +24,21 @@ ByteView compact_events(ByteView events, Buffer& scratch) {
 ByteView EventPacker::pack(ByteView events, Buffer& scratch) {
     if (events.size() < least_bytes_ || events.size() > Writer::most_bytes || is_read_by_lanes(events))
         return pack_events(events, scratch);
+    const auto pack_by = [&](bool is_compact) {
+        return is_compact ? compact_events(events, scratch) : pack_events(events, scratch);
+    };
     if (until_trial_ != 0) {
         --until_trial_;
-        return prefers_compact_ ? compact_events(events, scratch) : pack_events(events, scratch);
+        return pack_by(prefers_compact_);
     }
     until_trial_ = entries_between_trials;
-    const std::size_t by_lz4 = pack_events(events, scratch).size();
-    const ByteView compact = compact_events(events, scratch);
+    // The likely winner goes last, so that its bytes are still there.
+    const bool was_compact = prefers_compact_;
+    const std::size_t by_other = pack_by(!was_compact).size();
+    const ByteView usual = pack_by(was_compact);
     // LZ4 is five times quicker to read, so the compact form must save a quarter.
-    prefers_compact_ = 4 * compact.size() <= 3 * by_lz4;
-    return prefers_compact_ ? compact : pack_events(events, scratch);
+    prefers_compact_ = was_compact ? 4 * usual.size() <= 3 * by_other : 4 * by_other <= 3 * usual.size();
+    return prefers_compact_ == was_compact ? usual : pack_by(prefers_compact_);
 }
 
 }  // namespace tandem::compact

@@ -51,6 +51,10 @@ void cut_frames(compact::Writer& writer, ByteView frames, std::uint64_t author) 
                     writer.cut_varints(relayed.frame.data(), compact::family::relay, relayed.run);
                     cut_frames(writer, relayed.frame, relayed.run);
                 },
+                [&](const peer::Handed& handed) {
+                    writer.cut(handed.frames.data(), compact::family::other);
+                    cut_frames(writer, handed.frames, author);
+                },
                 [&]<class Frame>(const Frame& /*other*/) {
                     cut_whole(compact::family::other, wire::tag_of<peer::Any, Frame>);
                 }});
