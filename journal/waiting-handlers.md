@@ -52,7 +52,7 @@ A listing shows each call's own last failure. A gateway already told each shard 
 
 ## Tests
 
-`tests/typescript/workflows.test.ts` writes random workflows with asks, receives, sleeps, races, signals and `finally` blocks that await. It plays them in Node, with Node's own `AbortController`, and on a simulated cluster, where a cancellation, a death or a deploy may follow any step. The gate runs three seeds.
+`tests/typescript/workflows.test.ts` writes random workflows with asks, receives, sleeps, races, signals and `finally` blocks that await. It plays them in Node, with Node's own `AbortController`, and on a simulated cluster, where a cancellation, a death or a deploy may follow any step. Fifteen seeds have passed, and the gate runs three.
 
 ## What is left
 

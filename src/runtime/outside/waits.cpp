@@ -165,7 +165,8 @@ private:
         for (const Wait* previous = nullptr; const Wait& wait : waits) {
             const bool is_new = previous == nullptr || !are_of_one_handler(*previous, wait);
             previous = &wait;
-            if ((listed.count += is_new ? 1 : 0) > most_handlers_shown) continue;
+            listed.count += is_new ? 1 : 0;
+            if (listed.count > most_handlers_shown) continue;
             if (is_new && wait.awaited) {
                 const StoredHandler& handler = stored[wait.awaited->flow];
                 boost::json::error_code malformed;
