@@ -92,7 +92,10 @@ void EntryFinder::rest_before_reading(std::size_t bytes) {
     constexpr std::size_t bytes_per_microsecond = 64;
     if (!is_at_leisure_) return;
     const std::lock_guard lock(resting_);
-    for (Duration rest(std::min(bytes, transfer_bytes) / bytes_per_microsecond); is_at_leisure_;) {
+    // A shard's entries are thousands of short reads, and on a crowded machine even the shortest sleep is long.
+    if ((unrested_bytes_ += bytes) < transfer_bytes) return;
+    bytes = std::exchange(unrested_bytes_, 0);
+    for (Duration rest(transfer_bytes / bytes_per_microsecond); is_at_leisure_;) {
         std::this_thread::sleep_for(rest);
         rest = slack_.rest_before_piece(Urgency::repair, steady_now());
         if (rest == Duration{}) return slack_.note_piece(bytes);

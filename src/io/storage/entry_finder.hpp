@@ -64,6 +64,7 @@ private:
     std::atomic<bool> is_at_leisure_ = false;
     std::atomic<bool> has_sorted_all_ = true;
     std::mutex resting_;
+    std::size_t unrested_bytes_ = 0;  // Under that lock.
     // Several, so that the disk is never idle. They last, since each new thread may get another heap, whose top stays.
     std::array<os::Worker, 4> scanners_{os::Worker("scan"), os::Worker("scan"), os::Worker("scan"), os::Worker("scan")};
 };
