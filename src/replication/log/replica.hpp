@@ -149,7 +149,7 @@ public:
     void on(const from_node::Differs& differs);
     void on(const from_node::Snapshot& snapshot);
     void on(const from_node::SnapshotDue& /*due*/) {
-        saved_.note_due(executed_);
+        saved_.note_long_replay(executed_);
         lane_.store.note_snapshot_due(shard_);
     }
 

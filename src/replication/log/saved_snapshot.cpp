@@ -10,15 +10,21 @@ void SavedSnapshot::save(const ShardSnapshot& snapshot) {
     if (snapshot.is_whole()) std::tie(base_, base_bytes_) = std::pair(snapshot.position, bytes);
     if (wanted_ && snapshot.position.index >= wanted_->from && (snapshot.is_whole() || !wanted_->is_whole))
         wanted_.reset();
-    note_due(position_.index);
+    overdue_before_ = std::max(overdue_before_, position_.index);
     write(snapshot);
+}
+
+// Each copy says so at its own times. If all of the entries counted, every new primary would replace fresh snapshots.
+void SavedSnapshot::note_long_replay(LogIndex through) {
+    const LogIndex from = std::min(std::max(position_.index, std::exchange(long_replay_through_, through)), through);
+    overdue_before_ = std::max(overdue_before_, through - (through - from) / 2);
 }
 
 void SavedSnapshot::install(const ShardSnapshot& snapshot) {
     installing_ = snapshot.position;
     base_ = {};
     base_bytes_ = 0;
-    overdue_before_ = {};  // After a fork, the log may be shorter.
+    overdue_before_ = long_replay_through_ = {};  // After a fork, the log may be shorter.
     note_stored(snapshot.position);
     write(snapshot);
 }

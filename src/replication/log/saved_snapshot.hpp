@@ -56,9 +56,10 @@ public:
     }
     [[nodiscard]] const std::optional<Wanted>& wanted() const { return wanted_; }
 
-    // A spare cannot tell how long its replay would take, so an executing copy tells it: too long from before the entry
-    // at which this one's node last said so, or from before the snapshot that this one last replaced.
-    void note_due(LogIndex index) { overdue_before_ = std::max(overdue_before_, index); }
+    // A spare cannot tell how long its replay would take, so an executing copy tells it: too long from before the
+    // snapshot that this one last replaced, or from the first half of the entries of which this one's node last said
+    // so.
+    void note_long_replay(LogIndex through);
     [[nodiscard]] LogIndex overdue_before() const { return overdue_before_; }
 
     // It is trusted from when it is loaded until some doubt falls on it.
@@ -94,6 +95,7 @@ private:
     std::uint64_t increment_bytes_ = 0;
     std::optional<Wanted> wanted_;
     LogIndex overdue_before_{};
+    LogIndex long_replay_through_{};
     Position base_;
     std::optional<Position> installing_;
     Erasure erasure_;
