@@ -25,10 +25,16 @@ Driver::Driver(const Options& options, const Access& access, Signals& signals, s
               steady_now().time_since_epoch()) {
     constexpr std::size_t unbounded = std::numeric_limits<std::size_t>::max();  // `drive` keeps its own bound.
     const Range mine = own_clients();
-    for (std::uint32_t place = mine.first; place < mine.first + mine.count; ++place) {
-        clients_.emplace_back(access,
-                              ClientOptions{.window = unbounded, .window_bytes = unbounded, .first_endpoint = place});
-    }
+    const auto add_clients = [&](const Access& with) {
+        for (std::uint32_t place = mine.first; place < mine.first + mine.count; ++place)
+            clients_.emplace_back(
+                with, ClientOptions{.window = unbounded, .window_bytes = unbounded, .first_endpoint = place});
+    };
+    add_clients(access);
+    readings_clients_ = clients_.size();
+    Access for_storms = access;
+    for_storms.token = signals.storm_token;
+    if (!for_storms.token.empty()) add_clients(for_storms);
 }
 
 Range Driver::share(std::uint32_t total) const {
@@ -78,7 +84,8 @@ void Driver::publish() {
     const std::lock_guard lock(signals_.mutex);
     signals_.longest_lately = std::max(signals_.longest_lately.load(), std::exchange(longest_, {}));
     std::size_t place = own_clients().first;
-    for (const Client& client : clients_) signals_.client_boxes[place++] = client.endpoint();
+    for (const Client& client : std::span(clients_).first(readings_clients_))
+        signals_.client_boxes[place++] = client.endpoint();
     signals_.timeline.merge(recent_);
     recent_.clear();
     signals_.last_client_move = std::max(signals_.last_client_move, last_client_move_);

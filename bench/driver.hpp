@@ -28,6 +28,7 @@ struct Footprint {
 
 // How the conductor and the generators talk to each other.
 struct Signals {
+    std::string storm_token;  // For --storm-priority. Set before the generators start.
     std::atomic<Instant> start{Instant::max()};
     std::atomic<Instant> stop{Instant::max()};
     std::atomic<bool> abort{false};
@@ -67,7 +68,10 @@ public:
     [[nodiscard]] Range share(std::uint32_t total) const;
     std::mt19937_64& random() { return random_; }
     // Inputs to one process must always use the same key.
-    Client& client(std::size_t key) { return clients_[key % clients_.size()]; }
+    Client& client(std::size_t key) { return clients_[key % readings_clients_]; }
+    Client& storm_client(std::size_t key) {
+        return clients_[clients_.size() - readings_clients_ + key % readings_clients_];
+    }
     Consoles& open_consoles(Consoles::OnEvent on_event);
     void name_busiest(std::string process);
 
@@ -141,7 +145,8 @@ private:
     std::uint32_t index_;
     std::mt19937_64 random_;
     Duration offset_;
-    std::vector<Client> clients_;
+    std::vector<Client> clients_;  // Those of the readings, and then as many for the storms if they have their own.
+    std::size_t readings_clients_ = 0;
     std::optional<Consoles> consoles_;
     std::vector<pollfd> descriptors_;
     Measurements measured_;

@@ -109,7 +109,7 @@ private:
                 const Instant due = storm.began + Storm::length * outages_sent_ / meters;
                 if (due >= limit || !driver_.has_room()) return due;
                 const std::uint32_t meter = accounts_.meter_in(storm.region, scattered(outages_sent_, meters));
-                driver_.send_for_storm(driver_.client(meter), accounts_.name(meter),
+                driver_.send_for_storm(driver_.storm_client(meter), accounts_.name(meter),
                                        national::Outage{storm.number, driver_.wall_time(due)}, due);
             }
             outages_sent_ = 0;

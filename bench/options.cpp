@@ -164,6 +164,9 @@ void add_run_flags(CLI::App& app, Options& options) {
     app.add_option_function<std::string>("--storms-by", choose_kind, "What wakes them; by default each in turn")
         ->check(CLI::IsMember(storm_names()))
         ->needs(storms);
+    app.add_option("--storm-priority", options.storm_priority, "Send their inputs under a token of this priority")
+        ->check(CLI::IsMember({"low", "normal", "high"}))
+        ->needs(storms);
     app.add_flag("--after-trim,!--no-after-trim", options.after_trim,
                  "Warm up until every journal has been trimmed; the default with several kills");
     add_time(app, "--patience", options.patience, 1s, "Give up after so many seconds without progress");

@@ -80,6 +80,7 @@ struct Options {
     std::uint32_t splits = 0;
     std::uint32_t storms = 0;
     std::optional<StormKind> storm_kind;  // Otherwise each kind in turn.
+    std::string storm_priority;  // Unless it is empty, the storms' inputs have a token and clients of their own.
     bool after_trim = false;
     Duration patience{30'000'000};
     Duration max_wait{5'000'000};

@@ -2,7 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <boost/json/value.hpp>
 #include <csignal>
+
+#include "client/rest/client.hpp"
 
 namespace tandem::bench {
 namespace {
@@ -19,6 +22,16 @@ Measurements generate(const Options& options, const Access& access, Signals& sig
         (options.load == Load::grid ? run_grid : run_relay)(driver);
     }
     return driver.finish();
+}
+
+// It replaces that of an earlier run.
+std::string make_storm_token(const Options& options, const ClusterFile& file) {
+    rest::Client http(file);
+    const std::string name = fmt::format("bench-storms-{}", options.part);
+    std::ignore = http.call({"DELETE", "/v1/tokens/" + name}, options.patience);
+    const std::string body =
+        fmt::format(R"({{"name":"{}","role":"send","priority":"{}"}})", name, options.storm_priority);
+    return std::string(http.ask({"POST", "/v1/tokens", body}, options.patience).at("token").as_string());
 }
 
 }  // namespace
@@ -39,6 +52,7 @@ Stage::Stage(const Options& options, const ClusterFile& file, const LocalCluster
       cluster_(cluster),
       latest_(meter_.sample(cluster)) {
     publish(std::move(placement));
+    if (!options.storm_priority.empty()) signals_.storm_token = make_storm_token(options, file);
     const std::size_t clients = options.clients == 0 ? file.endpoints.size() : options.clients;
     signals_.client_boxes.resize(std::max<std::size_t>(clients, options.threads));
     for (std::uint32_t index = 0; index < options.threads; ++index) {

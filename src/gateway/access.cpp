@@ -155,6 +155,24 @@ const TokenLimits* limits_of(const Map& map, const Token& token) {
     return found == all.end() ? nullptr : &*found;
 }
 
+std::string_view word_for(Priority priority) {
+    if (priority == Priority::normal) return "normal";
+    return priority == Priority::low ? "low" : "high";
+}
+
+std::optional<Priority> priority_named(std::string_view name) {
+    for (const Priority priority : {Priority::low, Priority::normal, Priority::high}) {
+        if (word_for(priority) == name) return priority;
+    }
+    return std::nullopt;
+}
+
+const TokenShare* share_of(const Map& map, const Token& token) {
+    const std::vector<TokenShare>& all = map.since_11().token_shares;
+    const auto found = std::ranges::find(all, token.hash, &TokenShare::token_hash);
+    return found == all.end() ? nullptr : &*found;
+}
+
 const std::string& owner_of(const Map& map, const Token& token) {
     const std::vector<TokenOwner>& all = map.since_11().token_owners;
     const auto found = std::ranges::find(all, token.hash, &TokenOwner::token_hash);
@@ -216,6 +234,11 @@ Grant Access::admit(const View& seen, const std::optional<Grant>& found, Judging
     if (grant.limits.is_narrow())
         grant.sender_limits = SenderLimits::encode(grant.limits.consumer, grant.limits.messages);
     grant.owner = seen.map ? owner_of(*seen.map, grant) : grant.name;
+    if (const TokenShare* const share = seen.map ? share_of(*seen.map, grant) : nullptr) {
+        grant.terms = {.rate = share->rate, .token = hash64(share->token_hash)};
+        if (share->priority != Priority::normal)
+            grant.terms.kind = share->priority == Priority::low ? RequestKind::low_input : RequestKind::high_input;
+    }
     if (grant.session && seen.map) grant.pass_salt = seen.map->since_10().pass_salt;
     require_valid_in(seen, grant, judging);
     return grant;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/map/map.hpp"
+#include "gateway/dispatch/caller.hpp"
 #include "gateway/refusal.hpp"
 #include "io/config/first_token.hpp"
 
@@ -17,6 +18,8 @@ std::string raw_signature(std::string_view key, std::string_view text);
 std::string issued_secret(std::string_view secret, std::uint64_t map_version);
 std::string_view word_for(TokenRole role);
 std::optional<TokenRole> role_named(std::string_view name);
+std::string_view word_for(Priority priority);
+std::optional<Priority> priority_named(std::string_view name);
 
 // This box cannot tell whether a token is valid, because its map is missing or may be old. Another box may.
 class CannotJudge : public Refusal {
@@ -38,7 +41,8 @@ struct Grant : Token {
     bool is_first_token = false;
     std::string sender_limits;  // As SenderLimits has them.
     std::string owner;          // The name under which it owns producers and keys.
-    std::string pass_salt;      // With which its session was signed.
+    InputTerms terms;
+    std::string pass_salt;  // With which its session was signed.
 };
 
 // What a route or a frame touches.
@@ -68,6 +72,7 @@ bool sees_cluster(const Grant& grant);
 std::uint64_t reach_of(const Token& token);
 // Null if it has none.
 const TokenLimits* limits_of(const Map& map, const Token& token);
+const TokenShare* share_of(const Map& map, const Token& token);  // Likewise.
 
 // As in Grant.
 const std::string& owner_of(const Map& map, const Token& token);

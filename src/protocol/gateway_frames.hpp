@@ -2,6 +2,7 @@
 // brings the answers back, in order unless a link breaks. It never retries: the gateway does.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <variant>
 
@@ -15,7 +16,21 @@ enum class RequestKind : std::uint8_t {
     other,
     input,
     light_input,  // Of a client that has few open. It goes ahead of the others.
+    // These three are from `since::token_shares` on.
+    high_input,
+    low_input,
+    rate_report,  // Its payload is a RateReport, and it is not logged.
 };
+
+// In the order in which a primary takes them. Each has a credit of its own.
+inline constexpr std::array kinds_of_input{RequestKind::light_input, RequestKind::high_input, RequestKind::input,
+                                           RequestKind::low_input};
+// Any other kind counts as an ordinary input.
+constexpr std::size_t place_of(RequestKind kind) {
+    if (kind == RequestKind::light_input) return 0;
+    if (kind == RequestKind::high_input) return 1;
+    return kind == RequestKind::low_input ? 3 : 2;
+}
 
 // So many inputs of each kind may be on their way from a gateway to a shard, unless that has granted fewer.
 inline constexpr std::uint32_t full_credit = 32768;
@@ -29,7 +44,14 @@ struct Request {
     RequestKind kind = RequestKind::other;
     Edition edition = 0;
 
-    [[nodiscard]] bool is_input() const { return kind != RequestKind::other; }
+    [[nodiscard]] bool is_input() const { return kind != RequestKind::other && kind != RequestKind::rate_report; }
+};
+
+// The gateway has taken so many more inputs of a token that has a rate. Answered by a RateLevel.
+struct RateReport {
+    std::uint64_t token = 0;
+    std::uint32_t rate = 0;
+    std::uint32_t taken = 0;
 };
 
 using Any = std::variant<Request>;
@@ -74,7 +96,13 @@ struct Credit {
     bool is_holding = false;             // Some are waiting.
 };
 
-using Any = std::variant<Answer, Busy, LinkBroke, Led, Committed, Credit>;
+struct RateLevel {
+    std::uint64_t token = 0;
+    std::int64_t thousandths = 0;  // Of an input, that the token has left. It may be in debt.
+    std::uint32_t gateways = 0;    // That share those.
+};
+
+using Any = std::variant<Answer, Busy, LinkBroke, Led, Committed, Credit, RateLevel>;
 
 }  // namespace to_gateway
 }  // namespace tandem

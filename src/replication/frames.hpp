@@ -175,6 +175,7 @@ using to_gateway::Answer;
 using to_gateway::Busy;
 using to_gateway::Committed;
 using to_gateway::Credit;
+using to_gateway::RateLevel;
 
 struct SnapshotFrom {
     LogIndex index{};  // It must stand at or after this entry.
@@ -287,7 +288,7 @@ struct Relayed {
 
 template <class Frame>
 constexpr bool may_be_relayed = boost::mp11::mp_contains<
-    std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads, Committed, Credit>,
+    std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads, Committed, Credit, RateLevel>,
     Frame>::value;
 
 // To every lane (beat_vote.hpp). It counts the commits that were watched in the round
@@ -333,10 +334,10 @@ struct Packed {
 // Follows a heartbeat to each partner after each look, from `since::reported_room` on.
 using tandem::Room;
 
-using Any =
-    std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy,
-                 Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding, AskAgeSeen, AgeSeen,
-                 Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken, SelfContained, Weaned, Credit,
-                 BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room, LongBeatReport, FetchPatch, Handed>;
+using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm, ChannelProbe, Resend, Request, Answer,
+                         Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
+                         AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
+                         SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room,
+                         LongBeatReport, FetchPatch, Handed, RateLevel>;
 
 }  // namespace tandem::peer

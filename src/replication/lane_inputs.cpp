@@ -83,7 +83,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             if (lane_.routes[frame.from] == from) to_primary(frame.to, from, frame);
         } else if constexpr (is_one_of<Frame, Confirm, Resend>) {
             to_primary(frame.from, from, frame);
-        } else if constexpr (is_one_of<Frame, Answer, Busy, Committed, Credit>) {
+        } else if constexpr (is_one_of<Frame, Answer, Busy, Committed, Credit, RateLevel>) {
             wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
         } else if constexpr (std::is_same_v<Frame, Relayed>) {
             if (lane_.relays.take(frame)) dispatch(frame.from, frame.frame);

@@ -69,6 +69,17 @@ Refusal make(Map& map, const AddTokenAs& add) {
     return std::nullopt;
 }
 
+Refusal make(Map& map, const AddTokenWithShare& shared) {
+    if (map.protocol < since::token_shares) return "a token can have a priority or a rate only after `tandem upgrade`";
+    if (shared.share.priority > Priority::high) return "a token's priority is low, normal or high";
+    if (Refusal refusal = shared.add.owner.empty() ? make(map, shared.add.seeded) : make(map, shared.add))
+        return refusal;
+    std::vector<TokenShare>& shares = map.since_11().token_shares;
+    if (std::ranges::count(shares, shared.share.token_hash, &TokenShare::token_hash) == 0)
+        shares.push_back(shared.share);
+    return std::nullopt;
+}
+
 Refusal make(Map& map, const RevokeToken& revoke) {
     const auto token = std::ranges::find(map.tokens, revoke.name, &Token::name);
     if (token == map.tokens.end()) return fmt::format("there is no token named {}", revoke.name);
@@ -80,6 +91,8 @@ Refusal make(Map& map, const RevokeToken& revoke) {
                   [&](const SeededToken& seeded) { return seeded.token_hash == token->hash; });
     std::erase_if(map.since_11().token_owners,
                   [&](const TokenOwner& owner) { return owner.token_hash == token->hash; });
+    std::erase_if(map.since_11().token_shares,
+                  [&](const TokenShare& share) { return share.token_hash == token->hash; });
     ++map.since_10().tokens_revoked;
     map.tokens.erase(token);
     return std::nullopt;

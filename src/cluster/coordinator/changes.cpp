@@ -214,6 +214,7 @@ std::optional<std::string_view> token_named_by(const change::Any& change) {
                           [](const change::AddLimitedToken& limited) { return Name(limited.add.token.name); },
                           [](const change::AddSeededToken& seeded) { return Name(seeded.limited.add.token.name); },
                           [](const change::AddTokenAs& add) { return Name(add.seeded.limited.add.token.name); },
+                          [](const change::AddTokenWithShare& shared) { return token_named_by(shared.add); },
                           [](const change::RevokeToken& revoke) { return Name(revoke.name); },
                           [](const change::RevokeAdmin& revoke) { return Name(revoke.name); },
                           [](const change::RevokeFirstToken& first) { return Name(first.revoke.name); },

@@ -190,11 +190,17 @@ struct KeepIdsAbove {
     std::uint64_t plain_id = 0;
 };
 
+// Adds a token with a priority or a rate, which may stand for another too. From `since::token_shares` on.
+struct AddTokenWithShare {
+    AddTokenAs add;  // With no owner if it stands for none.
+    TokenShare share;
+};
+
 using Any = std::variant<AddBox, DrainBox, RemoveBox, Recover, AddToken, RevokeToken, BeginDeploy, EndDeploy,
                          SplitShards, Upgrade, Purge, CaughtUp, PurgeProcess, Release, RevokeAdmin, EndSession,
                          SetSpares, SetService, RemoveService, AddLimitedToken, AdvanceRestore, AddSeededToken,
                          RevokeFirstToken, ListKeyHolder, TurnDeployBack, RenewPassSalt, PurgeProcessWithRemains,
-                         AddTokenAs, GuardName, ListBackupPlace, NoteExposure, KeepIdsAbove>;
+                         AddTokenAs, GuardName, ListBackupPlace, NoteExposure, KeepIdsAbove, AddTokenWithShare>;
 
 }  // namespace change
 

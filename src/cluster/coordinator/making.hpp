@@ -21,6 +21,7 @@ Refusal make(Map& map, const AddToken& add);
 Refusal make(Map& map, const AddLimitedToken& limited);
 Refusal make(Map& map, const AddSeededToken& seeded);
 Refusal make(Map& map, const AddTokenAs& add);
+Refusal make(Map& map, const AddTokenWithShare& shared);
 Refusal make(Map& map, const RevokeToken& revoke);
 Refusal make(Map& map, const RevokeAdmin& revoke);
 Refusal make(Map& map, const RevokeFirstToken& first);

@@ -143,6 +143,17 @@ struct TokenOwner {
     friend bool operator==(const TokenOwner&, const TokenOwner&) = default;
 };
 
+// Whose inputs wait first when a shard has no time for all.
+enum class Priority : std::uint8_t { normal, low, high };
+
+// Only a token that has a priority or a rate has one.
+struct TokenShare {
+    std::string token_hash;
+    Priority priority = Priority::normal;
+    std::uint32_t rate = 0;  // Inputs a second, through all boxes together. Zero is any number.
+    friend bool operator==(const TokenShare&, const TokenShare&) = default;
+};
+
 // Where a backup has kept the ledger of erasures, so that `tandem erase` can add to that.
 struct BackupPlace {
     static constexpr std::size_t most_listed = 32;
@@ -171,6 +182,7 @@ struct MapOfProtocol11 {
     std::vector<Branch> branches;  // The latest, oldest first. See branching.hpp.
     std::uint64_t lost_in = 0;     // The version that last drew a branch for a loss.
     std::uint64_t ids_above = 0;   // By an operator's word, later plain ids exceed this.
+    std::vector<TokenShare> token_shares;
     friend bool operator==(const MapOfProtocol11&, const MapOfProtocol11&) = default;
 };
 

@@ -313,6 +313,7 @@ private:
     void pass_on(const from_client::Input& input, ByteView key, ByteView message, InputNotes notes) {
         if (token_->limits.is_narrow() && !message.empty()) require_message(*token_, name_of(message));
         services_.note_sender(*token_, notes);
+        set_terms(token_->terms);
         const bool is_converted = message.data() != input.message.data();
         if (is_converted) notes.digest = digest_from(hash64(input.message));
         if (const Catalog& catalog = services_.catalog; !input.message.empty())

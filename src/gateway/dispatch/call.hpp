@@ -74,16 +74,18 @@ struct alignas(64) Queue {
     std::uint8_t retry_round = 0;
     bool listed = false;    // In `waiting_shards_`.
     bool credited = false;  // In `credited_shards_`.
-    ShardCredit for_inputs;
-    ShardCredit for_light_inputs;
+    std::array<ShardCredit, kinds_of_input.size()> credits;
     ByteWindow window;
     Instant retry_at;
 
-    ShardCredit& credit(RequestKind kind) { return kind == RequestKind::light_input ? for_light_inputs : for_inputs; }
+    ShardCredit& credit(RequestKind kind) { return credits[place_of(kind)]; }
     [[nodiscard]] std::size_t bytes_on_link() const {
-        return std::size_t{for_inputs.bytes_out()} + for_light_inputs.bytes_out();
+        std::size_t bytes_out = 0;
+        for (const ShardCredit& each : credits) bytes_out += each.bytes_out();
+        return bytes_out;
     }
     [[nodiscard]] bool has_line() const { return line && !line->empty(); }
+    [[nodiscard]] bool has_line_of(RequestKind kind) const { return line && line->has_any(kind); }
 };
 
 }  // namespace tandem::dispatch

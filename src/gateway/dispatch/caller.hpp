@@ -7,6 +7,7 @@
 
 #include "base/layout.hpp"
 #include "gateway/dispatch/batch_order.hpp"
+#include "protocol/gateway_frames.hpp"
 #include "protocol/requests.hpp"
 
 namespace tandem {
@@ -17,6 +18,13 @@ enum class Failure : std::uint8_t {
     busy,     // It was never sent, or every attempt was turned away, so it had no effect.
     unknown,  // Some attempt was never answered.
     split,    // As unknown, because its shard has split. A call about one process follows that process instead.
+};
+
+// What an input's token has been granted.
+struct InputTerms {
+    RequestKind kind = RequestKind::input;  // Or that for a high or a low priority.
+    std::uint32_t rate = 0;                 // As in TokenShare.
+    std::uint64_t token = 0;                // An id for it, if it has a rate.
 };
 
 // Either function may make further calls. `tag` is the caller's own, to tell its calls apart.
@@ -45,6 +53,9 @@ public:
     virtual void on_credit(Range /*names*/, std::optional<std::uint32_t> /*inputs*/) {}
     // Before its first input. Those to one process are then taken in order, whatever their producers and numbers.
     void make_batch() { batch_ = std::make_unique<BatchOrder>(); }
+    // They must be the same for all its inputs.
+    void set_terms(const InputTerms& terms) { terms_ = terms; }
+    [[nodiscard]] const InputTerms& terms() const { return terms_; }
     // Whether any of its inputs has had to wait for a shard's credit.
     [[nodiscard]] bool has_lacked_credit() const { return has_lacked_credit_; }
 
@@ -67,6 +78,7 @@ private:
 
     Setbacks& setbacks() { return *(setbacks_ ? setbacks_ : setbacks_ = std::make_unique<Setbacks>()); }
 
+    InputTerms terms_;
     std::uint32_t open_inputs_ = 0;
     bool has_lacked_credit_ = false;
     std::unique_ptr<Setbacks> setbacks_;

@@ -42,7 +42,8 @@ std::optional<BoxId> Calls::primary(ShardId shard) const {
 }
 
 bool Calls::has_room(const Queue& queue, const Caller& caller) const {
-    const std::size_t eighths = caller.open_inputs_ < limits_.light_inputs ? 8 : 7;
+    const bool goes_first = caller.open_inputs_ < limits_.light_inputs || caller.terms_.kind == RequestKind::high_input;
+    const std::size_t eighths = caller.terms_.kind == RequestKind::low_input ? 4 : 7 + (goes_first ? 1 : 0);
     const auto is_within = [&](std::size_t all, std::size_t of_shard, std::size_t limit) {
         return 8 * std::max(all, of_shard * shard_share) < eighths * limit;
     };
@@ -58,8 +59,10 @@ bool Calls::admits(const Queue& queue, Caller& caller, std::uint64_t series, std
             setbacks->turned_away.erase(lowest);
         }
     }
-    if (has_room(queue, caller)) return true;
-    has_turned_away_ = true;
+    const InputTerms& terms = caller.terms_;
+    const bool is_full = !has_room(queue, caller);
+    if (!is_full && (terms.rate == 0 || rates_.take(terms.token, terms.rate, now_))) return true;
+    has_turned_away_ |= is_full;
     Caller::Setbacks& setbacks = caller.setbacks();
     if (now_ >= setbacks.turned_away_until) setbacks.turned_away_until = now_ + turning_away_time;
     setbacks.turned_away.emplace(series, seq);

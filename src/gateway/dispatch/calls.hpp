@@ -10,6 +10,7 @@
 #include "base/work.hpp"
 #include "cluster/map/map.hpp"
 #include "gateway/dispatch/call.hpp"
+#include "gateway/dispatch/token_rates.hpp"
 #include "gateway/dispatch/wait_histogram.hpp"
 #include "protocol/input_notes.hpp"
 
@@ -17,7 +18,7 @@ namespace tandem {
 
 struct CallLimits {
     // One shard may take a quarter of either, so that a stopped shard holds up only those who talk to it. The last
-    // eighth is kept for light callers.
+    // eighth is kept for light callers, and half from those of low priority.
     std::size_t calls = std::size_t{1} << 19U;
     std::size_t bytes = std::size_t{256} << 20U;
     // A caller with no more inputs open is *light*. They go ahead of other inputs, here and at the primary.
@@ -46,7 +47,7 @@ public:
     [[nodiscard]] std::size_t pending() const { return slots_.size(); }
     [[nodiscard]] bool awaits_replies() const { return !awaited_.empty() || !undescribed_.empty(); }
     // Some call is pending, or has been until lately.
-    [[nodiscard]] bool has_shards_to_tend() const { return !waiting_shards_.empty(); }
+    [[nodiscard]] bool has_shards_to_tend() const { return !waiting_shards_.empty() || rates_.has_news(); }
     // Ticks are wanted for it even when nothing is pending.
     [[nodiscard]] bool has_memory_to_free() const { return slots_.is_large(); }
     [[nodiscard]] std::uint64_t resends() const { return resends_; }
@@ -72,12 +73,13 @@ public:
     void add_to(work::Waits& waits);
     ErasureGuard& erasure_guard() { return guard_; }
 
-    // False, with nothing sent, if the limits are reached. Once an input has been answered Reused, so is every later
-    // one of that caller from that producer to that process, perhaps before this returns. Outside a batch, that ends
-    // when the caller goes back to that number.
-    // After number 1, `notes.producer` is sent only to a shard that turns out to have no numbers of that producer.
+    // False, with nothing sent, if the limits are reached, or the rate of the caller's token. Once an input has been
+    // answered Reused, so is every later one of that caller from that producer to that process, perhaps before this
+    // returns. Outside a batch, that ends when the caller goes back to that number. After number 1, `notes.producer` is
+    // sent only to a shard that turns out to have no numbers of that producer.
     [[nodiscard]] bool send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag,
                                   InputNotes notes = {});
+    [[nodiscard]] bool is_over_rate(const InputTerms& terms) const { return rates_.is_spent(terms.token); }
     // No later line of the batch to that process is applied.
     void leave_line_open(Caller& batch, ByteView process);
     // Not subject to the limits, so that overload cannot lock out readers and operators: the caller bounds these.
@@ -93,6 +95,7 @@ public:
     bool on_answer(RequestId id, const answer::Any& answer);
     void on_busy(RequestId id);
     void on_credit(const to_gateway::Credit& credit);
+    void on_rate_level(const to_gateway::RateLevel& level) { rates_.on(level, now_); }
     void set_map(MapPtr map);
     // Shards can run a module before this box has heard of it. Its replies and records wait until the test passes.
     void set_describable(std::function<bool(ByteView message)> test) { is_describable_ = std::move(test); }
@@ -146,6 +149,7 @@ private:
     void return_credit(const Call& call);
     void note_taken(const Call& call);  // Before its credit is returned.
     void note_credit(ShardId shard);
+    void report_rates();
     void use_returned_credit();
     void advance_line(Queue& queue);
     void tend_line(Queue& queue);
@@ -198,6 +202,7 @@ private:
     std::uint64_t resends_ = 0;
     std::pair<Instant, Instant> longest_wait_;
     WaitHistogram waits_;
+    TokenRates rates_;
     const Caller* prober_ = nullptr;
     bool has_turned_away_ = false;
     Buffer payload_;

@@ -85,6 +85,7 @@ void Calls::tick() {
         next_trim_ = now_ + trim_interval;
         slots_.trim();
     }
+    report_rates();
     ask_for_replies();
     pass_on_described_replies();
     // By index, because a caller that is told of a failure may make new calls.

@@ -9,7 +9,8 @@ void Calls::offer(Slot slot) {
     Call& call = slots_[slot];
     if (!call.is_input()) return transmit(call, call.kind);
     Queue& queue = shards_[call.shard];
-    bool is_light = call.caller->open_inputs_ <= limits_.light_inputs;
+    const RequestKind kind = call.caller->terms_.kind;
+    bool is_light = kind != RequestKind::low_input && call.caller->open_inputs_ <= limits_.light_inputs;
     if (call.in_series.earlier != no_slot) {
         const Call& earlier = slots_[call.in_series.earlier];
         if (earlier.stage == Stage::deferred || (earlier.stage == Stage::in_line && earlier.caller != call.caller))
@@ -17,7 +18,7 @@ void Calls::offer(Slot slot) {
         is_light = is_light && earlier.stage == Stage::sent && earlier.kind == RequestKind::light_input;
     }
     if (is_light && has_credit(queue, call, RequestKind::light_input)) return transmit(call, RequestKind::light_input);
-    if (!queue.has_line() && has_credit(queue, call, RequestKind::input)) return transmit(call, RequestKind::input);
+    if (!queue.has_line_of(kind) && has_credit(queue, call, kind)) return transmit(call, kind);
 
     TANDEM_RARE("dispatch: an input waits for credit");
     unplace(call);
@@ -107,6 +108,14 @@ void Calls::on_credit(const to_gateway::Credit& credit) {
     return_credit(taken);
 }
 
+void Calls::report_rates() {
+    rates_.report(now_, [&](const from_gateway::RateReport& report) {
+        const auto keeper = static_cast<ShardId>(report.token % shard_count());
+        wire::put_frame<from_gateway::Any>(
+            outbox_, from_gateway::Request{keeper, 0, wire::encode(report), RequestKind::rate_report});
+    });
+}
+
 void Calls::use_returned_credit() {
     for (const ShardId shard : credited_shards_) {
         shards_[shard].credited = false;
@@ -116,11 +125,13 @@ void Calls::use_returned_credit() {
 }
 
 void Calls::advance_line(Queue& queue) {
-    for (; queue.has_line(); queue.line->pop()) {
-        Call* const call = holder_of(queue.line->front());
-        if (call == nullptr) continue;
-        if (!has_credit(queue, *call, RequestKind::input)) return;
-        transmit(*call, RequestKind::input);
+    for (const RequestKind kind : kinds_of_input) {
+        for (; queue.has_line_of(kind); queue.line->pop(kind)) {
+            Call* const call = holder_of(queue.line->front(kind));
+            if (call == nullptr) continue;
+            if (!has_credit(queue, *call, kind)) break;
+            transmit(*call, kind);
+        }
     }
 }
 

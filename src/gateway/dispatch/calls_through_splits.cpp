@@ -12,8 +12,7 @@ void Calls::set_primary(ShardId shard, BoxId box) {
     if (queue.primary) bytes_on_link_[*queue.primary] -= queue.bytes_on_link();
     bytes_on_link_[box] += queue.bytes_on_link();
     queue.primary = box;
-    queue.for_inputs.forget_grant();
-    queue.for_light_inputs.forget_grant();
+    for (ShardCredit& credit : queue.credits) credit.forget_grant();
 }
 
 void Calls::set_map(MapPtr map) {

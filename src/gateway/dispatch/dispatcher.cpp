@@ -36,8 +36,9 @@ void Dispatcher::deliver(ByteView frames) {
     };
     const auto on_committed = [&](const to_gateway::Committed& frame) { history_.on_committed(frame.time); };
     const auto on_credit = [&](const to_gateway::Credit& frame) { calls_.on_credit(frame); };
+    const auto on_rate_level = [&](const to_gateway::RateLevel& frame) { calls_.on_rate_level(frame); };
     wire::for_each_frame<to_gateway::Any>(
-        frames, wire::Overloaded{on_answer, on_busy, on_link_broke, on_led, on_committed, on_credit});
+        frames, wire::Overloaded{on_rate_level, on_answer, on_busy, on_link_broke, on_led, on_committed, on_credit});
 }
 
 void Dispatcher::set_map(MapPtr map) {

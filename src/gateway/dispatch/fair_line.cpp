@@ -18,17 +18,18 @@ constexpr Duration long_shortage = 1s;
 
 }  // namespace
 
-void FairLine::pop() {
-    Member* const member = turns_.front();
-    turns_.pop_front();
+void FairLine::pop(RequestKind kind) {
+    Turns& turns = turns_[place_of(kind)];
+    Member* const member = turns.front();
+    turns.pop_front();
     member->tickets.pop();
-    if (!member->tickets.empty()) turns_.push_back(member);
+    if (!member->tickets.empty()) turns.push_back(member);
 }
 
 void FairLine::join(const std::shared_ptr<Caller>& caller, Ticket ticket, Instant now) {
     std::unique_ptr<Member>& member = members_[caller.get()];
     if (!member) member = std::make_unique<Member>();
-    if (member->tickets.empty()) turns_.push_back(member.get());
+    if (member->tickets.empty()) turns_[place_of(caller->terms().kind)].push_back(member.get());
     member->tickets.push(ticket);
     if (member->allowance || member->tickets.size() < first_allowance || !caller->takes_credit()) return;
     member->allowance = Allowance{caller, first_allowance, 0, now, now, now};
@@ -43,10 +44,12 @@ void FairLine::count_input(const Caller& caller) {
 }
 
 bool FairLine::tend(Instant now, const std::function<bool(Ticket)>& is_stale) {
-    std::erase_if(turns_, [&](Member* member) {
-        while (!member->tickets.empty() && is_stale(member->tickets.top())) member->tickets.pop();
-        return member->tickets.empty();
-    });
+    for (Turns& turns : turns_) {
+        std::erase_if(turns, [&](Member* member) {
+            while (!member->tickets.empty() && is_stale(member->tickets.top())) member->tickets.pop();
+            return member->tickets.empty();
+        });
+    }
     bool is_shortage_long = false;
     boost::unordered::erase_if(members_, [&](const auto& each) {
         auto& [tickets, allowance] = *each.second;
@@ -76,7 +79,8 @@ bool FairLine::top_up(Allowance& allowance, std::uint32_t in_line, Instant now) 
 }
 
 void FairLine::drop_tickets() {
-    for (Member* const member : std::exchange(turns_, {})) member->tickets = {};
+    for (const auto& [key, member] : members_) member->tickets = {};
+    for (Turns& turns : turns_) turns.clear();
 }
 
 void FairLine::lift_limits() {

@@ -1,7 +1,7 @@
 // The inputs that wait in a gateway for one shard's credit. Their callers take turns, an input at a time, so each gets
-// an equal share however much the others offer. Each caller's oldest goes first, even if it has been sent before. A
-// caller with many in line is given credit in its turn, if its client takes that, so that the rest of its backlog stays
-// with the client. A shard that keeps up has no line.
+// an equal share however much the others offer. Each priority has turns of its own. Each caller's oldest goes first,
+// even if it has been sent before. A caller with many in line is given credit in its turn, if its client takes that, so
+// that the rest of its backlog stays with the client. A shard that keeps up has no line.
 #pragma once
 
 #include <deque>
@@ -24,11 +24,12 @@ public:
 
     explicit FairLine(Range names) : names_(names) {}
 
-    [[nodiscard]] bool empty() const { return turns_.empty(); }
+    [[nodiscard]] bool empty() const { return std::ranges::all_of(turns_, &Turns::empty); }
+    [[nodiscard]] bool has_any(RequestKind kind) const { return !turns_[place_of(kind)].empty(); }
     // It is empty, and limits no client.
     [[nodiscard]] bool is_idle() const { return members_.empty(); }
-    [[nodiscard]] Ticket front() const { return turns_.front()->tickets.top(); }
-    void pop();
+    [[nodiscard]] Ticket front(RequestKind kind) const { return turns_[place_of(kind)].front()->tickets.top(); }
+    void pop(RequestKind kind);
     void join(const std::shared_ptr<Caller>& caller, Ticket ticket, Instant now);
     // For every new input to the shard, whether it joins the line or not.
     void count_input(const Caller& caller);
@@ -55,12 +56,14 @@ private:
         std::optional<Allowance> allowance;
     };
 
+    using Turns = std::deque<Member*>;
+
     // False once the client needs no limit.
     bool top_up(Allowance& allowance, std::uint32_t in_line, Instant now) const;
 
     Range names_;
     boost::unordered_flat_map<const Caller*, std::unique_ptr<Member>> members_;
-    std::deque<Member*> turns_;
+    std::array<Turns, kinds_of_input.size()> turns_;
 };
 
 }  // namespace tandem

@@ -380,6 +380,7 @@ public:
           lines_(lines_of(body_)),
           batch_(std::make_shared<Batch>(services_.catalog, exchange.reply, lines_.size(),
                                          !accepts_lines_with(exchange.headers, "replies", "immediate"))) {
+        batch_->set_terms(token_.terms);
         batch_->reply_if_complete();
     }
 
@@ -426,7 +427,15 @@ void post_input(Exchange& exchange) {
     read.set_sender(exchange.services, exchange.token);
     read.set_message(exchange.services, exchange.token, exchange.target.segments().at(5), exchange.body);
     auto caller = std::make_shared<SingleInput>(catalog, exchange.reply);
+    const InputTerms& terms = exchange.token.terms;
+    caller->set_terms(terms);
     if (exchange.services.calls().send_input(read.input, std::move(caller), 0, read.notes)) return;
+    if (exchange.services.calls().is_over_rate(terms)) {
+        throw Refusal(
+            fmt::format("this token may send {} inputs a second, so this one was not taken: send it again later",
+                        terms.rate),
+            Status::too_many_requests);
+    }
     throw Refusal("this box holds too many unanswered inputs, so this one was not taken: send it again later",
                   Status::too_many_requests);
 }

@@ -21,6 +21,10 @@ namespace json = boost::json;
 json::object token_json(const Map& map, const Token& token) {
     json::object shown{{"name", token.name}, {"role", word_for(token.role)}, {"prefix", token.prefix}};
     if (const std::string& owner = owner_of(map, token); owner != token.name) shown["as"] = owner;
+    if (const TokenShare* const share = share_of(map, token)) {
+        if (share->priority != Priority::normal) shown["priority"] = word_for(share->priority);
+        if (share->rate != 0) shown["rate"] = share->rate;
+    }
     const TokenLimits* const limits = limits_of(map, token);
     if (limits == nullptr) return shown;
     if (limits->expires) shown["expires_ms"] = limits->expires->time_since_epoch() / std::chrono::milliseconds(1);
@@ -45,6 +49,17 @@ void check_token_limits(const Token& token, const TokenLimits& limits) {
         throw Refusal("messages: they go with the role send");
     if (!limits.consumer.empty() && token.role == TokenRole::admin)
         throw Refusal("consumer: it goes with the role read or send");
+}
+
+TokenShare share_in(const std::string& priority_text, std::string_view rate_text) {
+    constexpr std::uint64_t highest_rate = 1'000'000'000;
+    const std::optional<Priority> priority = priority_named(priority_text);
+    if (!priority) throw Refusal(fmt::format("priority: expected low, normal or high, got {}", excerpt(priority_text)));
+    if (rate_text.empty()) return {.priority = *priority};
+    const std::uint64_t rate = parse_count(rate_text, "rate");
+    if (rate == 0 || rate > highest_rate)
+        throw Refusal(fmt::format("rate: expected from 1 to {} inputs a second", highest_rate));
+    return {.priority = *priority, .rate = static_cast<std::uint32_t>(rate)};
 }
 
 struct Secret {
@@ -91,12 +106,16 @@ void add_token(Exchange& exchange) {
     TokenLimits narrowing;
     RawJson expires;
     std::string other;
+    std::string priority = "normal";
+    RawJson rate;
     // An empty limit would be stored as none, and so allow everything.
     read_json_fields(exchange.body, {{"name", &token.name},
                                      {"role", &role},
                                      {"prefix", &token.prefix, false},
                                      {"expires_in_s", &expires, false},
                                      {"as", &other, false, /*may_be_empty=*/false},
+                                     {"priority", &priority, false, /*may_be_empty=*/false},
+                                     {"rate", &rate, false},
                                      {"messages", &narrowing.messages, false, /*may_be_empty=*/false},
                                      {"consumer", &narrowing.consumer, false, /*may_be_empty=*/false}});
     if (!expires.text.empty()) narrowing.expires = expiry_in(expires.text, exchange.services.control.now());
@@ -117,11 +136,20 @@ void add_token(Exchange& exchange) {
         addition = change::AddLimitedToken{{token}, narrowing};
     }
     if (secret.tokens_revoked) addition = change::AddSeededToken{{{token}, narrowing}, *secret.tokens_revoked};
+    const std::uint64_t revoked = secret.tokens_revoked.value_or(newest->since_10().tokens_revoked);
+    change::AddTokenAs as{{{{token}, narrowing}, revoked}};
     if (!other.empty()) {
         if (newest->protocol < since::owned_producers)
             throw Refusal("as: a token can stand for another only after `tandem upgrade`", Status::conflict);
-        const std::uint64_t revoked = secret.tokens_revoked.value_or(newest->since_10().tokens_revoked);
-        addition = change::AddTokenAs{{{{token}, narrowing}, revoked}, owner_named(*newest, other)};
+        as.owner = owner_named(*newest, other);
+        addition = as;
+    }
+    if (TokenShare share = share_in(priority, rate.text); share != TokenShare{}) {
+        if (token.role == TokenRole::read) throw Refusal("priority and rate: they go with the role send or admin");
+        if (newest->protocol < since::token_shares)
+            throw Refusal("a token can have a priority or a rate only after `tandem upgrade`", Status::conflict);
+        share.token_hash = token.hash;
+        addition = change::AddTokenWithShare{as, share};
     }
     make_change(exchange, addition, [token, secret](const Map& map) {
         json::object made = token_json(map, token);

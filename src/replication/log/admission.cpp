@@ -7,7 +7,6 @@
 namespace tandem {
 namespace {
 
-constexpr std::array kinds_of_input{RequestKind::light_input, RequestKind::input};
 // A gateway whose inputs keep waiting is granted what the shard takes from it in this time.
 constexpr Duration credit_period = std::chrono::milliseconds(100);
 constexpr std::uint32_t always_held = 256;  // So many inputs of a gateway may wait, however little credit it has.
@@ -82,6 +81,20 @@ void Admission::on_logged(Endpoint from, const peer::Request& input, LogIndex en
     ++account.taken_in_period;
 }
 
+// What an input causes runs in other shards, at no lower priority. So low ones go by the room of the whole box.
+std::uint32_t Admission::allowance_of(RequestKind kind) const {
+    constexpr std::uint32_t idle_percent_kept = 25;
+    const std::uint32_t whole = allowance_.inputs();
+    if (kind == RequestKind::low_input) {
+        const Cores& cores = lane_.rooms.own().cores;
+        const bool has_room =
+            !holds_ahead_of(kind) && !lane_.is_pressed() && cores.percent(cores.idle) >= idle_percent_kept;
+        return std::max(whole / (has_room ? 4 : 32), 1U);
+    }
+    const bool gives_way = kind == RequestKind::input && !line_of(RequestKind::high_input).turns.empty();
+    return gives_way ? std::max(whole / 8, 1U) : whole;
+}
+
 // The primaries that hold inputs share their node's time, or its queue would grow with their number.
 Duration Admission::share_of_node() const {
     constexpr std::size_t most_shares = 8;
@@ -127,8 +140,9 @@ void Admission::hand_back(Line& line, Endpoint gateway, Account& account) {
 void Admission::grant(RequestKind kind, bool holds_acknowledgements, bool ends_period) {
     Line& line = lines_[place_of(kind)];
     auto& accounts = line.accounts;
+    if (accounts.empty()) return;
     // Together they keep enough to fill the allowance at once, when a stall ends.
-    const auto share = static_cast<std::uint32_t>(allowance_.inputs() / std::max<std::size_t>(line.turns.size(), 1));
+    const auto share = static_cast<std::uint32_t>(allowance_of(kind) / std::max<std::size_t>(line.turns.size(), 1));
     for (auto each = accounts.begin(); each != accounts.end();) {
         auto& [gateway, account] = *each;
         const bool is_waiting = !account.held.empty();

@@ -37,6 +37,10 @@ public:
     // The shard takes no input for now, so that gateway is to try with only a few.
     void on_refusing(Endpoint from, RequestKind kind);
     [[nodiscard]] bool is_holding() const { return held_bytes_ != 0; }
+    [[nodiscard]] bool holds_ahead_of(RequestKind kind) const {
+        return std::ranges::any_of(std::span(lines_).first(place_of(kind)),
+                                   [](const Line& line) { return !line.turns.empty(); });
+    }
     // When the input came that it has held for longest.
     std::optional<Instant> oldest_held();
     // Passes on held inputs for as long as there is room.
@@ -60,7 +64,7 @@ private:
         bool was_refused = false;            // Likewise.
         std::optional<std::uint64_t> taken;  // The id of the latest, until the gateway has been told.
     };
-    // Each kind of input has the whole allowance, so neither can starve the other.
+    // Each kind of input has a part of the allowance for itself, so none can starve another.
     struct Line {
         std::uint32_t unrun = 0;
         std::map<Endpoint, Account> accounts;
@@ -70,17 +74,17 @@ private:
     struct Logged {
         LogIndex entry{};
         Instant at;
-        std::array<std::uint32_t, 2> inputs{};  // By line.
+        std::array<std::uint32_t, kinds_of_input.size()> inputs{};  // By line.
     };
 
     static constexpr std::uint32_t trickle = 4;  // For each sweep.
 
-    static std::size_t place_of(RequestKind kind) { return kind == RequestKind::light_input ? 0 : 1; }
     [[nodiscard]] const Line& line_of(RequestKind kind) const { return lines_[place_of(kind)]; }
     [[nodiscard]] bool has_room(RequestKind kind, Door door) const {
-        if (door == Door::shut || line_of(kind).unrun >= allowance_.inputs()) return false;
+        if (door == Door::shut || line_of(kind).unrun >= allowance_of(kind)) return false;
         return door == Door::open || (kind == RequestKind::light_input && light_since_sweep_ < trickle);
     }
+    [[nodiscard]] std::uint32_t allowance_of(RequestKind kind) const;
     [[nodiscard]] Duration share_of_node() const;
     void hand_back(Line& line, Endpoint gateway, Account& account);
     void grant(RequestKind kind, bool holds_acknowledgements, bool ends_period);
@@ -92,7 +96,7 @@ private:
     std::uint32_t light_since_sweep_ = 0;
     std::size_t held_bytes_ = 0;
     Fifo<Logged> unrun_;
-    std::array<Line, 2> lines_;
+    std::array<Line, kinds_of_input.size()> lines_;
     Instant period_ends_;
 };
 

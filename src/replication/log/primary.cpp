@@ -215,6 +215,11 @@ void Primary::follow_protocol() {
 }
 
 void Primary::on(Endpoint from, const peer::Request& request) {
+    if (request.kind == RequestKind::rate_report) {
+        if (const auto report = wire::decode<from_gateway::RateReport>(request.payload))
+            lane_.send(from, token_buckets_.on(from, *report, lane_.now));
+        return;
+    }
     if (!request.is_input() && places_cut(from, request)) return;
     Service* serving = service();
     if (serving == nullptr) return defer(from, request);

@@ -12,6 +12,7 @@
 #include "replication/log/letter_window.hpp"
 #include "replication/log/replicator.hpp"
 #include "replication/log/tick_alarm.hpp"
+#include "replication/log/token_buckets.hpp"
 #include "replication/log/verdict.hpp"
 
 namespace tandem {
@@ -84,11 +85,12 @@ public:
     // These three are for the status. The second counts since it was last called.
     void add_to(work::Waits& waits);
     std::uint64_t take_event_count() { return std::exchange(event_count_, 0); }
-    [[nodiscard]] bool pushes_back() const {
-        return service_ && (overloaded(*service_) || service_->admission.is_holding());
-    }
+    [[nodiscard]] bool pushes_back() const { return service_ && (overloaded(*service_) || holds_inputs()); }
     [[nodiscard]] bool holds_messages() const { return service_ && !deferred_.empty(); }
-    [[nodiscard]] bool holds_inputs() const { return service_ && service_->admission.is_holding(); }
+    // Those of low priority do not count, since they are meant to wait.
+    [[nodiscard]] bool holds_inputs() const {
+        return service_ && service_->admission.holds_ahead_of(RequestKind::low_input);
+    }
     // How long the node has owed its answer to Lead. Nothing is logged meanwhile, so no entry would show it stuck.
     [[nodiscard]] Duration lead_lag() const {
         return !service_ && lead_generation_ > replica_.load_generation() ? lane_.now - lead_ordered_at_ : Duration{};
@@ -201,6 +203,7 @@ private:
     Ages entry_ages_;
     Fifo<std::pair<LogIndex, WallTime>> uncommitted_requests_;  // The entries that have any.
     TickAlarm tick_alarm_;
+    TokenBuckets token_buckets_;
     Instant trim_at_;
     LogIndex last_at_trim_{};
     LogIndex awaited_{};  // The log's end at `awaited_since_`.

@@ -46,6 +46,9 @@ std::string limits_text(const json::value& token) {
     if (const json::value& messages = field(token, "messages"); !messages.is_null())
         limits.push_back(fmt::format("sends {}", fmt::join(json::value_to<std::vector<std::string>>(messages), ",")));
     if (!field(token, "consumer").is_null()) limits.push_back("reads " + text_at(token, "consumer"));
+    if (!field(token, "priority").is_null()) limits.push_back(text_at(token, "priority") + " priority");
+    if (const std::uint64_t rate = count_at(token, "rate"); rate != 0)
+        limits.push_back(fmt::format("{} inputs a second", grouped(rate)));
     if (const auto expires = static_cast<std::time_t>(count_at(token, "expires_ms") / 1000); expires != 0)
         limits.push_back(fmt::format("{} {:%F %T} UTC", expires <= std::time(nullptr) ? "expired" : "expires",
                                      fmt::gmtime(expires)));
@@ -75,13 +78,15 @@ void rollback(Session& session, const DeployOptions& options) {
 void create_token(Session& session, const TokenOptions& options) {
     require_in_module(session, options.prefix, options.messages);
     const bool is_narrow = !options.messages.empty() || !options.consumer.empty();
-    const std::string_view usual_role = is_narrow ? "send" : "read";
+    const std::string_view usual_role = is_narrow || !options.priority.empty() || options.rate ? "send" : "read";
     json::object body{
         {"name", options.name}, {"role", options.role.empty() ? usual_role : options.role}, {"prefix", options.prefix}};
     if (options.expires_in_seconds) body["expires_in_s"] = *options.expires_in_seconds;
     if (!options.messages.empty()) body["messages"] = json::value_from(options.messages);
     if (!options.consumer.empty()) body["consumer"] = options.consumer;
     if (!options.as.empty()) body["as"] = options.as;
+    if (!options.priority.empty()) body["priority"] = options.priority;
+    if (options.rate) body["rate"] = *options.rate;
     const rest::Response response =
         session.change({"POST", "/v1/tokens", json::serialize(body), {{"Tandem-Seed", make_token()}}});
     // The secret alone, so that a script can capture it.

@@ -42,12 +42,14 @@ void rotate(Session& session);
 
 struct TokenOptions {
     std::string name;
-    std::string role;  // If it is empty: send for a token with messages or a consumer, and else read.
+    std::string role;  // If it is empty: send for one with messages, a consumer, a priority or a rate, and else read.
     std::string prefix;
     std::optional<std::uint64_t> expires_in_seconds;
     std::vector<std::string> messages;
     std::string consumer;
     std::string as;  // The token whose producers it owns, if any.
+    std::string priority;
+    std::optional<std::uint32_t> rate;
 };
 void create_token(Session& session, const TokenOptions& options);
 void list_tokens(Session& session);

@@ -43,6 +43,7 @@ public:
         to_gateway([this, id, shard = call.shard, bytes = call.request](Dispatcher& dispatcher) {
             wire::for_each_frame<request::Any>(bytes, [&]<class Request>(const Request& request) {
                 if constexpr (std::is_same_v<Request, request::Input>) {
+                    set_terms(client.terms_);
                     if (!dispatcher.calls().send_input(request, shared_from_this(), id)) on_failure(id, Failure::busy);
                 } else {
                     if (shard >= dispatcher.calls().shard_count())

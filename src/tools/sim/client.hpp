@@ -41,6 +41,8 @@ public:
     void expect_resets() { resets_ = 0; }
     [[nodiscard]] int resets() const { return resets_.value_or(0); }
 
+    // As a token would grant them. Call it before the first input.
+    void set_terms(const InputTerms& terms) { terms_ = terms; }
     // Keeps to its box, whatever happens to that.
     void stay() { stays_ = true; }
     // Drops the connection, and with it the answers on their way.
@@ -87,6 +89,7 @@ private:
     const std::vector<Host*>& hosts_;
     std::string name_;
     BoxId box_;
+    InputTerms terms_;
     std::vector<std::shared_ptr<Connection>> connections_;  // The last is the one in use.
     std::map<std::string, std::uint64_t> numbers_;
     std::map<std::uint64_t, Call> calls_;

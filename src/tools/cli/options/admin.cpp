@@ -132,6 +132,11 @@ void add_token_commands(CommandLine& line, AdminArguments& given) {
     create.add_option("--as", given.token.as, "It owns that token's producers, as its successor or its twin")
         ->type_name("OTHER")
         ->check(check_fits_header);
+    create.add_option("--priority", given.token.priority, "Under overload, inputs of a lower priority wait first")
+        ->check(CLI::IsMember({"low", "normal", "high"}));
+    create.add_option("--rate", given.token.rate, "It may send so many inputs a second, to all boxes together")
+        ->type_name("N")
+        ->check(CLI::Range(1, 1'000'000'000));
     line.remote(token, "list", "List the tokens", list_tokens);
     line.remote(token, "revoke", "End a token and its streams",
                 [&](Session& session) { revoke_token(session, given.name); })
