@@ -246,15 +246,16 @@ TEST(DeposedPrimary, ThatHandsOverAmidABurstKeepsItsState) {
     Story story(options);
     Cluster& cluster = story.cluster;
     const BoxId primary = story.member(0);
-    Client& client = story.client_at(primary);
+    std::vector<Client*> clients;  // One gateway would send too little at once.
+    for (BoxId box = 0; box < options.boxes; ++box) clients.push_back(&story.client_at(box));
     Start start{.ballast = std::string(50'000, ' ')};
     for (int input = 0; input < 30; ++input) {
         for (char& letter : start.ballast) letter = static_cast<char>(cluster.world().random().below(128));
-        client.send("cell/large", encode_message(start));
+        clients[input % clients.size()]->send("cell/large", encode_message(start));
     }
     cluster.run_for(10ms);
     ASSERT_EQ(cluster.change(change::DrainBox{cluster.map().boxes[primary].name}), std::nullopt);
-    EXPECT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
+    EXPECT_TRUE(cluster.run_until([&] { return std::ranges::none_of(clients, &Client::unanswered); }));
     cluster.run_for(1s);
     EXPECT_NE(story.member(0), primary);
     EXPECT_EQ(cluster.loads(work::LoadCause::log_cut), 0);
