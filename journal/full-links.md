@@ -1,0 +1,52 @@
+# Full links: a window of time at the gateway
+
+## The problem
+
+**Found by** a model testing overload. Five boxes had cards of 300 Mbit/s. In 0.6.1, one burst of 80 MB made another client wait 6 to over 40 s, with up to 33 sound boxes taken down. A box's return under half load stopped the cluster for good.
+
+Every bound was in bytes and for one shard: 8 MiB on its way from a gateway, and 8 MiB of uncommitted log, which goes out four times. For 40 shards on such cards that is many seconds of queue, ahead of heartbeats and commits.
+Each timeout and each new term then sent all of it again.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One budget for all of a box's links, with the log first and inputs second | Reasoned. It needs the card's rate, which a link shows only when it is full. Inputs need a queue in the lane and a least share, and a wrong budget would throttle the storm's inputs on every beat |
+| Inputs over the links for snapshots | Reasoned. Those are read only in what is left of a beat |
+| A primary takes no input while its log waits for links | Reasoned. The inputs have crossed a link by then, and wait in its memory |
+| A window for each box, at the gateway | Reasoned. One stopped shard would hold all of it |
+| **A window for each shard, at the gateway: what it has lately taken in 100 ms and two round trips** | Chosen |
+
+An input is out from when it is sent until it is answered, or is known to be logged. So the window covers the links, the log and the disks alike, and needs to know the speed of none. Shards and gateways that share a narrow place hold about 100 ms of it together.
+It doubles with each quick round trip. A stall costs it nothing, since all that was out comes back at once. A shard may always be sent 64 KiB, which is over a thousand readings, so a take-over's backlog needs no ramp.
+
+**A repeat is still sent and logged in full.** We had planned a frame that names an open input in place of repeating it. A repeat of all that is open is now 100 ms of traffic, where it was up to 8 MiB for each shard and gateway, so that frame was not built.
+There is likewise no common budget for a box. Snapshots give way by [their own pace](pacing-repair.md), and on the disk by [the journal's writes](falling-behind.md).
+
+## Measured
+
+The machine had a load average of 40 to 60 from other work. "Before" already had [allowances by time](allowances-by-time.md), and no box was taken down in any of these.
+
+| | 0.6.1, three runs | Before | With the window, one run |
+|---|---|---|---|
+| A burst of 80 MB: a light client's longest wait, s | 6, 24, over 40 | 1.8, 3.9, 2.1 | **0.6** |
+| MB sent, where about 400 suffice | Up to 6,400 | 482, 540, 511 | 407 |
+| The hosts' memory, MiB | | 1,015, 1,213, 991 | 592 |
+| A box returns after 15 s: a light client's longest wait, s | 24 to 31 | 6.3 | **1.3** |
+
+The simulator's cards are harsher, since everything waits in one queue with no bound. Five boxes had cards of 80 Mbit/s, half full on average, and a burst of 1.2 to 2.5 s of their time. These are six seeds of `Rebound`:
+
+| | The waits were as before, s after the burst's own time |
+|---|---|
+| No window | 17. In the other five, a whole second passed with no answer at all, and one took two boxes down |
+| The window | 7, 10, 13, 7, 11, 12 |
+| Also a least window of 8 kB | 8, 15, 5, 5, 22, 16 |
+| The window, and no moves for room | 3, 7, 5, 5, 8, 8 |
+
+**What stands in the way there** is that primaries move although every box's links are full. Each move repeats the open inputs, and the box that ends up with most shards sets the pace. A smaller least window was our guess, and did not help.
+In two seeds, letting all followers share a full link, where two go first, was no better either.
+
+## Left open
+
+- Large answers and messages are not paced (`KnownBugNarrowLinks`).
+- A returning box is sent the log that it missed as fast as the links go. The others keep up to 16 MiB of it for each shard, which took five hosts to 2.9 GiB.
