@@ -167,7 +167,6 @@ void close_entry(Turn& turn) {
 }  // namespace
 
 std::string describe(const Turn& turn, const Mismatch& mismatch) {
-    if (mismatch.is_of_whole_state) return "the state from before the upgrade differs from the primary's";
     if (mismatch.process.empty()) return "the primary has run other events than this copy";
     const std::string what =
         mismatch.fingerprint == 0
@@ -197,9 +196,6 @@ void execute(Turn& turn, Entry entry) {
     if (static_cast<std::uint32_t>(epoch_of(entry.position.term)) >=
         static_cast<std::uint32_t>(epoch_of(shard.position.term)) + epochs_skipped) [[unlikely]]
         doubt_positions(shard);
-    // An unborn child has no state to compare, and its parent's digests replace its own.
-    const bool is_unlevelled =
-        shard.protocol < since::levelled_copies && shard.has_begun() && !is_unborn(shard, turn.workspace);
     const CommittedMoment last_entry{shard.now, shard.served()};
     shard.position = entry.position;
     turn.has_events = !entry.events.empty();
@@ -221,8 +217,6 @@ void execute(Turn& turn, Entry entry) {
     turn.workspace.transcriber.catch_up(turn, std::numeric_limits<std::uint32_t>::max());
     if (turn.tries_loading) try_loading_all(turn);
     close_entry(turn);
-    if (is_unlevelled && shard.protocol >= since::levelled_copies) [[unlikely]]
-        audit_shard(shard);
     shard.residency.tend(turn.workspace.records);
     turn.workspace.spill.write_unwritten();
     if (turn.workspace.checks_indexes) check_indexes(shard);

@@ -7,7 +7,6 @@
 
 #include "runtime/flow/pressure.hpp"
 #include "runtime/snapshot/loadability.hpp"
-#include "runtime/snapshot/snapshot.hpp"
 
 namespace tandem::runtime {
 namespace {
@@ -58,21 +57,6 @@ void audit_sample(Turn& turn) {
     constexpr Duration rest_per_byte{200};  // 5 kB a second for each shard.
     constexpr Duration longest_rest = std::chrono::minutes(1);
     shard.next_sampled_audit = shard.now + std::min(longest_rest, rest_per_byte * static_cast<std::int64_t>(size));
-}
-
-// The differences that an old release has left lie all through a state, and its shard waits meanwhile.
-void audit_shard(ShardState& shard) {
-    constexpr std::size_t most_bytes = 16 * limits::mib;
-    constexpr std::size_t most_records = 20'000;  // Of each kind.
-    Buffer saved;
-    save_tables(shard, saved);
-    const KeyNumber end = std::min<KeyNumber>(shard.keys.end_number(), shard.keys.first_number() + most_records);
-    for (KeyNumber key = shard.keys.first_number(); key < end && saved.size() < most_bytes; ++key)
-        save_record(shard.keys, key, saved);
-    const std::size_t places = std::min(shard.processes.size(), most_records);
-    for (std::size_t place = 0; place < places && saved.size() < most_bytes; ++place)
-        save_record(shard.processes, place, shard.ran, saved);
-    shard.digests.record_for_shard(hash64(saved.view()), shard.position.index);
 }
 
 }  // namespace tandem::runtime

@@ -16,8 +16,4 @@ void audit(Turn& turn, Process& process);
 // Audits the process that ran last, if the shard can afford it. This covers those that have too few events to be due.
 void audit_sample(Turn& turn);
 
-// Adds a digest of all that a snapshot would hold, or of its first 16 MiB. A copy that differs in anything is then
-// fetched again, as after any other difference. Only between entries.
-void audit_shard(ShardState& shard);
-
 }  // namespace tandem::runtime

@@ -92,7 +92,6 @@ Mismatch Digests::locate(std::uint64_t first, ByteView low_bytes, ByteView high_
 
 Mismatch Digests::mismatch_at(std::uint64_t event, bool exact) const {
     const Event found = event_at(event);
-    if (found.process == nullptr) return {.is_of_whole_state = true};
     const auto kept = std::ranges::find_if(
         kept_names_, [&](const KeptName& name) { return name.events_before > event && name.address == found.process; });
     const std::uint32_t entries_ago = static_cast<std::uint32_t>(latest_index_) - found.index;

@@ -20,7 +20,6 @@ struct Mismatch {
     std::string process;
     std::uint32_t fingerprint = 0;  // Of the event's message; zero for an audit of the state.
     LogIndex index{};
-    bool is_of_whole_state = false;
 };
 
 // What a logged note has shown that is news.
@@ -35,10 +34,15 @@ public:
     // `process` is not copied, so it must stay where it is until `keep_name` has been called for it.
     [[gnu::always_inline]] void record(std::uint64_t digest, const Process& process, std::uint32_t fingerprint,
                                        LogIndex index) {
-        add(digest, &process, fingerprint, index);
+        // One-to-one in the old total, so a difference can only be undone by another one.
+        total_ = (std::rotl(total_, rotation) ^ digest) * factor;
+        if (trail_.size() == longest_trail * sizeof(Event)) [[unlikely]]
+            forget(longest_trail);
+        ++count_;
+        latest_index_ = index;
+        new (trail_.reserve(sizeof(Event))) Event{total_, &process, fingerprint, static_cast<std::uint32_t>(index)};
+        trail_.grow(sizeof(Event));
     }
-    // A digest that belongs to no one process.
-    void record_for_shard(std::uint64_t digest, LogIndex index) { add(digest, nullptr, 0, index); }
     // For a process that has ended, whose record may go before its events have been checked.
     void keep_name(const Process& process);
     // Leaves it as if it had just been loaded. The total still proves a difference in the events so far.
@@ -85,17 +89,6 @@ private:
     // Bounds the trail when the host drops notes. The total still covers what is forgotten.
     static constexpr std::size_t longest_trail = std::size_t{1} << 20U;
 
-    [[gnu::always_inline]] void add(std::uint64_t digest, const Process* process, std::uint32_t fingerprint,
-                                    LogIndex index) {
-        // One-to-one in the old total, so a difference can only be undone by another one.
-        total_ = (std::rotl(total_, rotation) ^ digest) * factor;
-        if (trail_.size() == longest_trail * sizeof(Event)) [[unlikely]]
-            forget(longest_trail);
-        ++count_;
-        latest_index_ = index;
-        new (trail_.reserve(sizeof(Event))) Event{total_, process, fingerprint, static_cast<std::uint32_t>(index)};
-        trail_.grow(sizeof(Event));
-    }
     [[nodiscard]] Event event_at(std::uint64_t event) const;
     [[nodiscard]] wire::Fixed64 total_of(std::uint64_t events) const;
     [[nodiscard]] static std::uint64_t digest_between(wire::Fixed64 total_before, wire::Fixed64 total);
