@@ -151,13 +151,14 @@ void Catalog::note_modules_for_unconverted(InputNotes& notes) const {
     if (notes.caller.empty()) note_modules(notes);
 }
 
-ByteView Catalog::input_from_json(std::string_view process, std::string_view message_name, std::string_view json) {
+ByteView Catalog::input_from_json(std::string_view process, std::string_view message_name, std::string_view json,
+                                  schema::Handling handling) {
     check_size(json.size());
     return convert_input(process, {}, [&](const Schema& schema, const Process& receiver, Buffer& out) -> Problem {
         const schema::Message* message = schema::find_accepted(receiver, message_name);
         if (message == nullptr) return schema::explain_unaccepted(schema, receiver, message_name);
         if (Problem problem = schema::check_not_internal(schema, receiver, *message)) return problem;
-        return schema::message_from_json(schema, *message, json, out);
+        return schema::message_from_json(schema, *message, json, out, handling);
     });
 }
 

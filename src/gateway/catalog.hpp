@@ -7,7 +7,7 @@
 #include <functional>
 
 #include "cluster/map/map.hpp"
-#include "module/schema/schema.hpp"
+#include "module/schema/json.hpp"
 #include "protocol/input_notes.hpp"
 #include "protocol/requests.hpp"
 
@@ -40,7 +40,8 @@ public:
     [[nodiscard]] bool can_describe(ByteView message) const;
 
     // These two return the message to log, which lasts until the next call, or throw a Refusal.
-    ByteView input_from_json(std::string_view process, std::string_view message_name, std::string_view json);
+    ByteView input_from_json(std::string_view process, std::string_view message_name, std::string_view json,
+                             schema::Handling handling = schema::Handling::strict);
     // `senders` is the client's own description of the message, if it gave one.
     ByteView input_from_binary(std::string_view process, ByteView message, const schema::Schema* senders);
     // Says which modules judged the latest of those inputs, so that its shard can tell if this box's map is behind.

@@ -1,4 +1,4 @@
-<!-- The broker that the tests start. scripts/fetch-kafka-broker fetches it. -->
+<!-- The broker that the tests start, and Java's Avro. scripts/fetch-kafka-broker fetches them. -->
 <project>
   <modelVersion>4.0.0</modelVersion>
   <groupId>tandem</groupId>
@@ -15,6 +15,18 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <version>1.7.36</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.avro</groupId>
+      <artifactId>avro</artifactId>
+      <version>1.12.0</version>
+      <exclusions>
+        <!-- It would replace the broker's newer one. -->
+        <exclusion>
+          <groupId>com.fasterxml.jackson.core</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 </project>

@@ -21,6 +21,7 @@ struct JsonInput {
     InputNotes notes;
     std::string outdated;
     bool expires = false;  // Its producer does.
+    schema::Handling handling = schema::Handling::strict;
 
     void set_number(std::string_view producer, std::string_view producer_field, std::uint64_t seq,
                     std::string_view seq_field) {
@@ -63,7 +64,7 @@ struct JsonInput {
         require_message(token, name);
         Catalog& catalog = services.catalog;
         try {
-            input.message = catalog.input_from_json(input.process, name, json);
+            input.message = catalog.input_from_json(input.process, name, json, handling);
         } catch (const OutdatedInput& refusal) {
             notes.outdated = outdated = refusal.what();
         } catch (const UnfitInput& refusal) {
@@ -79,6 +80,10 @@ struct JsonInput {
         if (digests.former != digests.by_value) notes.former_digest = digests.former;
     }
 };
+
+schema::Handling handling_for(const Exchange& exchange) {
+    return exchange.header("Prefer") == "handling=lenient" ? schema::Handling::lenient : schema::Handling::strict;
+}
 
 void identify(const Exchange& exchange, JsonInput& into) {
     const auto producer = exchange.header("Tandem-Producer");
@@ -376,6 +381,7 @@ public:
     explicit Intake(Exchange& exchange)
         : services_(exchange.services),
           token_(exchange.token),
+          handling_(handling_for(exchange)),
           body_(std::move(exchange.body)),
           lines_(lines_of(body_)),
           batch_(std::make_shared<Batch>(services_.catalog, exchange.reply, lines_.size(),
@@ -395,7 +401,7 @@ public:
 private:
     void take(std::size_t place) {
         try {
-            JsonInput read;
+            JsonInput read{.handling = handling_};
             line_.read(lines_[place], token_, services_, read);
             if (!services_.calls().send_input(read.input, batch_, place, read.notes)) {
                 batch_->on_failure(place, Failure::busy);
@@ -410,6 +416,7 @@ private:
 
     Services& services_;
     Grant token_;
+    schema::Handling handling_;
     std::string body_;
     std::vector<std::string_view> lines_;
     std::shared_ptr<Batch> batch_;
@@ -422,7 +429,7 @@ private:
 void post_input(Exchange& exchange) {
     Catalog& catalog = exchange.services.catalog;
     const std::string process = exchange.process();
-    JsonInput read{{process}};
+    JsonInput read{.input = {process}, .handling = handling_for(exchange)};
     identify(exchange, read);
     read.set_sender(exchange.services, exchange.token);
     read.set_message(exchange.services, exchange.token, exchange.target.segments().at(5), exchange.body);

@@ -83,6 +83,7 @@ public:
         : schema_(schema), json_(json, max_input_depth), path_(path), out_(out), start_(out.size()) {}
 
     void skip_unknown_fields() { skips_unknown_fields_ = true; }
+    void handle(Handling handling) { handling_ = handling; }
 
     void whole_value(TypeId id) {
         value(id, Width::compact);
@@ -217,9 +218,36 @@ private:
             if (place == seen++ && place == in_order) ++in_order;
         };
         const auto is_field = [&](std::string_view key) { return find_field(type, key) != nullptr; };
-        skips_unknown_fields_ ? json_.wanted_members(is_field, read_field) : json_.object(read_field);
+        if (handling_ == Handling::lenient) {
+            lenient_members(type, read_field);
+        } else {
+            skips_unknown_fields_ ? json_.wanted_members(is_field, read_field) : json_.object(read_field);
+        }
         if (type.parts.empty()) write_raw(out_, false);
         if (in_order < type.parts.size()) arrange(type, spans, start);
+    }
+
+    void lenient_members(const Type& type, const auto& read_field) {
+        boost::container::small_vector<bool, 16> is_named(type.parts.size());
+        std::optional<std::string> unknown;
+        json_.object([&](std::string_view key) {
+            const description::Part* const field = find_field(type, key);
+            if (field == nullptr) {
+                if (!unknown) unknown = key;
+                return json_.pass_over();
+            }
+            is_named[static_cast<std::size_t>(field - type.parts.data())] = true;
+            json_.peek() == JsonKind::null && !is_optional(*field) ? json_.null() : read_field(field->name);
+        });
+        for (std::size_t place = 0; unknown && place < type.parts.size(); ++place) {
+            if (is_named[place] || is_optional(type.parts[place])) continue;
+            throw BadValue(fmt::format("it lacks the field {}, and has the unknown field {}", type.parts[place].name,
+                                       in_quotes(*unknown)));
+        }
+    }
+
+    [[nodiscard]] bool is_optional(const description::Part& field) const {
+        return schema_.type(field.type).kind == Kind::optional;
     }
 
     static std::size_t place_of(const Type& type, std::string_view key, std::size_t likely) {
@@ -331,13 +359,19 @@ private:
     Buffer& out_;
     std::size_t start_;
     bool skips_unknown_fields_ = false;
+    Handling handling_ = Handling::strict;
 };
 
 }  // namespace
 
-Problem message_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out) {
+Problem message_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out,
+                          Handling handling) {
     Path path(Origin::client);
-    return attempt(message.name, path, out, [&] { JsonDecoder(schema, json, path, out).message(message); });
+    return attempt(message.name, path, out, [&] {
+        JsonDecoder decoder(schema, json, path, out);
+        decoder.handle(handling);
+        decoder.message(message);
+    });
 }
 
 Problem reply_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out) {

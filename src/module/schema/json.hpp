@@ -7,12 +7,16 @@
 
 namespace tandem::schema {
 
+// Lenient handling is for a sender whose types grow on their own. A null counts as left out. A struct may have unknown
+// fields, but only if it has each of its own that is not optional, since otherwise one may be misspelt or renamed.
+enum class Handling : bool { strict, lenient };
+
 // Appends a whole message: fingerprint and body. Strict: an unknown or repeated field, a wrong type, a number out of
 // range or unknown to its enum, or invalid UTF-8 is a problem. A field that is left out takes its C++ default, so that
 // old clients outlive an added field. Blank text is accepted only for a message that has no fields. A byte-order mark
 // is skipped.
 [[nodiscard]] Problem message_from_json(const Schema& schema, const Message& message, std::string_view json,
-                                        Buffer& out);
+                                        Buffer& out, Handling handling = Handling::strict);
 
 // The same for an outside service's answer, which may have fields that the module has no use for, or be blank.
 [[nodiscard]] Problem reply_from_json(const Schema& schema, const Message& message, std::string_view json, Buffer& out);

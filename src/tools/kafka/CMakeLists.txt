@@ -5,7 +5,7 @@ if(NOT TARGET rdkafka)
     message(WARNING "The bridges to Kafka are left out. `make librdkafka all` adds them.")
     return()
 endif()
-tandem_library(kafka tandem_client tandem_rest tandem_schema rdkafka)
+tandem_library(kafka tandem_client tandem_rest tandem_schema rdkafka avro CURL::libcurl)
 
 add_executable(tandem-bridge main.cpp)
 target_link_libraries(tandem-bridge PRIVATE tandem_kafka CLI11::CLI11)

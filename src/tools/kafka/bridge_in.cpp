@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <atomic>
-#include <boost/json/object.hpp>
 #include <list>
 #include <thread>
 
@@ -21,17 +20,6 @@ constexpr Duration position_interval = 1s;  // Storing it costs a commit on ever
 constexpr int poll_ms = 100;
 constexpr Duration topic_check_interval = 5s;  // While no record comes.
 constexpr Duration time_to_finish_a_batch = 5s;
-
-// Otherwise a typing mistake would send the whole topic to that for bad records.
-void check_destination(const InOptions& options, PatientClient& client) {
-    const std::string type = options.to.substr(0, options.to.find('/'));
-    const boost::json::object processes = client.ask({.target = "/v1/schema"}).json().at("processes").as_object();
-    if (!processes.contains(type))
-        throw std::runtime_error(fmt::format("--to: the module has no process type {:?}", type));
-    const boost::json::array& accepted = processes.at(type).at("accepts").as_array();
-    if (std::ranges::count(accepted, boost::json::value(options.message)) == 0)
-        throw std::runtime_error(fmt::format("--message: {} takes no {:?} from clients", type, options.message));
-}
 
 class GroupMember {
 public:

@@ -8,6 +8,7 @@
 
 #include "client/rest/output_reader.hpp"
 #include "module/schema/json_reader.hpp"
+#include "tools/kafka/avro_values.hpp"
 #include "tools/kafka/fenced_writer.hpp"
 #include "tools/kafka/progress.hpp"
 
@@ -101,6 +102,7 @@ public:
 
     // Throws KafkaError, or Stopped if Kafka takes too long over the last commit.
     void run() {
+        if (!options_.registry.url.empty()) avro_.emplace(options_, kafka_waits_);
         take_over();
         try {
             write_until_stopped();
@@ -193,9 +195,13 @@ private:
             const std::string_view value = json.skip();
             if (is_body) body = value;
         });
+        std::string_view key = process_;
+        if (key.size() > options_.key_prefix.size() && key.starts_with(options_.key_prefix))
+            key.remove_prefix(options_.key_prefix.size());
+        if (avro_) body = avro_->encode(type_, body);
         ++batching_.records_in_transaction;
-        writer_.write(partitioner_(nullptr, process_.data(), process_.size(), note_.partitions, nullptr, nullptr),
-                      process_, body, std::span(headers).first(is_perhaps_repeated ? 6 : 5));
+        writer_.write(partitioner_(nullptr, key.data(), key.size(), note_.partitions, nullptr, nullptr), key, body,
+                      std::span(headers).first(is_perhaps_repeated ? 6 : 5));
     }
 
     [[nodiscard]] bool has_news() const { return !latest_id_.empty(); }
@@ -229,6 +235,7 @@ private:
     PatientClient kafka_waits_{options_.cluster, 0, after_grace(time_to_settle, is_interrupted)};
     PatientClient acknowledger_{options_.cluster, 0, after_grace(time_to_settle, is_interrupted)};
     FencedWriter writer_{with_batch_size(), options_.topic, progress_.own_name(), kafka_waits_};
+    std::optional<AvroValues> avro_;
     Note note_;
     std::string process_;
     std::string type_;
@@ -252,7 +259,11 @@ void bridge_out(const OutOptions& options) {
     if (const auto given = options.settings.find("batch.size"); given != options.settings.end())
         batching.most_bytes = std::stoul(given->second);
     PatientClient client(options.cluster, 0, is_interrupted);
-    client.ask({.target = "/v1/consumers/" + rest::percent_encode(options.consumer)});
+    const auto consumer = client.ask({.target = "/v1/consumers/" + rest::percent_encode(options.consumer)}).json();
+    // Otherwise two processes could share a key, and one's record would replace the other's in a compacted topic.
+    if (!consumer.at("prefix").as_string().starts_with(options.key_prefix))
+        throw std::runtime_error(
+            fmt::format("--key-without: the consumer's prefix does not begin with {}", options.key_prefix));
     Duration patience = shortest_standing_by;
     bool is_fenced = false;
     bool may_add_partitions = options.uses_added_partitions;

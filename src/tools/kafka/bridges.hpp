@@ -3,6 +3,7 @@
 #pragma once
 
 #include "io/config/cluster_file.hpp"
+#include "tools/kafka/avro/registry.hpp"
 #include "tools/kafka/kafka.hpp"
 
 namespace tandem::kafka {
@@ -16,6 +17,11 @@ struct InOptions {
     std::string name;  // Under which the cluster keeps the positions.
     std::string refused_to;
     bool accepts_gap = false;
+    avro::RegistryPlace registry;
+    bool is_lenient = false;
+    std::string time_field;
+    std::string tombstone;  // The message that stands for one.
+    bool skips_tombstones = false;
 };
 void bridge_in(const InOptions& options);
 
@@ -26,6 +32,9 @@ struct OutOptions {
     std::string part;  // Such as "0/4", or empty.
     std::string topic;
     bool uses_added_partitions = false;
+    avro::RegistryPlace registry;
+    bool drops_lost_fields = false;
+    std::string key_prefix;  // Keys go without it.
 };
 void bridge_out(const OutOptions& options);
 

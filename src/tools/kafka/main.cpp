@@ -29,6 +29,8 @@ int run_bridge(int argc, char** argv) {
     std::string token;
     std::string brokers;
     std::string config;
+    std::string format = "json";
+    std::string registry;
     InOptions in;
     OutOptions out;
 
@@ -45,14 +47,26 @@ int run_bridge(int argc, char** argv) {
         either->add_option("--topic", either == &to_kafka ? out.topic : in.topic, "The topic")->required();
         either->add_option("--config", config, "librdkafka's settings, as for TLS and SASL: lines of NAME=VALUE")
             ->type_name("FILE");
+        either->add_option("--format", format, "Of the values")->check(CLI::IsMember({"json", "avro"}));
+        either->add_option("--schema-registry", registry, "For Avro")->type_name("URL");
     }
     from_kafka.add_option("--to", in.to, "The process, in which $key and $partition are replaced")
         ->required()
         ->check(check_pattern);
-    from_kafka.add_option("--message", in.message, "The type of which each value is the JSON")->required();
+    from_kafka.add_option("--message", in.message, "The type of each value")->required();
     from_kafka.add_option("--refused-to", in.refused_to, "The topic for bad records, which otherwise stop the bridge");
     from_kafka.add_option("--name", in.name, "Under which the cluster keeps the position; by default kafka:TOPIC:TO");
     from_kafka.add_flag("--accept-gap", in.accepts_gap, "Go on though Kafka has deleted records that were not read");
+    from_kafka.add_flag("--lenient", in.is_lenient,
+                        "Pass over new fields and nulls in JSON, as is always done for Avro");
+    from_kafka.add_option("--time-field", in.time_field, "The message's field that gets the record's own time, in ms");
+    from_kafka.add_flag("--skip-tombstones", in.skips_tombstones, "Pass over records with no value")
+        ->excludes(
+            from_kafka.add_option("--tombstone", in.tombstone, "The message to send for a record with no value"));
+    to_kafka.add_option("--key-without", out.key_prefix, "Such as meter/, for the key 17 in place of meter/17")
+        ->type_name("PREFIX");
+    to_kafka.add_flag("--drop-lost-fields", out.drops_lost_fields,
+                      "In Avro, leave out fields that a deploy has removed");
     to_kafka.add_option("--consumer", out.consumer, "As `tandem consumer set` has made it")->required();
     to_kafka.add_option("--part", out.part, "Such as 0/4, if four bridges share the consumer");
     to_kafka.add_flag("--use-added-partitions", out.uses_added_partitions,
@@ -67,7 +81,12 @@ int run_bridge(int argc, char** argv) {
     ClusterFile cluster = load_cluster_file(cluster_file);
     if (!token.empty()) cluster.token = token;
     in.cluster = out.cluster = cluster;
-    in.settings = out.settings = read_settings(brokers, config);
+    if (format == "avro" ? !registry.starts_with("http://") && !registry.starts_with("https://") : !registry.empty())
+        throw std::runtime_error("--format avro goes together with --schema-registry and its http or https URL");
+    Settings settings = read_settings(brokers, config);
+    in.registry = out.registry = avro::take_registry_place(registry, settings);
+    in.settings = out.settings = settings;
+    in.is_lenient |= format == "avro";
     catch_interruptions();
     if (to_kafka.parsed()) {
         bridge_out(out);

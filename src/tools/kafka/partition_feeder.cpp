@@ -4,7 +4,6 @@
 
 #include "module/schema/json.hpp"
 #include "module/schema/json_reader.hpp"
-#include "module/schema/utf8.hpp"
 #include "tools/kafka/batches.hpp"
 
 namespace tandem::kafka {
@@ -12,24 +11,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t largest_value = std::size_t{1} << 20U;
 constexpr Duration idle_check_interval = 10s;  // Each check costs a commit on every shard.
 
-std::string process_for(std::string_view pattern, const rd_kafka_message_t& record) {
-    if (record.key_len == 0 && pattern.find("$key") != std::string_view::npos) throw schema::JsonError("it has no key");
-    std::string name = fill_pattern(pattern, key_of(record).substr(0, longest_key), record.partition);
-    if (!schema::is_utf8(name)) throw schema::JsonError("its key is not UTF-8");
-    return name;
-}
-
-// It must be exactly one value, or it could add members to its line, or lines to the batch.
-std::string_view body_in(const rd_kafka_message_t& record) {
-    if (record.len > largest_value) throw schema::JsonError("its value is over the limit of 1 MiB");
-    schema::JsonReader reader(value_of(record), schema::max_input_depth);
-    if (reader.at_end()) return {};
-    const std::string_view body = reader.skip();
-    reader.expect_end();
-    return body;
+std::string in_json(std::string_view text) {
+    Buffer json;
+    schema::append_json_string(text, json);
+    return std::string(json.view());
 }
 
 void append_count(std::string_view lead_in, std::uint64_t count, Buffer& out) {
@@ -52,29 +39,35 @@ PartitionFeeder::PartitionFeeder(const InOptions& options, std::int32_t partitio
       client_(client),
       refused_(refused),
       queue_(queue),
+      reader_(options, client),
       timeline_(from.timeline),
       history_(from.history),
       position_(from.position),
       fed_through_(from.position) {
-    Buffer type;
-    schema::append_json_string(options.message, type);
-    Buffer producer;
-    schema::append_json_string(producer_, producer);
-    line_start_ = fmt::format(R"({{"type":{},"producer":{},"to":)", type.view(), producer.view());
-    blank_start_ = fmt::format(R"({{"blank":true,"producer":{},"to":)", producer.view());
+    const std::string producer = in_json(producer_);
+    line_start_ = fmt::format(R"({{"type":{},"producer":{},"to":)", in_json(options.message), producer);
+    tombstone_start_ = fmt::format(R"({{"type":{},"producer":{},"to":)", in_json(options.tombstone), producer);
+    blank_start_ = fmt::format(R"({{"blank":true,"producer":{},"to":)", producer);
 }
 
 void PartitionFeeder::add_input(const rd_kafka_message_t& record) {
     try {
-        open_.push_back({&record, process_for(options_.to, record), body_in(record)});
+        if (auto input = reader_.read(record)) open_.push_back({std::move(*input), &record});
     } catch (const schema::JsonError& error) {
         refuse(record, error.what());
     }
 }
 
 void PartitionFeeder::feed(std::span<const Record> records) {
-    for (const Record& record : records) {
-        add_input(*record);
+    while (!records.empty()) records = records.subspan(feed_some(records));
+}
+
+// JSON can be far longer than the Avro that it comes from, so that is decoded only a batch ahead.
+std::size_t PartitionFeeder::feed_some(std::span<const Record> records) {
+    reader_.forget_bodies();
+    std::size_t taken = 0;
+    while (taken < records.size() && reader_.bytes_of_bodies() < most_batch_bytes) {
+        add_input(*records[taken++]);
         if (!refusals_.empty() && options_.refused_to.empty()) break;
     }
     // A later input makes the process take an earlier number for a repeat, so a refusal is written down before it.
@@ -101,14 +94,17 @@ void PartitionFeeder::feed(std::span<const Record> records) {
         client_.pause(has_progress ? 0ms : 50ms);
     }
     refused_.take(refusals_, client_);
-    if (!records.empty()) fed_through_ = static_cast<std::uint64_t>(records.back()->offset) + 1;
+    fed_through_ = static_cast<std::uint64_t>(records[taken - 1]->offset) + 1;
+    return taken;
 }
 
 std::optional<std::string> PartitionFeeder::try_to_post(std::string_view batch) {
     const rest::Request request{"POST",
                                 "/v1/inputs",
                                 std::string(batch),
-                                {{"Accept", "application/x-ndjson;replies=immediate"}, {"Tandem-History", history_}}};
+                                {{"Accept", "application/x-ndjson;replies=immediate"},
+                                 {"Tandem-History", history_},
+                                 {"Prefer", options_.is_lenient ? "handling=lenient" : "handling=strict"}}};
     std::optional<rest::Response> response = client_.try_to_call(request);
     if (!response) {
         // A cluster answers 503 for good to the mark of one that has parted from it.
@@ -145,7 +141,8 @@ void PartitionFeeder::fill_batch() {
 void PartitionFeeder::append_line(const Input& input, std::uint64_t after) {
     const bool is_blank = !input.why_refused.empty();
     const std::string_view body = is_blank ? "" : input.body;
-    batch_.append(is_blank ? blank_start_ : line_start_);
+    const std::string& start = input.is_tombstone ? tombstone_start_ : line_start_;
+    batch_.append(is_blank ? blank_start_ : start);
     schema::append_json_string(input.to, batch_);
     append_count(R"(,"seq":)", input.number(), batch_);
     append_count(R"(,"after":)", after, batch_);

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/buffer.hpp"
+#include "tools/kafka/record_reader.hpp"
 #include "tools/kafka/refusal_queue.hpp"
 
 namespace tandem::kafka {
@@ -24,10 +25,8 @@ public:
     [[nodiscard]] bool has_stored_all() const { return position_ == fed_through_; }
 
 private:
-    struct Input {
+    struct Input : RecordReader::Input {
         const rd_kafka_message_t* record = nullptr;
-        std::string to;
-        std::string_view body;
         // Once this is set, a blank is sent in its place. Otherwise a later reading could find the record valid.
         std::string why_refused;
         bool has_used_number = false;     // By something else, which may be an earlier bridge's blank.
@@ -37,6 +36,8 @@ private:
         [[nodiscard]] std::uint64_t number() const { return static_cast<std::uint64_t>(record->offset) + 1; }
     };
 
+    // Returns how many of the first records it has fed.
+    std::size_t feed_some(std::span<const Record> records);
     void check_while_idle();
     void add_input(const rd_kafka_message_t& record);
     void fill_batch();
@@ -55,10 +56,12 @@ private:
     std::int32_t partition_;
     std::string producer_;
     std::string line_start_;
+    std::string tombstone_start_;
     std::string blank_start_;
     PatientClient& client_;
     RefusedTopic& refused_;
     RefusalQueue& queue_;
+    RecordReader reader_;
     std::string timeline_;
     std::string history_;
     Instant last_asked_ = steady_now();

@@ -74,6 +74,10 @@ rest::Response PatientClient::ask(const rest::Request& request) {
     return response;
 }
 
+std::shared_ptr<const schema::Schema> fetch_module(PatientClient& client) {
+    return schema::shared_schema(client.ask({.target = "/v1/schema?encoded=true"}).body);
+}
+
 void PatientClient::pause(Duration length) const {
     if (is_stopped_()) throw Stopped();
     std::this_thread::sleep_for(length);

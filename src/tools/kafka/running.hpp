@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "client/rest/client.hpp"
+#include "module/schema/schema.hpp"
 
 namespace tandem::kafka {
 
@@ -49,5 +50,8 @@ private:
     std::function<bool()> is_stopped_;
     std::string logged_trouble_;
 };
+
+// The types of the module that is running.
+std::shared_ptr<const schema::Schema> fetch_module(PatientClient& client);
 
 }  // namespace tandem::kafka

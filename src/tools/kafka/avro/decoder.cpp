@@ -1,0 +1,165 @@
+#include "tools/kafka/avro/decoder.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/json/parse.hpp>
+#include <boost/multiprecision/cpp_int.hpp>
+#include <chrono>
+#include <cmath>
+
+#include "module/schema/json.hpp"
+#include "module/schema/utf8.hpp"
+
+namespace tandem::kafka::avro {
+namespace {
+
+constexpr std::size_t largest_json = std::size_t{1} << 20U;
+constexpr std::size_t deepest_schema = 200;
+constexpr std::size_t longest_decimal = 64;
+
+// One of the library's getters, which are macros around these members.
+template <class T>
+T get(const avro_value_t& value, int (*avro_value_iface::*getter)(const avro_value_iface_t*, const void*, T*)) {
+    T result{};
+    check((value.iface->*getter)(value.iface, value.self, &result));
+    return result;
+}
+
+// Big-endian, in two's complement.
+std::string spell_decimal(std::string_view bytes, std::int64_t scale) {
+    if (bytes.empty() || bytes.size() > longest_decimal) throw BadValue("a decimal has no digits, or too many");
+    boost::multiprecision::cpp_int digits = static_cast<signed char>(bytes[0]) < 0 ? -1 : 0;
+    for (const char byte : bytes) digits = digits * 256 + static_cast<unsigned char>(byte);
+    return scale == 0 ? digits.str() : fmt::format("{}e{}", digits.str(), -scale);
+}
+
+class JsonWriter {
+public:
+    void write(const Shape& shape, avro_value_t value) {
+        if (out.size() > largest_json) throw BadValue("it is over the limit of 1 MiB as JSON");
+        switch (avro_value_get_type(&value)) {
+            case AVRO_NULL:
+                return out.append("null");
+            case AVRO_BOOLEAN:
+                return out.append(get(value, &avro_value_iface::get_boolean) != 0 ? "true" : "false");
+            case AVRO_INT32:
+                return write_int(shape, get(value, &avro_value_iface::get_int));
+            case AVRO_INT64:
+                return out.append(fmt::to_string(get(value, &avro_value_iface::get_long)));
+            case AVRO_FLOAT:
+                return write_floating(get(value, &avro_value_iface::get_float));
+            case AVRO_DOUBLE:
+                return write_floating(get(value, &avro_value_iface::get_double));
+            case AVRO_ENUM:
+                return write_text(part_at(shape, get(value, &avro_value_iface::get_enum)).name);
+            case AVRO_STRING:
+                return write_string(value);
+            case AVRO_BYTES:
+            case AVRO_FIXED:
+                return write_bytes(shape, value);
+            case AVRO_UNION:
+                return write_union(shape, value);
+            default:
+                return write_parts(shape, value);
+        }
+    }
+
+    Buffer out;
+
+private:
+    static const Shape::Part& part_at(const Shape& shape, int place) {
+        if (place < 0 || place >= std::ssize(shape.parts))
+            throw BadValue(fmt::format("{} has no choice {}", shape.name, place));
+        return shape.parts[static_cast<std::size_t>(place)];
+    }
+
+    void write_text(std::string_view text) {
+        if (!schema::is_utf8(text)) throw BadValue("a string is not UTF-8");
+        schema::append_json_string(text, out);
+    }
+
+    void write_string(avro_value_t& value) {
+        const char* text = nullptr;
+        std::size_t size_with_end = 0;
+        check(avro_value_get_string(&value, &text, &size_with_end));
+        write_text({text, size_with_end - 1});
+    }
+
+    void write_int(const Shape& shape, std::int32_t number) {
+        using namespace std::chrono;
+        if (shape.logical_type != "date") return out.append(fmt::to_string(number));
+        const sys_days day{days(number)};
+        if (day < sys_days(0y / 1 / 1) || day > sys_days(9999y / 12 / 31)) throw BadValue("a date is out of range");
+        const year_month_day date(day);
+        out.append(
+            fmt::format(R"("{:04}-{:02}-{:02}")", int{date.year()}, unsigned{date.month()}, unsigned{date.day()}));
+    }
+
+    // With a point, since the cluster would refuse to round a whole number. JSON has no NaN, so its field refuses one.
+    void write_floating(auto number) {
+        if (!std::isfinite(number)) return write_text(fmt::to_string(number));
+        const std::string text = fmt::to_string(number);
+        out.append(text);
+        if (text.find_first_of(".e") == std::string::npos) out.append(".0");
+    }
+
+    void write_bytes(const Shape& shape, avro_value_t& value) {
+        const void* start = nullptr;
+        std::size_t size = 0;
+        check(shape.kind == "fixed" ? avro_value_get_fixed(&value, &start, &size)
+                                    : avro_value_get_bytes(&value, &start, &size));
+        if (shape.logical_type == "decimal")
+            return out.append(spell_decimal({static_cast<const char*>(start), size}, shape.scale));
+        out.append(fmt::format("[{}]", fmt::join(std::span(static_cast<const std::uint8_t*>(start), size), ",")));
+    }
+
+    // One with several kinds of value is a variant, and any other an optional field.
+    void write_union(const Shape& shape, avro_value_t& value) {
+        const Shape::Part& branch = part_at(shape, get(value, &avro_value_iface::get_discriminant));
+        avro_value_t held;
+        check(avro_value_get_current_branch(&value, &held));
+        const auto nulls = std::ranges::count(shape.parts, "null", &Shape::Part::name);
+        if (branch.name == "null" || std::ssize(shape.parts) - nulls == 1) return write(*branch.shape, held);
+        out.append(fmt::format(R"({{"{}":)", branch.name));
+        write(*branch.shape, held);
+        out.append("}");
+    }
+
+    void write_parts(const Shape& shape, avro_value_t& value) {
+        const bool is_list = shape.kind == "array";
+        out.append(is_list ? "[" : "{");
+        for (std::size_t place = 0, count = get(value, &avro_value_iface::get_size); place < count; ++place) {
+            avro_value_t item;
+            const char* name = nullptr;
+            check(avro_value_get_by_index(&value, place, &item, &name));
+            if (place != 0) out.append(",");
+            if (!is_list) {
+                write_text(name);
+                out.append(":");
+            }
+            write(*shape.parts.at(shape.kind == "record" ? place : 0).shape, item);
+        }
+        out.append(is_list ? "]" : "}");
+    }
+};
+
+boost::json::value parse_schema(std::string_view text) {
+    boost::json::parse_options options;
+    options.max_depth = deepest_schema;
+    return boost::json::parse(text, {}, options);
+}
+
+}  // namespace
+
+Decoder::Decoder(std::string_view schema) : datum_(schema), shapes_(parse_schema(schema)) {
+    // The library would follow a record as deep as it says, until the stack ends.
+    if (shapes_.is_recursive()) throw BadValue("one of its types holds itself, which the bridge cannot read");
+}
+
+std::string Decoder::to_json(std::string_view bytes) {
+    JsonWriter writer;
+    writer.write(shapes_.root(), datum_.read(bytes));
+    return std::string(writer.out.view());
+}
+
+}  // namespace tandem::kafka::avro

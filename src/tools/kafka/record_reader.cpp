@@ -1,0 +1,147 @@
+#include "tools/kafka/record_reader.hpp"
+
+#include <fmt/format.h>
+
+#include "module/schema/json_reader.hpp"
+#include "module/schema/utf8.hpp"
+#include "module/schema/walk.hpp"
+#include "tools/kafka/positions.hpp"
+#include "tools/kafka/refused_topic.hpp"
+
+namespace tandem::kafka {
+namespace {
+
+using schema::JsonError;
+
+constexpr std::size_t largest_value = std::size_t{1} << 20U;
+
+const schema::Message& find_input(const schema::Schema& module, const InOptions& options, const std::string& name,
+                                  std::string_view flag) {
+    const std::string type = options.to.substr(0, options.to.find('/'));
+    const schema::Process* const process = module.find_process(type);
+    if (process == nullptr) throw std::runtime_error(fmt::format("--to: the module has no process type {:?}", type));
+    const schema::Message* const message = schema::find_accepted(*process, name);
+    if (message == nullptr || schema::check_not_internal(module, *process, *message))
+        throw std::runtime_error(fmt::format("{}: {} takes no {:?} from clients", flag, type, name));
+    return *message;
+}
+
+void check_time_field(const schema::Schema& module, const schema::Message& message, const std::string& name) {
+    if (schema::find_field(module.type(message.type), name) == nullptr)
+        throw std::runtime_error(fmt::format("--time-field: {} has no field {:?}", message.name, name));
+    const avro::Shape time{.kind = "long", .logical_type = "timestamp-millis"};
+    if (const auto problem = avro::check_units({.kind = "record", .parts = {{name, &time}}}, module, message.type))
+        throw std::runtime_error("--time-field: " + *problem);
+}
+
+}  // namespace
+
+void check_destination(const InOptions& options, PatientClient& client) {
+    const auto module = fetch_module(client);
+    const schema::Message& message = find_input(*module, options, options.message, "--message");
+    if (!options.time_field.empty()) check_time_field(*module, message, options.time_field);
+    if (!options.tombstone.empty()) find_input(*module, options, options.tombstone, "--tombstone");
+    if (!options.registry.url.empty()) avro::check_registry(options.registry, client);
+}
+
+std::optional<RecordReader::Input> RecordReader::read(const rd_kafka_message_t& record) {
+    const bool is_tombstone = record.len == 0;
+    if (is_tombstone && options_.skips_tombstones) return std::nullopt;
+    if (is_tombstone && !options_.tombstone.empty()) return Input{process_for(record), true, "{}"};
+    Input input{process_for(record)};
+    input.body = body_in(record);
+    if (!options_.time_field.empty()) input.body = with_time(input.body, record);
+    return input;
+}
+
+void RecordReader::forget_bodies() {
+    bodies_.clear();
+    bytes_of_bodies_ = 0;
+}
+
+std::string RecordReader::process_for(const rd_kafka_message_t& record) {
+    const bool needs_key = options_.to.find("$key") != std::string::npos;
+    const auto framed = needs_key && !options_.registry.url.empty() ? avro::unframe(key_of(record)) : std::nullopt;
+    const std::string key = framed ? key_in(*framed) : std::string(key_of(record).substr(0, longest_key));
+    if (key.empty() && needs_key) throw JsonError("it has no key");
+    std::string name = fill_pattern(options_.to, key, record.partition);
+    if (!schema::is_utf8(name)) throw JsonError("its key is not UTF-8");
+    return name;
+}
+
+// Kafka Connect wraps a key of one column in a record.
+std::string RecordReader::key_in(const avro::Framed& framed) {
+    const std::string json = decode(framed, "key");
+    schema::JsonReader reader(json);
+    std::vector<std::string> parts;
+    const auto read_part = [&](std::string_view /*name*/) {
+        const schema::JsonKind kind = reader.peek();
+        if (kind != schema::JsonKind::string && kind != schema::JsonKind::number)
+            throw JsonError("its key is neither text nor a number, nor a record of those");
+        parts.emplace_back(kind == schema::JsonKind::string ? reader.string() : reader.number());
+    };
+    reader.peek() == schema::JsonKind::object ? reader.object(read_part) : read_part("");
+    if (parts.size() != 1) throw JsonError("its key is a record with more or fewer fields than one");
+    return parts[0].substr(0, longest_key);
+}
+
+// It must be exactly one value, or it could add members to its line, or lines to the batch.
+std::string_view RecordReader::body_in(const rd_kafka_message_t& record) {
+    if (record.len > largest_value) throw JsonError("its value is over the limit of 1 MiB");
+    std::string_view json = value_of(record);
+    const std::optional<avro::Framed> framed = avro::unframe(json);
+    if (options_.registry.url.empty()) {
+        if (framed) throw JsonError("its value begins as those of a schema registry do. For Avro, give --format avro");
+    } else if (!json.empty()) {
+        if (!framed) throw JsonError("its value does not begin with the id of a schema");
+        json = keep(decode(*framed, "value"));
+        if (json.size() > largest_value) throw JsonError("its value is over the limit of 1 MiB as JSON");
+    }
+    schema::JsonReader reader(json, schema::max_input_depth);
+    if (reader.at_end()) return {};
+    const std::string_view body = reader.skip();
+    reader.expect_end();
+    return body;
+}
+
+std::string_view RecordReader::with_time(std::string_view body, const rd_kafka_message_t& record) {
+    const std::int64_t time = rd_kafka_message_timestamp(&record, nullptr);
+    if (time < 0) throw JsonError("it has no time");
+    if (!body.starts_with('{')) throw JsonError("its value is a tombstone, or no object");
+    body.remove_prefix(body.find_first_not_of(" \t\r\n", 1));
+    return keep(fmt::format(R"({{"{}":{}{}{})", options_.time_field, time, body == "}" ? "" : ",", body));
+}
+
+std::string RecordReader::decode(const avro::Framed& framed, std::string_view part) {
+    avro::Decoder* const decoder = decoder_for(framed.schema_id);
+    if (decoder == nullptr)
+        throw JsonError(fmt::format("the registry has no Avro schema {} for its {}", framed.schema_id, part));
+    try {
+        return decoder->to_json(framed.value);
+    } catch (const avro::BadValue& error) {
+        throw JsonError(fmt::format("its {} does not fit schema {}: {}", part, framed.schema_id, error.what()));
+    }
+}
+
+// What is wrong with a schema is no fault of one record's, and so stops the bridge.
+avro::Decoder* RecordReader::decoder_for(std::uint32_t schema_id) {
+    if (const auto known = decoders_.find(schema_id); known != decoders_.end()) return &known->second;
+    const std::optional<std::string> text = avro::fetch_schema(options_.registry, schema_id, client_);
+    if (!text) return nullptr;
+    try {
+        avro::Decoder& decoder = decoders_.try_emplace(schema_id, *text).first->second;
+        const auto module = fetch_module(client_);
+        const schema::TypeId type = find_input(*module, options_, options_.message, "--message").type;
+        if (const auto problem = avro::check_units(decoder.shape(), *module, type)) throw avro::BadValue(*problem);
+        return &decoder;
+    } catch (const avro::BadValue& error) {
+        throw std::runtime_error(fmt::format("cannot use schema {}: {}", schema_id, error.what()));
+    }
+}
+
+std::string_view RecordReader::keep(std::string body) {
+    bytes_of_bodies_ += body.size();
+    return bodies_.emplace_back(std::move(body));
+}
+
+}  // namespace tandem::kafka
