@@ -104,6 +104,14 @@ public:
 
     [[nodiscard]] pid_t id() const { return id_; }
 
+    template <class Work>
+    void post(Work work) {
+        asio::post(io_, [this, work = std::move(work)] {
+            services_.dispatcher.set_time(steady_now());
+            work();
+        });
+    }
+
 private:
     struct Inbox {
         Buffer frames;
@@ -114,14 +122,6 @@ private:
         if (to.empty()) return to.swap(from);
         to.append(from.view());
         from.clear();
-    }
-
-    template <class Work>
-    void post(Work work) {
-        asio::post(io_, [this, work = std::move(work)] {
-            services_.dispatcher.set_time(steady_now());
-            work();
-        });
     }
 
     [[nodiscard]] gateway::Currency currency() const {
@@ -309,6 +309,10 @@ void Gateway::deliver(ByteView frames) {
 
 void Gateway::set_map(MapPtr map) {
     thread_->deliver({}, std::move(map));
+}
+
+void Gateway::post(std::function<void()> work) {
+    thread_->post(std::move(work));
 }
 
 void Gateway::keep_beat(Instant rest_ends) {

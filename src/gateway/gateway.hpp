@@ -36,6 +36,8 @@ public:
     void leave_beat();
     // Appends whole frames of from_gateway::Any. Takes no lock when there are none.
     void take_requests(Buffer& frames);
+    // Runs it on the gateway's thread.
+    void post(std::function<void()> work);
     // The kernel's. Zero until the thread has started.
     [[nodiscard]] pid_t thread_id() const;
 

@@ -5,20 +5,28 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <memory>
+#include <utility>
+#include <vector>
 
 #include "base/page.hpp"
 
 namespace tandem {
 namespace {
 
-constexpr std::size_t reserve_bytes = std::size_t{24} << 20U;
+constexpr std::size_t least_for_a_lane = std::size_t{24} << 20U;
+constexpr std::size_t most_for_a_lane = std::size_t{128} << 20U;
+// Small enough to fill the ends of glibc's heaps of 64 MiB, which it would otherwise hand out first, untouched.
+constexpr std::size_t block_bytes = std::size_t{4} << 20U;
 constexpr std::size_t tolerated_bytes = std::size_t{64} << 20U;
 constexpr unsigned looks_before_a_trim = 4;
+
+std::atomic<std::size_t> all_reserves = 0;  // Of this host's threads.
 
 // Without what is mapped from files or shared with nodes.
 std::int64_t resident_bytes() {
@@ -49,33 +57,51 @@ void restart_with_huge_pages(char** argv) {
 }
 // NOLINTEND(concurrency-mt-unsafe)
 
-void HeapReserve::top_up() {
+std::size_t HeapReserve::for_lane(std::uint64_t bytes_sent_in_a_second) {
+    return std::clamp(4 * bytes_sent_in_a_second, least_for_a_lane, most_for_a_lane);
+}
+
+std::size_t HeapReserve::for_gateway(std::uint64_t bytes_sent_in_a_second) {
+    return (for_lane(bytes_sent_in_a_second) - least_for_a_lane) * 2 / 3;
+}
+
+void HeapReserve::set_size(std::size_t bytes) {
+    all_reserves += bytes - std::exchange(size_, bytes);
+}
+
+void HeapReserve::top_up(std::size_t bytes) {
     // The allocator will hand out this same memory when the heap next grows. Populating changes no byte, so it does no
     // harm if that happens meanwhile.
-    const auto block = std::make_unique_for_overwrite<char[]>(reserve_bytes + page_bytes);
-    const std::uintptr_t start = whole_pages(std::bit_cast<std::uintptr_t>(block.get()));
-    toucher_.post([start] { ::madvise(std::bit_cast<void*>(start), reserve_bytes, MADV_POPULATE_WRITE); });
+    std::vector<std::unique_ptr<char[]>> blocks(bytes / block_bytes);
+    std::vector<std::uintptr_t> starts;
+    for (auto& block : blocks) {
+        block = std::make_unique_for_overwrite<char[]>(block_bytes + page_bytes);
+        starts.push_back(whole_pages(std::bit_cast<std::uintptr_t>(block.get())));
+    }
+    toucher_.post([starts = std::move(starts)] {
+        for (const std::uintptr_t start : starts)
+            ::madvise(std::bit_cast<void*>(start), block_bytes, MADV_POPULATE_WRITE);
+    });
 }
 
 void HeapReserve::release_the_rest() {
     toucher_.post([] { ::malloc_trim(0); });
 }
 
-HeapTrimmer::HeapTrimmer(std::size_t reserves)
-    : allowance_(static_cast<std::int64_t>(tolerated_bytes + reserves * reserve_bytes)),
-      least_resident_(resident_bytes()) {}
+HeapTrimmer::HeapTrimmer() : least_resident_(resident_bytes()) {}
 
 void HeapTrimmer::look() {
+    const auto allowance = static_cast<std::int64_t>(tolerated_bytes + all_reserves);
     const std::int64_t resident = resident_bytes();
     least_resident_ = std::min(least_resident_, resident);
     // Asking what is in use locks each thread's heap in turn, so a host that has not grown is spared that.
-    if (resident <= least_resident_ + allowance_) {
+    if (resident <= least_resident_ + allowance) {
         idle_looks_ = 0;
         return;
     }
     const std::int64_t idle = resident - bytes_in_use();
     least_idle_ = std::clamp<std::int64_t>(idle, 0, least_idle_);
-    idle_looks_ = idle > least_idle_ + allowance_ ? idle_looks_ + 1 : 0;
+    idle_looks_ = idle > least_idle_ + allowance ? idle_looks_ + 1 : 0;
     if (idle_looks_ < looks_before_a_trim) return;
     ::malloc_trim(0);
     // The top of each thread's heap stays, and must not call for one trim after another.

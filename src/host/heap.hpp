@@ -12,16 +12,25 @@ namespace tandem {
 // program starts, so this starts it again, unless the operator has set GLIBC_TUNABLES. Nodes inherit the setting.
 void restart_with_huge_pages(char** argv);
 
-// Keeps some touched memory free in a thread's heap. A failover makes a lane's buffers grow by megabytes just when it
-// must be quick, and a virtual machine takes about 3 ms for each megabyte that it touches for the first time.
+// Keeps some touched memory free in a thread's heap. A failover or a storm makes the queues of a lane and of its
+// gateway grow just when they must be quick, and a virtual machine takes about 3 ms for each megabyte that it touches
+// for the first time (journal/fresh-memory.md).
 class HeapReserve {
 public:
+    // Each holds a few seconds of the lane's traffic. A lane with little gets enough for a failover, and its gateway
+    // none.
+    static std::size_t for_lane(std::uint64_t bytes_sent_in_a_second);
+    static std::size_t for_gateway(std::uint64_t bytes_sent_in_a_second);
+
+    // Of the lane's and its gateway's together. So much is not worth a trim.
+    void set_size(std::size_t bytes);
     // On the thread whose heap it is, now and then.
-    void top_up();
+    void top_up(std::size_t bytes);
     // After such a burst: gives the system back what all threads have freed. The next `top_up` restores the reserve.
     void release_the_rest();
 
 private:
+    std::size_t size_ = 0;
     os::Worker toucher_{"heap-reserve"};
 };
 
@@ -29,13 +38,12 @@ private:
 // free for a while, because a trim holds up the lanes and splits huge pages.
 class HeapTrimmer {
 public:
-    explicit HeapTrimmer(std::size_t reserves);
+    HeapTrimmer();
 
     // Every few seconds, on any one thread.
     void look();
 
 private:
-    const std::int64_t allowance_;
     std::int64_t least_resident_;
     std::int64_t least_idle_ = 0;  // Since the last trim. Resident and not in use.
     unsigned idle_looks_ = 0;

@@ -76,7 +76,7 @@ int run_host(const BoxConfig& config, const std::filesystem::path& data) {
         for (LaneThread& lane : lanes) lane.post(map);
     });
 
-    HeapTrimmer trimmer(config.lanes);
+    HeapTrimmer trimmer;
     int signal = 0;
     while ((signal = ::sigtimedwait(&stop_signals, nullptr, &trimmer_interval)) < 0) {
         trimmer.look();

@@ -346,9 +346,15 @@ void LaneThread::tend_memory() {
         bulk_links_.shrink_buffers();
         heap_reserve_.release_the_rest();
     }
-    if (now_ < top_up_at_ || !pace_.is_busy()) return;
+    if (now_ < top_up_at_) return;
     top_up_at_ = now_ + 1s;
-    heap_reserve_.top_up();
+    const std::uint64_t sent_now = log_links_.counters().bytes_sent;
+    const std::uint64_t sent = sent_now - std::exchange(sent_at_top_up_, sent_now);
+    const std::size_t for_gateway = HeapReserve::for_gateway(sent);
+    heap_reserve_.set_size(HeapReserve::for_lane(sent) + for_gateway);
+    if (!pace_.is_busy()) return;
+    heap_reserve_.top_up(HeapReserve::for_lane(sent));
+    if (for_gateway != 0) gateway_.post([this, for_gateway] { heap_reserve_.top_up(for_gateway); });
 }
 
 void LaneThread::report_work() {

@@ -112,13 +112,13 @@ private:
     os::Mailbox<MapPtr> maps_;
     MapPtr map_;
     os::Doorbell doorbell_;
+    HeapReserve heap_reserve_;  // The gateway's thread uses it too.
     Gateway gateway_;
     Buffer to_gateway_;
     Buffer from_gateway_;
     Poller poller_;
     Instant now_;
     bool orders_wait_ = false;
-    HeapReserve heap_reserve_;
     Pace pace_;
     LoadMeter load_meter_;
     std::chrono::nanoseconds cpu_time_{};
@@ -136,6 +136,7 @@ private:
     Instant figures_at_;
     ErasureNumber purged_in_figures_ = 0;
     Instant top_up_at_;
+    std::uint64_t sent_at_top_up_ = 0;
     Instant release_memory_at_ = Instant::max();
     Duration longest_turn_{};
     std::jthread thread_;

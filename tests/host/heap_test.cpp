@@ -21,7 +21,7 @@ TEST(HeapTrimmer, GivesBackAFreedBacklogOnceItHasLainIdleForAWhile) {
 #ifdef __SANITIZE_ADDRESS__
     GTEST_SKIP() << "the sanitizer has an allocator of its own";
 #endif
-    HeapTrimmer trimmer(0);
+    HeapTrimmer trimmer;
     const auto look = [&](int times) {
         while (times-- > 0) trimmer.look();
     };

@@ -1,0 +1,30 @@
+# Memory that a storm touches for the first time
+
+## Problem
+
+On 24 machines the slowest readings of a storm all waited for one sound box, which led 20 to 24 shards and had 2.5 idle cores. Its two lanes ran at 1.8 to 1.9 cores of 2, and their time in the kernel jumped from 0.2 cores to 0.6 to 1.2 while the backlog grew.
+A box's memory rose by about 300 MB in the storm's first 1.2 s. These machines are virtual, and the first touch of a megabyte costs them about 3 ms ([separate machines](separate-machines.md)).
+
+`perf` on all 16 survivors, for 1.8 s from the storm's start, showed where the kernel cleared fresh pages:
+
+| Thread | Share of its time |
+|---|---|
+| Gateways | 31% |
+| Nodes | 21%, which includes the first spares that woke |
+| Lanes | About 7% on average. It is concentrated on the boxes with a backlog |
+
+A busy lane kept 24 MiB of touched heap, which had been sized for a failover. A gateway kept none.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Bound every queue so that nothing grows | The backlog has to wait somewhere. Credit keeps most of it in clients, but a storm is admitted faster than a commit returns |
+| Keep all that a burst has touched | It helps only the second storm, and the first is the one that is measured |
+| Touch a box's whole budget at its start | Many boxes on one machine, and quiet clusters, would pay for memory that they never use |
+| **A reserve that follows the traffic, in the lane and in its gateway** | Chosen |
+
+A busy lane keeps four seconds of what it sends, from 24 to 128 MiB. Its gateway keeps two thirds of what that has beyond 24 MiB. A thread of its own touches the memory. So a lane that sends under 6 MB a second keeps what it did.
+The reserve is taken in blocks of 4 MiB. Larger ones leave the end of each of glibc's heaps untouched, and the allocator hands that out first. This was read in its code, and not measured.
+
+Nodes have no reserve. They had idle cores in every run.
