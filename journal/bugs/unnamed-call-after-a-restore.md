@@ -13,4 +13,6 @@ Two cures were built. Each passed this bug's test, and was taken out again.
 
 The first would turn a rare lost payment into a repeat of every payment since the cut. [No rule can be right in both cases](../../docs/promises.md#calls-without-a-name-after-a-restore), since they have the same backup and the same request.
 
-**Test.** `CallKeys.AnUnnamedCallGetsTheKeyOfAnEqualOneThatARestoreHasUndone`. Deploys, `tandem up` and `tandem init` now refuse a request with no name, unless it is declared harmless to repeat.
+**Test.** `CallKeys.AnUnnamedCallGetsTheKeyOfAnEqualOneThatARestoreHasUndone`. A deploy refuses a new request with no name, unless it is declared harmless to repeat.
+
+Refusing it in a first module too was built, and taken back. It kept every released program with such a call from founding a cluster, even one into which its own backup was to be restored. `tandem up` and `init` now only name the request.

@@ -35,7 +35,10 @@ int run_check_module(const std::filesystem::path& file, bool founds_cluster) {
         refuse_for(check_module(content));
         Library library = open_library(copy_to_memory(content));
         const auto module = Module::load(file, [&](const auto&) { return library; });
-        if (founds_cluster) refuse_for(schema::check_new_requests_are_named(nullptr, module->schema()));
+        // It is not refused, since it may be a released program, or the module of a backup that is to be restored.
+        if (const auto unnamed =
+                founds_cluster ? schema::check_new_requests_are_named(nullptr, module->schema()) : std::nullopt)
+            fmt::print(stderr, "Mend this before you rely on a restore: {}\n", *unnamed);
         refuse_for(check_statics(content, base_of(library.get())));
     });
 }

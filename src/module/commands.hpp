@@ -5,7 +5,8 @@
 
 namespace tandem {
 
-// `tandem check-module FILE`: checks it and loads it. Prints nothing if all is well.
+// `tandem check-module FILE`: checks it and loads it. Prints nothing if all is well. For a cluster's first
+// module it also names the calls to services that a deploy would refuse.
 int run_check_module(const std::filesystem::path& file, bool founds_cluster = false);
 
 // `tandem describe-module FILE`: writes the description's bytes, for schema::Schema, to stdout. Hosts run both as

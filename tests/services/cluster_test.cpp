@@ -59,11 +59,13 @@ TEST(Services, AnAnswerThatComesAfterAnErasureReachesNoNewLifeAndStaysInNoFile) 
     EXPECT_TRUE(cluster.state("payer/a").at("refusals").as_array().empty());
 }
 
-TEST(Services, ARequestWithNoNameFoundsNoCluster) {
+TEST(Services, AFirstModulesRequestWithNoNameIsPointedOut) {
     const TempFolder folder;
-    EXPECT_THAT(run_tandem({"up", "--dir", folder / "cluster", "--module", PAYERS_WITH_FEES, "--detach"}),
-                fails_with("Payment has no field idempotency_key"));
-    EXPECT_FALSE(std::filesystem::exists(folder / "cluster" / "cluster.json"));
+    const Outcome outcome =
+        run_tandem({"init", "--dir", folder / "cluster", "--module", PAYERS_WITH_FEES, "--box=b0=127.0.0.1:7400",
+                    "--box=b1=127.0.0.1:7410", "--box=b2=127.0.0.1:7420"});
+    EXPECT_EQ(outcome.status, 0) << outcome;
+    EXPECT_THAT(outcome.err, testing::HasSubstr("Payment has no field idempotency_key"));
 }
 
 TEST(Services, PayExactlyOnceThroughFailuresKillsASplitAndADeploy) {
