@@ -59,8 +59,12 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
       nodes_(nodes_of_lane(config, id), memory_budget_of(config) / config.lanes),
       lane_({config.self, id}, nodes_of_lane(config, id), *this, store_, tuning_for(config)),
       gateway_(config, id, control, [this] { doorbell_.ring(); }) {
-    for (net::Links* links : {&log_links_, &bulk_links_})
-        links->pack_with([this](Endpoint to, ByteView outbox) { return lane_.pack(to, outbox); });
+    const auto pack = [this](Endpoint to, ByteView outbox) { return lane_.pack(to, outbox); };
+    const auto offer_if_packed = [this](const std::shared_ptr<SideJob>& job) {
+        if (lane_.packs_frames()) offer(job);
+    };
+    log_links_.pack_with(pack, offer_if_packed);
+    bulk_links_.pack_with(pack);
     poller_.watch(log_links_.fd(), from_log_links);
     poller_.watch(bulk_links_.fd(), from_bulk_links);
     poller_.watch(store_.fd(), from_store);

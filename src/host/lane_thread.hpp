@@ -6,6 +6,7 @@
 
 #include "base/os/mailbox.hpp"
 #include "base/os/thread_times.hpp"
+#include "base/os/worker.hpp"
 #include "control/control.hpp"
 #include "control/load_meter.hpp"
 #include "gateway/gateway.hpp"
@@ -86,6 +87,9 @@ private:
     Instant answered_ping(BoxId box) override { return control_.answered_ping(box); }
     Buffer& node_outbox(NodeId node) override { return nodes_.outbox(node); }
     Buffer& gateway_outbox() override { return to_gateway_; }
+    void offer(const std::shared_ptr<SideJob>& job) override {
+        packer_.post([job] { job->run(); });
+    }
     Shelf& shelf() override { return shelf_; }
     Spill& spill() override { return spill_; }
     std::uint64_t random_seed() override { return std::uniform_int_distribution<std::uint64_t>()(entropy_); }
@@ -100,6 +104,7 @@ private:
     Control& control_;
     CoreWatch& core_watch_;
     std::random_device entropy_;
+    os::Worker packer_{"packer"};
     HostShelf shelf_;
     std::filesystem::path folder_;
     Spill spill_;

@@ -55,8 +55,10 @@ public:
     // Only maps that carry this host's incarnation, in order. Some may be skipped.
     void on_map(MapPtr map);
     void on_packet(Endpoint from, ByteView packet, Traffic traffic);
-    // What the shell is to send for an outbox. It is valid until the next call.
-    ByteView pack(Endpoint to, ByteView outbox);
+    // What the shell is to send for an outbox. It is valid until the next call on this thread. Other threads may
+    // call it while the lane's own takes no map.
+    [[nodiscard]] ByteView pack(Endpoint to, ByteView outbox) const;
+    [[nodiscard]] bool packs_frames() const { return packs_frames_; }
     // Before each packet, from a shell whose turns take time.
     void note_packet_time(Instant now) { lane_.last_packet_at = now; }
     // About every Cores::look_interval.

@@ -23,7 +23,7 @@ void Lane::on_packet(Endpoint from, ByteView packet, Traffic traffic) {
     dispatch(from, packet);
 }
 
-ByteView Lane::pack(Endpoint to, ByteView outbox) {
+ByteView Lane::pack(Endpoint to, ByteView outbox) const {
     return packs_frames_ && to.box != lane_.self.box ? packer_.pack(outbox) : outbox;
 }
 

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/buffer.hpp"
 #include "base/ids.hpp"
+#include "base/side_job.hpp"
 #include "base/spill.hpp"
 #include "protocol/shelf.hpp"
 
@@ -36,6 +38,8 @@ public:
     virtual Buffer& node_outbox(NodeId node) = 0;
     // Frames of to_gateway::Any.
     virtual Buffer& gateway_outbox() = 0;
+    // To another thread, if the shell has one.
+    virtual void offer(const std::shared_ptr<SideJob>& /*job*/) {}
     virtual Shelf& shelf() = 0;
     virtual Spill& spill() = 0;  // It must outlive the lane.
     virtual std::uint64_t random_seed() = 0;

@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "base/os/worker.hpp"
 #include "io/net/connection.hpp"
 #include "net/link_fixture.hpp"
 
@@ -47,6 +48,27 @@ TEST_F(LinksTest, PacketsOfEverySizeArriveWholeAndInOrder) {
     EXPECT_THAT(receiver.senders, Each(Endpoint{0, 0}));
     EXPECT_EQ(sender.links.backlog({1, 0}), 0);
     EXPECT_EQ(sender.links.counters().bytes_sent, receiver.links.counters().bytes_received);
+}
+
+TEST_F(LinksTest, EachOutboxIsPackedOnceWhicheverThreadDoesIt) {
+    Station& sender = start(0);
+    const std::vector<Station*> receivers{&start(1), &add_to_last_box(Service::log, 1)};
+    os::Worker helper("helper");
+    const auto halve = [](Endpoint /*to*/, ByteView outbox) {
+        thread_local std::string packet;
+        return ByteView(packet = outbox.substr(outbox.size() / 2));
+    };
+    sender.links.pack_with(halve, [&](const auto& job) { helper.post([job] { job->run(); }); });
+    std::vector<std::string> halves;
+    for (std::size_t round = 0; round < 20; ++round) {
+        halves.emplace_back(round % 2 == 0 ? 100'000 : 100, static_cast<char>('a' + round));
+        for (const LaneId lane : {0, 1}) sender.links.outbox({1, lane}).append(halves.back() + halves.back());
+        sender.links.flush();
+    }
+    for (const Station* receiver : receivers) {
+        ASSERT_TRUE(run_until([&] { return receiver->packets.size() == halves.size(); }));
+        EXPECT_TRUE(receiver->packets == halves);
+    }
 }
 
 TEST_F(LinksTest, TheLargestPacketPassesAndALargerOneIsReported) {

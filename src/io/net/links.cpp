@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration check_gap = std::chrono::milliseconds(100);
 constexpr unsigned checks_until_stuck = 2;
+constexpr std::size_t least_offered_bytes = std::size_t{256} << 10U;  // Packing them takes about a millisecond.
 
 // Of the bytes sent on one connection.
 struct Delivery {
@@ -28,6 +29,7 @@ struct Peer {
     Endpoint endpoint;
     Buffer outbox;
     Shrinker shrinker;
+    std::shared_ptr<SideJob> packing;  // Of the outbox, in place. Only within a flush.
     std::unique_ptr<Connection> connection;
     std::uint64_t connections_seen = 0;
     bool awaiting_room = false;        // The socket is full, and is polled for writing.
@@ -62,7 +64,10 @@ public:
     [[nodiscard]] int fd() const { return epoll_.get(); }
     [[nodiscard]] const LinkCounters& counters() const { return counters_; }
 
-    void pack_with(Packer packer) { packer_ = std::move(packer); }
+    void pack_with(Packer packer, Offer offer) {
+        packer_ = std::move(packer);
+        offer_ = std::move(offer);
+    }
 
     [[nodiscard]] const Peer* find(Endpoint endpoint) const {
         const std::size_t place = place_of(endpoint);
@@ -86,6 +91,7 @@ public:
     }
 
     void flush(std::vector<Buffer*>& open_outboxes) {
+        if (offer_) offer_packing();
         for (Peer* const peer : opened_) {
             open_outboxes[place_of(peer->endpoint)] = nullptr;
             send_outbox(*peer);
@@ -137,9 +143,30 @@ private:
         os::checked(::epoll_ctl(fd(), operation, descriptor, &event), "cannot poll a link");
     }
 
+    // The other thread begins with the last, so the two meet only once.
+    void offer_packing() {
+        std::size_t bytes = 0;
+        for (const Peer* peer : opened_) bytes += peer->outbox.size();
+        if (bytes < least_offered_bytes) return;
+        for (auto place = opened_.rbegin(); place != opened_.rend(); ++place) {
+            Peer& peer = **place;
+            if (!peer.outbox.empty())
+                offer_(peer.packing = std::make_shared<SideJob>([this, &peer] { pack_in_place(peer); }));
+        }
+    }
+
+    void pack_in_place(Peer& peer) const {
+        const ByteView packet = packer_(peer.endpoint, peer.outbox.view());
+        if (packet.data() == peer.outbox.data()) return;
+        peer.outbox.clear();
+        peer.outbox.append(packet);
+    }
+
     void send_outbox(Peer& peer) {
+        const std::shared_ptr<SideJob> packing = std::exchange(peer.packing, nullptr);
+        if (packing) packing->finish();
         if (peer.outbox.empty()) return;
-        send(peer, packer_ ? packer_(peer.endpoint, peer.outbox.view()) : peer.outbox.view());
+        send(peer, packer_ && !packing ? packer_(peer.endpoint, peer.outbox.view()) : peer.outbox.view());
         peer.shrinker.consume(peer.outbox, peer.outbox.size());
     }
 
@@ -293,6 +320,7 @@ private:
     std::unique_ptr<Scratch> scratch_ = std::make_unique_for_overwrite<Scratch>();
     LinkCounters counters_;
     Packer packer_;
+    Offer offer_;
 };
 
 Links::Links(Listener& listener, Service service, LaneId lane, std::size_t backlog_limit)
@@ -301,8 +329,8 @@ Links::Links(Listener& listener, Service service, LaneId lane, std::size_t backl
 
 Links::~Links() = default;
 
-void Links::pack_with(Packer packer) {
-    peers_->pack_with(std::move(packer));
+void Links::pack_with(Packer packer, Offer offer) {
+    peers_->pack_with(std::move(packer), std::move(offer));
 }
 
 Buffer& Links::open_outbox(Endpoint to) {

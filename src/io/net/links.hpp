@@ -13,6 +13,7 @@
 #include "base/buffer.hpp"
 #include "base/check.hpp"
 #include "base/ids.hpp"
+#include "base/side_job.hpp"
 #include "io/net/listener.hpp"
 
 namespace tandem::net {
@@ -54,7 +55,9 @@ public:
 
     // Each outbox passes through this as it is flushed. The result need last only until the next call.
     using Packer = std::function<ByteView(Endpoint to, ByteView outbox)>;
-    void pack_with(Packer packer);
+    // With `offer`, another thread may call it too, but only during `flush`, and its result is then for that thread.
+    using Offer = std::function<void(const std::shared_ptr<SideJob>&)>;
+    void pack_with(Packer packer, Offer offer = nullptr);
 
     // Append to this. Ask again after each `flush`. Any endpoint will do, this one included.
     // A large outbox is sent first, since a packet over the limit would be lost however often it was repeated.

@@ -61,6 +61,20 @@ void cut_frames(compact::Writer& writer, ByteView frames, std::uint64_t author) 
     }
 }
 
+// False, with nothing added, if that gains nothing.
+bool put_packed(ByteView before, ByteView run, Buffer& packet) {
+    thread_local Buffer packed;
+    packed.clear_after_burst();
+    compact::Writer& writer = compact::Writer::of_this_thread();
+    writer.begin(run);
+    cut_frames(writer, run, 0);
+    writer.finish(packed);
+    if (!compact::is_worth_packing(packed.size(), run.size())) return false;
+    packet.append(before);
+    wire::put_frame<peer::Any>(packet, peer::Packed{packed.view()});
+    return true;
+}
+
 }  // namespace
 
 bool has_several_zones(const Map& map) {
@@ -71,29 +85,18 @@ bool are_frames_worth_packing(const Map& map) {
     return map.protocol >= since::packed_frames && has_several_zones(map);
 }
 
-ByteView PacketPacker::pack(ByteView frames) {
-    packet_.clear_after_burst();
+ByteView PacketPacker::pack(ByteView frames) const {
+    thread_local Buffer packet;
+    packet.clear_after_burst();
     const char* copied_to = frames.data();
     for (ByteView rest = frames; rest.size() >= shortest_run_;) {
         const ByteView run = take_run(rest);
-        if (run.size() >= shortest_run_ && put_packed({copied_to, run.data()}, run))
+        if (run.size() >= shortest_run_ && put_packed({copied_to, run.data()}, run, packet))
             copied_to = run.data() + run.size();
     }
-    if (packet_.empty()) return frames;
-    packet_.append({copied_to, frames.data() + frames.size()});
-    return packet_.view();
-}
-
-bool PacketPacker::put_packed(ByteView before, ByteView run) {
-    run_.clear_after_burst();
-    compact::Writer& writer = compact::Writer::of_this_thread();
-    writer.begin(run);
-    cut_frames(writer, run, 0);
-    writer.finish(run_);
-    if (!compact::is_worth_packing(run_.size(), run.size())) return false;
-    packet_.append(before);
-    wire::put_frame<peer::Any>(packet_, peer::Packed{run_.view()});
-    return true;
+    if (packet.empty()) return frames;
+    packet.append({copied_to, frames.data() + frames.size()});
+    return packet.view();
 }
 
 std::string unpack_packet(ByteView packet) {

@@ -19,16 +19,11 @@ public:
     explicit PacketPacker(std::size_t shortest_run) : shortest_run_(shortest_run) {}
 
     // The same frames of peer::Any in the same order, with long runs of them within a peer::Packed. The result is
-    // never longer, and is valid until the next call.
-    ByteView pack(ByteView frames);
+    // never longer, and is valid until the next call on this thread. Any thread may call it.
+    [[nodiscard]] ByteView pack(ByteView frames) const;
 
 private:
-    // False, with nothing added, if that gains nothing.
-    bool put_packed(ByteView before, ByteView run);
-
     std::size_t shortest_run_;
-    Buffer run_;
-    Buffer packet_;
 };
 
 // The frames that went into a packet, for traces and tests.

@@ -148,6 +148,7 @@ void Primary::close_entry() {
         draft_due_ = lane_.now + std::max(lane_.tuning.wait_for_node, lane_.peers.beat() / 3);
         const bool is_running = service() != nullptr && replica_.run_draft(next_entry(draft_time_, events_.view()));
         is_running ? draft_.swap(events_) : seal();
+        if (is_running && protocol_ >= since::compact_entries) packer_.expect(draft_.view(), lane_.ports);
     }
     ship();
 }

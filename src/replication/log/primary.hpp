@@ -3,10 +3,10 @@
 #pragma once
 
 #include "base/rare.hpp"
-#include "protocol/compact/event_packer.hpp"
 #include "replication/channels/channels.hpp"
 #include "replication/log/admission.hpp"
 #include "replication/log/cut_wait.hpp"
+#include "replication/log/entry_packer.hpp"
 #include "replication/log/gate.hpp"
 #include "replication/log/large_emitters.hpp"
 #include "replication/log/letter_window.hpp"
@@ -183,9 +183,9 @@ private:
 
     LaneContext& lane_;
     Replica& replica_;
-    Buffer events_;  // Of the entry that is still open.
-    Buffer draft_;   // The events of the entry before it, if that is a draft.
-    compact::EventPacker packer_{lane_.tuning.least_compact_bytes};
+    Buffer events_;                                         // Of the entry that is still open.
+    Buffer draft_;                                          // The events of the entry before it, if that is a draft.
+    EntryPacker packer_{lane_.tuning.least_compact_bytes};  // It may be reading `draft_`.
     WallTime draft_time_;
     Instant draft_due_;
     std::uint64_t event_count_ = 0;
