@@ -278,7 +278,7 @@ private:
     void on_frame(const from_client::Describe& describe) { schemas_.take(describe); }
 
     void on_frame(const from_client::Input& input) {
-        services_.calls().expect_input(input.to);
+        services_.calls().expect_input(input.to, producer_.value_or(ProducerId{}));
         if (!producer_) throw Refusal("an input needs a producer, and Hello named none");
         if (input.seq == 0) throw Refusal("a producer numbers its inputs from 1");
         take_input(input, {});

@@ -72,7 +72,7 @@ bool Calls::admits(const Queue& queue, Caller& caller, std::uint64_t series, std
 bool Calls::send_input(const request::Input& input, std::shared_ptr<Caller> caller, std::uint64_t tag,
                        InputNotes notes) {
     const ShardId shard = shard_of(input.process);
-    const std::uint64_t series = hash64(input.process, static_cast<std::uint64_t>(input.producer)) | 1U;
+    const std::uint64_t series = series_of(input.process, input.producer);
     if (shards_[shard].line) shards_[shard].line->count_input(*caller);
     if (caller->setbacks_ && caller->setbacks_->reuses.contains(series)) {
         Caller::Setbacks::Reuse& reuse = caller->setbacks_->reuses.at(series);
@@ -167,23 +167,22 @@ void Calls::leave_queue(Call& call) {
 }
 
 void Calls::join_series(Slot slot) {
-    const auto [newest, is_first] = newest_in_series_.try_emplace(slots_[slot].series, slot);
-    if (is_first) return;
-    slots_[slot].in_series.earlier = newest->second;
-    slots_[newest->second].in_series.later = slot;
-    newest->second = slot;
+    const Slot earlier =
+        newest_in_series_.add(slots_[slot].series, slot, [this](Slot each) { return slots_[each].series; });
+    if (earlier == no_slot) return;
+    slots_[slot].in_series.earlier = earlier;
+    slots_[earlier].in_series.later = slot;
 }
 
-void Calls::leave_series(const Call& call) {
+void Calls::leave_series(Slot slot) {
+    const Call& call = slots_[slot];
     --call.caller->open_inputs_;
     const auto [earlier, later] = call.in_series;
     if (earlier != no_slot) slots_[earlier].in_series.later = later;
     if (later != no_slot) {
         slots_[later].in_series.earlier = earlier;
-    } else if (earlier != no_slot) {
-        newest_in_series_[call.series] = earlier;
     } else {
-        newest_in_series_.erase(call.series);
+        newest_in_series_.remove(call.series, slot, earlier);
     }
 }
 
@@ -194,7 +193,7 @@ std::shared_ptr<Caller> Calls::release(Slot slot) {
         if (now_ - call.made > longest_wait_.second - longest_wait_.first) longest_wait_ = {call.made, now_};
     }
     leave_queue(call);
-    if (call.is_input()) leave_series(call);
+    if (call.is_input()) leave_series(slot);
     bytes_ -= call.payload.size();
     if (call.payload.size() > Call::Payload::static_capacity) {
         std::destroy_at(&call.payload);  // Nothing else makes a small_vector give up its heap memory.

@@ -10,6 +10,7 @@
 #include "base/work.hpp"
 #include "cluster/map/map.hpp"
 #include "gateway/dispatch/call.hpp"
+#include "gateway/dispatch/series_index.hpp"
 #include "gateway/dispatch/token_rates.hpp"
 #include "gateway/dispatch/wait_histogram.hpp"
 #include "protocol/input_notes.hpp"
@@ -88,8 +89,13 @@ public:
     void tell(ShardId shard, const request::Any& request);
 
     // Hints that save waiting for memory: an input to the process, or an answer with the id, is about to come.
-    void expect_input(ByteView process) const { prefetch_lines<2>(&shards_[shard_of(process)]); }
+    void expect_input(ByteView process, ProducerId producer) const {
+        prefetch_lines<2>(&shards_[shard_of(process)]);
+        newest_in_series_.expect(series_of(process, producer));
+    }
     void expect_answer(RequestId id);
+    // A little after that, when the call itself has been fetched.
+    void expect_answer_next(RequestId id);
 
     // False if no call has that id.
     bool on_answer(RequestId id, const answer::Any& answer);
@@ -132,13 +138,16 @@ private:
     };
 
     // Beginning and ending (calls.cpp).
+    static std::uint64_t series_of(ByteView process, ProducerId producer) {
+        return hash64(process, static_cast<std::uint64_t>(producer)) | 1U;
+    }
     [[nodiscard]] bool has_room(const Queue& queue, const Caller& caller) const;
     [[nodiscard]] bool admits(const Queue& queue, Caller& caller, std::uint64_t series, std::uint64_t seq);
     Slot enqueue(ShardId shard, std::shared_ptr<Caller> caller, std::uint64_t tag);
     void join_queue(Slot slot);
     void leave_queue(Call& call);
     void join_series(Slot slot);
-    void leave_series(const Call& call);
+    void leave_series(Slot slot);
     std::shared_ptr<Caller> release(Slot slot);
 
     // Credit (calls_sending.cpp).
@@ -190,7 +199,7 @@ private:
     Instant now_;
     Instant next_trim_;
     CallTable<Call> slots_;
-    boost::unordered_flat_map<std::uint64_t, Slot> newest_in_series_;
+    SeriesIndex newest_in_series_;
     std::vector<Queue> shards_;
     std::vector<ShardId> waiting_shards_;
     std::vector<ShardId> credited_shards_;                           // Their lines may be able to move.

@@ -84,6 +84,7 @@ void Calls::tick() {
     if (now_ >= next_trim_) {
         next_trim_ = now_ + trim_interval;
         slots_.trim();
+        newest_in_series_.trim();
     }
     report_rates();
     ask_for_replies();

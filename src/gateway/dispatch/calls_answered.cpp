@@ -9,6 +9,14 @@ void Calls::expect_answer(RequestId id) {
     slots_.expect(id >> Attempts::bits);
 }
 
+void Calls::expect_answer_next(RequestId id) {
+    const Slot slot = slots_.find(id >> Attempts::bits);
+    if (slot == no_slot) return;
+    const Call& call = slots_[slot];
+    newest_in_series_.expect(call.series);
+    if (call.in_shard.later != no_slot) prefetch_lines<1>(&slots_[call.in_shard.later]);
+}
+
 bool Calls::on_answer(RequestId id, const answer::Any& answer) {
     const auto* uncompared = std::get_if<answer::Uncompared>(&answer);
     if (uncompared == nullptr) return take_answer(id, answer, nullptr);

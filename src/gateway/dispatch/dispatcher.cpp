@@ -1,5 +1,7 @@
 #include "gateway/dispatch/dispatcher.hpp"
 
+#include <span>
+
 #include "protocol/gateway_frames.hpp"
 
 namespace tandem {
@@ -7,13 +9,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::size_t fetched_ahead = 4;  // Answers, for each of the two steps.
+
 }  // namespace
 
 void Dispatcher::deliver(ByteView frames) {
+    answer_ids_.clear();
     wire::for_each_frame<to_gateway::Any>(
-        frames,
-        wire::Overloaded{[&](const to_gateway::Answer& frame) { calls_.expect_answer(frame.id); }, [](const auto&) {}});
+        frames, wire::Overloaded{[&](const to_gateway::Answer& frame) { answer_ids_.push_back(frame.id); },
+                                 [](const auto&) {}});
+    std::span<const RequestId> coming = answer_ids_;
+    for (const RequestId id : coming.first(std::min(coming.size(), 2 * fetched_ahead))) calls_.expect_answer(id);
     const auto on_answer = [&](const to_gateway::Answer& frame) {
+        if (coming.size() > 2 * fetched_ahead) calls_.expect_answer(coming[2 * fetched_ahead]);
+        if (coming.size() > fetched_ahead) calls_.expect_answer_next(coming[fetched_ahead]);
+        coming = coming.subspan(1);
         wire::for_each_frame<answer::Any>(frame.payload, [&]<class Kind>(const Kind& kind) {
             if constexpr (std::is_same_v<Kind, answer::Switched>) return on_switched_(kind);
             if constexpr (std::is_same_v<Kind, answer::CallsWait>) return service_callers_.on_calls_wait(kind);

@@ -47,6 +47,7 @@ private:
     void recover(ShardId shard);
 
     MapPtr map_;
+    std::vector<RequestId> answer_ids_;  // Of the frames that are being delivered.
     Calls calls_;
     Feeds feeds_;
     ClientHistory history_{calls_};
