@@ -130,6 +130,7 @@ void Copy::lead(Generation generation, Buffer& out) {
     generation_ = generation;
     if (stopped_) return;
     leading_ = true;
+    workspace_.scheduler.has_taken_over = true;
     Buffer outputs;
     state_.outbox.append_unconfirmed(outputs);
     state_.subscriptions.append_reminders(outputs);

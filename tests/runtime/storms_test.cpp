@@ -215,10 +215,10 @@ TEST_P(Storms, ASeventeenthBroadcastHoldsUpItsShardForUnderFiveSeconds) {
     EXPECT_LT((handler_clock() - before) / 2 / 1ms, 5000);  // Both copies move the clock.
 }
 
-using KnownBugStorms = Storms;
+using LargeStorms = Storms;
 
-// Each receiver's mail would have its own copy, so the receivers run at once until the rest fit in 256 MiB.
-TEST_P(KnownBugStorms, ABackupAmidALargeSlowBroadcastHoldsUpItsShardForUnderFiveSeconds) {
+// Each receiver's mail would have its own copy, so the backup waits until the rest fit in 256 MiB.
+TEST_P(LargeStorms, ABackupAmidALargeSlowBroadcastHoldsUpItsShardForUnderFiveSeconds) {
     give_each({});
     rig.run(c, {{broadcast, 0, "w/member"}, {toil, 10'000, std::string(64'000, 'x')}});
     const Instant before = handler_clock();
@@ -226,7 +226,26 @@ TEST_P(KnownBugStorms, ABackupAmidALargeSlowBroadcastHoldsUpItsShardForUnderFive
     EXPECT_LT((handler_clock() - before) / 2 / 1ms, 5000);
 }
 
-INSTANTIATE_TEST_SUITE_P(, KnownBugStorms, testing::Values(newest_protocol));
+TEST_P(LargeStorms, ASeventeenthWaitsForALargeSlowOneAndPressesItsSender) {
+    give_each({});
+    rig.run(c, {{broadcast, 0, "w/member"}, {toil, 10'000, std::string(64'000, 'x')}});
+    rig.pass(50ms, 10ms);
+    const Instant before = handler_clock();
+    for (int more = 0; more < 16; ++more) rig.run(c, {{broadcast, 0, "w/member"}});
+    EXPECT_LT((handler_clock() - before) / 2 / 1ms, 100);
+    EXPECT_TRUE(rig.summary(c).pressed);
+}
+
+TEST_P(LargeStorms, ABackupDoesNotWaitLongForALargeQuickOne) {
+    give_each({});
+    rig.run(c, {{broadcast, 0, "w/member"}, {add, 1, std::string(64'000, 'x')}});
+    rig.pass(30ms, 10ms);
+    rig.jump(5s);
+    EXPECT_TRUE(is<answer::Done>(rig.ask(0, request::OpenCut{.cut = CutId{1}})));
+    EXPECT_EQ(rig.state(members.back()).total, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LargeStorms, testing::Values(newest_protocol));
 INSTANTIATE_TEST_SUITE_P(, Storms, both_protocols);
 INSTANTIATE_TEST_SUITE_P(, SlowStorms, both_protocols);
 

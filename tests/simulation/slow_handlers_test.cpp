@@ -17,6 +17,7 @@ struct Processor {
     std::atomic<Duration> time{};
     std::uint64_t runs = 0;
     int slowness = 1;
+    bool is_toil_free = false;
 } processor;
 
 struct Toil {
@@ -34,14 +35,40 @@ TANDEM_FIELDS(TellAll, toil)
 struct Greet {};
 TANDEM_FIELDS(Greet)
 
+enum class Kind : std::uint8_t { inputs, messages, timers, broadcasts, exits, replies };
+
+// Has each of so many members get so many slow events of that kind.
+struct Storm {
+    std::uint8_t kind = 0;
+    std::int64_t members = 0;
+    std::int64_t each = 0;
+    Toil toil;
+    bool is_at_member = false;
+};
+TANDEM_FIELDS(Storm, kind, members, each, toil, is_at_member)
+
+struct Echo {
+    bool is_answer = false;
+};
+TANDEM_FIELDS(Echo, is_answer)
+
+struct Leave {};
+TANDEM_FIELDS(Leave)
+
+std::string member(std::int64_t nth) {
+    return "toiler/member" + std::to_string(nth);
+}
+
 struct Toiler {
     std::uint64_t done = 0;
+    Toil on_exit;
 
     void on(Context& /*ctx*/, const Toil& toil) {
         if (toil.throws) throw std::runtime_error("as asked");
         // As on a real processor, no two runs take quite the same time.
         const auto percent = static_cast<std::int64_t>(90 + mix(++processor.runs, 1) % 21);
-        processor.time = processor.time.load() + Duration(toil.microseconds * percent / 100);
+        if (!processor.is_toil_free)
+            processor.time = processor.time.load() + Duration(toil.microseconds * percent / 100);
         ++done;
     }
     void on(Context& ctx, const TellAll& tell) {
@@ -49,11 +76,34 @@ struct Toiler {
         ++done;
     }
     void on(Context& /*ctx*/, const Greet& /*greet*/) { ++done; }
+
+    void on(Context& ctx, const Storm& storm) {
+        const auto kind = static_cast<Kind>(storm.kind);
+        on_exit = storm.toil;
+        for (std::int64_t event = 0; event < storm.each; ++event) {
+            const std::string leaver = "toiler/leaver" + std::to_string(event);
+            if (storm.is_at_member) {
+                if (kind == Kind::timers) ctx.after(100ms, storm.toil);
+                if (kind == Kind::replies) ctx.ask("toiler/boss", Echo{}, 1h, storm.toil);
+                if (kind == Kind::exits) ctx.watch(leaver);
+                continue;
+            }
+            if (kind == Kind::broadcasts) ctx.broadcast("toiler/member", storm.toil);
+            if (kind == Kind::exits) ctx.send(leaver, Leave{});
+            for (std::int64_t nth = 0; kind == Kind::messages && nth < storm.members; ++nth)
+                ctx.send(member(nth), Toil{storm.toil.microseconds, storm.toil.number * nth});
+        }
+    }
+    static void on(Context& ctx, const Echo& /*echo*/) { ctx.reply(Echo{true}); }
+    void on(Context& ctx, const Echo& /*echo*/, const Toil& toil) { on(ctx, toil); }
+    static void on(Context& /*ctx*/, Timeout /*timeout*/, const Toil& /*toil*/) {}
+    static void on(Context& ctx, const Leave& /*leave*/) { ctx.exit(); }
+    void on(Context& ctx, const Exited& /*exited*/) { on(ctx, on_exit); }
 };
-TANDEM_FIELDS(Toiler, done)
+TANDEM_FIELDS(Toiler, done, on_exit)
 
 void define_toiler(Types& types) {
-    types.process<Toiler, Toil, TellAll, Greet>("toiler");
+    types.process<Toiler, Toil, TellAll, Greet, Storm, Echo, Leave, Exited>("toiler", ignoring<Late<Echo>>);
 }
 
 Options one_shard_of_toilers(int slowness) {
@@ -72,13 +122,14 @@ struct Toilers {
     // As Options::handler_slowness.
     explicit Toilers(int slowness) : cluster(one_shard_of_toilers(slowness)) {
         processor.runs = 0;
+        processor.is_toil_free = false;
         processor.slowness = slowness;
         EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
         cluster.run_for(2s);
     }
 
-    Client& add_client() {
-        clients.push_back(&cluster.add_client(fmt::format("client{}", clients.size())));
+    Client& add_client(BoxId box = 0) {
+        clients.push_back(&cluster.add_client(fmt::format("client{}", clients.size()), box));
         clients.back()->stay();
         return *clients.back();
     }
@@ -91,7 +142,7 @@ struct Toilers {
         constexpr int per_client = 50;
         for (int nth = 0; nth < count; ++nth) {
             Client& client = nth % per_client == 0 ? add_client() : *clients.back();
-            client.send(fmt::format("toiler/member{}", nth), encode_message(message_for(nth)));
+            client.send(member(nth), encode_message(message_for(nth)));
         }
     }
 
@@ -102,11 +153,38 @@ struct Toilers {
         });
     }
 
-    // In seconds, of a process that is sent this message again and again for half a minute.
-    double longest_wait_of_bystander(const auto& message) {
-        Client& client = add_client();
+    void begin_storm(Storm storm) {
+        const auto kind = static_cast<Kind>(storm.kind);
+        const auto members = static_cast<int>(storm.members);
+        for (std::int64_t event = 0; kind == Kind::inputs && event < storm.each; ++event) {
+            for (int nth = 0; nth < members; ++nth) {
+                clients.at(nth % clients.size())
+                    ->send(member(nth), encode_message(Toil{storm.toil.microseconds, storm.toil.number * nth}));
+            }
+        }
+        if (kind == Kind::inputs) return;
+        const std::string to_boss = encode_message(storm);
+        storm.is_at_member = true;
+        for (int nth = 0; nth < members; ++nth)
+            clients.at(nth % clients.size())->send(member(nth), encode_message(storm));
+        if (kind == Kind::exits) cluster.run_for(500ms);  // Until they all watch.
+        clients.front()->send("toiler/boss", to_boss);
+    }
+
+    std::uint64_t events_done_by(const std::string& process) {
+        std::optional<Toiler> toiler;
+        clients.back()->call(0, request::Read{process}, [&](const answer::Any& answer) {
+            EXPECT_TRUE(decode_value(std::get<answer::State>(answer).state, toiler.emplace()));
+        });
+        EXPECT_TRUE(cluster.run_until([&] { return toiler.has_value(); }));
+        return toiler.value_or(Toiler{}).done;
+    }
+
+    // In seconds, of a process that is sent this message again and again.
+    double longest_wait_of_bystander(const auto& message, Duration length = 30s, BoxId box = 0) {
+        Client& client = add_client(box);
         Duration longest{};
-        for (const Instant end = cluster.world().now() + 30s; cluster.world().now() < end; cluster.run_for(50ms)) {
+        for (const Instant end = cluster.world().now() + length; cluster.world().now() < end; cluster.run_for(50ms)) {
             const Instant sent = cluster.world().now();
             client.send("toiler/bystander", encode_message(message));
             EXPECT_TRUE(cluster.run_until([&] { return client.unanswered() == 0; }));
@@ -153,6 +231,48 @@ TEST(SlowHandlers, OfBroadcastsHoldUpNoOtherProcessWhenABackupBeginsOnFewCores) 
     toilers.begin_backup();
     EXPECT_LT(toilers.longest_wait_of_bystander(Greet{}), 5);
 }
+
+using DrawnSlowHandlers = testing::TestWithParam<int>;
+
+TEST_P(DrawnSlowHandlers, CostOnlyThemselvesAndNothingOnceTheyAreQuick) {
+    Random random(mix(GetParam(), static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed))));
+    const auto kind = static_cast<Kind>(GetParam() % 6);
+    const auto members = random.one_of<std::int64_t>({1, 3, 40, 250});
+    const auto cost = random.one_of<Duration>({2ms, 10ms, 50ms, 400ms});
+    const bool has_take_over = random.chance(0.5);
+    const std::int64_t each = std::clamp<std::int64_t>(8s / (members * cost), 1, 500);
+    SCOPED_TRACE(fmt::format("kind {}: {} members with {} events of {} us, take-over {}", static_cast<int>(kind),
+                             members, each, cost.count(), has_take_over));
+
+    Toilers toilers(/*slowness=*/1);
+    Cluster& cluster = toilers.cluster;
+    const BoxId primary = cluster.primary_of("toiler/boss").value();
+    const BoxId survivor = (primary + 1) % cluster.box_count();
+    for (int client = 0; client < 5; ++client) toilers.add_client(survivor);
+    for (int nth = 0; nth < members; ++nth) toilers.clients.at(nth % 5)->send(member(nth), encode_message(Greet{}));
+    toilers.await_answers();
+
+    toilers.begin_storm({static_cast<std::uint8_t>(kind), members, each, {cost.count(), random.chance(0.5) ? 1 : 0}});
+    const Duration death(random.bits() % 3'000'000);
+    if (has_take_over) cluster.world().after(death, [&] { cluster.power_off(primary); });
+    const Duration allowed = 2 * cost * 11 / 10 + 250ms;
+    // Only running them shows the first two to be slow. Until the backups have replayed those, a take-over waits too.
+    const bool repeats_onset = has_take_over && death < 2 * allowed;
+    EXPECT_LE(toilers.longest_wait_of_bystander(Greet{}, 4s, survivor), seconds((repeats_onset ? 2 : 1) * allowed));
+
+    processor.is_toil_free = true;
+    cluster.run_for(1s);
+    for (const Client* const client : toilers.clients) EXPECT_EQ(client->unanswered(), 0);
+    for (const std::int64_t nth : {std::int64_t{0}, members / 2, members - 1})
+        EXPECT_EQ(toilers.events_done_by(member(nth)), 1 + each);
+    for (int input = 0; input < 50; ++input)
+        toilers.clients.front()->send(member(0), encode_message(Toil{cost.count()}));
+    cluster.run_for(100ms);
+    EXPECT_EQ(toilers.clients.front()->unanswered(), 0);
+    EXPECT_THAT(cluster.problems(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, DrawnSlowHandlers, testing::Range(0, 24));
 
 }  // namespace
 }  // namespace tandem::sim::toiling

@@ -407,7 +407,9 @@ void Replicator::sweep() {
             quiet && (follower.knows_committed < log.committed() || follower.may_replay < replayable_by(follower));
         const bool in_doubt = replica_.fault() || one_differs || replica_.is_node_silent() ||
                               replica_.lag() > tuning.lag_that_unseats / 2;
-        const bool wanted = !is_missed && (owes || has_news || in_doubt);
+        // A probe has a backup replay at once. A take-over would wait for the slow work that it had put off.
+        const bool has_slow_work = lane_.now < goes_by_clock_until_ && !follower.only_logs();
+        const bool wanted = !is_missed && (owes || has_news || in_doubt || has_slow_work);
         if (lane_.now - follower.probed_at >= (wanted ? tuning.probe_after : tuning.idle_probe_after)) probe(follower);
     }
     every_backup_is_behind_ = behind > 0 && ready == 0;

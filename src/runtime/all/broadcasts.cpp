@@ -19,6 +19,7 @@ using protocol_10::TickPart;
 constexpr Duration spread = 500ms;
 constexpr Duration step_interval = 10ms;
 constexpr std::size_t most_pending = 16;  // One more, and the oldest is finished at once.
+constexpr std::size_t most_pending_if_slow = 256;
 
 Receivers receivers_of(ProcessTable& processes, const letter::Broadcast& broadcast) {
     std::vector<Receivers::Receiver> receivers;
@@ -120,11 +121,38 @@ bool can_keep_rest_as_mail(const Pending& broadcast) {
 // Ticks serve the receivers in turn, so a few of those that have had no time for it can press the sender for all.
 constexpr std::size_t pressing_receivers = 16;
 
-void press_if_kept(Turn& turn, std::string_view receiver) {
+// Null unless it has a broadcast in its mail. It then presses the senders of further ones.
+Process* press_if_kept(Turn& turn, std::string_view receiver) {
     Process* const process = turn.shard.processes.find(receiver);
-    if (process == nullptr || !has_broadcast_to_handle(*process)) return;
+    if (process == nullptr || !has_broadcast_to_handle(*process)) return nullptr;
     process->ties->presses_broadcasters = true;
     reconsider(turn, *process);
+    return process;
+}
+
+// Through those that have last been given the oldest.
+void press_latest_sender(Turn& turn, const Pending& oldest) {
+    const Event latest{Cause::broadcast, turn.shard.broadcasts->pending.back().from};
+    if (oldest.is_small()) return;
+    for (std::size_t place = oldest.passed - std::min(oldest.passed, pressing_receivers); place < oldest.passed;
+         ++place) {
+        if (Process* const process = press_if_kept(turn, oldest.receivers.name_at(place)))
+            press_feeder(turn, *process, latest);
+    }
+}
+
+bool may_finish_all_but(Turn& turn, std::size_t latest) {
+    constexpr std::size_t enough_to_tell = 64;
+    if (turn.has_old_rules || !turn.shard.broadcasts) return true;
+    const std::deque<Pending>& pending = turn.shard.broadcasts->pending;
+    for (std::size_t nth = 0; nth + latest < pending.size(); ++nth) {
+        const Pending& each = pending[nth];
+        const std::size_t left = each.receivers.size() - each.passed;
+        if (must_broadcast_wait(turn, each.prefix, {Cause::broadcast, each.from, each.message}, left,
+                                each.passed >= enough_to_tell || left == 0))
+            return false;
+    }
+    return true;
 }
 
 // For protocol 10.
@@ -150,10 +178,7 @@ void finish_all_but(Turn& turn, std::size_t latest) {
         has_time &= hand_out(turn, *oldest, oldest->receivers.size(), ends_before);
         const bool presses = latest != 0;  // A backup is no sign of a flood.
         keep_rest_as_mail(turn, *oldest, presses);
-        if (const std::size_t count = oldest->receivers.size(); presses && !turn.has_old_rules && !oldest->is_small()) {
-            for (std::size_t place = count - pressing_receivers; place < count; ++place)
-                press_if_kept(turn, oldest->receivers.name_at(place));
-        }
+        if (presses && !turn.has_old_rules) press_latest_sender(turn, *oldest);
         forget_broadcast(turn.shard, oldest);
     }
 }
@@ -184,7 +209,14 @@ void on_broadcast(Turn& turn, const letter::Broadcast& broadcast) {
         .pending.push_back({std::string(broadcast.from), std::string(broadcast.prefix), std::string(broadcast.message),
                             broadcast.sent, shard.now, salt, std::move(receivers)});
     if (turn.has_old_rules && protocol_10::has_untried_broadcast(shard)) shard.early_broadcasts.allowed = 0;
-    finish_all_but(turn, Cuts::awaits_backup_cut(shard) ? 0 : most_pending);
+    if (Cuts::awaits_backup_cut(shard)) return finish_all_but(turn, 0);
+    const bool may_finish =
+        shard.broadcasts->pending.size() > most_pending_if_slow || may_finish_all_but(turn, most_pending);
+    may_finish ? finish_all_but(turn, most_pending) : press_latest_sender(turn, shard.broadcasts->pending.front());
+}
+
+bool may_finish_broadcasts(Turn& turn) {
+    return may_finish_all_but(turn, 0);
 }
 
 void finish_broadcasts(Turn& turn) {

@@ -48,6 +48,8 @@ struct Broadcasts {
 // If `author` then has ties, the caller must `reconsider` it.
 void send_broadcast(Turn& turn, Process& author, ByteView prefix, ByteView message);
 void on_broadcast(Turn& turn, const letter::Broadcast& broadcast);
+// False if one is slow, and too large for its receivers to keep it as mail. Call it once, in a logged run.
+[[nodiscard]] bool may_finish_broadcasts(Turn& turn);
 // Those receivers for which there is no time keep them as mail.
 void finish_broadcasts(Turn& turn);
 // Whether one should rather be waited for than finished at once. That is never so for long.

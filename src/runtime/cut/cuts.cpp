@@ -147,6 +147,7 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::OpenCut& open) {
         return turn.answer(client,
                            answer::Full{is_backup ? "too many backups are under way" : "too many scans are under way"});
     }
+    if (is_backup && !may_finish_broadcasts(turn)) return turn.answer(client, answer::Unfinished{});
     cuts.push_back({{open.cut, is_backup, Phase::open, shard.now + cut_lease},
                     std::make_unique<Image>(shard, turn.workspace.records, open.contents)});
     if (is_backup) finish_broadcasts(turn);

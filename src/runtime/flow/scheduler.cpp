@@ -28,28 +28,42 @@ bool is_entry_full(const Turn& turn) {
     return turn.workspace.transcriber.bytes_so_far() > limits::transcript_bytes;
 }
 
-// While the node is watchful, every event is asked about and counted. Otherwise it pays nothing.
+bool is_short_of_time(const Scheduler& scheduler, Duration debt) {
+    return scheduler.debt > debt || scheduler.now < scheduler.yields_until;
+}
+
+// While the node is watchful, every event is asked about and counted. Otherwise it pays nothing. A copy that follows
+// counts only where events wait, so that it knows the slow ones if it takes over.
 void choose_watchfulness(Turn& turn) {
-    turn.is_watchful =
-        turn.workspace.scheduler.debt > debt_to_watch || turn.round.phase != Round::Phase::none || is_entry_full(turn);
+    const Transcriber& transcriber = turn.workspace.transcriber;
+    turn.is_watchful = transcriber.is_writing() ? is_short_of_time(turn.workspace.scheduler, debt_to_watch) ||
+                                                      turn.round.phase != Round::Phase::none || is_entry_full(turn)
+                                                : transcriber.has_waits();
     if (turn.is_watchful) turn.workspace.handler_time.ask_for_sample();
 }
 
 bool should_wait(const Turn& turn, std::string_view name, const Event& event) {
     const Round& round = turn.round;
     const Scheduler& scheduler = turn.workspace.scheduler;
-    if (is_entry_full(turn)) return true;
-    if (round.phase == Round::Phase::serving) {
-        if (round.is_out_of_time()) return true;
-        if (round.used_in_turn * round.members < round_time) return false;
-    } else if (round.phase == Round::Phase::none && scheduler.debt <= debt_to_act) {
-        return false;
-    }
-    return scheduler.accounts.is_slow(Payers::of(name, event));
+    if (is_entry_full(turn) || (round.phase == Round::Phase::serving && round.is_out_of_time())) return true;
+    // A Tick that has a round keeps its time for that.
+    const bool has_time =
+        round.phase == Round::Phase::serving
+            ? round.used_in_turn * round.members < round_time && scheduler.now >= scheduler.yields_until
+            : round.phase == Round::Phase::none && !is_short_of_time(scheduler, debt_to_act);
+    return !has_time && scheduler.accounts.is_slow(Payers::of(name, event));
 }
 
-bool has_room_for_mailbox(const ShardState& shard, const Event& event) {
-    return shard.awaiting_tick.size() * (sizeof(Ties) + event.message.size()) <= most_bytes_of_mailboxes;
+void advance(Scheduler& scheduler, WallTime time) {
+    if (time <= scheduler.now) return;
+    const Duration free = time - std::clamp(scheduler.taken_until, scheduler.now, time);
+    scheduler.debt = std::max(scheduler.debt - free * 3 / 4, Duration{});
+    scheduler.accounts.age(time - scheduler.now);
+    scheduler.now = time;
+}
+
+bool has_room_for_mailbox(const ShardState& shard, const Event& event, std::size_t more = 1) {
+    return (shard.awaiting_tick.size() + more) * (sizeof(Ties) + event.message.size()) <= most_bytes_of_mailboxes;
 }
 
 // For the event at the transcriber's present place.
@@ -71,19 +85,16 @@ bool Round::is_out_of_time() const {
 
 void begin_scheduling(Turn& turn, WallTime entry_time) {
     constexpr Duration most_skew_of_shards = 10s;
-    const Transcriber& transcriber = turn.workspace.transcriber;
     turn.workspace.handler_time.take_sample();
     if (turn.has_old_rules) return protocol_10::begin_entry(turn);
-    turn.is_watchful = transcriber.has_waits();
-    if (!transcriber.is_writing()) return;
     Scheduler& scheduler = turn.workspace.scheduler;
-    if (entry_time > scheduler.now) {
-        const Duration free = entry_time - std::clamp(scheduler.taken_until, scheduler.now, entry_time);
-        scheduler.debt = std::max(scheduler.debt - free * 3 / 4, Duration{});
-        scheduler.accounts.age(entry_time - scheduler.now);
+    advance(scheduler, entry_time);
+    if (turn.outputs != nullptr) {
+        if (entry_time < scheduler.now - most_skew_of_shards)
+            scheduler.now = scheduler.taken_until = scheduler.yields_until = entry_time;
+        if (std::exchange(scheduler.has_taken_over, false) && scheduler.accounts.has_long_events())
+            scheduler.yields_until = scheduler.now + round_time;
     }
-    if (entry_time < scheduler.now - most_skew_of_shards) scheduler.now = scheduler.taken_until = entry_time;
-    scheduler.now = std::max(scheduler.now, entry_time);
     // An entry that has failed should come to that event again, or its Park would miss it.
     const auto is_here = [&](const event::Park& park) { return park.step.index == turn.shard.position.index; };
     if (std::ranges::any_of(turn.parks, is_here)) scheduler.debt = {};
@@ -115,6 +126,10 @@ void end_round(Turn& turn) {
         round.rest = (took + std::min(scheduler.debt, took)) * 4 / 3;
         scheduler.taken_until = scheduler.now + 3 * took;
     }
+    if (scheduler.now < scheduler.yields_until) {
+        turn.round.rest = std::max(turn.round.rest, round_time);
+        scheduler.yields_until = std::min(scheduler.yields_until, turn.shard.now + round_time);
+    }
     scheduler.debt = {};
     choose_watchfulness(turn);
 }
@@ -130,6 +145,17 @@ bool must_keep(Turn& turn, Process& process, const Event& event) {
 bool must_wait(Turn& turn, const Process& process, const Event& event) {
     turn.workspace.transcriber.take_place();
     return waits(turn, process, event);
+}
+
+bool must_broadcast_wait(Turn& turn, std::string_view prefix, const Event& event, std::size_t receivers,
+                         bool is_tried) {
+    Transcriber& transcriber = turn.workspace.transcriber;
+    transcriber.take_place();
+    if (!transcriber.is_writing()) return transcriber.find_wait() != nullptr;
+    if (has_room_for_mailbox(turn.shard, event, receivers)) return false;
+    if (is_tried && !turn.workspace.scheduler.accounts.is_slow(Payers::of(prefix, event))) return false;
+    transcriber.note_wait(/*is_turned_away=*/false);
+    return true;
 }
 
 InputFate schedule_input(Turn& turn, std::string_view name, const Process* process, const Event& input) {
@@ -152,13 +178,16 @@ InputFate schedule_input(Turn& turn, std::string_view name, const Process* proce
 
 void charge_time(Turn& turn, Process& process, const Event& event, bool has_run) {
     const Duration sample = turn.workspace.handler_time.take_sample();
-    if (!turn.workspace.transcriber.is_writing()) return;
-    if (turn.has_old_rules) return protocol_10::charge_time(turn, process, event.cause, sample);
+    const bool decides = turn.workspace.transcriber.is_writing();
+    if (turn.has_old_rules) {
+        if (decides) protocol_10::charge_time(turn, process, event.cause, sample);
+        return;
+    }
     Scheduler& scheduler = turn.workspace.scheduler;
     if (turn.round.phase == Round::Phase::serving) {
         turn.round.used += sample;
         turn.round.used_in_turn += sample;
-    } else {
+    } else if (decides) {
         scheduler.debt = std::min(scheduler.debt + sample, most_debt);
     }
     choose_watchfulness(turn);

@@ -3,7 +3,7 @@
 // An event runs where it is logged, unless its process has mail or the event is told to *wait*, and then it joins that
 // mail. Ticks serve the mail in a *round*, in which each process that the agenda names has a turn. A turn ends when its
 // next event is told to wait. The copy that writes the entry's transcript decides who waits, and logs a line::Waits for
-// each. Every other copy obeys those lines and reads no clock. So the lines are part of the protocol, and the reasons
+// each. Every other copy obeys those lines and decides nothing. So the lines are part of the protocol, and the reasons
 // for them are not.
 #pragma once
 
@@ -22,6 +22,9 @@ struct Scheduler {
     Duration debt{};
     WallTime now;
     WallTime taken_until;  // By rounds. That time pays no debt.
+    // Clients have waited for a take-over, so for a moment after one, every slow event waits for them.
+    bool has_taken_over = false;
+    WallTime yields_until;
 };
 
 // Of the running entry. Only the copy that decides has a use for it.
@@ -49,6 +52,11 @@ void end_round(Turn& turn);
 [[nodiscard]] bool must_keep(Turn& turn, Process& process, const Event& event);
 // For one that has not: the first piece of mail, a timer that is due, or an exit.
 [[nodiscard]] bool must_wait(Turn& turn, const Process& process, const Event& event);
+
+// For a broadcast that is to reach so many more receivers at once. It waits if their mailboxes
+// would not fit, unless it has been tried and found quick.
+[[nodiscard]] bool must_broadcast_wait(Turn& turn, std::string_view prefix, const Event& event, std::size_t receivers,
+                                       bool is_tried);
 
 // For a new input, at most once in its run. A process has at most one that waits so, and the rest stay with their
 // gateways. `process` is null if it has no record yet.

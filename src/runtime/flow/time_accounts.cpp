@@ -72,6 +72,12 @@ bool TimeAccounts::is_slow(const Payers& payers) const {
            is_slow_beyond_one_part(payers.message) || is_slow_beyond_one_part(payers.handler);
 }
 
+bool TimeAccounts::has_long_events() const {
+    return std::ranges::any_of(accounts_, [](const auto& each) {
+        return each.second.used >= std::max<std::int64_t>(each.second.events, 1) * beyond_chance;
+    });
+}
+
 Duration TimeAccounts::used(const Payers& payers) const {
     return find(payers.process).used + find(payers.message).used + find(payers.handler).used + find(payers.sender).used;
 }

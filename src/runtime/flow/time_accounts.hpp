@@ -1,5 +1,5 @@
-// Where a node's time has lately gone: to which processes, to which handlers, and on whose account. Only a copy that
-// writes transcripts keeps these. They halve every 0.4 s, so nothing is held against a process for long.
+// Where a node's time has lately gone: to which processes, to which handlers, and on whose account. The accounts halve
+// every 0.4 s, so nothing is held against a process for long. They affect execution only through a transcript.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -23,6 +23,8 @@ public:
     // `sample` is zero for most events, and then opens no account.
     void charge(const Payers& payers, Duration sample);
     void age(Duration passed);
+    // Whether single events have lately taken so long that a client would notice one.
+    [[nodiscard]] bool has_long_events() const;
 
     // Whether its process is slow, or its message in several processes, or its handler on several messages too.
     [[nodiscard]] bool is_slow(const Payers& payers) const;

@@ -12,7 +12,8 @@ public:
     // After each entry, with how long that took. It seldom does more than add that up. Backups keep count too, since an
     // overloaded primary hands over every few seconds, but only a primary gets advice.
     std::optional<SplitWish> advise(const ShardState& shard, Duration work, bool leads, const SplitOptions& options) {
-        work_ += work;
+        // While processes wait for their turns, the shard rests for a third as long as it works (flow/scheduler.hpp).
+        work_ += shard.awaiting_tick.empty() ? work : work * 4 / 3;
         const Edition edition = shard.splitting ? shard.splitting->layout.edition_of(shard.id) : 0;
         if (shard.now < due_ && edition == edition_) return std::nullopt;
         review(shard, edition, options);

@@ -52,7 +52,10 @@ std::uint32_t memory_of(const Process& process) {
 // Its waking is quick.
 bool is_small(const Process& process) {
     constexpr std::size_t small_state = 512;
-    return process.instance.last_saved_size() < small_state && contents_of(process) < 2 * small_state;
+    // A pool of clients leaves a producer for each. Those take an eighth as much at rest.
+    constexpr std::size_t pool_of_clients = 16 * limits::kib;
+    const std::size_t of_producers = std::min(process.producers.bytes(), pool_of_clients);
+    return process.instance.last_saved_size() < small_state && contents_of(process) - of_producers < 2 * small_state;
 }
 
 // Resting would save less than half of its memory, and it is likely to run again. One that has only been given its
