@@ -59,6 +59,26 @@ TEST_F(Asks, AClientGetsItsDeferredReplyThoughItsGatewayAndThenThePrimaryDie) {
     EXPECT_EQ(answer.value_or(Answer{}).twice, 42);
 }
 
+TEST_F(Asks, EachClientGetsItsOwnDeferredReplyAsSoonAsItIsMade) {
+    const ExpectRarePath rare_path("dispatch: a deferred reply is pushed");
+    Client& waiter = cluster.add_client("waiter", 1);
+    std::map<int, std::int64_t> answers;
+    for (const int desk : {1, 2, 3}) {
+        send(fmt::format("desk/{}", desk), Open{});
+        waiter.send(fmt::format("desk/{}", desk), encode_message(Question{desk, until_released}),
+                    [&, desk](const answer::Any& any) {
+                        answers[desk] = decode_message<Answer>(reply_in(any)).value_or(Answer{}).twice;
+                    });
+    }
+    cluster.run_for(3s);  // By now the gateway asks only twice a second.
+    for (const int desk : {2, 3, 1}) {
+        send(fmt::format("desk/{}", desk), Release{});
+        cluster.run_for(10ms);
+        EXPECT_EQ(answers[desk], 2 * desk);
+        EXPECT_EQ(waiter.unanswered(), 3 - answers.size());
+    }
+}
+
 TEST_F(Asks, OneThatTimesOutInAFailoverHearsItsReplyAsLate) {
     const ExpectRarePath rare_path("a reply is late");
     send("careful/a", Ask{"desk/1", {1, until_released}, 50});

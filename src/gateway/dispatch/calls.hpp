@@ -14,6 +14,7 @@
 #include "gateway/dispatch/token_rates.hpp"
 #include "gateway/dispatch/wait_histogram.hpp"
 #include "protocol/input_notes.hpp"
+#include "protocol/pushed_reply.hpp"
 
 namespace tandem {
 
@@ -188,6 +189,8 @@ private:
     ByteView with_place_in_batch(const Call& call, ByteView payload);
     // False unless the reply is deferred. The call has then ended.
     bool awaits_reply(Slot slot, ByteView reply, bool is_repeat);
+    // False if the answer is no reply that a shard has sent unasked.
+    bool takes_pushed_reply(const answer::Any& answer);
     void ask_for_replies();
     void pass_on_described_replies();
     bool follows_split(Slot slot);
@@ -202,8 +205,9 @@ private:
     SeriesIndex newest_in_series_;
     std::vector<Queue> shards_;
     std::vector<ShardId> waiting_shards_;
-    std::vector<ShardId> credited_shards_;                           // Their lines may be able to move.
-    std::multimap<Instant, std::shared_ptr<AwaitedReply>> awaited_;  // By when to ask again.
+    std::vector<ShardId> credited_shards_;                             // Their lines may be able to move.
+    std::multimap<Instant, std::shared_ptr<AwaitedReply>> awaited_;    // By when to ask again.
+    boost::unordered_flat_map<ReplyId, AwaitedReply*> awaited_by_id_;  // Of several for one reply, the latest.
     std::vector<UndescribedReply> undescribed_;
     std::function<bool(ByteView)> is_describable_;
     std::vector<std::size_t> bytes_on_link_;  // By box.

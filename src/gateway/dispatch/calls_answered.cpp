@@ -18,6 +18,7 @@ void Calls::expect_answer_next(RequestId id) {
 }
 
 bool Calls::on_answer(RequestId id, const answer::Any& answer) {
+    if (id == 0 && takes_pushed_reply(answer)) return true;
     const auto* uncompared = std::get_if<answer::Uncompared>(&answer);
     if (uncompared == nullptr) return take_answer(id, answer, nullptr);
     return take_answer(id, answer::Duplicate{uncompared->reply}, uncompared);

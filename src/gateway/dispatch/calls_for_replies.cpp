@@ -1,6 +1,8 @@
 // How a gateway waits for a reply that a handler has deferred. The input's own call ends, so that it holds up no other
-// and its shard does not look slow, and the gateway then asks for the reply at growing intervals. The shard keeps
-// nothing about the gateway, so failovers, splits and a client's change of box need no more than any request does.
+// and its shard does not look slow. The primary sends the reply when it is made (protocol/pushed_reply.hpp). The
+// gateway also asks for it at growing intervals, so failovers, splits and a client's change of box need no more than
+// any request does.
+#include "base/protocol_11.hpp"
 #include "base/rare.hpp"
 #include "gateway/dispatch/calls.hpp"
 #include "protocol/notice.hpp"
@@ -9,6 +11,7 @@ namespace tandem {
 namespace {
 
 constexpr Duration longest_interval = std::chrono::milliseconds(500);
+constexpr Duration least_interval_beside_pushes = std::chrono::milliseconds(200);
 constexpr int waited_per_interval = 4;
 
 }  // namespace
@@ -23,11 +26,21 @@ public:
           caller_(std::move(caller)),
           tag_(tag),
           is_repeat_(is_repeat),
-          since_(calls.now_) {}
+          since_(calls.now_),
+          id_(reply_id_of(process_, producer_, seq_)) {}
 
     void wait() {
-        const Duration interval = std::min((calls_.now_ - since_) / waited_per_interval, longest_interval);
-        calls_.awaited_.emplace(calls_.now_ + interval, shared_from_this());
+        const Duration least = calls_.speaks(since::pushed_replies) ? least_interval_beside_pushes : Duration{};
+        const Duration interval = std::clamp((calls_.now_ - since_) / waited_per_interval, least, longest_interval);
+        in_line_ = calls_.awaited_.emplace(calls_.now_ + interval, shared_from_this());
+        calls_.awaited_by_id_.insert_or_assign(id_, this);
+    }
+    // Only while it waits. The result keeps it alive.
+    std::shared_ptr<AwaitedReply> end_wait() {
+        if (const auto found = calls_.awaited_by_id_.find(id_);
+            found != calls_.awaited_by_id_.end() && found->second == this)
+            calls_.awaited_by_id_.erase(found);
+        return std::move(calls_.awaited_.extract(in_line_).mapped());
     }
     void ask() {
         if (caller_->has_left()) return on_failure(0, Failure::unknown);
@@ -57,6 +70,8 @@ private:
     std::uint64_t tag_;
     bool is_repeat_;
     Instant since_;
+    ReplyId id_;
+    decltype(awaited_)::iterator in_line_;
 };
 
 bool Calls::awaits_reply(Slot slot, ByteView reply, bool is_repeat) {
@@ -67,6 +82,17 @@ bool Calls::awaits_reply(Slot slot, ByteView reply, bool is_repeat) {
     const bool waits = awaited_.size() < limits_.awaited_replies && slots_[slot].caller->waits_for_reply(tag);
     const auto awaited = std::make_shared<AwaitedReply>(*this, *notice, release(slot), tag, is_repeat);
     waits ? awaited->wait() : awaited->tell(seal(Notice{Notice::Kind::deferred}));
+    return true;
+}
+
+// One that is dropped here is found by the next question, or by the one that is under way.
+bool Calls::takes_pushed_reply(const answer::Any& answer) {
+    const std::optional<Notice> notice = notice_in(reply_in(answer), Notice::Kind::replied);
+    if (!notice) return false;
+    const auto found = awaited_by_id_.find(ReplyId{notice->producer, notice->seq});
+    if (found == awaited_by_id_.end() || found->second->is_full() || !can_describe(notice->text)) return true;
+    TANDEM_RARE("dispatch: a deferred reply is pushed");
+    found->second->end_wait()->tell(notice->text);
     return true;
 }
 
@@ -87,7 +113,7 @@ void Calls::pass_on_described_replies() {
 }
 
 void Calls::ask_for_replies() {
-    while (!awaited_.empty() && awaited_.begin()->first <= now_) awaited_.extract(awaited_.begin()).mapped()->ask();
+    while (!awaited_.empty() && awaited_.begin()->first <= now_) awaited_.begin()->second->end_wait()->ask();
 }
 
 }  // namespace tandem

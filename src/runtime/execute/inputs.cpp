@@ -231,7 +231,7 @@ private:
     void acknowledge(auto acknowledgement) {
         if ((process_ != nullptr && process_->is_parked()) || shard_.hold || is_sealed(acknowledgement.reply))
             [[unlikely]] {
-            acknowledgement.reply = reply_to_tell(turn_, process_, acknowledgement.reply);
+            acknowledgement.reply = reply_to_tell(turn_, client_.gateway, process_, acknowledgement.reply);
         }
         const bool must_wait = acknowledgement.reply.size() >= limits::large_reply_bytes && turn_.outputs != nullptr &&
                                turn_.outputs->size() > limits::burst_bytes;

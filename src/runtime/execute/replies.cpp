@@ -3,6 +3,7 @@
 #include <tandem/asking.hpp>
 #include <tandem/encoding.hpp>
 
+#include "base/protocol_11.hpp"
 #include "runtime/consume/refusal_queues.hpp"
 #include "runtime/deploy/versions.hpp"
 #include "runtime/execute/run.hpp"
@@ -82,6 +83,16 @@ void keep_for_repeats(Turn& turn, Process& process, ProducerId producer, std::ui
     turn.shard.has_expiring = true;
 }
 
+// Amid a burst of large answers it waits until its gateway asks.
+void push_reply(Turn& turn, const Process& process, Claim claim, ByteView reply) {
+    if (turn.outputs == nullptr ||
+        (reply.size() >= limits::large_reply_bytes && turn.outputs->size() > limits::burst_bytes))
+        return;
+    const ReplyId id = reply_id_of(process.name(), claim.producer, claim.ticket);
+    if (const std::optional<Endpoint> gateway = turn.workspace.reply_routes.take(id))
+        turn.answer({*gateway, 0}, answer::Saved{seal(Notice{Kind::replied, reply, id.first, id.second})});
+}
+
 }  // namespace
 
 void keep_reply(Turn& turn, Process& process, const Event& input, ByteView reply) {
@@ -105,6 +116,7 @@ std::uint64_t make_ticket(std::uint64_t seq, std::uint64_t random) {
 void keep_deferred_reply(Turn& turn, Process& process, Claim claim, ByteView reply) {
     if (!owes(process, claim) || !is_awaited(turn.shard, process, claim)) return;
     if (process.ties) process.ties->claims.erase(claim);
+    push_reply(turn, process, claim, reply);
     const std::string replied = seal(Notice{Kind::replied, reply, {}, is_bare_number(claim.ticket) ? 0 : claim.ticket});
     const std::uint64_t seq = seq_of(&process, claim);
     if (seq == 0) return turn.shard.keys.set_reply(process.name(), claim.producer, replied);
@@ -115,7 +127,7 @@ void expire_claims(const ShardState& shard, Process& process) {
     std::erase_if(process.ties->claims, [&](Claim claim) { return !is_awaited(shard, process, claim); });
 }
 
-ByteView reply_to_tell(Turn& turn, const Process* process, ByteView kept) {
+ByteView reply_to_tell(Turn& turn, Endpoint gateway, const Process* process, ByteView kept) {
     const std::optional<Notice> notice = unseal<Notice>(kept);
     if (notice && notice->kind == Kind::replied) return notice->text;
     const bool is_deferred = notice && notice->kind == Kind::awaited;
@@ -132,15 +144,20 @@ ByteView reply_to_tell(Turn& turn, const Process* process, ByteView kept) {
     if (turn.shard.hold && process->is_working_off_inputs())
         return turn.workspace.notice =
                    seal(Notice{Kind::parked, "the cluster is held, and runs its inputs first when it is released"});
-    if (!is_deferred || turn.shard.now < notice->until) return kept;
-    return turn.workspace.notice = seal(Notice{Kind::deferred});
+    if (!is_deferred) return kept;
+    if (turn.shard.now >= notice->until) return turn.workspace.notice = seal(Notice{Kind::deferred});
+    if (turn.outputs != nullptr && turn.shard.protocol >= since::pushed_replies && !is_bare_number(notice->seq)) {
+        turn.workspace.reply_routes.add(reply_id_of(process->name(), notice->producer, notice->seq), gateway,
+                                        turn.shard.now);
+    }
+    return kept;
 }
 
 void serve_reply(Turn& turn, Subscriber client, const request::FindReply& find) {
     if (turn.outputs == nullptr) return;
     const Process* const process = turn.shard.processes.find_to_read(find.process);
-    const ByteView reply =
-        reply_to_tell(turn, process, kept_reply(turn.shard, find.process, process, {find.producer, find.seq}));
+    const ByteView reply = reply_to_tell(turn, client.gateway, process,
+                                         kept_reply(turn.shard, find.process, process, {find.producer, find.seq}));
     const bool must_wait = reply.size() >= limits::large_reply_bytes && turn.outputs->size() > limits::burst_bytes;
     must_wait ? turn.answer(client, answer::Withheld{}) : turn.answer(client, answer::Saved{reply});
 }

@@ -14,14 +14,15 @@ void note_dropped(Turn& turn, Process& process, const Event& mail);
 // A *ticket* stands for an input's number in an Asker, a Notice and a request::FindReply. It has random bits too, which
 // tell the input from a later one under the same number or key. One that 0.5.0 stored is the bare number.
 [[nodiscard]] std::uint64_t make_ticket(std::uint64_t seq, std::uint64_t random);
-// Does nothing unless this life of the process deferred that reply, and has given none since.
+// Does nothing unless this life of the process deferred that reply, and has given none since. A primary also
+// sends it to the gateway that waits for it.
 void keep_deferred_reply(Turn& turn, Process& process, Claim claim, ByteView reply);
 // For a sweep. The process must have ties.
 void expire_claims(const ShardState& shard, Process& process);
 
 // The reply or Notice for a client whose input has that reply kept, or none. `process` may be null. The result lasts
 // until the next call.
-[[gnu::cold]] ByteView reply_to_tell(Turn& turn, const Process* process, ByteView kept);
+[[gnu::cold]] ByteView reply_to_tell(Turn& turn, Endpoint gateway, const Process* process, ByteView kept);
 void serve_reply(Turn& turn, Subscriber client, const request::FindReply& find);
 
 // Whether a process of the type starts on this message, which may be of another version.

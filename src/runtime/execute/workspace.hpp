@@ -5,6 +5,7 @@
 
 #include "runtime/all/table_values.hpp"
 #include "runtime/execute/observer.hpp"
+#include "runtime/execute/reply_routes.hpp"
 #include "runtime/execute/transcriber.hpp"
 #include "runtime/execute/worklist.hpp"
 #include "runtime/flow/loops.hpp"
@@ -71,6 +72,7 @@ struct Workspace {
     HeldState held_state;
     ProducerListings producer_listings;
     Loops loops;
+    ReplyRoutes reply_routes;
     protocol_10::Timing old;
     std::map<ShardId, std::shared_ptr<Half>> bequeathed;  // By child, until that runs its event::Inherit.
 };
