@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration pause_between_attempts = std::chrono::milliseconds(50);  // On one box.
 constexpr Duration pause_between_standbys = std::chrono::milliseconds(500);
+constexpr int most_doublings = 7;
+constexpr Duration shortest_stay = std::chrono::seconds(2);  // After a move for room.
 constexpr Duration time_for_names = std::chrono::milliseconds(250);
 constexpr Duration look_interval_in_doubt = std::chrono::milliseconds(5);
 constexpr std::size_t most_attempts_at_once = 8;
@@ -52,10 +54,11 @@ Boxes::Change Boxes::tend(Instant now, bool is_awaited) {
         patience_.note_silence(current()->take_broken_silence() - idle_silence_, now);
         idle_silence_ = current()->silence() - silence;
     }
-    const Duration patience = patience_.at(now);
+    const Duration patience = patience_at(now);
     if (silence < Patience::ping_after(patience)) {
         is_searching_ = has_pinged_ = false;
         if (now >= next_look_) keep_one_standby(now, change);
+        leave_if_robbed(now, change);
         return change;
     }
     is_searching_ = current() == nullptr || silence >= patience + current()->round_trip();
@@ -63,6 +66,11 @@ Boxes::Change Boxes::tend(Instant now, bool is_awaited) {
     if (!std::exchange(has_pinged_, true)) ping_all();
     if (is_searching_) search(now, change);
     return change;
+}
+
+Duration Boxes::patience_at(Instant now) const {
+    const auto misses_it = [&](const Attempt& attempt) { return attempt.connection->misses(*current()); };
+    return current() != nullptr && std::ranges::any_of(attempts_, misses_it) ? silence_ : patience_.at(now);
 }
 
 // Endless if there is no connection.
@@ -91,19 +99,34 @@ void Boxes::hear_former(Instant now) {
     if (heard || !former_->failure().empty() || silence >= Patience::doubt_until(patience_.at(now))) former_.reset();
 }
 
+bool Boxes::is_poor_standby(const Attempt& attempt) const {
+    const Connection& standby = *attempt.connection;
+    return current()->is_robbed() ? !standby.has_room() : standby.shares_zone_with(*current());
+}
+
+// A poor standby is kept until a better one has answered.
 void Boxes::keep_one_standby(Instant now, Change& change) {
     next_look_ = now + client_heartbeat_interval;
     hear_attempts(now, change);
-    if (attempts_.size() > 1) {
-        const auto rank = [](const Attempt& attempt) {
-            return std::pair(!attempt.connection->is_welcomed(), attempt.connection->silence());
-        };
-        std::iter_swap(attempts_.begin(), std::ranges::min_element(attempts_, {}, rank));
-        attempts_.resize(1);
-    }
-    if (!attempts_.empty() || now < next_standby_) return;
-    next_standby_ = now + pause_between_standbys;
+    const auto rank = [&](const Attempt& attempt) {
+        return std::tuple(!attempt.connection->is_welcomed(), is_poor_standby(attempt), attempt.connection->silence());
+    };
+    if (!attempts_.empty()) std::iter_swap(attempts_.begin(), std::ranges::min_element(attempts_, {}, rank));
+    const bool is_poor = !attempts_.empty() && attempts_[0].connection->is_welcomed() && is_poor_standby(attempts_[0]);
+    if (!is_poor) poor_standbys_ = 0;
+    if (attempts_.size() > 1 && (!is_poor || now >= next_standby_)) attempts_.resize(1);
+    if ((!attempts_.empty() && !is_poor) || now < next_standby_) return;
+    next_standby_ = now + pause_between_standbys * (1 << poor_standbys_);
+    poor_standbys_ = is_poor ? std::min(poor_standbys_ + 1, most_doublings) : 0;
     start_attempt(now, change);
+}
+
+void Boxes::leave_if_robbed(Instant now, Change& change) {
+    if (!current()->is_robbed() || now < stays_until_ || attempts_.empty()) return;
+    const Connection& standby = *attempts_.front().connection;
+    if (!standby.has_room() || standby.silence() > 2 * idle_client_heartbeat_interval) return;
+    stays_until_ = now + shortest_stay;
+    move_to(attempts_.begin(), now, change);
 }
 
 void Boxes::ping_all() {
@@ -124,9 +147,14 @@ void Boxes::search(Instant now, Change& change) {
         for (std::size_t started = 0; started < more; ++started) start_attempt(now, change);
         return;
     }
+    move_to(answered, now, change);
+}
+
+void Boxes::move_to(std::vector<Attempt>::iterator attempt, Instant now, Change& change) {
     if (current() != nullptr) leave(now, change);
-    current_ = std::move(*answered);
-    attempts_.erase(answered);
+    current_ = std::move(*attempt);
+    attempts_.erase(attempt);
+    next_standby_ = std::min(next_standby_, now + pause_between_standbys);
     current()->show_mark(mark_);
     current()->take_broken_silence();  // It was idle.
     idle_silence_ = current()->silence();

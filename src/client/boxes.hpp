@@ -4,6 +4,9 @@
 // Moving means sending every open input again, which is the worst thing to do to a link that is already full. So when
 // the box in use goes quiet, it and the standby are pinged together, and it is left only if the standby alone answers.
 // If neither does, more boxes are tried and the connection is kept, since the fault may be the client's own link.
+//
+// The standby lies in another zone if it can, and says which boxes the cluster misses. The client has no further
+// patience with one of those. It also leaves a box whose cores others have taken, if the standby has room.
 #pragma once
 
 #include <deque>
@@ -56,6 +59,10 @@ private:
     void hear_attempts(Instant now, Change& change);
     void hear_former(Instant now);
     void keep_one_standby(Instant now, Change& change);
+    [[nodiscard]] bool is_poor_standby(const Attempt& attempt) const;
+    [[nodiscard]] Duration patience_at(Instant now) const;
+    void leave_if_robbed(Instant now, Change& change);
+    void move_to(std::vector<Attempt>::iterator attempt, Instant now, Change& change);
     void ping_all();
     void search(Instant now, Change& change);
     void start_attempt(Instant now, Change& change);
@@ -75,6 +82,8 @@ private:
     Duration former_idle_silence_{};
     Instant next_look_;  // At the standby.
     Instant next_standby_;
+    int poor_standbys_ = 0;    // In a row. Each doubles the pause before the next is tried.
+    Instant stays_until_;      // With a box that is robbed.
     bool has_pinged_ = false;  // In the current silence.
     std::vector<pollfd> descriptors_;
     bool is_searching_ = true;

@@ -10,6 +10,7 @@ Connection::Connection(const Target& target, const from_client::Hello& hello, Du
     : socket_(target), silence_limit_(std::max<Duration>(20 * usual, std::chrono::seconds(3))), listened_(now) {
     socket_.outgoing().append(client_preamble);
     outbox_.put(hello);
+    outbox_.put(from_client::Unsubscribe{client_knows::more | client_knows::outlook});
 }
 
 void Connection::send() {
@@ -53,6 +54,18 @@ bool Connection::listen(Instant now) {
 bool Connection::are_packets_arriving() {
     const std::optional<std::uint64_t> before = std::exchange(arrivals_, socket_.arrivals());
     return before && before != arrivals_;
+}
+
+void Connection::on(const to_client::Welcome& welcome) {
+    is_welcomed_ = true;
+    box_ = welcome.box;
+}
+
+void Connection::on(const to_client::Outlook& outlook) {
+    zone_ = outlook.zone;
+    is_robbed_ = outlook.is_robbed;
+    has_room_ = outlook.has_room;
+    missed_.assign(outlook.missed.begin(), outlook.missed.end());
 }
 
 void Connection::on(const to_client::Goodbye& goodbye) {

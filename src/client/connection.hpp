@@ -4,6 +4,7 @@
 
 #include <poll.h>
 
+#include <algorithm>
 #include <functional>
 #include <span>
 
@@ -72,12 +73,13 @@ public:
     void show_mark(std::uint64_t mark) { outbox_.put(from_client::History{mark}); }
     [[nodiscard]] std::uint64_t mark() const { return mark_; }
 
-    // Calls `handle` with each frame but Welcome, History, Mark and Goodbye, and returns whether any bytes had arrived.
-    // Each batch is shown to `foresee` first.
+    // Calls `handle` with each frame but Welcome, Outlook, History, Mark and Goodbye, and returns whether any bytes
+    // had arrived. Each batch is shown to `foresee` first.
     template <class Handler>
     bool receive(Instant now, Handler&& handle, const std::function<void(ByteView)>& foresee = nullptr) {
         const bool heard = listen(now);
-        const wire::Overloaded take{[this](const to_client::Welcome&) { is_welcomed_ = true; },
+        const wire::Overloaded take{[this](const to_client::Welcome& welcome) { on(welcome); },
+                                    [this](const to_client::Outlook& told) { on(told); },
                                     [this](const to_client::History& told) { history_ = told.history; },
                                     [this](const to_client::Mark& told) { mark_ = told.mark; },
                                     [this](const to_client::Goodbye& goodbye) { on(goodbye); },
@@ -92,6 +94,13 @@ public:
     // Empty while all is well.
     [[nodiscard]] const std::string& failure() const { return failure_.empty() ? socket_.failure() : failure_; }
     [[nodiscard]] bool is_welcomed() const { return is_welcomed_; }
+    // These are as its gateway last said. One of 0.6.1 says nothing, and they are then false.
+    [[nodiscard]] bool is_robbed() const { return is_robbed_; }
+    [[nodiscard]] bool has_room() const { return has_room_; }
+    [[nodiscard]] bool misses(const Connection& other) const { return std::ranges::count(missed_, other.box_) != 0; }
+    [[nodiscard]] bool shares_zone_with(const Connection& other) const {
+        return !zone_.empty() && zone_ == other.zone_;
+    }
     // The failure is one that every box would repeat.
     [[nodiscard]] bool is_turned_away() const { return is_turned_away_; }
     [[nodiscard]] Duration silence() const { return silence_; }
@@ -104,6 +113,8 @@ public:
     [[nodiscard]] pollfd interest() const;
 
 private:
+    void on(const to_client::Welcome& welcome);
+    void on(const to_client::Outlook& outlook);
     void on(const to_client::Goodbye& goodbye);
     bool listen(Instant now);
     bool are_packets_arriving();
@@ -120,6 +131,11 @@ private:
     Instant listened_;
     std::optional<std::uint64_t> history_;  // The gateway has this one or a later.
     std::uint64_t mark_ = 0;
+    std::string box_;
+    std::string zone_;
+    std::vector<std::string> missed_;
+    bool is_robbed_ = false;
+    bool has_room_ = false;
     bool is_welcomed_ = false;
     bool is_turned_away_ = false;
     std::string failure_;

@@ -38,7 +38,8 @@ struct LaneTime {
 // As one lane sees it, over the last few looks. A single stall or burst does not show in it.
 struct Room {
     static constexpr Duration long_delay = std::chrono::milliseconds(40);
-    static constexpr int ample = 50;  // More room than this makes no difference.
+    static constexpr int ample = 50;   // More ease than this makes no difference.
+    static constexpr int enough = 16;  // For being given work, which others may be giving too.
 
     Cores cores;
     LaneTime lane;

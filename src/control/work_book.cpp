@@ -7,6 +7,7 @@
 
 #include "cluster/health.hpp"
 #include "control/figures_json.hpp"
+#include "control/room_json.hpp"
 #include "replication/frames.hpp"
 
 namespace tandem {
@@ -81,6 +82,12 @@ work::OfLane sum_of(const std::vector<work::OfLane>& lanes) {
 void WorkBook::report(LaneId lane, const work::OfLane& work) {
     const std::lock_guard lock(mutex_);
     lanes_.at(lane) = work;
+}
+
+void WorkBook::report(LaneId lane, const Room& room, const Moves& moves) {
+    const std::lock_guard lock(mutex_);
+    rooms_.at(lane) = room;
+    moves_.at(lane) = moves;
 }
 
 void WorkBook::report_gateway(LaneId lane, const work::Waits& waits) {
@@ -172,6 +179,8 @@ boost::json::object WorkBook::json(Instant now) const {
             {"loads", counts_json(sum.counts.loads)},
             {"mends", sum.counts.mends},
             {"successions", counts_json(sum.counts.successions)},
+            {"room", room_json(rooms_)},
+            {"relieved_of", moves_json(moves_)},
             {"take_downs", std::move(take_downs)},
             {"waits", waits_json(now)}};
 }

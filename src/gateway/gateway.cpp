@@ -86,6 +86,15 @@ public:
         on_delivery_.notify_one();
     }
 
+    // News of room goes with each client's next batch. That a box is missed cannot wait for one.
+    void set_outlook(Outlook outlook) {
+        if (std::exchange(given_outlook_, outlook) == outlook) return;
+        post([this, outlook = std::move(outlook)] {
+            ++services_.outlook_changes;
+            if (std::exchange(services_.outlook, outlook).missed != outlook.missed) port_.on_cluster_change();
+        });
+    }
+
     void keep_beat(Instant rest_ends) {
         rest_ends_ = rest_ends;
         lane_keeps_beat_ = true;
@@ -295,6 +304,7 @@ private:
     asio::steady_timer ticker_{io_};
     std::optional<Instant> next_tick_;
     asio::thread_pool helper_{1};
+    Outlook given_outlook_;  // For the lane's thread.
     std::thread thread_;
 };
 
@@ -313,6 +323,10 @@ void Gateway::set_map(MapPtr map) {
 
 void Gateway::post(std::function<void()> work) {
     thread_->post(std::move(work));
+}
+
+void Gateway::set_outlook(Outlook outlook) {
+    thread_->set_outlook(std::move(outlook));
 }
 
 void Gateway::keep_beat(Instant rest_ends) {

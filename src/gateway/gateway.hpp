@@ -9,6 +9,7 @@
 
 #include "base/buffer.hpp"
 #include "cluster/map/map.hpp"
+#include "cluster/outlook.hpp"
 #include "io/config/box_config.hpp"
 
 namespace tandem {
@@ -30,6 +31,8 @@ public:
     // Whole frames of to_gateway::Any. Each call may wake the gateway, so make at most one a turn.
     void deliver(ByteView frames);
     void set_map(MapPtr map);
+    // It wakes the gateway only if that has changed.
+    void set_outlook(Outlook outlook);
     // From this call until `leave_beat`, the lane takes the requests once a beat, and is not woken for them. Until
     // `rest_ends` the gateway wakes only for what it is delivered, and its clients' bytes gather in their sockets.
     void keep_beat(Instant rest_ends);

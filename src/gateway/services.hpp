@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/protocol_11.hpp"
+#include "cluster/outlook.hpp"
 #include "control/control.hpp"
 #include "gateway/access.hpp"
 #include "gateway/catalog.hpp"
@@ -47,6 +48,8 @@ struct Services {
     std::size_t arriving_body_bytes = 0;
     std::size_t large_answer_bytes = 0;  // Of answers over limits::unsent_bytes that their clients have yet to read.
     std::size_t listings = 0;
+    Outlook outlook;
+    std::uint64_t outlook_changes = 0;
     bool is_tending_secrets = false;
     std::set<std::string> witnesses_of_loss;  // The tokens whose clients have been turned away for what they had seen.
 

@@ -387,6 +387,8 @@ void LaneThread::measure_room() {
     core_watch_.add_upkeep(upkeep - before.upkeep);
     lane_.on_cores(core_watch_.latest(), {percent(times.ran - before.times.ran),
                                           percent(times.waited_for_a_core - before.times.waited_for_a_core)});
+    gateway_.set_outlook(lane_.outlook());
+    control_.work().report(id_, lane_.room(), lane_.moves());
 }
 
 void LaneThread::report() {
@@ -401,6 +403,8 @@ void LaneThread::report() {
         load_meter_.look(lane_.look_at_led_shards(), store_.unsynced_age(now_), now_);
         report_work();
         measure_room();
+    } else if (lane_.is_in_a_hurry()) {
+        gateway_.set_outlook(lane_.outlook());
     }
     // `tandem erase` must not go by figures that call an erasure finished when it no longer is.
     if (now_ < figures_at_ && store_.purged() >= purged_in_figures_) return;

@@ -72,6 +72,14 @@ inline NextBatch next_batch(ByteView input, std::size_t max_bytes) {
 // Chosen by the client and only echoed by the gateway. Those of open subscriptions must differ from each other.
 using CallId = std::uint64_t;
 
+// What a client can read beyond the frames of 0.6.1. A box of that release would take a new frame for damage, so the
+// client says so with an Unsubscribe whose id is `more` plus these bits. No call has such an id.
+namespace client_knows {
+constexpr CallId more = CallId{0x7a} << 56U;
+constexpr CallId bits = (CallId{1} << 56U) - 1;
+constexpr CallId outlook = 1;
+}  // namespace client_knows
+
 namespace from_client {
 
 struct Hello {
@@ -310,8 +318,16 @@ struct Credit {
     std::optional<std::uint32_t> inputs;
 };
 
+// Only for a client that knows it. It comes at once, and again when it has changed.
+struct Outlook {
+    ByteView zone;                 // Empty if the box names none.
+    bool is_robbed = false;        // Others take so many of its cores that the client would do better elsewhere.
+    bool has_room = false;         // For clients that leave such a box.
+    std::vector<ByteView> missed;  // The names of boxes that are down, or that it does not hear.
+};
+
 using Any = std::variant<Welcome, Heartbeat, Goodbye, Describe, Saved, Gap, Failed, Subscribed, Record, Missed, State,
-                         Reset, History, NewEra, Done, Consuming, Consumed, Mark, Uncompared, Expired, Credit>;
+                         Reset, History, NewEra, Done, Consuming, Consumed, Mark, Uncompared, Expired, Credit, Outlook>;
 
 }  // namespace to_client
 }  // namespace tandem

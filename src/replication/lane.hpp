@@ -8,6 +8,7 @@
 
 #include "base/clock_reading.hpp"
 #include "cluster/load.hpp"
+#include "cluster/outlook.hpp"
 #include "replication/beat_vote.hpp"
 #include "replication/channels/packet_packer.hpp"
 #include "replication/context.hpp"
@@ -88,6 +89,7 @@ public:
     }
     [[nodiscard]] bool is_loading() const;
     [[nodiscard]] const Room& room() const { return lane_.rooms.own(); }
+    [[nodiscard]] Outlook outlook() const;
     [[nodiscard]] const Moves& moves() const { return lane_.relief.moves(); }
     // The lanes with which this one shares a shard.
     [[nodiscard]] const std::vector<Endpoint>& partners() const { return lane_.peers.partners(); }

@@ -1,4 +1,5 @@
 // What a lane tells its shell and the control plane of itself.
+#include "base/box_ids.hpp"
 #include "replication/lane.hpp"
 #include "replication/membership.hpp"
 
@@ -31,6 +32,22 @@ std::optional<LaneReport> Lane::take_report() {
         std::erase_if(report.stalls, [&](const Stall& stall) { return stall.box == lane_.self.box; });
     }
     return report;
+}
+
+// A box that is late by its own work keeps its clients, who may be that work and would only take it along. One that is
+// not late serves them as well as any, and they would only crowd the others.
+Outlook Lane::outlook() const {
+    const Room& room = lane_.rooms.own();
+    Outlook outlook{.is_robbed = room.loses_cores() && room.is_late(),
+                    .has_room = !room.is_short() && room.ease() >= Room::enough};
+    if (!lane_.map) return outlook;
+    const std::vector<Box>& boxes = lane_.map->boxes;
+    for (const BoxId box : box_ids(boxes.size())) {
+        const bool is_silent =
+            box != lane_.self.box && lane_.peers.has_lost_touch_with(box, boxes[box].zone, lane_.now);
+        if (boxes[box].state == BoxState::down || (boxes[box].serves() && is_silent)) outlook.missed.push_back(box);
+    }
+    return outlook;
 }
 
 LaneFigures Lane::take_figures() {

@@ -326,6 +326,12 @@ bool PeerWatch::is_late(BoxId box, Instant now, Duration patience) const {
     return now >= deadline(of(box), patience);
 }
 
+bool PeerWatch::has_lost_touch_with(BoxId box, std::string_view zone, Instant now) const {
+    if (of(box).is_partner) return misses(box, now);
+    const auto known = std::ranges::find(zones_, zone, &Zone::name);
+    return known != zones_.end() && known->silence >= known->patience;
+}
+
 bool PeerWatch::misses_any(Instant now) const {
     return std::ranges::any_of(partners_, [&](Endpoint partner) { return misses(partner.box, now); });
 }

@@ -57,6 +57,8 @@ public:
     // Whether that partner has been late by `patience`, or deaf for longer.
     [[nodiscard]] bool misses(BoxId box, Instant now, Duration patience) const;
     [[nodiscard]] bool misses(BoxId box, Instant now) const { return misses(box, now, patience_with(box)); }
+    // Of any box: it is a partner that is missed, or the partners in its zone are all silent.
+    [[nodiscard]] bool has_lost_touch_with(BoxId box, std::string_view zone, Instant now) const;
     [[nodiscard]] bool misses_any(Instant now) const;
     // Of a partner or a relay, whether or not its box answers pings.
     [[nodiscard]] bool is_late(BoxId box, Instant now, Duration patience) const;

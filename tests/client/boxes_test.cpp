@@ -24,13 +24,13 @@ public:
     [[nodiscard]] std::string endpoint() const {
         return "http://127.0.0.1:" + std::to_string(acceptor_.local_endpoint().port());
     }
-    void answer() {
+    void answer(ByteView name = {}) {
         socket_ = acceptor_.accept();
-        say(to_client::Welcome{});
+        say(to_client::Welcome{name});
     }
-    bool is_called() {
+    bool is_called(std::chrono::milliseconds within = 1s) {
         pollfd state{.fd = acceptor_.native_handle(), .events = POLLIN};
-        return ::poll(&state, 1, 1000) == 1;
+        return ::poll(&state, 1, static_cast<int>(within.count())) == 1;
     }
     void stop_listening() { acceptor_.close(); }
     template <class Frame>
@@ -70,7 +70,7 @@ class TwoBoxes : public testing::Test {
 protected:
     void SetUp() override {
         turn();
-        first.answer();
+        first.answer("first");
         ASSERT_TRUE(until([&] { return boxes.is_in_touch(); }));
         turn();  // Opens the standby.
     }
@@ -182,6 +182,54 @@ TEST_F(TwoBoxes, PatienceFollowsTheSilencesThatWereSurvivedAndThenReturns) {
     hear_first();
     for (const Instant end = now + 5 * Patience::half_life; now < end; hear_first()) pass(40ms);
     EXPECT_EQ(time_to_suspicion(), usual + step);
+}
+
+TEST_F(TwoBoxes, ABoxThatTheStandbyMissesGetsOnlyTheUsualPatience) {
+    second.answer("second");
+    for (const Instant end = now + 400ms; now < end; hear_first()) pass(2 * step);  // It takes in the Welcome.
+    pass(400ms);
+    hear_first();
+    second.say(to_client::Outlook{.missed = {"first"}});
+    for (int look = 0; look < 5; ++look, hear_first()) pass(2 * step);
+    ASSERT_EQ(boxes.moves(), 0) << "it still speaks";
+    EXPECT_EQ(time_to_suspicion(), usual + step);
+}
+
+TEST_F(TwoBoxes, ABoxThatIsRobbedOfItsCoresIsLeftOnlyForOneWithRoom) {
+    second.answer("second");
+    first.say(to_client::Outlook{.is_robbed = true});
+    for (int look = 0; look < 5; ++look, hear_first()) pass(2 * step);
+    ASSERT_EQ(boxes.moves(), 0);
+    second.say(to_client::Outlook{.has_room = true});
+    ASSERT_TRUE(until([&] {
+        now += step;
+        if (boxes.moves() == 0) first.say(to_client::Heartbeat{});
+        return boxes.moves() == 1;
+    }));
+    EXPECT_EQ(boxes.endpoint(), 1);
+    EXPECT_TRUE(boxes.is_in_touch());
+}
+
+TEST(ManyBoxes, AStandbyInTheSameZoneIsReplacedOnceAnotherHasAnswered) {
+    std::array<ScriptedBox, 3> all;
+    Boxes boxes({{all[0].endpoint(), all[1].endpoint(), all[2].endpoint()}}, {.first_endpoint = 0}, "p");
+    std::vector<ScriptedBox*> answered;
+    Instant now = Instant{} + 1h;
+    ASSERT_TRUE(support::eventually([&] {
+        now += 100ms;
+        if (Connection* const connection = boxes.current()) connection->receive(now, [](const auto&) {});
+        boxes.tend(now, false);
+        for (ScriptedBox& box : all) {
+            if (std::ranges::count(answered, &box) != 0 || !box.is_called(0ms)) continue;
+            box.answer();
+            box.say(to_client::Outlook{.zone = answered.size() < 2 ? "east" : "west"});
+            answered.push_back(&box);
+        }
+        if (!answered.empty()) all[0].say(to_client::Heartbeat{});
+        return answered.size() == 3 && answered[1]->is_closed();
+    }));
+    EXPECT_FALSE(answered[2]->is_closed());
+    EXPECT_EQ(boxes.moves(), 0);
 }
 
 TEST(ManyBoxes, TheOneThatAnswersIsFoundAmongEightSilentOnesInThreeRounds) {

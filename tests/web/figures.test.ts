@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { BoxStatus, Status } from "tandem-client";
 import { abridge } from "../../src/gateway/dashboard/abridge.js";
-import { downSince, switchingOff } from "../../src/gateway/dashboard/boxes.js";
+import { downSince, roomInWords, switchingOff } from "../../src/gateway/dashboard/boxes.js";
 import { withWaitOf } from "../../src/gateway/dashboard/charts.js";
 import { Fallbacks } from "../../src/gateway/dashboard/fallbacks.js";
 import { Rates } from "../../src/gateway/dashboard/rates.js";
@@ -32,6 +32,18 @@ test("a box may be switched off only once nothing needs it", () => {
         switchingOff(box(0, { state }), status({ healthy })) === "May be switched off";
     assert.deepEqual([may("drained", true), may("down", true)], [true, true]);
     assert.deepEqual([may("up", true), may("draining", true), may("down", false)], [false, false, false]);
+});
+
+test("a short box says what it lacks and what it has handed over", () => {
+    const calm = { cores: 8, idle_cores: 1, spare_percent: 6, core_wait_percent: 0, lane_delay_ms: 0 };
+    const room = { ...calm, short_of: "cores", stolen_cores: 3.5, link_delay_ms: 120 } as const;
+    const relieved_of = { cores: 5, links: 1, node: 0, balance: 0 };
+    assert.equal(
+        roomInWords(box(0, { work: { room, relieved_of } })),
+        "short of cores · 3.5 cores stolen · 120 ms late · handed over 6 shards",
+    );
+    assert.equal(roomInWords(box(0, { work: { room: { ...room, short_of: null } } })), "");
+    assert.equal(roomInWords(box(0)), "");
 });
 
 test("a box that never started is down since no time", () => {

@@ -118,6 +118,21 @@ export interface BoxFigures {
     erased_through: number;
 }
 
+/** The part of `docs/work.md` that says whether a box has room. A box of 0.6.1 has neither field. */
+export interface BoxWork {
+    room?: {
+        short_of: "cores" | "links" | null;
+        cores: number;
+        idle_cores: number;
+        stolen_cores: number;
+        spare_percent: number;
+        core_wait_percent: number;
+        lane_delay_ms: number;
+        link_delay_ms: number;
+    };
+    relieved_of?: Record<"cores" | "links" | "node" | "balance", number>;
+}
+
 export interface BoxStatus {
     id: number;
     name: string;
@@ -131,6 +146,7 @@ export interface BoxStatus {
     primaries: number;
     backups: number;
     load_percent?: number;
+    work?: BoxWork;
     nodes?: NodeStatus[];
     figures?: BoxFigures;
 }

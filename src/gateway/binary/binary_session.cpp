@@ -75,6 +75,7 @@ public:
         schedule_heartbeat();
         leave_if_unread();
         tell_mark();
+        tell_outlook();
         put_batch(connection().output(), frames_.view());
         if (frames_.size() > limits::message_bytes) frames_ = Buffer();
         frames_.clear();
@@ -91,6 +92,7 @@ public:
         if (!token_) return;
         if (!services_.is_serving()) return leave(Fault::unknown, not_serving);
         if (services_.access.is_revoked(*token_)) leave(Fault::unauthorized, services_.access.why_revoked(*token_));
+        tell_outlook();
     }
 
     [[nodiscard]] bool is_idle() const override { return !token_; }
@@ -179,6 +181,19 @@ private:
         if (std::exchange(told_mark_, mark) != mark) wire::put_frame<to_client::Any>(frames_, to_client::Mark{mark});
     }
 
+    void tell_outlook() {
+        if ((client_knows_ & client_knows::outlook) == 0 || !services_.is_serving()) return;
+        if (std::exchange(told_outlook_, services_.outlook_changes) == services_.outlook_changes) return;
+        const std::vector<Box>& boxes = services_.map().boxes;
+        const Outlook& outlook = services_.outlook;
+        const BoxConfig& config = services_.config;
+        to_client::Outlook frame{config.boxes.at(config.self).zone, outlook.is_robbed, outlook.has_room};
+        for (const BoxId box : outlook.missed) {
+            if (box < boxes.size()) frame.missed.emplace_back(boxes[box].name);
+        }
+        send(frame);
+    }
+
     bool take_batch(Buffer& input) {
         const NextBatch batch = next_batch(input.view(), max_client_batch_bytes);
         if (batch.state == NextBatch::State::incomplete) return false;
@@ -223,9 +238,13 @@ private:
         if (token_.has_value() == std::is_same_v<Frame, from_client::Hello>) {
             throw Refusal("Hello must be the first frame, and come only once");
         }
-        if constexpr (
-            requires { frame.id; } || requires { frame.subscribe.id; })
-            note_use();
+        constexpr bool is_call = requires {
+            frame.id;
+        }
+        || requires {
+            frame.subscribe.id;
+        };
+        if (is_call && !std::is_same_v<Frame, from_client::Unsubscribe>) note_use();
         try {
             if (token_) require_access(*token_, need_of(frame));
             on_frame(frame);
@@ -359,13 +378,21 @@ private:
 
     void on_frame(const from_client::Subscribe& subscribe, std::optional<Era> era = std::nullopt) {
         checked_type_of(subscribe.process);
-        on_frame(from_client::Unsubscribe{subscribe.id});
+        stop_call(subscribe.id);
         subscriptions_.add(subscribe, era);
     }
 
     void on_frame(const from_client::Unsubscribe& unsubscribe) {
-        subscriptions_.stop(unsubscribe.id);
-        consumers_.stop(unsubscribe.id);
+        if ((unsubscribe.id & ~client_knows::bits) == client_knows::more) {
+            client_knows_ = unsubscribe.id;
+            return tell_outlook();
+        }
+        stop_call(unsubscribe.id);
+    }
+
+    void stop_call(CallId id) {
+        subscriptions_.stop(id);
+        consumers_.stop(id);
     }
 
     void on_frame(const from_client::PutConsumer& put) { consumers_.take(*token_, put, shared_from_this()); }
@@ -481,6 +508,8 @@ private:
     WallTime producer_expiry_ = WallTime::max();
     std::size_t arriving_bytes_ = 0;  // Its share of Services::arriving_body_bytes.
     std::size_t state_bytes_ = 0;     // Its share of Services::large_answer_bytes.
+    CallId client_knows_ = 0;
+    std::optional<std::uint64_t> told_outlook_;
     bool knows_history_ = false;
     std::optional<HistoryMark> told_mark_;  // Empty unless the client keeps marks.
     BinarySchemas schemas_{services_.catalog, *this};

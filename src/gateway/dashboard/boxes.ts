@@ -24,7 +24,23 @@ export function isSilent(box: BoxStatus, { healthy }: Status): boolean {
 function conditionOf(box: BoxStatus, status: Status): Condition {
     if (box.state === "down") return { label: "down", tone: "bad", rank: 0 };
     if (isSilent(box, status) && box.state !== "drained") return { label: "silent", tone: "warn", rank: 1 };
-    return box.state === "up" ? { label: "up", tone: "good", rank: 3 } : { label: box.state, tone: "warn", rank: 2 };
+    if (box.state !== "up") return { label: box.state, tone: "warn", rank: 2 };
+    // Shortness comes and goes within seconds, so it leaves the card in its place.
+    return box.work?.room?.short_of ? { label: "short", tone: "warn", rank: 3 } : { label: "up", tone: "good", rank: 3 };
+}
+
+/** What the box is short of now, and how many primaries it has handed over for lack of room. Empty if neither. */
+export function roomInWords({ work }: BoxStatus): string {
+    const room = work?.room;
+    const delay = Math.max(room?.lane_delay_ms ?? 0, room?.link_delay_ms ?? 0);
+    const shortage = room?.short_of && [
+        `short of ${room.short_of}`,
+        room.stolen_cores >= 0.1 && `${room.stolen_cores.toFixed(1)} cores stolen`,
+        delay > 0 && `${delay} ms late`,
+    ];
+    const moved = Object.values(work?.relieved_of ?? {}).reduce((sum, count) => sum + count, 0);
+    const relief = moved > 0 && `handed over ${countOf(moved, "shard", "shards")}`;
+    return [...(shortage || []), relief].filter(Boolean).join(" · ");
 }
 
 function square(node: NodeStatus, place: number, mostPrimaries: number): Element {
@@ -76,6 +92,7 @@ function card(
         box.fault,
         load,
         note,
+        roomInWords(box),
         switchingOff(box, status),
     ]
         .filter(Boolean)
@@ -86,6 +103,7 @@ function card(
         html("div", {}, html("b", {}, box.name), html("span", { class: "condition" }, label), html("small", {}, note)),
         html("div", { class: "nodes" }, ...(box.nodes ?? []).map((node, place) => square(node, place, mostPrimaries))),
         html("small", {}, [box.fault, load].filter(Boolean).join(" ")),
+        label === "short" && html("small", { class: "warn" }, roomInWords(box)),
         box.figures && machineUse(box.figures, box.load_percent),
         html("small", { class: "switching" }, switchingOff(box, status)),
     );

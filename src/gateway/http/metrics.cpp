@@ -133,6 +133,8 @@ constexpr auto service_metrics = std::to_array<Metric>({
 
 constexpr auto box_metrics = std::to_array<Metric>({
     {"box_reachable", "/reachable", "1 if the box has been heard of in the last second."},
+    {"box_spare_percent", "/work/room/spare_percent", "The share of the box's cores or busiest lane that is spare."},
+    {"box_stolen_cores", "/work/room/stolen_cores", "The cores that other tenants take from the box."},
     {"box_load_percent", "/load_percent", "How near the box's busiest lane, node or disk is to its limit."},
     {"box_primaries", "/primaries", "Shards that the box leads."},
     {"box_backups", "/backups", "Other shards of which the box has a copy."},
@@ -273,6 +275,7 @@ constexpr auto work_families = std::to_array<Family>({
     {"copies", "role", {"work_copies", "", "The box's copies of shards."}},
     {"loads", "cause", {"work_loads_total", "", "Times that a copy's state was loaded into a node."}},
     {"successions", "how", {"work_successions_total", "", "Times that the box became a shard's primary."}},
+    {"relieved_of", "cause", {"work_relieved_total", "", "Primaries that the box handed over for lack of room."}},
     {"take_downs", "fault", {"work_take_downs_total", "", "Times that the box was taken down while it ran."}},
     {"waits", "queue", {"work_oldest_wait_seconds", "/oldest_ms", "The age of the oldest item in such a queue."}},
 });

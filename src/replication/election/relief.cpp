@@ -12,7 +12,6 @@ using Follower = Replicator::Follower;
 
 // These are points of ease.
 constexpr int least_gain = 12;     // Less may be noise.
-constexpr int least_ease = 16;     // Of a box that is given a shard, since others may be giving it one too.
 constexpr int cost_of_a_gift = 6;  // Until its receiver's room can show it.
 constexpr int regained_in_a_second = 20;
 
@@ -34,7 +33,7 @@ bool Relief::has_room_on(NodeId node) const {
 
 bool Relief::is_worse_off(BoxId box) const {
     const int own = lane_.rooms.own().ease();
-    return ease_of(box) < Room::ample / 2 && own >= std::max(least_ease, ease_of(box) + least_gain);
+    return ease_of(box) < Room::ample / 2 && own >= std::max(Room::enough, ease_of(box) + least_gain);
 }
 
 void Relief::look_at_partners() {
@@ -103,7 +102,7 @@ std::optional<Relief::Move> Relief::move_for(Membership& membership, std::uint64
         Room with_it = *theirs;
         with_it.lane.running_percent += static_cast<std::uint32_t>(own.lane.running_percent * its_percent / 100);
         const int ease = ease_of(follower.box) - (theirs->ease() - with_it.ease());
-        return ease >= std::max(own.is_late() ? least_ease / 2 : least_ease, own.ease() + least_gain);
+        return ease >= std::max(own.is_late() ? Room::enough / 2 : Room::enough, own.ease() + least_gain);
     };
     const Duration settle = backoff * lane_.tuning.settle;
     const auto is_steady = [&](const Follower& follower) { return now - follower.steady_since >= settle; };

@@ -70,6 +70,29 @@ std::string zones_in_words(const json::value& status) {
     return words + (field(status, "can_lose_zone") == true ? "any one can be lost" : "losing one may STOP processes");
 }
 
+// Empty unless that box is short now.
+std::string shortage_in_words(const json::value& box) {
+    const json::value& room = field(field(box, "work"), "room");
+    if (text_at(box, "state") == "down" || field(room, "short_of").is_null()) return {};
+    const std::uint64_t delay = std::max(count_at(room, "lane_delay_ms"), count_at(room, "link_delay_ms"));
+    const double stolen = field(room, "stolen_cores").to_number<double>();
+    return fmt::format("short of {} ({}% spare{}{})", text_at(room, "short_of"), count_at(room, "spare_percent"),
+                       stolen >= 0.1 ? fmt::format(", {:.1f} cores stolen", stolen) : "",
+                       delay > 0 ? fmt::format(", {} ms late", grouped(delay)) : "");
+}
+
+// Since the box's start. Empty if there were none.
+std::string relief_in_words(const json::value& box) {
+    constexpr std::array causes{std::pair{"cores", "for cores"}, std::pair{"links", "for links"},
+                                std::pair{"node", "for a late node"}, std::pair{"balance", "for balance"}};
+    std::vector<std::string> counts;
+    for (const auto& [cause, words] : causes) {
+        if (const std::uint64_t count = count_at(field(field(box, "work"), "relieved_of"), cause); count > 0)
+            counts.push_back(fmt::format("{} {}", grouped(count), words));
+    }
+    return counts.empty() ? "" : fmt::format("primaries handed over: {}", fmt::join(counts, ", "));
+}
+
 void print_summary(const json::value& status) {
     Table table;
     table.add({"Shards", shards_in_words(field(status, "shards"))});
@@ -94,6 +117,8 @@ void print_boxes(const json::value& status) {
         std::string note = text_at(box, "fault");
         if (state != "down" && field(box, "reachable") != true) note = "not heard";
         if (note.empty() && field(box, "name") == field(status, "coordinator")) note = "coordinator";
+        for (const std::string& more : {shortage_in_words(box), relief_in_words(box)})
+            note += (note.empty() || more.empty() ? "" : "; ") + more;
         table.add({text_at(box, "name"), state, text_at(box, "address") + ":" + text_at(box, "port"),
                    grouped(count_at(box, "primaries")), grouped(count_at(box, "backups")), note});
     }
