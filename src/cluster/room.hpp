@@ -35,6 +35,19 @@ struct LaneTime {
     std::uint32_t waiting_percent = 0;  // It was ready to run, and had no core.
 };
 
+// What a lane leads, and how much it should.
+struct Share {
+    std::uint32_t capacity_percent = 100;  // Of a sound lane's.
+    std::uint32_t primaries = 0;
+    std::uint64_t load = 0;  // About the bytes that they log in a second.
+    bool is_burdened =
+        false;  // It has lost capacity, or leads for a box that has. Any other lane keeps its own shards.
+
+    [[nodiscard]] double strain(double more_load = 0) const {
+        return (static_cast<double>(load) + more_load) / std::max(capacity_percent, 1U);
+    }
+};
+
 // As one lane sees it, over the last few looks. A single stall or burst does not show in it.
 struct Room {
     static constexpr Duration long_delay = std::chrono::milliseconds(40);
@@ -45,16 +58,18 @@ struct Room {
     LaneTime lane;
     Duration lane_delay{};  // How late its turns come.
     Duration link_delay{};  // How late more than two thirds of its links are.
+    Share share;
 
     // Of the box's cores or of the lane's thread, whichever has less.
     [[nodiscard]] int spare_percent() const {
         const std::uint32_t awake = std::min(lane.running_percent + lane.waiting_percent, 100U);
         return static_cast<int>(std::min(cores.percent(cores.spare()), 100 - awake));
     }
+    [[nodiscard]] bool is_full() const { return spare_percent() < 12; }
     [[nodiscard]] bool is_late() const { return std::max(lane_delay, link_delay) >= long_delay; }
     [[nodiscard]] bool loses_cores() const { return cores.percent(cores.stolen) >= 25 || lane.waiting_percent >= 40; }
     [[nodiscard]] Shortage shortage() const {
-        if (spare_percent() < 12 || loses_cores() || lane_delay >= long_delay) return Shortage::cores;
+        if (is_full() || loses_cores() || lane_delay >= long_delay) return Shortage::cores;
         return link_delay >= long_delay ? Shortage::links : Shortage::none;
     }
     [[nodiscard]] bool is_short() const { return shortage() != Shortage::none; }
@@ -74,7 +89,7 @@ struct Moves {
     std::uint64_t for_cores = 0;
     std::uint64_t for_links = 0;
     std::uint64_t for_a_node = 0;   // The shard's inputs waited for it, though the box may have had idle cores.
-    std::uint64_t to_even_out = 0;  // The shard's home was down.
+    std::uint64_t to_even_out = 0;  // It led for boxes that were down or short.
 };
 
 }  // namespace tandem

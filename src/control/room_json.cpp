@@ -12,14 +12,17 @@ boost::json::object room_json(std::span<const Room> lanes) {
     const auto whole_cores = [](std::uint32_t hundredths) { return hundredths / 100.0; };
     boost::json::value short_of;
     if (room.is_short()) short_of = room.shortage() == Shortage::cores ? "cores" : "links";
-    return {{"short_of", std::move(short_of)},
-            {"cores", whole_cores(room.cores.all)},
-            {"idle_cores", whole_cores(room.cores.idle)},
-            {"stolen_cores", whole_cores(room.cores.stolen)},
-            {"spare_percent", room.spare_percent()},
-            {"core_wait_percent", room.lane.waiting_percent},
-            {"lane_delay_ms", whole_ms(room.lane_delay)},
-            {"link_delay_ms", whole_ms(room.link_delay)}};
+    return {
+        {"short_of", std::move(short_of)},
+        {"cores", whole_cores(room.cores.all)},
+        {"idle_cores", whole_cores(room.cores.idle)},
+        {"stolen_cores", whole_cores(room.cores.stolen)},
+        {"capacity_percent", std::ranges::min(lanes, {}, [](const Room& lane) { return lane.share.capacity_percent; })
+                                 .share.capacity_percent},
+        {"spare_percent", room.spare_percent()},
+        {"core_wait_percent", room.lane.waiting_percent},
+        {"lane_delay_ms", whole_ms(room.lane_delay)},
+        {"link_delay_ms", whole_ms(room.link_delay)}};
 }
 
 boost::json::object moves_json(std::span<const Moves> lanes) {

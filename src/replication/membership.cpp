@@ -261,6 +261,8 @@ Duration Membership::wait_before_claiming() const {
         return rank(member.box) < rank(self) && member.box != voter_.leader() && is_to_execute(member.box) &&
                (member.complete || plan().complete_count() == 0) && !lane_.peers.misses(member.box, lane_.now);
     });
+    // One turn is no more than members differ by in noticing a death.
+    if (lane_.rooms.own().share.capacity_percent < 100) turns *= 2;
     const auto last_turns = static_cast<std::ptrdiff_t>(lane_.map->member_limit());
     if (successor) turns += last_turns;
     if (replica.readiness() != peer::Readiness::ready || replica.lags() || replica.difference() ||
@@ -298,6 +300,7 @@ void Membership::tend_primary() {
     if (successor && !new_epoch_) {
         TANDEM_RARE("a primary hands over");
         lane_.hand_home_at = lane_.now + hand_home_gap;
+        lane_.relief.note_gift_to(*successor);
         resign(successor);
     }
 }

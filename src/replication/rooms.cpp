@@ -24,7 +24,12 @@ void Rooms::on_cores(const Cores& cores, LaneTime lane) {
             .lane = {middle([](const Room& look) { return look.lane.running_percent; }),
                      middle([](const Room& look) { return look.lane.waiting_percent; })},
             .lane_delay = std::ranges::min(looks_, {}, &Room::lane_delay).lane_delay,
-            .link_delay = std::ranges::min(looks_, {}, &Room::link_delay).link_delay};
+            .link_delay = std::ranges::min(looks_, {}, &Room::link_delay).link_delay,
+            .share = own_.share};
+}
+
+void Rooms::set_share(const Share& share) {
+    if (std::exchange(own_.share, share).primaries != share.primaries) informed_.clear();
 }
 
 const Room* Rooms::of(BoxId partner) const {

@@ -16,7 +16,8 @@ public:
     void on_late_turn(Duration late) { look_.lane_delay = std::max(look_.lane_delay, late); }
     void on_link_delay(Duration delay) { look_.link_delay = std::max(look_.link_delay, delay); }
     void on_told(BoxId partner, const Room& room) { told_[partner] = room; }
-    // Once after each look.
+    void set_share(const Share& share);
+    // Once after each look, and after each change of its primaries.
     bool take_turn_to_tell(BoxId partner) { return informed_.insert(partner).second; }
 
     [[nodiscard]] const Room& own() const { return own_; }

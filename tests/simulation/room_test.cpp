@@ -26,58 +26,60 @@ std::ptrdiff_t led_by(const Cluster& cluster, BoxId box) {
     return std::ranges::count(cluster.map().shards, box, &ShardPlan::primary);
 }
 
+std::ptrdiff_t most_led(const Cluster& cluster) {
+    std::ptrdiff_t most = 0;
+    for (const BoxId box : box_ids(cluster.box_count())) most = std::max(most, led_by(cluster, box));
+    return most;
+}
+
 TEST(Room, PrimariesLeaveABoxThatLosesCoresWithinASecondAndReturnWhenItHasThemBack) {
     Story story(costly_sites(), loaded);
     Cluster& cluster = story.cluster;
     story.workload.start();
     cluster.run_for(2s);
-    const std::ptrdiff_t share = led_by(cluster, robbed);
     const std::uint64_t loads = cluster.loads();
-    ASSERT_GT(share, 2);
+    ASSERT_EQ(led_by(cluster, robbed), 4);
     ASSERT_EQ(cluster.primaries_replaced(), 0);
 
     cluster.machine(robbed).stolen_percent = 65;
-    cluster.run_for(800ms);
-    EXPECT_EQ(led_by(cluster, robbed), 0);
-    cluster.run_for(7s);  // Longer than its rest.
-    EXPECT_EQ(cluster.primaries_replaced(), share);
-    EXPECT_EQ(cluster.host(robbed)->lane(0).moves().for_cores, share);
+    cluster.run_for(900ms);
+    EXPECT_LE(led_by(cluster, robbed), 1);
+    cluster.run_for(7s);
+    EXPECT_EQ(cluster.host(robbed)->lane(0).moves().for_cores, 4);
+    EXPECT_LE(cluster.primaries_replaced(), 5);
+    EXPECT_EQ(most_led(cluster), 5);
 
     cluster.machine(robbed).stolen_percent = 0;
-    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }, 3s));
-    EXPECT_EQ(cluster.primaries_replaced(), 2 * share);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }, 15s));
+    EXPECT_LE(cluster.primaries_replaced(), 20) << "its partners even out what they still lead for it";
     EXPECT_EQ(cluster.loads(), loads);
     EXPECT_LT(story.finish(), 400ms);
 }
 
-TEST(Room, NothingMovesWhileEveryBoxIsEquallyShort) {
+// Its partners would otherwise lead so much that they were the last in the next storm.
+TEST(Room, ABoxThatLosesSomeOfItsCoresKeepsSomeOfItsPrimariesThoughTheTheftFlickers) {
     Story story(costly_sites(), loaded);
     Cluster& cluster = story.cluster;
     story.workload.start();
+    for (int look = 0; look < 100; ++look) {
+        cluster.machine(robbed).stolen_percent = 20 + static_cast<int>(cluster.world().random().below(40));
+        cluster.run_for(100ms);
+    }
+    EXPECT_THAT(led_by(cluster, robbed), testing::AnyOf(1, 2, 3));
+    EXPECT_LE(cluster.primaries_replaced(), 4);
+}
+
+TEST(Room, LittleMovesWhileEveryBoxIsEquallyShort) {
+    Story story(costly_sites(), loaded);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    cluster.run_for(2s);
     for (const BoxId box : box_ids(cluster.box_count())) cluster.machine(box).stolen_percent = 55;
-    cluster.run_for(1s);  // The first to notice may still take the others for sound.
+    cluster.run_for(2s);  // The first to notice still take the others for sound.
     const std::uint64_t replaced = cluster.primaries_replaced();
     cluster.run_for(4s);
     EXPECT_TRUE(cluster.host(robbed)->lane(0).room().is_short());
-    EXPECT_EQ(cluster.primaries_replaced(), replaced);
-}
-
-TEST(Room, ABoxThatIsShortAgainAndAgainGetsItsShardsBackEverMoreSeldom) {
-    Story story(costly_sites(), {.cells = 200, .gap = 40ms});
-    Cluster& cluster = story.cluster;
-    story.workload.start();
-    std::vector<Duration> rests;
-    for (int round = 0; round < 3; ++round) {
-        cluster.run_for(1s);
-        cluster.machine(robbed).stolen_percent = 75;
-        ASSERT_TRUE(cluster.run_until([&] { return led_by(cluster, robbed) == 0; }, 5s));
-        cluster.machine(robbed).stolen_percent = 0;
-        const Instant relieved = cluster.world().now();
-        ASSERT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }));
-        rests.push_back(cluster.world().now() - relieved);
-    }
-    EXPECT_GT(rests[1], rests[0] * 3 / 2);
-    EXPECT_GT(rests[2], rests[1] * 3 / 2);
+    EXPECT_LE(cluster.primaries_replaced() - replaced, 4);
 }
 
 TEST(Room, AShardThatFillsALaneByItselfStaysWhereItIs) {
@@ -98,7 +100,7 @@ TEST(Room, ATakeOverPassesABoxThatIsShort) {
     Cluster& cluster = story.cluster;
     story.workload.start();
     cluster.machine(robbed).stolen_percent = 65;
-    cluster.run_for(2s);
+    cluster.run_for(4s);
     for (const BoxId box : {0, 3, 6}) cluster.power_off(box);
     cluster.run_for(1s);
     EXPECT_EQ(cluster.host(robbed)->lane(0).look_at_work().counts.successions[work::Succession::take_over], 0);
@@ -192,7 +194,8 @@ TEST(Room, ADeadBoxsBusyPrimariesAreSharedOutUntilItReturns) {
     EXPECT_EQ(shared_out.size(), 2);
     EXPECT_EQ(primaries_after(4s), shared_out);
     cluster.start(0);
-    EXPECT_THAT(primaries_after(5s), testing::ElementsAre(0));
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }, 15s));
+    EXPECT_THAT(primaries_after(100ms), testing::ElementsAre(0));
 }
 
 }  // namespace

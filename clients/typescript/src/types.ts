@@ -125,6 +125,7 @@ export interface BoxWork {
         cores: number;
         idle_cores: number;
         stolen_cores: number;
+        capacity_percent: number;
         spare_percent: number;
         core_wait_percent: number;
         lane_delay_ms: number;

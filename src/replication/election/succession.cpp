@@ -7,6 +7,41 @@ namespace {
 
 using Follower = Replicator::Follower;
 
+std::pair<bool, std::uint64_t> usual_rank(const Map& map, ShardId shard, BoxId box) {
+    const Members& members = map.shards[shard].members();
+    const auto place = static_cast<std::uint64_t>(std::ranges::find(members, box, &Member::box) - members.begin());
+    // Only with five members or more does the placement vary their order (cluster/placement/placement.hpp).
+    return {box != map.shards[shard].home, map.members_per_shard() >= five_members ? place : mix(shard, box)};
+}
+
+// Members cannot confer, and many shards may need a primary at once. So each member reckons that a box is about to get
+// half as much again in the usual order, and that this shard has some place among those. The first in that order keeps
+// as many as leave it no worse off than the next. Zero for all, unless one of them is burdened or late.
+double strain_as_successor(const LaneContext& lane, ShardId shard, BoxId box) {
+    const Map& map = *lane.map;
+    if (map.protocol < since::reported_room) return 0;
+    const auto room_of = [&](BoxId id) { return id == lane.self.box ? &lane.rooms.own() : lane.rooms.of(id); };
+    std::vector<BoxId> candidates;
+    std::uint64_t most_load = 1;
+    double one_shard = 0;
+    bool is_calm = true;
+    for (const Member& member : map.shards[shard].members()) {
+        const Room* const room = room_of(member.box);
+        if (room == nullptr || !map.executes(shard, member.box) || member.box == lane.routes[shard].box) continue;
+        candidates.push_back(member.box);
+        most_load = std::max(most_load, room->share.load);
+        one_shard = std::max(one_shard, static_cast<double>(room->share.load) / std::max(room->share.primaries, 1U));
+        is_calm = is_calm && !room->share.is_burdened && !room->is_late();
+    }
+    if (is_calm) return 0;
+    const auto is_unfit = [](const Room& room) { return room.is_late() || (room.is_full() && room.loses_cores()); };
+    if (std::ranges::count(candidates, box) == 0 || is_unfit(*room_of(box))) return std::numeric_limits<double>::max();
+    const BoxId first = std::ranges::min(candidates, {}, [&](BoxId id) { return usual_rank(map, shard, id); });
+    const double place = static_cast<double>(mix(shard, first) % 100 + 1) / 101;
+    const double inflow = static_cast<double>(most_load) / 2;
+    return room_of(box)->share.strain(one_shard + inflow * (box == first ? place : 2 - place));
+}
+
 template <class Suits>
 std::optional<BoxId> best_of(const LaneContext& lane, const Replica& replica, const Replicator& replicator,
                              Suits&& suits) {
@@ -32,17 +67,8 @@ bool can_lead(const LaneContext& lane, const Replica& replica, const Follower& f
            lane.map->boxes[follower.box].state == BoxState::up && !lane.own_links.has_bad_links(follower.box);
 }
 
-std::tuple<bool, bool, std::uint64_t> rank_as_successor(const LaneContext& lane, ShardId shard, BoxId box) {
-    const Map& map = *lane.map;
-    const Members& members = map.shards[shard].members();
-    const auto place = static_cast<std::uint64_t>(std::ranges::find(members, box, &Member::box) - members.begin());
-    // A box goes by its own room only where the others know it, or two would take the same turn.
-    const Room* const room =
-        box == lane.self.box && map.protocol >= since::reported_room ? &lane.rooms.own() : lane.rooms.of(box);
-    // Only with five members or more does the placement vary the order of the members
-    // (cluster/placement/placement.hpp).
-    return {room != nullptr && room->is_short(), box != map.shards[shard].home,
-            map.members_per_shard() >= five_members ? place : mix(shard, box)};
+Rank rank_as_successor(const LaneContext& lane, ShardId shard, BoxId box) {
+    return {strain_as_successor(lane, shard, box), usual_rank(*lane.map, shard, box)};
 }
 
 std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator) {
@@ -74,7 +100,7 @@ std::optional<BoxId> due_successor(const LaneContext& lane, const Replica& repli
     if (lane.now < lane.hand_home_at) return std::nullopt;
     return best_of(lane, replica, replicator, [&](const Follower& follower) {
         return follower.box == lane.plan_of(replica.shard()).home && !follower.differs &&
-               !lane.relief.is_worse_off(follower.box) && lane.now - follower.steady_since >= settle;
+               lane.relief.fits_at_home(replica.shard()) && lane.now - follower.steady_since >= settle;
     });
 }
 

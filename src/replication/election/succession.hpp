@@ -7,9 +7,10 @@ namespace tandem {
 
 bool can_lead(const LaneContext& lane, const Replica& replica, const Replicator::Follower& follower);
 
-// Of equally fit members, the lowest leads next. Boxes that are short come last. Otherwise the home box comes first,
-// and the others in an order that spreads a dead box's shards.
-std::tuple<bool, bool, std::uint64_t> rank_as_successor(const LaneContext& lane, ShardId shard, BoxId box);
+// Of equally fit members, the lowest leads next. As a rule the home box comes first, and the others in an order that
+// spreads a dead box's shards. Boxes that have little room get fewer of them.
+using Rank = std::pair<double, std::pair<bool, std::uint64_t>>;
+Rank rank_as_successor(const LaneContext& lane, ShardId shard, BoxId box);
 
 // The backup that is fittest to lead, if any is.
 std::optional<BoxId> best_successor(const LaneContext& lane, const Replica& replica, const Replicator& replicator);
