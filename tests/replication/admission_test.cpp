@@ -67,17 +67,33 @@ TEST_F(AdmissionTest, InputsWaitForALateNodeGatewayByGatewayAndALightOnePassesTh
 }
 
 TEST_F(AdmissionTest, ABacklogFarBeyondItsCreditGoesBackToItsGateway) {
-    for (stepped::Box& box : shard.boxes) box.node_stuck = true;  // Or a backup would be handed the shard.
+    shard.boxes[0].node_stuck = true;
+    shard.boxes[1].lane_is_busy = shard.boxes[2].lane_is_busy = true;  // Or a backup would be handed the shard.
     send(allowance + 5000, "a");
+    shard.run(2900);
+    EXPECT_THAT(heard<peer::Busy>(), IsEmpty()) << "a stall has nothing sent twice";
     shard.run(300);
-    EXPECT_THAT(heard<peer::Busy>(), IsEmpty()) << "a short stall has nothing sent twice";
-    shard.run(500);
     EXPECT_EQ(heard<peer::Busy>().size(), 5000);
 
     send(1, "b");
-    for (stepped::Box& box : shard.boxes) box.node_stuck = false;
+    shard.boxes[0].node_stuck = false;
     shard.run(100);
     EXPECT_EQ(run_so_far(), std::string(allowance, 'a') + "b");
+}
+
+TEST_F(AdmissionTest, ABacklogBehindAnInputThatWasTurnedAwayGoesBackSoon) {
+    shard.boxes[0].turns_away = true;
+    shard.boxes[1].disk_stuck = true;  // The answer leaves once the backlog has come.
+    send(1, "a");
+    shard.run(20);
+    for (stepped::Box& box : shard.boxes) box.node_stuck = true;
+    send(allowance + 1 + 5000, "a");  // The first has earned one more.
+    shard.run(10);
+    shard.boxes[1].disk_stuck = false;
+    shard.run(270);
+    EXPECT_THAT(heard<peer::Busy>(), IsEmpty()) << "a short stall has nothing sent twice";
+    shard.run(500);
+    EXPECT_EQ(heard<peer::Busy>().size(), 5000);
 }
 
 TEST_F(AdmissionTest, AGatewayThatOverflowsWhatCanBeHeldLosesItsCreditAtOnce) {

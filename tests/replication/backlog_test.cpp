@@ -33,6 +33,19 @@ TEST(LetterWindow, OpensAsFarAsTheNodeHasLatelyRunAndClosesWhenItRests) {
     EXPECT_FALSE(window.has_room(100, now));
 }
 
+TEST(LetterWindow, OpensThoughItsLaneIsLateUnlessTheLettersAreDear) {
+    for (const auto& [each, expected] : {std::pair(1us, 5000), std::pair(500us, 200)}) {
+        LetterWindow window;
+        Instant now{1s};
+        int passed = 0;
+        for (LogIndex index{1}; index < LogIndex{20}; index = index + 1) {
+            for (passed = 0; passed < 5000 && window.has_room(100, now); ++passed) window.on_logged(index, 1);
+            window.on_executed(index, now += 250ms, passed * each);
+        }
+        EXPECT_EQ(passed, expected);
+    }
+}
+
 TEST(Backlog, AProbeDoesNotHaveMessagesSentAgainThatOnlyWait) {
     constexpr BoxId sender = 4;
     stepped::Shard shard;

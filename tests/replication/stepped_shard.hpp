@@ -9,6 +9,7 @@
 #include "cluster/map/shard_edits.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "protocol/heap_shelf.hpp"
+#include "protocol/requests.hpp"
 #include "replication/lane.hpp"
 
 namespace tandem::stepped {
@@ -79,6 +80,7 @@ public:
     bool node_stuck = false;
     bool transcribes = false;     // The node reports a transcript of each request, and also sends its shard a parcel.
     std::string next_transcript;  // Those after it are empty.
+    bool turns_away = false;      // The node answers each request with Busy.
     bool congested = false;
     Lane::Entries entries = Lane::Entries::close;
     std::map<BoxId, Buffer> outboxes;
@@ -144,6 +146,12 @@ private:
         position_ = entry.position;
         Buffer outputs;
         const auto answer = [&](const event::Request& request) {
+            if (turns_away) {
+                Buffer busy;
+                wire::put_frame<answer::Any>(busy, answer::Busy{});
+                return wire::put_frame<output::Any>(outputs,
+                                                    output::Answer{request.origin, request.id, false, busy.view()});
+            }
             state += request.payload;
             wire::put_frame<output::Any>(outputs, output::Answer{request.origin, request.id, false, "record " + state});
             wire::put_frame<output::Any>(outputs, output::Answer{request.origin, request.id, true, "saved " + state});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.hpp"
+#include "protocol/requests.hpp"
 
 namespace tandem {
 namespace {
@@ -43,6 +44,12 @@ void Admission::on_refusing(Endpoint from, RequestKind kind) {
 }
 
 void Admission::admit(const std::function<Door()>& door, const Take& take) {
+    const Instant before = std::exchange(admitted_at_, lane_.now);
+    if (!is_holding()) {
+        rounds_ = {};
+        return;
+    }
+    if (lane_.now != before) rounds_ = {lane_.now - before, rounds_.front()};
     for (const RequestKind kind : kinds_of_input) {
         Line& line = lines_[place_of(kind)];
         while (!line.turns.empty() && has_room(kind, door())) {
@@ -95,10 +102,13 @@ std::uint32_t Admission::allowance_of(RequestKind kind) const {
     return gives_way ? std::max(whole / 8, 1U) : whole;
 }
 
-// The primaries that hold inputs share their node's time, or its queue would grow with their number.
+// The primaries that hold inputs share their node's time, or its queue would grow with their number. It must last
+// until a lane that is late comes round again.
 Duration Admission::share_of_node() const {
     constexpr std::size_t most_shares = 8;
-    return lane_.tuning.input_work / std::clamp<std::size_t>(lane_.holding_primaries[node_], 1, most_shares);
+    const Duration least = lane_.tuning.input_work;
+    const Duration work = std::clamp(2 * std::ranges::min(rounds_), least, 4 * least);
+    return work / std::clamp<std::size_t>(lane_.holding_primaries[node_], 1, most_shares);
 }
 
 void Admission::on_executed(LogIndex through, Duration took, Instant held_until) {
@@ -124,6 +134,19 @@ void Admission::sweep(bool holds_acknowledgements) {
         if (!is_holding() && !is_stalled) allowance_.fade();
     }
     for (const RequestKind kind : kinds_of_input) grant(kind, holds_acknowledgements, ends_period);
+}
+
+void Admission::on_answer(ByteView answer) {
+    const std::uint64_t tag = wire::Reader(answer).varint();
+    if (tag == wire::tag_of<answer::Any, answer::Busy> || tag == wire::tag_of<answer::Any, answer::Gap>)
+        turned_away_at_ = lane_.now;
+}
+
+// Any other backlog would only cross the lanes again, which may be what the box is short of.
+bool Admission::is_better_handed_back(Account& account) const {
+    constexpr Duration patience = std::chrono::seconds(3);
+    if (account.held_count <= std::max(always_held, 3 * account.credit)) return false;
+    return turned_away_at_ > lane_.now - patience || account.ages.oldest_of(account.held_count) < lane_.now - patience;
 }
 
 // If a busy process turns one input away, those behind it can only meet a gap, and its repeat would wait behind them
@@ -154,7 +177,7 @@ void Admission::grant(RequestKind kind, bool holds_acknowledgements, bool ends_p
             if (!std::exchange(account.was_refused, false))
                 account.credit = std::clamp(earned, std::min(lane_.tuning.least_inputs, account.credit), full_credit);
             account.ran_dry = !is_waiting;
-            if (account.held_count > std::max(always_held, 3 * account.credit)) hand_back(line, gateway, account);
+            if (is_better_handed_back(account)) hand_back(line, gateway, account);
         }
         if (ends_period || account.taken) {
             lane_.send(gateway, peer::Credit{shard_, kind, std::exchange(account.taken, std::nullopt), account.credit,

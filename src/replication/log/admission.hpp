@@ -49,6 +49,7 @@ public:
     void on_logged(Endpoint from, const peer::Request& input, LogIndex entry, bool holds_acknowledgements);
     // The node may have been given none of these entries before `held_until`.
     void on_executed(LogIndex through, Duration took, Instant held_until);
+    void on_answer(ByteView answer);
     // Grants credit.
     void sweep(bool holds_acknowledgements);
 
@@ -86,6 +87,7 @@ private:
     }
     [[nodiscard]] std::uint32_t allowance_of(RequestKind kind) const;
     [[nodiscard]] Duration share_of_node() const;
+    [[nodiscard]] bool is_better_handed_back(Account& account) const;
     void hand_back(Line& line, Endpoint gateway, Account& account);
     void grant(RequestKind kind, bool holds_acknowledgements, bool ends_period);
 
@@ -98,6 +100,9 @@ private:
     Fifo<Logged> unrun_;
     std::array<Line, kinds_of_input.size()> lines_;
     Instant period_ends_;
+    Instant turned_away_at_ = Instant::min();  // When a process last did that to an input.
+    Instant admitted_at_;
+    std::array<Duration, 2> rounds_{};  // Between the latest calls of `admit` that left inputs waiting.
 };
 
 }  // namespace tandem

@@ -241,7 +241,6 @@ void Primary::admit_inputs() {
     if (serving == nullptr) return;
     take_deferred_messages(*serving);
     log_owed_tick(*serving);
-    if (!serving->admission.is_holding()) return;
     serving->admission.admit([&] { return door(*serving); },
                              [&](Endpoint from, const peer::Request& input) { take(*serving, from, input); });
 }
@@ -290,7 +289,7 @@ void Primary::on(const from_node::Executed& executed) {
     Service* serving = service();
     if (serving == nullptr || executed.generation != lead_generation_) return;
     serving->gate.hold(executed.index, executed.outputs);
-    serving->window.on_executed(executed.index, lane_.now);
+    serving->window.on_executed(executed.index, lane_.now, executed.took);
     serving->admission.on_executed(executed.index, executed.took, replica_.lead_proved_at());
     tick_alarm_.on_executed(executed.index);
     note_long_transcripts(*serving, executed.transcripts);
@@ -377,7 +376,10 @@ void Primary::release() {
         [&](const output::Answer& answer) { return serving->cut_wait.lets_pass(answer); },
         wire::Overloaded{[&](const output::Send& send) { serving->channels.send(send); },
                          [&](const output::Recall& recall) { serving->channels.recall(recall.to); },
-                         [&](const output::Answer& answer) { lane_.answer(answer); },
+                         [&](const output::Answer& answer) {
+                             if (serving->admission.is_holding()) serving->admission.on_answer(answer.payload);
+                             lane_.answer(answer);
+                         },
                          [&](const Gate::Confirmation& confirmation) {
                              lane_.send_to_primary(
                                  confirmation.sender,
