@@ -1,7 +1,7 @@
 // Receiving, aborting and cancelling, in the cases that workflows.test.ts does not reach: services, time and limits.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { buildEdited, buildFile, TestCluster, type Cluster } from "./support.js";
+import { buildEdited, buildFile, buildText, TestCluster, type Cluster } from "./support.js";
 
 const jobs = await buildFile("jobs.ts");
 
@@ -81,6 +81,92 @@ await describe("a receive", { concurrency: 3 }, () => {
         await cluster.deploy(await buildEdited("jobs.ts", ["by: string;", "by: string; note?: string;"]));
         assert.deepEqual(await notes(31_000), ["early"]);
     });
+});
+
+async function startPoll(body: string): Promise<Cluster> {
+    const cluster = await TestCluster.start(
+        await buildText(`import type { Flow } from "tandem";
+            interface Open {} interface Yes { by: string } interface No { by: string } interface Note { text: string }
+            export class Poll {
+                static async onOpen(ctx: Flow<Poll>, _: Open): Promise<void> {
+                    const note = (vote: Yes | No | void) => ctx.emit<Note>({ text: vote ? vote.by : "none" });
+                    ${body}
+                }
+            }`),
+    );
+    await cluster.submit("poll/1", "Open");
+    await cluster.runFor(1000);
+    return cluster;
+}
+
+async function closePoll(cluster: Cluster): Promise<string[]> {
+    await cluster.runFor(20_000);
+    assert.equal(await cluster.whyParked("poll/1"), null);
+    assert.equal(await cluster.cancel("poll/1"), false);
+    const notes = await cluster.output<{ text: string }>("poll/1", "Note");
+    await cluster.close();
+    return notes.map(({ text }) => text);
+}
+
+await describe("a race", { concurrency: 3 }, () => {
+    test("of two receives gets every message that came early, in their order", async () => {
+        const votes = Array.from({ length: 200 }, (_, place) => String(place));
+        const cluster = await startPoll(`await ctx.sleep(10_000);
+            for (let left = ${votes.length}; left > 0; left--)
+                note(await Promise.race([ctx.receive<Yes>(Infinity), ctx.receive<No>(Infinity)]));
+            note(await ctx.sleep(1));`);
+        for (const by of votes) await cluster.submit("poll/1", Number(by) % 3 === 0 ? "No" : "Yes", { by });
+        assert.deepEqual(await closePoll(cluster), [...votes, "none"]);
+    });
+
+    const losers = {
+        "that comes too late for it": "Promise.race([past, ctx.receive<Yes>(Infinity)])",
+        "that begins while it runs": "Promise.race([past.then(() => ctx.receive<Yes>(Infinity)), ctx.sleep(0)])",
+        "that begins after it": "Promise.race([ctx.sleep(9).then(() => ctx.receive<Yes>(Infinity)), past])",
+        "in a block": "Promise.race([(async () => { return await ctx.receive<Yes>(Infinity); })(), ctx.sleep(0)])",
+        "in an inner race": "Promise.race([Promise.any([ctx.receive<Yes>(Infinity)]), ctx.sleep(0)])",
+    };
+    for (const [which, race] of Object.entries(losers)) {
+        test(`loses no message to a receive ${which}`, async () => {
+            const cluster = await startPoll(`const past = ctx.sleep(0);
+                await ctx.sleep(${race.includes("[past,") ? 5000 : 1});
+                note(await ${race});
+                await ctx.sleep(100);
+                note(await ctx.receive<Yes>(5000));`);
+            await cluster.submit("poll/1", "Yes", { by: "a" });
+            assert.deepEqual(await closePoll(cluster), ["none", "a"]);
+        });
+    }
+
+    test("ends no receive of another run of its code", async () => {
+        const cluster = await startPoll(`const vote = (ms: number) =>
+                Promise.race([ctx.sleep(1).then(() => ctx.receive<Yes>(Infinity)), ctx.sleep(ms)]).then(note);
+            await Promise.all([vote(5000), ctx.sleep(100).then(() => vote(100))]);`);
+        await cluster.submit("poll/1", "Yes", { by: "a" });
+        assert.deepEqual(await closePoll(cluster), ["none", "a"]);
+    });
+
+    test("that has a receive cannot await", async () => {
+        const poll = startPoll("await Promise.race([ctx.receive<Yes>(1), await ctx.sleep(1)]);");
+        await assert.rejects(poll, /Await this before the race/);
+    });
+
+    test("by Promise.any ends quietly when it is cancelled", async () => {
+        const cluster = await startPoll("note(await Promise.any([ctx.receive<Yes>(1e9), ctx.receive<No>(1e9)]));");
+        assert.equal(await cluster.cancel("poll/1"), true);
+        assert.deepEqual(await closePoll(cluster), []);
+    });
+});
+
+test("no receive begins once its handler has returned", async () => {
+    assert.deepEqual(await closePoll(await startPoll("void ctx.sleep(1).then(() => ctx.receive<Yes>(Infinity));")), []);
+});
+
+test("a handler that an operator has skipped waits for nothing", async () => {
+    const cluster = await startPoll(`const fail = () => { throw new Error("a bug"); };
+        await Promise.all([ctx.receive<Yes>(Infinity), ctx.sleep(1e9), ctx.sleep(1).then(fail)]);`);
+    await cluster.resume("poll/1", { skip: true });
+    assert.deepEqual(await closePoll(cluster), []);
 });
 
 story("a cancellation reaches each of many handlers once", async (cluster, notes) => {

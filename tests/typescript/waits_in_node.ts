@@ -57,18 +57,18 @@ export class ProcessInNode {
             if (!(error instanceof Cancelled)) throw error;
             endReceives();
         });
-        await setImmediate();
+        await this.#settle();
     }
 
     async answer(id: number): Promise<void> {
         this.asks.splice(this.asks.indexOf(id), 1);
         if (!this.#give(id, { woken: id })) this.#app.onLateWoken?.(this.#contextOf(0), { woken: id });
-        await setImmediate();
+        await this.#settle();
     }
 
     /** Resolves with false if it is refused. */
     async send(type: string, message: object): Promise<boolean> {
-        if (this.#give(type, message)) await setImmediate();
+        if (this.#give(type, message)) await this.#settle();
         else if (this.#app[`on${type}`]) this.#app[`on${type}`]?.(this.#contextOf(0), message);
         else if (this.isWaiting) this.#kept.push([type, message]);
         else return false;
@@ -82,8 +82,17 @@ export class ProcessInNode {
                 if (wait.handler === handler && this.#waits.delete(wait))
                     wait.reject(new Cancelled(typeof wait.key === "number"));
             }
-            await setImmediate();
+            await this.#settle();
         }
+    }
+
+    /** Kept messages are given one at a time, the oldest first, each when the handlers can go no further. */
+    async #settle(): Promise<void> {
+        await setImmediate();
+        const kept = this.#kept.findIndex(([type, message]) => this.#give(type, message));
+        if (kept < 0) return;
+        this.#kept.splice(kept, 1);
+        await this.#settle();
     }
 
     #give(key: Wait["key"], value: object): boolean {
@@ -98,8 +107,6 @@ export class ProcessInNode {
 
     #wait(handler: number, key: Wait["key"], { signal }: Options = {}): Promise<unknown> {
         if (signal?.aborted) return Promise.reject(new AskError(false));
-        const kept = this.#kept.findIndex(([type]) => type === key);
-        if (kept >= 0) return Promise.resolve(this.#kept.splice(kept, 1)[0]?.[1]);
         if (typeof key === "number") this.asks.push(key);
         const wait = { handler, key } as Wait;
         wait.promise = new Promise((resolve, reject) => Object.assign(wait, { resolve, reject }));

@@ -18,25 +18,44 @@ export function ownerOf({ checker }: Source, shapes: Shapes, { expression }: TS.
     return owner?.getSymbol()?.valueDeclaration ? shapes.nameOf(owner) : undefined;
 }
 
+function findPause(node: TS.Node): TS.Node | undefined {
+    if (ts.isAwaitExpression(node) || ts.isYieldExpression(node)) return node;
+    return ts.isFunctionLike(node) ? undefined : ts.forEachChild(node, findPause);
+}
+
 /**
  * A receive that has lost a race would take a message that nothing waits for. One that is written within the race has
  * no other listener, so it ends with that race.
  */
 export class Races {
-    readonly #numbers = new Map<TS.Node, number>();
+    /** Each race's variable, which tells one run of it from another. */
+    readonly #variables = new Map<TS.Node, string>();
 
     constructor(private readonly source: Source) {}
 
-    /** Zero if the receive is in none. */
-    around(receive: TS.CallExpression): number {
-        const race = ts.findAncestor(receive.parent, (node) => (ts.isStatement(node) ? "quit" : this.#isRace(node)));
-        if (!race) return 0;
-        if (!this.#numbers.has(race)) {
-            this.#numbers.set(race, this.#numbers.size + 1);
-            this.source.insert(race.getSourceFile(), race.getStart(), `__tandemRace(${this.#numbers.size}, `);
+    /** The code of an array with the races that the receive is written in. */
+    around(receive: TS.CallExpression): string {
+        const variables: string[] = [];
+        for (let node: TS.Node = receive; !ts.isSourceFile(node); node = node.parent) {
+            if (this.#isRace(node)) variables.push(this.#variables.get(node) ?? this.#add(node));
+        }
+        return `[${variables.join(", ")}]`;
+    }
+
+    /** Call it last. A race that is a function's body would otherwise enclose the mark at the start of that body. */
+    wrap(): void {
+        for (const [race, variable] of this.#variables) {
+            this.source.insert(race.getSourceFile(), race.getStart(), `__tandemRace((${variable}) => `);
             this.source.insert(race.getSourceFile(), race.end, ")");
         }
-        return this.#numbers.get(race) ?? 0;
+    }
+
+    #add(race: TS.Node): string {
+        const pause = findPause(race);
+        if (pause) this.source.fail(pause, "a race that has a receive in it cannot await. Await this before the race");
+        const variable = `__tandemRace${this.#variables.size}`;
+        this.#variables.set(race, variable);
+        return variable;
     }
 
     #isRace(node: TS.Node): boolean {

@@ -28,10 +28,7 @@ function sleep(set: typeof host.after, when: number | Date, options: WaitOptions
 }
 
 /** The compiler puts this around each race that has a receive in it. */
-export function endReceivesWith(race: number, promise: Promise<unknown>): unknown {
-    replay.waits.endWith(race, promise);
-    return promise;
-}
+export const runRace = (begin: (race: number) => Promise<unknown>): unknown => replay.waits.race(begin);
 
 // As with a plain context, its methods work when they are taken off it.
 export const flow = Object.freeze({
@@ -82,9 +79,9 @@ export const flow = Object.freeze({
             signal: signalIn(options),
         }),
 
-    receive: (type: TypeMark, race: number, ms: number, options?: WaitOptions): unknown =>
+    receive: (type: TypeMark, races: number[], ms: number, options?: WaitOptions): unknown =>
         replay.waits.begin({
-            ...{ what: `receive ${replay.nameOf(type)}`, result: type, race },
+            ...{ what: `receive ${replay.nameOf(type)}`, result: type, races },
             ...{ begin: timer(host.after, ms), signal: signalIn(options) },
         }),
 

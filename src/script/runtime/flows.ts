@@ -6,7 +6,7 @@ import { host, type Outline, type TypeMark } from "./host.js";
 import { addOnce, needsSharing, type Call, type Failure, type Journal } from "./journal.js";
 import { isKeptMessage, keepMessage, rehearseKeptMessage } from "./kept_messages.js";
 import { Replay, type Handler, type Rehearsal } from "./replay.js";
-import { closeCall, endCall, isReceive, type Awaited } from "./waits.js";
+import { closeCall, endCall, isAsk, isReceive, type Awaited } from "./waits.js";
 
 type AsyncMethod = (ctx: object, message: unknown) => Promise<unknown>;
 
@@ -99,7 +99,12 @@ export class Flows {
         if (!waiting) return;
         host.storeDelete(host.flowsStore(), flow);
         host.letGo(flow);
-        if (waiting.asker && !(JSON.parse(waiting.journal) as Journal).hasReturned) host.endDeferral(waiting.asker);
+        const { calls, hasReturned } = JSON.parse(waiting.journal) as Journal;
+        // An ask runs on, since its reply would otherwise be a late one, and could park the process again.
+        calls.forEach((each, call) => {
+            if (each.timer !== undefined && !isAsk(each)) endCall(each, { flow, call });
+        });
+        if (waiting.asker && !hasReturned) host.endDeferral(waiting.asker);
         host.log(`${waiting.handler} has ended, since an operator skipped what it waited for`);
     };
 

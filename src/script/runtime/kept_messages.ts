@@ -36,13 +36,20 @@ export function keepMessage(outline: Outline, type: TypeMark, message: unknown):
     }
 }
 
-export function takeKeptMessage(replay: Replay, type: TypeMark): Packed | undefined {
+/** Takes the oldest that is of any of these types, for the first receive of its type. */
+export function takeKeptMessage<Receive extends { type: TypeMark }>(
+    replay: Replay,
+    receives: Receive[],
+): { receive: Receive; key: number; message: Packed } | undefined {
+    const byLabel = new Map<string, Receive>();
+    for (const receive of [...receives].reverse()) byLabel.set(labelOf(replay.nameOf(receive.type)), receive);
     for (const key of keptKeys()) {
         const { handler, journal } = host.storeGet(host.flowsStore(), key) as WaitingHandler;
-        if (handler !== labelOf(replay.nameOf(type))) continue;
+        const receive = byLabel.get(handler);
+        if (!receive) continue;
         host.storeDelete(host.flowsStore(), key);
-        replay.noteType(type);
-        return (JSON.parse(journal) as Kept).message;
+        replay.noteType(receive.type);
+        return { receive, key, message: (JSON.parse(journal) as Kept).message };
     }
     return undefined;
 }

@@ -1,7 +1,7 @@
 // What a program gets when it imports "tandem". This runs in the engine, before the program's own files.
 import { hashConstants, offerConstants } from "./constants.js";
 import { context, type TableHandle } from "./context.js";
-import { endReceivesWith, flow, isInFlow } from "./flow.js";
+import { flow, isInFlow, runRace } from "./flow.js";
 import { Flows } from "./flows.js";
 import { host, type Outline, type TypeMark } from "./host.js";
 import { AbortController, AbortSignal } from "./signals.js";
@@ -42,7 +42,7 @@ for (const own of [flow, context]) host.markAsScratch(own);
 Object.assign(globalThis, {
     console: { log, info: log, warn: log, error: log, debug: log },
     ...{ AbortController, AbortSignal },
-    __tandemRace: endReceivesWith,
+    __tandemRace: runRace,
     __tandemKeep: keepVariables,
     __tandemConstants: offerConstants,
 });

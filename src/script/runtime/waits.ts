@@ -26,6 +26,8 @@ export class Cancelled extends Error {
     }
 }
 
+type Given = Pick<Result, "call" | "value" | "others">;
+
 export interface Awaited {
     flow: number;
     call: number;
@@ -39,12 +41,17 @@ export interface Wait {
     begin: (awaited: Awaited) => number;
     given?: () => Digest;
     signal: AbortSignal | undefined;
-    /** Of a receive: the number of the race that it is written in, or zero. */
-    race?: number;
+    /** Of a receive: the races that it is written in. */
+    races?: number[];
+}
+
+/** `Promise.any` wraps the errors of its promises. */
+export function isCancellation(error: unknown): boolean {
+    return error instanceof Cancelled || (error instanceof AggregateError && error.errors.some(isCancellation));
 }
 
 export const isReceive = ({ what }: Call): boolean => what.startsWith("receive ");
-const isAsk = ({ what }: Call): boolean => what.startsWith("ask ");
+export const isAsk = ({ what }: Call): boolean => what.startsWith("ask ");
 
 export function closeCall(call: Call): void {
     delete call.awaits;
@@ -66,23 +73,31 @@ function errorFor(what: string, { kind, why, hadNoEffect }: Failure): Error {
     return new AskError(kind, `${what}: ${why}`, hadNoEffect ? false : undefined);
 }
 
+const wholeHandler = 0;
+
 export class Waits {
     /** By the place of each call in the journal. */
-    readonly #open = new Map<number, (result: Result) => void>();
-    readonly #racing = new Map<number, number[]>();
+    readonly #open = new Map<number, (result: Given) => void>();
+    /** The receives of each race that has not ended. The handler itself is the first, since they end with it too. */
+    readonly #racing = new Map<number, number[]>([[wholeHandler, []]]);
+    #races = wholeHandler;
+    /** The receives for which a kept message may be there. None can come for the others, since they would get it. */
+    #newReceives: { number: number; type: TypeMark }[] = [];
     #failures: Map<number, Failure> | undefined;
 
     constructor(private readonly replay: Replay) {}
 
     begin(wait: Wait): Promise<unknown> {
         const { replay } = this;
-        const { what, result: type, signal, race } = wait;
+        const { what, result: type, signal, races } = wait;
         if (replay.isInState) host.fail("the function that is given to ctx.state cannot wait");
+        const rivals = races ? [wholeHandler, ...races].map((race) => this.#racing.get(race)) : [];
+        if (rivals.includes(undefined)) return new Promise(() => undefined);
         if (signal?.aborted) return Promise.reject(this.#aborted(what, signal, false));
         const number = replay.callsMade;
-        const call = replay.once(what, (made) => this.#make(wait, made, number), wait.given);
-        if (call.value !== undefined) return Promise.resolve(replay.recall(type as TypeMark, call.value));
-        if (race) this.#racing.set(race, [...(this.#racing.get(race) ?? []), number]);
+        replay.once(what, (made) => this.#make(wait, made, number), wait.given);
+        for (const each of rivals) each?.push(number);
+        if (races) this.#newReceives.push({ number, type: type as TypeMark });
         // The error is made here, so that it has the line of the call.
         const failure = this.#failureOf(number);
         const error = failure && errorFor(what, failure);
@@ -102,7 +117,7 @@ export class Waits {
         });
     }
 
-    give(result: Result): void {
+    give(result: Given): void {
         for (const { call } of [result, ...(result.others ?? [])]) {
             const resume = this.#open.get(call);
             this.#open.delete(call);
@@ -110,19 +125,44 @@ export class Waits {
         }
     }
 
-    /** The promise is that of the race with this number, whose receives have just begun. */
-    endWith(race: number, promise: Promise<unknown>): void {
-        const numbers = this.#racing.get(race) ?? [];
-        this.#racing.delete(race);
-        const withdraw = (): void => numbers.forEach((number) => this.#withdraw(number));
-        promise.then(withdraw, withdraw);
+    /**
+     * Gives the oldest kept message that a receive waits for, if there is one. The handler must have run as far as it
+     * can, or a receive that is about to lose its race would take a message.
+     */
+    giveKeptMessage(): boolean {
+        const { replay } = this;
+        const receives = (this.#newReceives = this.#newReceives.filter(({ number }) => this.#open.has(number)));
+        if (receives.length === 0) return false;
+        const callOf = (number: number): Call => replay.journal.calls[number] as Call;
+        const taken = replay.isLive ? takeKeptMessage(replay, receives) : undefined;
+        if (taken) {
+            Object.assign(callOf(taken.receive.number), { value: taken.message, keptAt: taken.key });
+            this.#end(taken.receive.number);
+        }
+        const [first] = receives
+            .filter(({ number }) => callOf(number).keptAt !== undefined)
+            .sort((one, other) => (callOf(one.number).keptAt ?? 0) - (callOf(other.number).keptAt ?? 0));
+        if (first) this.give({ call: first.number, value: callOf(first.number).value });
+        else this.#newReceives = [];
+        return first !== undefined;
     }
 
-    /** For a handler that has ended, and so would drop what they took. */
-    withdrawReceives(): void {
-        for (const number of this.#open.keys()) {
-            if (isReceive(this.replay.journal.calls[number] as Call)) this.#withdraw(number);
+    /** `begin` starts a race, and gives the receives in it this run's number. */
+    race(begin: (race: number) => Promise<unknown>): Promise<unknown> {
+        const race = ++this.#races;
+        this.#racing.set(race, []);
+        const promise = begin(race);
+        const end = (): void => this.endReceives(race);
+        promise.then(end, end);
+        return promise;
+    }
+
+    /** Nothing would use what they took. Their promises never settle, nor do those of any that begin later. */
+    endReceives(race = wholeHandler): void {
+        for (const number of this.#racing.get(race) ?? []) {
+            if (this.#open.delete(number) && this.replay.isLive) this.#end(number);
         }
+        this.#racing.delete(race);
     }
 
     /** A deploy must not leave a call open that nothing waits for, nor the reverse. */
@@ -133,25 +173,16 @@ export class Waits {
         });
     }
 
-    #make({ result: type, begin, race }: Wait, call: Call, number: number): void {
+    #make({ result: type, begin, races }: Wait, call: Call, number: number): void {
         const { replay } = this;
-        if (race !== undefined) {
-            addOnce(replay.journal.enumerators, needsSharing);
-            call.value = takeKeptMessage(replay, type as TypeMark);
-            if (call.value !== undefined) return;
-        }
+        if (races) addOnce(replay.journal.enumerators, needsSharing);
         call.timer = begin({ flow: replay.id, call: number });
         call.awaits = type === undefined ? true : replay.nameOf(type);
-        if (race !== undefined) call.since = host.now();
+        if (races) call.since = host.now();
     }
 
     #end(number: number): boolean {
         return endCall(this.replay.journal.calls[number] as Call, { flow: this.replay.id, call: number });
-    }
-
-    /** Its promise never settles. */
-    #withdraw(number: number): void {
-        if (this.#open.delete(number) && this.replay.isLive) this.#end(number);
     }
 
     #aborted(what: string, signal: AbortSignal | undefined, mayHaveTakenEffect: boolean): Error {
