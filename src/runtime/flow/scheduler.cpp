@@ -92,8 +92,9 @@ void begin_scheduling(Turn& turn, WallTime entry_time) {
     if (turn.outputs != nullptr) {
         if (entry_time < scheduler.now - most_skew_of_shards)
             scheduler.now = scheduler.taken_until = scheduler.yields_until = entry_time;
-        if (std::exchange(scheduler.has_taken_over, false) && scheduler.accounts.has_long_events())
-            scheduler.yields_until = scheduler.now + round_time;
+        // Until a round, since the first entries that it leads may have been logged long before it could.
+        scheduler.has_taken_over = scheduler.has_taken_over && scheduler.accounts.has_long_events();
+        if (scheduler.has_taken_over) scheduler.yields_until = scheduler.now + round_time;
     }
     // An entry that has failed should come to that event again, or its Park would miss it.
     const auto is_here = [&](const event::Park& park) { return park.step.index == turn.shard.position.index; };
@@ -127,6 +128,7 @@ void end_round(Turn& turn) {
         scheduler.taken_until = scheduler.now + 3 * took;
     }
     if (scheduler.now < scheduler.yields_until) {
+        scheduler.has_taken_over = false;
         turn.round.rest = std::max(turn.round.rest, round_time);
         scheduler.yields_until = std::min(scheduler.yields_until, turn.shard.now + round_time);
     }

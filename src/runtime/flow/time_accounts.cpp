@@ -14,6 +14,7 @@ constexpr Duration beyond_chance = 25ms;  // Among many quick events, some alway
 // It is cheaper to run a quicker event than to keep it. A mailbox costs more to open than to add to.
 constexpr Duration slow_in_one_process = 4us;
 constexpr Duration slow_in_many_processes = 20us;
+constexpr Duration long_event = 5ms;
 
 }  // namespace
 
@@ -74,7 +75,7 @@ bool TimeAccounts::is_slow(const Payers& payers) const {
 
 bool TimeAccounts::has_long_events() const {
     return std::ranges::any_of(accounts_, [](const auto& each) {
-        return each.second.used >= std::max<std::int64_t>(each.second.events, 1) * beyond_chance;
+        return each.second.used >= std::max<std::int64_t>(each.second.events, 1) * long_event;
     });
 }
 
