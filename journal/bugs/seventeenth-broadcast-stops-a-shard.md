@@ -23,3 +23,5 @@ To let more be pending would have made every event search them all, and cuts wou
 **What is left.** The mail may take 256 MiB, so a large message to very many slow receivers still runs at once until the rest fits. `KnownBugStorms.*` shows 18.6 s.
 
 **Tests.** `Storms.ASeventeenthBroadcastHoldsUpItsShardForUnderFiveSeconds` and `Storms.ABackupAmidSlowBroadcastsLeavesTheRestAsMail`. `KnownBugSlowHandlers.OfBroadcasts*` has the starved nodes.
+
+**Since [the scheduler](../one-scheduler.md),** the backup or the seventeenth waits for a slow broadcast whose copies would not fit, and the two known bugs pass as `LargeStorms.*` and `SlowHandlers.OfBroadcasts*`.

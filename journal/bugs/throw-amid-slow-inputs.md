@@ -1,4 +1,4 @@
-# Open: an input that throws amid slow ones stops its shard for over five seconds
+# An input that threw amid slow ones stopped its shard for over five seconds
 
 **Found by** a model testing [the fix for Parks](park-hits-another-event.md). One batch has 400 inputs of 30 ms for as many processes, and then one that throws.
 On a machine with twice as much work as cores, a bystander waited over 5 s in 5 of 12 runs: up to 7.6 s, and once 16 s. With no throw it waited 1.6 to 2.9 s. Before that fix and [the respite](many-loops-stop-a-shard.md), it waited 11 and 13 s.
@@ -27,6 +27,6 @@ On a machine with twice as much work as cores, a bystander waited over 5 s in 5 
 On real boxes at a load of 50 to 60 it showed no gain: in 40 rounds each, the median wait was 4.75 s without it and 5.6 s with it, and the longest 9.9 and 11.2 s. Quiet cores were not tried.
 A whole cure would also keep the vanguard from running ahead while the primary's node is only busy. That was not tried.
 
-**Tests.** `SlowHandlers.*` has a core for each node, and `KnownBugSlowHandlers.AmidWhichAnInputThrows*` half a core.
+**Tests.** `SlowHandlers.AmidWhichAnInputThrows*`, with a core for each node and with half of one. Both pass with [the scheduler](../one-scheduler.md). Real boxes were not tried again.
 
 **A lead.** 300 inputs of 70 ms took 44 s twice, where they took 19 and 32 s before the respite. Each respite may have the backups loaded again.
