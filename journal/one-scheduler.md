@@ -44,7 +44,11 @@ The machine had a load of 40 to 80 on 32 cores, so rates from it are floors. Eac
 | Instructions of both nodes in `national_benchmark --meters 40000 --seconds 10`, by callgrind | 2,669.8 million | 2,670.1 million |
 | A backlog sorted by meter, against one sorted by time | 4.4 and 7.3 times slower | 0.8 times |
 | 300,000 meters tell one collector: the mean wait of their readings, and of other meters' | 22 s and 0.1 s, with a million | 72 ms and 70 ms |
+| The same with 150,000 | | 74 ms and 68 ms |
+| Bytes for each further client of an idle meter, on each copy, with 150,000 meters | 243, with a million | 59, where the target is 50 |
 | Lines | 693 in `runtime/protocol_10` | 634 in `scheduler`, `time_accounts`, `handler_time` and `planner`, of which about 60 plan timers and broadcasts for both |
+
+The collector was slow: those 150,000 messages took 30 s and the 300,000 took 78 s, with its node on a fifth of a core. A round's rest grows with the time that the node waits for a core, which explains a part of that. A run with a million had not ended after 170 s. It has yet to be run on a quiet machine, where the handlers alone need 25 s.
 
 `DrawnSlowHandlers` draws the kind of event, 1 to 250 processes, 2 to 400 ms and a take-over. A bystander may wait for twice the slowest handler and 250 ms.
 
