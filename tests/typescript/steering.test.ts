@@ -158,6 +158,25 @@ await describe("a race", { concurrency: 3 }, () => {
     });
 });
 
+test("hundreds of receives get kept messages in one event, though many of another type came first", async () => {
+    const cluster = await startPoll(`await ctx.sleep(10_000);
+        const all = await Promise.all(Array.from({ length: 300 }, () => ctx.receive<Yes>(1000)));
+        while (all.length < 500) all.push(await ctx.receive<Yes>(1000));
+        note({ by: String(all.every(({ by }, place) => by === String(place))) });
+        note(await ctx.receive<No>(1000));`);
+    for (const type of ["No", "Yes"])
+        for (let count = 0; count < 500; count++) await cluster.submit("poll/1", type, { by: String(count) });
+    assert.deepEqual(await closePoll(cluster), ["true", "0"]);
+});
+
+test("a signal's listeners run before those of one that AbortSignal.any has made of it, as in Node", async () => {
+    const cluster = await startPoll(`const stop = new AbortController();
+        AbortSignal.any([stop.signal]).addEventListener("abort", () => note({ by: "joint" }));
+        stop.signal.addEventListener("abort", () => note({ by: "own" }));
+        stop.abort();`);
+    assert.deepEqual(await closePoll(cluster), ["own", "joint"]);
+});
+
 test("no receive begins once its handler has returned", async () => {
     assert.deepEqual(await closePoll(await startPoll("void ctx.sleep(1).then(() => ctx.receive<Yes>(Infinity));")), []);
 });

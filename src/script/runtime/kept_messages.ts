@@ -4,7 +4,6 @@ import type { WaitingHandler } from "../package/own.js";
 import { host, type Outline, type TypeMark } from "./host.js";
 import type { Journal } from "./journal.js";
 import { findLostField, pack, unpack, type Packed } from "./packed.js";
-import type { Replay } from "./replay.js";
 
 type Kept = Pick<Journal, "message" | "enumerators" | "forms">;
 
@@ -36,22 +35,27 @@ export function keepMessage(outline: Outline, type: TypeMark, message: unknown):
     }
 }
 
-/** Takes the oldest that is of any of these types, for the first receive of its type. */
-export function takeKeptMessage<Receive extends { type: TypeMark }>(
-    replay: Replay,
-    receives: Receive[],
-): { receive: Receive; key: number; message: Packed } | undefined {
-    const byLabel = new Map<string, Receive>();
-    for (const receive of [...receives].reverse()) byLabel.set(labelOf(replay.nameOf(receive.type)), receive);
-    for (const key of keptKeys()) {
-        const { handler, journal } = host.storeGet(host.flowsStore(), key) as WaitingHandler;
-        const receive = byLabel.get(handler);
-        if (!receive) continue;
-        host.storeDelete(host.flowsStore(), key);
-        replay.noteType(receive.type);
-        return { receive, key, message: (JSON.parse(journal) as Kept).message };
+/** The keys of the kept messages of each type, the oldest first. One replay reads them once, since none can come. */
+export class KeptMessages {
+    readonly #keys = new Map<string, number[]>();
+
+    constructor() {
+        for (const key of keptKeys()) {
+            const { handler } = host.storeGet(host.flowsStore(), key) as WaitingHandler;
+            if (this.#keys.get(handler)?.push(key) === undefined) this.#keys.set(handler, [key]);
+        }
     }
-    return undefined;
+
+    oldest(name: string): number | undefined {
+        return this.#keys.get(labelOf(name))?.[0];
+    }
+
+    takeOldest(name: string): Packed {
+        const key = this.#keys.get(labelOf(name))?.shift();
+        const { journal } = host.storeGet(host.flowsStore(), key) as WaitingHandler;
+        host.storeDelete(host.flowsStore(), key);
+        return (JSON.parse(journal) as Kept).message;
+    }
 }
 
 /** As for what a journal holds, no deploy converts it. */

@@ -10,6 +10,8 @@ function abortError(): Error {
 export class AbortSignal {
     #state: { reason: unknown } | undefined;
     readonly #listeners = new Set<() => void>();
+    /** The signals that `any` has made of this one. They are told after its own listeners. */
+    readonly #joints: AbortSignal[] = [];
 
     static {
         abortSignal = (signal, reason): void => {
@@ -17,6 +19,7 @@ export class AbortSignal {
             signal.#state = { reason: reason === undefined ? abortError() : reason };
             for (const listener of signal.#listeners) listener();
             signal.#listeners.clear();
+            for (const joint of signal.#joints) abortSignal(joint, signal.reason);
         };
     }
 
@@ -30,7 +33,7 @@ export class AbortSignal {
         const joint = new AbortSignal();
         for (const signal of signals) {
             if (signal.aborted) return AbortSignal.abort(signal.reason);
-            signal.addEventListener("abort", () => abortSignal(joint, signal.reason));
+            signal.#joints.push(joint);
         }
         return joint;
     }

@@ -1,7 +1,7 @@
 // One replay's asks, sleeps and receives that have no result yet, and the ways in which they end early.
 import { host, type Digest, type TypeMark } from "./host.js";
 import { addOnce, needsSharing, type Call, type Failure, type Result } from "./journal.js";
-import { takeKeptMessage } from "./kept_messages.js";
+import { KeptMessages } from "./kept_messages.js";
 import type { Replay } from "./replay.js";
 import type { AbortSignal } from "./signals.js";
 
@@ -81,8 +81,9 @@ export class Waits {
     /** The receives of each race that has not ended. The handler itself is the first, since they end with it too. */
     readonly #racing = new Map<number, number[]>([[wholeHandler, []]]);
     #races = wholeHandler;
-    /** The receives for which a kept message may be there. None can come for the others, since they would get it. */
-    #newReceives: { number: number; type: TypeMark }[] = [];
+    /** By type, the receives for which a kept message may be there. One that comes later is not kept. */
+    readonly #newReceives = new Map<TypeMark, number[]>();
+    #kept: KeptMessages | undefined;
     #failures: Map<number, Failure> | undefined;
 
     constructor(private readonly replay: Replay) {}
@@ -97,7 +98,8 @@ export class Waits {
         const number = replay.callsMade;
         replay.once(what, (made) => this.#make(wait, made, number), wait.given);
         for (const each of rivals) each?.push(number);
-        if (races) this.#newReceives.push({ number, type: type as TypeMark });
+        if (races && this.#newReceives.get(type as TypeMark)?.push(number) === undefined)
+            this.#newReceives.set(type as TypeMark, [number]);
         // The error is made here, so that it has the line of the call.
         const failure = this.#failureOf(number);
         const error = failure && errorFor(what, failure);
@@ -131,20 +133,23 @@ export class Waits {
      */
     giveKeptMessage(): boolean {
         const { replay } = this;
-        const receives = (this.#newReceives = this.#newReceives.filter(({ number }) => this.#open.has(number)));
-        if (receives.length === 0) return false;
-        const callOf = (number: number): Call => replay.journal.calls[number] as Call;
-        const taken = replay.isLive ? takeKeptMessage(replay, receives) : undefined;
-        if (taken) {
-            Object.assign(callOf(taken.receive.number), { value: taken.message, keptAt: taken.key });
-            this.#end(taken.receive.number);
+        let oldest: { type: TypeMark; number: number; key: number } | undefined;
+        for (const [type, numbers] of this.#newReceives) {
+            while (numbers[0] !== undefined && !this.#open.has(numbers[0])) numbers.shift();
+            const [number] = numbers;
+            const key = number === undefined ? number : this.#keptFor(type, number);
+            if (number === undefined || key === undefined) this.#newReceives.delete(type);
+            else if (!oldest || key < oldest.key) oldest = { type, number, key };
         }
-        const [first] = receives
-            .filter(({ number }) => callOf(number).keptAt !== undefined)
-            .sort((one, other) => (callOf(one.number).keptAt ?? 0) - (callOf(other.number).keptAt ?? 0));
-        if (first) this.give({ call: first.number, value: callOf(first.number).value });
-        else this.#newReceives = [];
-        return first !== undefined;
+        if (!oldest) return false;
+        const call = replay.journal.calls[oldest.number] as Call;
+        if (replay.isLive) {
+            Object.assign(call, { keptAt: oldest.key, value: this.#kept?.takeOldest(replay.nameOf(oldest.type)) });
+            replay.noteType(oldest.type);
+            this.#end(oldest.number);
+        }
+        this.give({ call: oldest.number, value: call.value });
+        return true;
     }
 
     /** `begin` starts a race, and gives the receives in it this run's number. */
@@ -179,6 +184,12 @@ export class Waits {
         call.timer = begin({ flow: replay.id, call: number });
         call.awaits = type === undefined ? true : replay.nameOf(type);
         if (races) call.since = host.now();
+    }
+
+    #keptFor(type: TypeMark, receive: number): number | undefined {
+        const { replay } = this;
+        if (!replay.isLive) return replay.journal.calls[receive]?.keptAt;
+        return (this.#kept ??= new KeptMessages()).oldest(replay.nameOf(type));
     }
 
     #end(number: number): boolean {
