@@ -27,4 +27,6 @@ Since a low input's messages are ordinary ones, it also gets only its 32nd while
 | **Gateways take on trust, and settle with one keeper ten times a second** | Chosen. The keeper's bucket can go into debt, so the average is right whatever the gateways guess |
 
 The keeper is the primary of a shard that the token's id names, and logs nothing. While it is silent, each gateway goes on at its last share.
+At first a gateway asked only while it had inputs, and debt was forgiven beyond 2 s. A model testing it sent batches through eight boxes in turn, and got twice the rate for good, since each box had refilled its share unheard.
+A gateway now goes on asking for a minute, and debt counts up to 10 s.
 An input beyond the rate is refused and not held, or a limited token could fill the gateway's room for all the others.

@@ -51,7 +51,7 @@ struct Request {
 struct RateReport {
     std::uint64_t token = 0;
     std::uint32_t rate = 0;
-    std::uint32_t taken = 0;
+    std::optional<std::uint32_t> taken;  // Empty if it has been offered none, and only asks.
 };
 
 using Any = std::variant<Request>;

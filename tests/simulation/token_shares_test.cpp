@@ -90,5 +90,27 @@ TEST_F(TokenShares, ARateHoldsThroughOneBoxAndThroughManyTogether) {
     EXPECT_NEAR(trickle.take_count(), 20, 5);
 }
 
+TEST_F(TokenShares, ARateHoldsThoughABalancerSendsEachBurstThroughAnotherBox) {
+    std::size_t taken = 0;
+    struct Unheeding : Caller {
+        void on_answer(std::uint64_t /*tag*/, const answer::Any& /*answer*/) override {}
+        void on_failure(std::uint64_t /*tag*/, Failure /*failure*/) override {}
+    };
+    const auto caller = std::make_shared<Unheeding>();
+    caller->set_terms({.rate = 50, .token = 1});
+    for (std::uint64_t burst = 0; burst < 60; ++burst, story.cluster.run_for(500ms)) {
+        GatewayThread& gateway = story.cluster.host(burst % 5)->lane(0).gateway();
+        gateway.post_soon([&, burst] {
+            const std::string message(encode_message(Start{}));
+            for (int input = 0; input < 50; ++input) {
+                const std::string process = fmt::format("cell/{}-{}", burst, input);
+                taken +=
+                    gateway.dispatcher().calls().send_input({process, producer_id("p"), 1, message}, caller, 0) ? 1 : 0;
+            }
+        });
+    }
+    EXPECT_NEAR(taken, 30 * 50, 150);
+}
+
 }  // namespace
 }  // namespace tandem::sim

@@ -49,7 +49,7 @@ public:
     [[nodiscard]] std::size_t pending() const { return slots_.size(); }
     [[nodiscard]] bool awaits_replies() const { return !awaited_.empty() || !undescribed_.empty(); }
     // Some call is pending, or has been until lately.
-    [[nodiscard]] bool has_shards_to_tend() const { return !waiting_shards_.empty() || rates_.has_news(); }
+    [[nodiscard]] bool has_shards_to_tend() const { return !waiting_shards_.empty() || rates_.has_any(); }
     // Ticks are wanted for it even when nothing is pending.
     [[nodiscard]] bool has_memory_to_free() const { return slots_.is_large(); }
     [[nodiscard]] std::uint64_t resends() const { return resends_; }

@@ -1,6 +1,7 @@
 // A gateway's part in keeping each token to its rate, which holds for the whole cluster. It takes inputs from its share
 // of the token's bucket, and settles with the bucket's keeper ten times a second (replication/log/token_buckets.hpp).
-// Until the first word from there, it counts on all of a full bucket.
+// Until the first word from there, it counts on all of a full bucket. It goes on asking for a minute after the
+// token's last input, since a balancer may be sending the others to other boxes.
 #pragma once
 
 #include <algorithm>
@@ -18,7 +19,8 @@ public:
         const std::chrono::duration<double> passed = now - std::exchange(share.filled_at, now);
         const double per_second = static_cast<double>(rate) / share.gateways;
         share.level = std::min(share.level + per_second * passed.count(), std::max({share.level, per_second, 1.0}));
-        share.is_in_use = has_news_ = true;
+        share.is_in_use = true;
+        share.used_at = now;
         if (share.level < 1) return false;
         --share.level;
         ++share.unreported;
@@ -29,20 +31,18 @@ public:
         return share != shares_.end() && share->second.level < 1;
     }
 
-    [[nodiscard]] bool has_news() const { return has_news_; }
+    [[nodiscard]] bool has_any() const { return !shares_.empty(); }
     // Calls `send` with each report that is due.
     void report(Instant now, const auto& send) {
-        if (!has_news_) return;
-        has_news_ = false;
         boost::unordered::erase_if(shares_, [&](auto& each) {
             auto& [token, share] = each;
-            if (share.is_in_use && now >= share.report_at) {
-                send(from_gateway::RateReport{token, share.rate, std::exchange(share.unreported, 0)});
-                share.report_at = now + report_interval;
-                share.is_in_use = false;
+            if (share.reported_at <= now - (share.is_in_use ? 1 : 3) * report_interval) {
+                const std::uint32_t taken = std::exchange(share.unreported, 0);
+                const bool is_busy = std::exchange(share.is_in_use, false);
+                send(from_gateway::RateReport{token, share.rate, is_busy ? std::optional(taken) : std::nullopt});
+                share.reported_at = now;
             }
-            has_news_ |= share.is_in_use;
-            return now - share.filled_at > forgotten_after;
+            return now - share.used_at > forgotten_after;
         });
     }
     void on(const to_gateway::RateLevel& level, Instant now) {
@@ -62,13 +62,13 @@ private:
         Instant filled_at;
         std::uint32_t unreported = 0;
         bool is_in_use = false;  // Since the last report.
-        Instant report_at;
+        Instant used_at;
+        Instant reported_at = Instant::min();
     };
     static constexpr Duration report_interval = std::chrono::milliseconds(100);
     static constexpr Duration forgotten_after = std::chrono::minutes(1);
 
     boost::unordered_flat_map<std::uint64_t, Share> shares_;
-    bool has_news_ = false;
 };
 
 }  // namespace tandem
