@@ -34,6 +34,7 @@ A gateway also guessed a credit from refusals, for primaries of 0.5.1. A primary
 While a cluster is rolled, a primary of 0.6.1 in that state is therefore sent its open inputs again every 20 ms, within [the window of bytes](full-links.md).
 
 A primary whose held inputs had reached their bound refused whichever gateway came next, and cut its credit to half of what it had there. One with nothing there so got a credit of one, and starved. Only a gateway that has its share of the bound is refused now.
+That gateway then has no credit until all that is held of it is logged. Before, some of its later inputs passed the refused ones and filled the log with gaps, which cost one seed with tiny windows a wait of 9.1 s. That seed now has 3.6 s.
 
 ## Oldest first
 

@@ -102,7 +102,11 @@ TEST_F(AdmissionTest, AGatewayThatOverflowsWhatCanBeHeldLosesItsCreditAtOnce) {
     send(40, std::string(1U << 20U, 'a'));
     shard.run(150);
     ASSERT_THAT(heard<peer::Busy>(), testing::Not(IsEmpty()));
-    EXPECT_LT(heard<peer::Credit>().back().inputs, 32);
+    EXPECT_EQ(heard<peer::Credit>().back().inputs, 0);
+
+    for (stepped::Box& box : shard.boxes) box.node_stuck = false;
+    shard.run(500);
+    EXPECT_GT(heard<peer::Credit>().back().inputs, 0);
 }
 
 TEST_F(AdmissionTest, ANodeThatKeepsStallingTakesAllThatComes) {

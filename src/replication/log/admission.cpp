@@ -20,10 +20,12 @@ bool Admission::hold(Endpoint from, const peer::Request& input) {
     // One that has little here is not refused for the others' backlogs, or it would never have a turn.
     const std::size_t most = lane_.tuning.tail_that_stops;
     const bool has_its_share = account.held.size() * (line.turns.size() + 1) >= most;
+    if (account.has_overflowed) return false;
     if (held_bytes_ > (has_its_share ? most : 2 * most)) {
-        // With its old credit the gateway would overflow this again at once, and leave gaps among what is taken.
+        // With its old credit the gateway would overflow this again at once.
         account.credit = std::min(account.credit, std::max(account.held_count / 2, 1U));
         account.was_refused = true;
+        account.has_overflowed = !account.held.empty();
         return false;
     }
     TANDEM_RARE("an input waits at its primary");
@@ -179,9 +181,10 @@ void Admission::grant(RequestKind kind, bool holds_acknowledgements, bool ends_p
             account.ran_dry = !is_waiting;
             if (is_better_handed_back(account)) hand_back(line, gateway, account);
         }
+        account.has_overflowed = account.has_overflowed && !account.held.empty();
         if (ends_period || account.taken) {
-            lane_.send(gateway, peer::Credit{shard_, kind, std::exchange(account.taken, std::nullopt), account.credit,
-                                             is_waiting});
+            lane_.send(gateway, peer::Credit{shard_, kind, std::exchange(account.taken, std::nullopt),
+                                             account.has_overflowed ? 0 : account.credit, is_waiting});
         }
         const bool is_settled = ends_period && !is_waiting && account.credit == full_credit && !holds_acknowledgements;
         each = is_settled ? accounts.erase(each) : std::next(each);

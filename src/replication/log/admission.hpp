@@ -61,8 +61,10 @@ private:
         std::uint32_t held_count = 0;
         std::uint32_t credit = full_credit;
         std::uint32_t taken_in_period = 0;
-        bool ran_dry = true;                 // In this period.
-        bool was_refused = false;            // Likewise.
+        bool ran_dry = true;       // In this period.
+        bool was_refused = false;  // Likewise.
+        // It has no credit until all that is held is logged. What passed a refused input would only meet a gap.
+        bool has_overflowed = false;
         std::optional<std::uint64_t> taken;  // The id of the latest, until the gateway has been told.
     };
     // Each kind of input has a part of the allowance for itself, so none can starve another.
