@@ -43,12 +43,14 @@ The machine had a load of 40 to 80 on 32 cores, so rates from it are floors. Eac
 |---|---|---|
 | Instructions of both nodes in `national_benchmark --meters 40000 --seconds 10`, by callgrind | 2,669.8 million | 2,670.1 million |
 | A backlog sorted by meter, against one sorted by time | 4.4 and 7.3 times slower | 0.8 times |
-| 300,000 meters tell one collector: the mean wait of their readings, and of other meters' | 22 s and 0.1 s, with a million | 72 ms and 70 ms |
-| The same with 150,000 | | 74 ms and 68 ms |
+| A million meters tell one collector: the mean wait of their readings, and of other meters' | 22 s and 0.1 s | 98 ms and 92 ms |
+| The longest of those waits | 61 s and 11 s | **9.6 s and 9.2 s** |
+| The same means with 150,000 meters, in turn with 0.6.1 | 3,316 ms and 24 ms | 11 ms and 11 ms. On a more crowded machine, 74 ms and 68 ms |
+| The time that the collector then needs | 13.4 s | 7.5 s, and 30 s on the more crowded machine |
 | Bytes for each further client of an idle meter, on each copy, with 150,000 meters | 243, with a million | 59, where the target is 50 |
 | Lines | 693 in `runtime/protocol_10` | 634 in `scheduler`, `time_accounts`, `handler_time` and `planner`, of which about 60 plan timers and broadcasts for both |
 
-The collector was slow: those 150,000 messages took 30 s and the 300,000 took 78 s, with its node on a fifth of a core. A round's rest grows with the time that the node waits for a core, which explains a part of that. A run with a million had not ended after 170 s. It has yet to be run on a quiet machine, where the handlers alone need 25 s.
+The million took 99 s, with the collector's node on 0.4 cores, and an earlier run on a more crowded machine had not ended after 170 s. The waits of 9 s were not traced. Likely they are inputs to the collector's shard, which go behind its messages while a million of those are put into the mail. Nothing here has been run on a quiet machine.
 
 `DrawnSlowHandlers` draws the kind of event, 1 to 250 processes, 2 to 400 ms and a take-over. A bystander may wait for twice the slowest handler and 250 ms.
 
@@ -83,6 +85,7 @@ So nothing new is logged, and a failover costs at most one interval. A route in 
 
 | Step | Plan |
 |---|---|
+| The 9 s beside the collector | Trace them. Each kept message passes `reconsider`, and each snapshot holds the whole mail: that run wrote 6.5 GB |
 | Push the answer of an input that has waited | Its gateway polls every 20 ms, and resends part of its series each time. A route as for deferred replies would end that |
 | More than one input in a mailbox | A slow process gets about 50 ms of inputs for each round trip of its gateway, so far zones starve it. About one fickle seed in 1,000 waits over 5 s for that reason, always with one shard and slow syncs. `Withheld` must then look for that very input in the mail, and the primary must bound the number by their cost |
 | The waiters of `all/broadcast_mail` | With that, an input could queue behind a broadcast, and only timers would need them |
