@@ -42,7 +42,7 @@ Refusing it unless it has a signal would have refused the commonest way to write
 
 A model testing races then found two ways to lose a saved message, which the generated workflows could not show, since their model in Node did the same.
 
-- A receive took a kept message as it was called. So a race of `Yes` and `No` took one of each and dropped the loser: of four early votes, two were counted. Now a receive always opens, and kept messages are given one at a time, the oldest first, whenever the handler can go no further. The journal has each one's key, so a replay gives them in that order. Giving each in a replay of its own would have been simpler, but costs the square of their number in one event. A scan of the kept messages for each receive used up an event's fuel too, with 400 behind 500 of another type, so a replay reads their keys once.
+- A receive took a kept message as it was called. So a race of `Yes` and `No` took one of each and dropped the loser: of four early votes, two were counted. Now a receive always opens, and kept messages are given one at a time, the oldest first, whenever the handler can go no further. The journal has each one's key, so a replay gives them in that order. Giving each in a replay of its own would have been simpler, but costs the square of their number in one event. A scan of the kept messages for each receive used up an event's fuel too, with 400 behind 500 of another type, so a replay reads their keys once. A thousand of 60 KB still did, and parked the process for good, so their total is bounded too.
 - A race had one number for all its runs, and knew only the receives that began before it was made. One after a `.then`, in a block or in an inner race outlived it. Now the compiler makes the race a function of a number that each run draws, and a receive names all the races around it. The price is that such a race cannot have an `await` among its arguments.
 
 ## Commands on many processes

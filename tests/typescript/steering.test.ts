@@ -169,6 +169,16 @@ test("hundreds of receives get kept messages in one event, though many of anothe
     assert.deepEqual(await closePoll(cluster), ["true", "0"]);
 });
 
+test("large messages are refused before a receive could no longer read all that are kept", async () => {
+    const cluster = await startPoll(`await ctx.receive<No>(Infinity);
+        note({ by: String((await ctx.receive<Yes>(1000)).by.length) });`);
+    const large = { by: "x".repeat(1_000_000) };
+    for (let count = 0; count < 8; count++) assert.equal(await cluster.whyRefused("poll/1", "Yes", large), null);
+    assert.match((await cluster.whyRefused("poll/1", "Yes", large)) ?? "", /can keep only 8 MiB/);
+    await cluster.submit("poll/1", "No", { by: "a" });
+    assert.deepEqual(await closePoll(cluster), ["1000000"]);
+});
+
 test("a signal's listeners run before those of one that AbortSignal.any has made of it, as in Node", async () => {
     const cluster = await startPoll(`const stop = new AbortController();
         AbortSignal.any([stop.signal]).addEventListener("abort", () => note({ by: "joint" }));

@@ -8,7 +8,12 @@ import { findLostField, pack, unpack, type Packed } from "./packed.js";
 type Kept = Pick<Journal, "message" | "enumerators" | "forms">;
 
 const mostKept = 1000;
+/** A receive reads them all, within one event's memory and fuel. */
+const mostKib = 8 * 1024;
 const firstKey = -(2 ** 52);
+
+/** A key ends with its message's size, so that the sizes can be added up without reading the messages. */
+const kibAt = (key: number): number => (key - firstKey) % mostKib;
 
 const labelOf = (name: string): string => `(kept ${name})`;
 export const isKeptMessage = (key: number): boolean => key < 0;
@@ -25,13 +30,18 @@ export function keepMessage(outline: Outline, type: TypeMark, message: unknown):
     const store = host.flowsStore();
     const { name = "", enumerators = [], form = "" } = outline.recorded[type] ?? {};
     const keys = [...keptKeys()];
+    const kept: Kept = { message: pack(message), enumerators, forms: [form] };
+    const journal = JSON.stringify(kept);
+    const kib = Math.floor(journal.length / 1024);
     if (keys.length === host.storeSize(store)) {
         host.refuse(`no handler is waiting for ${name}`);
     } else if (keys.length >= mostKept) {
         host.refuse(`the process already keeps ${mostKept} messages that no handler has received yet`);
+    } else if (keys.reduce((sum, key) => sum + kibAt(key), kib) >= mostKib) {
+        host.refuse(`the process can keep only ${mostKib / 1024} MiB of messages that no handler has received yet`);
     } else {
-        const kept: Kept = { message: pack(message), enumerators, forms: [form] };
-        host.storeSet(store, (keys.at(-1) ?? firstKey) + 1, { handler: labelOf(name), journal: JSON.stringify(kept) });
+        const last = keys.at(-1) ?? firstKey;
+        host.storeSet(store, last - kibAt(last) + mostKib + kib, { handler: labelOf(name), journal });
     }
 }
 
