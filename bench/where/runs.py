@@ -20,7 +20,7 @@ def flatten(row: Json, prefix: str = '') -> Counts:
     for key, value in row.items():
         if isinstance(value, dict):
             counts.update(flatten(value, f'{prefix}{key}.'))
-        elif not isinstance(value, str):
+        elif isinstance(value, (int, float)):
             counts[prefix + key] = value
     return counts
 
