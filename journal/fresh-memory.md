@@ -27,4 +27,19 @@ A busy lane kept 24 MiB of touched heap, which had been sized for a failover. A 
 A busy lane keeps four seconds of what it sends, from 24 to 128 MiB. Its gateway keeps two thirds of what that has beyond 24 MiB. A thread of its own touches the memory. So a lane that sends under 6 MB a second keeps what it did.
 The reserve is taken in blocks of 4 MiB. Larger ones leave the end of each of glibc's heaps untouched, and the allocator hands that out first. This was read in its code, and not measured.
 
+## Logs that double in step
+
+The next run had the reserves, and both lanes of two boxes still stood for 300 ms in page faults, 1.3 s into the storm. Each touched 60 MB in one turn. We had guessed that the backlog of inputs was what grew. A trace of the lanes' page faults on 16 boxes showed otherwise:
+
+| What touched fresh pages | Share of the faults |
+|---|---|
+| The log in memory | 22% |
+| Wiping the bins of snapshots, for spares that woke during the storm | 14% |
+| Outputs that wait for their commit | 12% |
+
+Once a member is dropped, every copy keeps up to 16 MiB of its log, in case the member returns. A lane has about 20 logs, which begin to keep at the same moment and grow at the same rate. Each is one buffer that doubled, so all were copied in the same turn.
+The later doublings would explain the waits of 1 to 1.8 s that earlier runs had at about 7 and 14 s. Now a log that has kept half a megabyte takes all its room at once. That is mapped, so it is touched only as it fills.
+
+It still touches up to 36 MiB for each copy. Reading a returning member's entries from the journal would need none, and was not built.
+
 Nodes have no reserve. They had idle cores in every run.

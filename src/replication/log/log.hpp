@@ -54,7 +54,9 @@ public:
     }
 
     // With room to spare, so that no later append has to move them all.
-    void reserve(std::size_t bytes) { bytes_.reserve(2 * bytes); }
+    void reserve(std::size_t bytes) {
+        if (bytes_.capacity() < 2 * bytes) bytes_.reserve(2 * bytes);
+    }
 
     void append(const Entry& entry, ByteView bytes, WriteNumber write) {
         TANDEM_CHECK(entry.position.index == last() + 1);

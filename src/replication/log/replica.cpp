@@ -201,6 +201,10 @@ void Replica::trim(LogIndex unwanted_through) {
     const Tuning& tuning = lane_.tuning;
     const std::size_t most = kept_after_ == LogIndex{} ? tuning.kept_bytes : tuning.most_kept_bytes();
     const LogIndex for_members = std::max({kept_after_, log_.first_within(most), unwanted_through});
+    // After a death all of a lane's logs grow in step. If they doubled, all would be copied into fresh memory in one
+    // turn, again and again (journal/fresh-memory.md). A block of this size is mapped, and costs only what is used.
+    if (for_members < log_.committed() && log_.between(for_members, log_.committed()).size() > tuning.kept_bytes / 32)
+        log_.reserve(tuning.kept_bytes);
     const LogIndex bound = log_.first_within(tuning.kept_bytes + tuning.tail_that_stops);
     LogIndex for_node = state_ == State::live && bound <= due_ ? supplied() : bound;
     if (state_ == State::logging || awaits_turn_to_read()) for_node = log_.last();
