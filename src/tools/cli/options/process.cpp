@@ -28,6 +28,10 @@ void add_ending(CommandLine& line, ProcessArguments& given, const char* name, co
     command.add_option("NAME", given.name, "The process, such as job/17. With --all, the start of their names")
         ->required();
     command.add_flag("--all", given.all, "Every process whose name starts so");
+    // A mistake in the name is told before a missing cluster is.
+    command.parse_complete_callback([&given] {
+        if (!given.all) std::ignore = read_process_name(given.name);
+    });
 }
 
 }  // namespace
