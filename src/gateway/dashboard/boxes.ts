@@ -26,7 +26,9 @@ function conditionOf(box: BoxStatus, status: Status): Condition {
     if (isSilent(box, status) && box.state !== "drained") return { label: "silent", tone: "warn", rank: 1 };
     if (box.state !== "up") return { label: box.state, tone: "warn", rank: 2 };
     // Shortness comes and goes within seconds, so it leaves the card in its place.
-    return box.work?.room?.short_of ? { label: "short", tone: "warn", rank: 3 } : { label: "up", tone: "good", rank: 3 };
+    return box.work?.room?.short_of
+        ? { label: "short", tone: "warn", rank: 3 }
+        : { label: "up", tone: "good", rank: 3 };
 }
 
 /** What the box is short of now, and how many primaries it has handed over for lack of room. Empty if neither. */
