@@ -62,6 +62,7 @@ export class KeptMessages {
 
     takeOldest(name: string): Packed {
         const key = this.#keys.get(labelOf(name))?.shift();
+        if (key === undefined) throw new Error(`no ${name} is kept`);
         const { journal } = host.storeGet(host.flowsStore(), key) as WaitingHandler;
         host.storeDelete(host.flowsStore(), key);
         return (JSON.parse(journal) as Kept).message;
