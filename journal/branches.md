@@ -47,7 +47,7 @@ A blackout doubts nothing, since its tail is committed by the next term and read
 
 **A reader that saw a blackout after the backup.** Its branch is unknown to the restored cluster. To name the parent too is not enough, since a twin that left the parent before the cut has the same one.
 So an id also has the time up to which its branch shares the parent's records. That made it 75 digits in place of 52. The 27 spare bits of the old form would have held the branch alone.
-After two blackouts the reader is a stranger: it gets `reset`, begins at the acknowledgement, and the records up to its old place say `perhaps_repeated`.
+After two blackouts the reader is a stranger: it gets `reset`, begins at the acknowledgement, and the records up to its old place say `perhaps_repeated`. Its new ids [carry that place](bugs/what-restores-forgot.md) until it has passed it.
 
 **The list is in the map too.** With lists only in shards, one that was set back past a branch would lack it, and the gateway would have to work out where it stood from the others' lists. Now it fills in what it has missed, and all lists agree.
 

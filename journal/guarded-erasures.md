@@ -15,7 +15,7 @@ a repeat that was never committed, one whose erasure was older than the marks on
 So the shard needed no change, and the guard works beside boxes of 0.6.1. A service's answer goes with no reply and no module: the shard looks for an erased life first, and only then objects to the module.
 A gap also shows that a number is unused, so a whole series is cleared in one round trip. A probe has no place in a batch, where its refusal would let the next line go ahead.
 
-It deletes `LatePurges`. The shard's `latest_trace`, `NeedsPurge` and `SeenInRestore` are in the states and digests of protocol 10, so they are frozen behind `since::guarded_erasures` and go with that protocol.
+`LatePurges` stays for protocol 10, [which needs it](bugs/what-restores-forgot.md). The shard's `latest_trace`, `NeedsPurge` and `SeenInRestore` are in the states and digests of protocol 10, so they are frozen behind `since::guarded_erasures` and go with that protocol.
 
 **Cost.** Once a cluster has erased anything, as every upgrade does, each input costs its gateway one more hash and look-up. Each gateway keeps a set of the names' hashes. An input to an erased name is logged twice, once without its body.
 At first its body waited for the next round of retries, and a lone input took 44 ms where another took 2.2. It now follows at once, unless others of its series are open, and took 4.0 ms against 2.0. Each is one run of 50 inputs on three boxes, on a crowded machine.
@@ -35,7 +35,7 @@ A body that is logged later was therefore cleared by a probe from after the anno
 
 A count for each shard, with every stale request turned away, was simpler. But a run of erasures would then have held up all the neighbours' inputs. The primary looks at the name only if the count differs, so it costs nothing otherwise.
 
-**What is left.** A new primary and a gateway that both lack the announcement could still log a body. A failover takes far longer than a map does to spread, and this was not seen. Before `tandem upgrade` there is no announcement, so a repeat within milliseconds of its erasure can be logged. The upgrade purges every shard.
+**What is left.** A new primary and a gateway that both lack the announcement could still log a body. A failover takes far longer than a map does to spread, and this was not seen. Before `tandem upgrade` there is no announcement, so a repeat within milliseconds of its erasure can be logged, and is then purged late, as in 0.6.1.
 
 A gateway that may lack names, as after a start in a cluster with more erasures than the map lists, probes for every name until it has read the ledger.
 
@@ -49,7 +49,7 @@ A gateway that may lack names, as after a start in a cluster with more erasures 
 | Did the erasure come before the cut? | By its time if that is over 12 hours earlier, and otherwise by whether the backup has its key. Marks would be exact, but no backup of 0.6.1 has its shards' positions, and shards are cut at different moments |
 | Whose erasures count? | Those of the backup's own cluster. A trial restore, or a second cluster with the same key, would otherwise delete live customers from the real one's backups. `--erasures-only` is the operator's word that a restored cluster is the successor |
 
-The new cluster inherits the hashes of the names, and a restore with a ledger ends with one purge. That removes the backup's own items from the journals, and whatever a client repeated before the gateways knew the names.
+The new cluster inherits the hashes of the names, from the ledger or else [from the backup itself](bugs/what-restores-forgot.md), and the restore then ends with one purge. That removes the backup's own items from the journals, and whatever a client repeated before the gateways knew the names.
 
 An erasure from before 0.6.1 has no time. It is guarded, but a restore does not apply it.
 

@@ -29,21 +29,33 @@ const char* read_hex(const char* at, auto& value, std::size_t digits) {
     return at + digits;
 }
 
-char* write_provenance(char* at, const Provenance& provenance) {
-    at = write_hex(at, provenance.branch, stream_id::branch_digits);
-    at = write_hex(at, provenance.parent, stream_id::branch_digits);
-    const auto milliseconds = provenance.shared_until.time_since_epoch() / std::chrono::milliseconds(1);
+// In a parent's place, a number from 1 to this says that the time is that of Bookmark::perhaps_seen. It is one more
+// than the restores in that stamp. The rare parent with so low a name is left out.
+constexpr std::uint64_t most_restores_in_a_stamp = std::numeric_limits<Stamp>::max() / stamps_per_restore + 1;
+
+char* write_provenance(char* at, const Bookmark& bookmark) {
+    auto [branch, parent, time] = *bookmark.provenance;
+    if (const Stamp seen = bookmark.perhaps_seen; seen != 0) {
+        parent = static_cast<std::uint32_t>(seen / stamps_per_restore + 1);
+        time = WallTime(std::chrono::ceil<std::chrono::milliseconds>(Duration(seen % stamps_per_restore)));
+    } else if (parent <= most_restores_in_a_stamp) {
+        parent = 0;
+    }
+    at = write_hex(at, branch, stream_id::branch_digits);
+    at = write_hex(at, parent, stream_id::branch_digits);
+    const auto milliseconds = time.time_since_epoch() / std::chrono::milliseconds(1);
     return write_hex(at, static_cast<std::uint64_t>(milliseconds), stream_id::time_digits);
 }
 
-Provenance read_provenance(const char* at) {
-    Provenance provenance;
+void read_provenance(const char* at, Bookmark& bookmark) {
+    auto& [branch, parent, time] = bookmark.provenance.emplace();
     std::uint64_t milliseconds = 0;
-    at = read_hex(at, provenance.branch, stream_id::branch_digits);
-    at = read_hex(at, provenance.parent, stream_id::branch_digits);
+    at = read_hex(at, branch, stream_id::branch_digits);
+    at = read_hex(at, parent, stream_id::branch_digits);
     read_hex(at, milliseconds, stream_id::time_digits);
-    provenance.shared_until = WallTime(std::chrono::milliseconds(milliseconds));
-    return provenance;
+    time = WallTime(std::chrono::milliseconds(milliseconds));
+    if (parent == 0 || parent > most_restores_in_a_stamp) return;
+    bookmark.perhaps_seen = stamp_like((std::exchange(parent, 0) - 1) * stamps_per_restore, std::exchange(time, {}));
 }
 
 Refusal silent_shard() {
@@ -196,7 +208,7 @@ void append_id(std::string_view consumer, Bookmark bookmark, Buffer& out) {
     if (const std::optional<Issuer>& issuer = bookmark.issuer) {
         at = write_hex(at, issuer->cluster, stream_id::cluster_digits);
         at = write_hex(at, issuer->birth, stream_id::birth_digits);
-        at = bookmark.provenance ? write_provenance(at, *bookmark.provenance)
+        at = bookmark.provenance ? write_provenance(at, bookmark)
                                  : write_hex(at, issuer->recoveries, stream_id::recoveries_digits);
     }
     at = write_hex(at, hash64(ByteView(start, at), hash64(consumer)), stream_id::checksum_digits);
@@ -215,7 +227,7 @@ std::optional<Bookmark> bookmark_of(std::string_view consumer, std::string_view 
             at = read_hex(at, issuer.cluster, stream_id::cluster_digits);
             at = read_hex(at, issuer.birth, stream_id::birth_digits);
             if (id.size() == stream_id::all_digits) {
-                bookmark.provenance = read_provenance(at);
+                read_provenance(at, bookmark);
             } else {
                 read_hex(at, issuer.recoveries, stream_id::recoveries_digits);
             }

@@ -58,6 +58,9 @@ public:
             return catalog.can_describe(message);
         });
         services_.dispatcher.set_on_switched(std::bind_front(&gateway::Catalog::note_switch, &services_.catalog));
+        services_.dispatcher.late_purges().set_ask([&control](const auto& erasures) {
+            control.change(change::Purge{erasures}, [](const ChangeResult& /*unheeded*/) {});
+        });
         services_.calls().erasure_guard().set_gather([this](std::uint64_t version, const OnErasures& done) {
             services_.control.gather_erasures_since(version, services_.back_here<AllErasures>(done));
         });

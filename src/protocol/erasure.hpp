@@ -36,6 +36,9 @@ struct ErasedProcess {
     wire::Fixed64 hash{};  // Of the name.
     Point point = 0;
     ErasureMark mark;  // In the shard that owned it.
+
+    // A restore has brought it, for the gateways to guard. It lies before all logs, so no recovery can undo it.
+    [[nodiscard]] bool is_only_a_name() const { return point == 0 && mark == ErasureMark{}; }
     friend bool operator==(const ErasedProcess&, const ErasedProcess&) = default;
 };
 

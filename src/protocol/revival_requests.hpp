@@ -72,6 +72,7 @@ struct FindLogEnd {};
 struct EraseInRestore {
     wire::Fixed64 backup{};
     std::vector<LedgerEntry> entries;
+    bool lists_names = false;  // For a backup that has no ledger.
 };
 
 }  // namespace request
@@ -80,6 +81,8 @@ namespace answer {
 
 struct ErasedInRestore {
     std::uint64_t running = 0;  // So many of the processes were.
+    // The hashes of the names that the backup itself shows to have been erased, if the request asked for them.
+    std::vector<wire::Fixed64> names;
 };
 
 struct TableList {

@@ -137,6 +137,34 @@ TEST(ReturningReaders, KeepTheirPlaceInARestoreThoughABlackoutFollowedTheBackup)
     EXPECT_THAT(historian.read(fresh, 2), ElementsAre("reset", "3"));
 }
 
+// After two blackouts the reader is a stranger to the backup. It takes one event from each connection.
+TEST(ReturningReaders, WhoAreSetBackAreToldOfEachRepeatHoweverOftenTheyConnect) {
+    const TempFolder folder;
+    ReturningReader historian{"/v1/consumers/all/output?"};
+    {
+        TestCluster old({.module = TALKERS, .boxes = 3, .shards = 1});
+        old.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});
+        have_all_say(old, 1, {.lines = 3});
+        ASSERT_THAT(old.tandem({"backup", "--to", folder.path()}), prints("Backed up"));
+        for (int blackouts = 0; blackouts < 2; ++blackouts) {
+            old.stop_all();
+            old.start_all();
+            have_all_say(old, 1, {});
+        }
+        historian.read(old, 5);
+    }
+    TestCluster fresh({.module = TALKERS, .boxes = 3, .shards = 1});
+    ASSERT_THAT(fresh.tandem({"restore", "--from", folder.path()}), prints("nothing runs"));
+    ASSERT_THAT(fresh.tandem({"release"}), prints("Released"));
+    have_all_say(fresh, 1, {});
+    ASSERT_THAT(historian.read(fresh, 1), ElementsAre("reset"));
+    for (int count = 1; count <= 4; ++count) {
+        ASSERT_THAT(historian.read(fresh, 1), ElementsAre(std::to_string(count)));
+        EXPECT_EQ(historian.data.find("perhaps_repeated") != std::string::npos, count <= 3) << count;
+        fresh.client().ask(acknowledgement("all", historian.id));
+    }
+}
+
 TEST(ReturningReaders, OfTheClientAreToldOfWhatWasAcknowledgedMeanwhile) {
     TestCluster cluster({.module = TALKERS, .boxes = 3});
     cluster.client().ask({"PUT", "/v1/consumers/all", R"({"prefix":"talker/"})"});

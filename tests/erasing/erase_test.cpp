@@ -173,6 +173,19 @@ TEST_F(EarlierBackup, SparesALifeThatBeganAfterTheErasureAndPurgesARepeatFromBef
     for (const BoxId box : restored.boxes()) EXPECT_THAT(files_that_hold(restored.data(box), secret), IsEmpty());
 }
 
+// As a backup of 0.6.1 has none.
+TEST_F(EarlierBackup, WithNoLedgerStillKeepsRepeatsOfWhatItHadErasedFromEveryFile) {
+    ASSERT_THAT(cluster.tandem({"erase", "customer/17"}), prints());
+    ASSERT_THAT(cluster.tandem({"backup", "--to", backup}), prints());
+    ASSERT_GT(std::filesystem::remove_all(backup + "/erasures"), 0);
+    ASSERT_THAT(restored.tandem({"restore", "--from", backup}), prints("has no ledger"));
+    ASSERT_THAT(restored.tandem({"release"}), prints());
+    wait_settled(restored);
+    for (const BoxId box : restored.boxes())
+        EXPECT_THAT(restored.call(box, keyed_input()).body, testing::HasSubstr("duplicate"));
+    expect_no_secret_in(restored);
+}
+
 TEST_F(EarlierBackup, CannotBeReadWithoutItsKeyWhoseLedgerGuardsACopyToo) {
     flood(3);
     for (int round = 0; round < 2; ++round) {

@@ -1,4 +1,4 @@
-// What a shard of protocol 10 tells gateways of 0.6.1 when an input comes again after an erasure. Later gateways keep
+// What a shard of protocol 10 tells its gateway when an input comes again after an erasure. Later protocols keep
 // such an input out of the log (dispatch/erasure_guard_test.cpp).
 #include "runtime/fixture.hpp"
 

@@ -307,6 +307,40 @@ protected:
     const request::Erase erase{name, producer_id("erasure")};
 };
 
+TEST_F(RestoredErasure, IsFoundByItsNumbersOnceItsKeyHasExpired) {
+    old.ask(numbered);
+    old.input(name_on(shard, 1), Script{});
+    old.ask(shard, erase);
+    old.serve(26h);
+    restore();
+    const auto found = fresh.ask(shard, request::EraseInRestore{.lists_names = true});
+    EXPECT_EQ(std::get<answer::ErasedInRestore>(found).names, std::vector{wire::Fixed64{hash64(name)}});
+}
+
+TEST_F(RestoredErasure, ThatIsRunAgainCarriesOutWhatItsLedgerHasGainedAndSparesANewLife) {
+    const std::string other = name_on(shard, 1);
+    for (const std::string& process : {name, other}) old.input(process, Script{});
+    fresh.jump(48h);
+    restore();
+    std::vector<LedgerEntry> ledger;
+    const auto erase_too = [&](const std::string& process) {
+        ledger.push_back({{}, {.name = process, .key = ErasureKey{producer_id("erasure"), old.now, true}}});
+        return std::get<answer::ErasedInRestore>(fresh.ask(shard, request::EraseInRestore{{}, ledger})).running;
+    };
+    EXPECT_EQ(erase_too(name), 1);
+    Buffer by_admin;
+    wire::put_frame<request::Any>(by_admin, keyed);
+    InputNotes notes;
+    notes.even_if_held = true;
+    notes.put(by_admin);
+    fresh.log(shard, event::Request{{}, 1, by_admin.view()});
+    EXPECT_EQ(erase_too(other), 1);
+    release(fresh);
+    fresh.pass(1s);
+    EXPECT_TRUE(is<answer::State>(fresh.ask(request::Read{name})));
+    EXPECT_FALSE(is<answer::State>(fresh.ask(request::Read{other})));
+}
+
 struct RestoredErasureOfProtocol10 : RestoredErasure {
     RestoredErasureOfProtocol10() : RestoredErasure(oldest_protocol) {}
 };

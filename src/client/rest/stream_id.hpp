@@ -16,6 +16,7 @@ inline constexpr std::size_t cluster_digits = 8;
 inline constexpr std::size_t birth_digits = 8;
 inline constexpr std::size_t recoveries_digits = 4;
 // From protocol 11 on, these name its branch in place of the recoveries: the branch, its parent, and a time.
+// For a reader that was set back, the last two say instead how far it had come.
 inline constexpr std::size_t branch_digits = 8;
 inline constexpr std::size_t time_digits = 11;
 inline constexpr std::size_t checksum_digits = 5;

@@ -128,8 +128,9 @@ void BacklogReader::open() {
                                ancestry_};
     provenance_ = ancestry_.provenance();
     const Standing standing = after_ ? standing_of(*after_, here) : Standing{};
+    if (after_ && after_->perhaps_seen != 0) perhaps_seen_ = StreamPosition::last_at(after_->perhaps_seen);
     if (after_ && !standing.is_position_good) {
-        if (standing.has_seen_other_history) perhaps_seen_ = after_->position;
+        if (standing.has_seen_other_history) perhaps_seen_ = std::max(perhaps_seen_, after_->position);
         // An id of an earlier consumer of this name stands for this one's start.
         delivered_ = standing.has_seen_other_history
                          ? std::max(acknowledged_, standing.last_good.value_or(acknowledged_))

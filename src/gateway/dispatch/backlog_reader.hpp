@@ -72,7 +72,8 @@ private:
     void remind_of_resumption();
     void pass_on_acknowledgement();
     [[nodiscard]] Bookmark bookmark_at(StreamPosition position) const {
-        return {position, latest_ / stamps_per_restore, issuer_, provenance_};
+        return {position, latest_ / stamps_per_restore, issuer_, provenance_,
+                position < perhaps_seen_ ? perhaps_seen_.stamp : 0};
     }
 
     Calls& calls_;

@@ -34,6 +34,9 @@ struct Bookmark {
     std::uint64_t restores = 0;
     std::optional<Issuer> issuer;
     std::optional<Provenance> provenance;  // From protocol 11 on.
+    // Of a reader that was set back, and has not caught up: how far it had come in the other history. An id has room
+    // for this in place of the parent.
+    Stamp perhaps_seen = 0;
 };
 
 // The branches that all shards of a stream have been through.

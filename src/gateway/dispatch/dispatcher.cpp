@@ -27,7 +27,7 @@ void Dispatcher::deliver(ByteView frames) {
         wire::for_each_frame<answer::Any>(frame.payload, [&]<class Kind>(const Kind& kind) {
             if constexpr (std::is_same_v<Kind, answer::Switched>) return on_switched_(kind);
             if constexpr (std::is_same_v<Kind, answer::CallsWait>) return service_callers_.on_calls_wait(kind);
-            if constexpr (std::is_same_v<Kind, answer::NeedsPurge>) return;
+            if constexpr (std::is_same_v<Kind, answer::NeedsPurge>) return late_purges_.add(kind.shard, kind.through);
             // These share their id with the Subscribe, but do not answer it.
             constexpr bool streamed = std::is_same_v<Kind, answer::Records> || std::is_same_v<Kind, answer::Reminder>;
             const answer::Any answer = kind;
@@ -56,6 +56,7 @@ void Dispatcher::set_map(MapPtr map) {
     const std::uint32_t shards = calls_.shard_count();
     calls_.set_map(map_);
     history_.on_map(*map_);
+    late_purges_.set_map(map_);
     if (calls_.shard_count() != shards) feeds_.follow_splits();
     service_callers_.on_map();
 }
@@ -74,6 +75,7 @@ void Dispatcher::tick() {
     calls_.tick();
     feeds_.tick();
     service_callers_.tick();
+    late_purges_.tick(calls_.now());
     std::erase_if(backlog_readers_, [](const auto& reader) { return reader->is_stopped(); });
     for (const auto& reader : std::vector(backlog_readers_)) reader->tick();
 }
@@ -81,7 +83,7 @@ void Dispatcher::tick() {
 std::optional<Duration> Dispatcher::tick_interval() const {
     if (calls_.has_shards_to_tend() || calls_.awaits_replies() || !backlog_readers_.empty()) return 20ms;
     const std::optional<Duration> for_services = service_callers_.tick_interval();
-    if (feeds_.subscriptions() > 0 || calls_.has_memory_to_free())
+    if (feeds_.subscriptions() > 0 || calls_.has_memory_to_free() || late_purges_.has_any())
         return std::min<Duration>(250ms, for_services.value_or(250ms));
     return for_services;
 }

@@ -6,6 +6,7 @@
 #include "gateway/dispatch/calls.hpp"
 #include "gateway/dispatch/client_history.hpp"
 #include "gateway/dispatch/feeds.hpp"
+#include "gateway/dispatch/late_purges.hpp"
 #include "gateway/dispatch/service_caller.hpp"
 
 namespace tandem {
@@ -20,6 +21,7 @@ public:
     [[nodiscard]] const Calls& calls() const { return calls_; }
     Feeds& feeds() { return feeds_; }
     ClientHistory& history() { return history_; }
+    LatePurges& late_purges() { return late_purges_; }
     ServiceCallers& service_callers() { return service_callers_; }
     // Starts it, and keeps it going until it is stopped.
     void add(std::shared_ptr<BacklogReader> reader);
@@ -51,6 +53,7 @@ private:
     Calls calls_;
     Feeds feeds_;
     ClientHistory history_{calls_};
+    LatePurges late_purges_;
     ServiceCallers service_callers_{calls_};
     std::vector<std::shared_ptr<BacklogReader>> backlog_readers_;
     std::function<void(const answer::Switched&)> on_switched_ = [](const answer::Switched& /*unheeded*/) {};

@@ -51,7 +51,7 @@ public:
         const bool was_restored = map().later.since_9.restore != RestoreStage::none;
         std::vector<LedgerEntry> kin;
         std::ranges::copy_if(earlier_erasures_, std::back_inserter(kin), [&](const LedgerEntry& entry) {
-            return was_restored || stem(entry.process.point) == own;
+            return !entry.process.is_only_a_name() && (was_restored || stem(entry.process.point) == own);
         });
         return kin;
     }

@@ -140,30 +140,40 @@ void put_backup_place(Exchange& exchange) {
 // Only the names are kept. A mark is a place in another cluster's log, and every cut of this one is later than it.
 void inherit_erasures(Exchange& exchange) {
     std::vector<LedgerEntry> entries = entries_in(exchange);
-    for (LedgerEntry& entry : entries) entry = {{entry.process.hash, entry.process.point}};
+    for (LedgerEntry& entry : entries) entry = {{entry.process.hash}};
     exchange.services.control.inherit_erasures(
         std::move(entries),
         [&services = exchange.services, reply = exchange.reply] { services.post([reply] { reply.done("saved"); }); });
 }
 
+// With `find=1`, the ledger also takes the names that the backup itself shows to have been erased.
 void erase_in_restore(Exchange& exchange) {
     struct Answers {
         std::uint64_t running = 0;
+        std::vector<LedgerEntry> found;
         std::string refusal;
     };
     const auto answers = std::make_shared<Answers>();
     const auto add = [answers](ShardId /*shard*/, const answer::Any& answer) {
         if (const auto* refused = std::get_if<answer::Refused>(&answer)) answers->refusal = refused->detail;
-        if (const auto* erased = std::get_if<answer::ErasedInRestore>(&answer)) answers->running += erased->running;
+        if (const auto* erased = std::get_if<answer::ErasedInRestore>(&answer)) {
+            answers->running += erased->running;
+            for (const wire::Fixed64 name : erased->names) answers->found.push_back({{name}});
+        }
     };
-    const auto end = [answers, reply = exchange.reply](const std::vector<ShardId>& silent) {
+    const auto end = [answers, &services = exchange.services,
+                      reply = exchange.reply](const std::vector<ShardId>& silent) {
         if (!answers->refusal.empty()) return reply.problem(Status::conflict, answers->refusal);
         if (!silent.empty()) return reply.failure(Failure::unknown);
-        reply.json(json::serialize(json::object{{"status", "erased"}, {"were_running", answers->running}}));
+        const std::string body = json::serialize(
+            json::object{{"status", "erased"}, {"were_running", answers->running}, {"found", !answers->found.empty()}});
+        services.control.inherit_erasures(std::move(answers->found),
+                                          [=, &services] { services.post([=] { reply.json(body); }); });
     };
     const wire::Fixed64 backup{parse_count(exchange.target.segments().at(2), "the id")};
     Calls& calls = exchange.services.calls();
-    ask_shards(calls, every_shard(calls), request::EraseInRestore{backup, entries_in(exchange)}, add, end);
+    const request::EraseInRestore erase{backup, entries_in(exchange), exchange.target.count("find").has_value()};
+    ask_shards(calls, every_shard(calls), erase, add, end);
 }
 
 // The logs have the backup's own items, and whatever clients repeated before the gateways knew the names.

@@ -114,7 +114,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::post, "/v1/restores/*/modules", post_restore_module, admin, cluster, "", limits::module_bytes},
     {verb::put, "/v1/restores/*/*", put_restore_part, admin, cluster, "offset", limits::message_bytes},
     {verb::post, "/v1/restores/*/ledger", inherit_erasures, admin, cluster, "", limits::message_bytes},
-    {verb::post, "/v1/restores/*/erasures", erase_in_restore, admin, cluster, "", limits::message_bytes},
+    {verb::post, "/v1/restores/*/erasures", erase_in_restore, admin, cluster, "find", limits::message_bytes},
     {verb::post, "/v1/restores/*/purge", purge_after_restore, admin, cluster},
     {verb::post, "/v1/restores/*/end", finish_restore, admin, cluster},
     {verb::post, "/v1/release", post_release, admin, cluster},

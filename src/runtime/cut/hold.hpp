@@ -24,8 +24,8 @@ struct Hold {
     Duration postponement{};  // From the served times of the latest item::Head to this shard's.
 };
 
-// Only before `since::guarded_erasures`. A shard that is half loaded cannot tell whether an input repeats an erased
-// one. If both of these hold when the loading ends, it takes that to be so.
+// A shard that is half loaded cannot tell whether an input repeats an erased one. Before `since::guarded_erasures`, it
+// takes that to be so if both of these hold when the loading ends.
 struct SeenInRestore {
     bool input = false;
     bool erased_producer = false;

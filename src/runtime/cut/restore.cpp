@@ -394,13 +394,13 @@ void serve_restore(Turn& turn, Subscriber client, const request::EraseInRestore&
     if (shard.protocol < since::guarded_erasures) return turn.answer(client, answer::Busy{});
     if (!is_in_a_restore(shard) || shard.hold->backup != erase.backup || shard.hold->phase == Phase::failed)
         return turn.answer(client, answer::Refused{"this backup is not being restored"});
-    // An admin may have begun a new life since, under a name whose erasure is too old to have left a key.
-    if (shard.hold->phase == Phase::loaded && shard.is_settling) return turn.answer(client, answer::ErasedInRestore{});
+    answer::ErasedInRestore erased;
+    if (erase.lists_names && turn.outputs != nullptr) erased.names = find_erased_names(shard);
     keep_letters_unsent(turn);
     sort_backlogs(turn);
-    const std::uint64_t running = erase_what_backup_has(turn, erase.entries);
-    shard.is_settling |= running != 0;
-    turn.answer(client, answer::ErasedInRestore{running});
+    erased.running = erase_what_backup_has(turn, erase.entries);
+    shard.is_settling |= erased.running != 0;
+    turn.answer(client, erased);
 }
 
 // Only a shard that has been released sends to a process, and none is released before all are loaded.

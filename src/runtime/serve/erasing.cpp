@@ -118,10 +118,13 @@ void keep_mark(ShardState& shard, const request::Erase& erase, ErasureMark mark,
     keep_under_key(shard, owner_of_erasures, key_of_mark(erase), KeptMark{mark, restores_behind(shard.era), made_at});
 }
 
+// With a digest, a later erasure leaves a notice in place of the key's reply, which so stays empty or not.
+InputDigest digest_of_erasures() {
+    return digest_from(hash64("erase"));
+}
+
 void keep_answer(ShardState& shard, std::string_view name, KeyId once, bool was_running) {
-    // With a digest, a later erasure leaves a notice in place of the reply, which so stays empty or not.
-    const InputDigest digest = digest_from(hash64("erase"));
-    shard.keys.add(name, once, digest, was_running ? "was running" : "", shard.served());
+    shard.keys.add(name, once, digest_of_erasures(), was_running ? "was running" : "", shard.served());
 }
 
 bool found_it_running(const ShardState& shard, std::string_view name, KeyId once) {
@@ -191,6 +194,12 @@ bool came_before_backup(const ShardState& shard, const std::string& name, const 
            key.used_at - kept->made_at < erasure_shows_in_backups_for;
 }
 
+// By an earlier run of this restore, after which an admin may have begun a new life. `put_key_back` left it no key.
+bool was_carried_out_too_late_for_its_key(const ShardState& shard, const std::string& name, const ErasureKey& key) {
+    const std::optional<WallTime> erased_at = lately_erased_at(shard, name);
+    return erased_at && *erased_at - key.used_at > limits::key_age;
+}
+
 }  // namespace
 
 std::uint64_t erase_what_backup_has(Turn& turn, std::span<const LedgerEntry> entries) {
@@ -202,7 +211,8 @@ std::uint64_t erase_what_backup_has(Turn& turn, std::span<const LedgerEntry> ent
         if (!remains.key) continue;
         if (!owns(turn, remains.name)) {
             of_others.push_back(hash64(remains.name));
-        } else if (!came_before_backup(shard, remains.name, *remains.key)) {
+        } else if (!came_before_backup(shard, remains.name, *remains.key) &&
+                   !was_carried_out_too_late_for_its_key(shard, remains.name, *remains.key)) {
             later.push_back(&remains);
             own.push_back(hash64(remains.name));
         }
@@ -222,6 +232,16 @@ std::uint64_t erase_what_backup_has(Turn& turn, std::span<const LedgerEntry> ent
         note_erasure_time(shard, remains->name);
     }
     return static_cast<std::uint64_t>(running);
+}
+
+// An erasure's key outlasts those of the inputs that it erased, and their numbers are marked for good.
+std::vector<wire::Fixed64> find_erased_names(const ShardState& shard) {
+    std::vector<wire::Fixed64> names = shard.keys.processes_that_had(digest_of_erasures());
+    if (!shard.seen_in_restore.erased_producer) return names;
+    shard.processes.peek_at_each([&](const Process& process) {
+        if (!process.producers.erased_numberings().empty()) names.push_back(wire::Fixed64{hash64(process.name())});
+    });
+    return names;
 }
 
 std::optional<WallTime> lately_erased_at(const ShardState& shard, std::string_view name) {

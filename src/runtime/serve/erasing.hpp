@@ -11,6 +11,8 @@ void serve_erase(Turn& turn, Subscriber client, const request::RepeatErasures& r
 void serve_erase(Turn& turn, Subscriber client, const request::RepeatEarlierErasures& repeat);
 // In a shard that has loaded a backup. Returns how many of the processes were running.
 std::uint64_t erase_what_backup_has(Turn& turn, std::span<const LedgerEntry> entries);
+// In such a shard too. The hashes, perhaps with repeats, of all whose erased inputs it would know again.
+std::vector<wire::Fixed64> find_erased_names(const ShardState& shard);
 Remains remains_of(ShardState& shard, const request::ReadRemains& read);
 
 // As `tandem kill` does. The caller tidies the process afterwards.

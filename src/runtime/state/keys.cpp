@@ -58,6 +58,14 @@ void Keys::set_reply(std::string_view process, wire::Fixed64 low, ByteView reply
     if (found != uses_.end()) replace_reply(found->second, reply);
 }
 
+std::vector<wire::Fixed64> Keys::processes_that_had(InputDigest digest) const {
+    std::vector<wire::Fixed64> processes;
+    for (const auto& [id, use] : uses_) {
+        if (use.digest == digest) processes.push_back(use.process);
+    }
+    return processes;
+}
+
 void Keys::drop_replies(wire::Fixed64 hash_of_process, bool tells_repeats) {
     if (!bytes_by_process_.contains(hash_of_process)) return;
     for (auto& [id, use] : uses_) {

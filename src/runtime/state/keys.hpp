@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/fifo.hpp"
 #include "protocol/input_notes.hpp"
@@ -37,6 +38,8 @@ public:
     [[nodiscard]] bool has_any_of(std::string_view process) const {
         return bytes_by_process_.contains(wire::Fixed64{hash64(process)});
     }
+    // The hash of the process of each key that has this digest.
+    [[nodiscard]] std::vector<wire::Fixed64> processes_that_had(InputDigest digest) const;
     // The keys themselves stay used.
     void drop_replies(wire::Fixed64 hash_of_process, bool tells_repeats);
     void expire(WallTime now);

@@ -12,13 +12,17 @@
 namespace tandem::cli {
 namespace {
 
+boost::json::value post(Session& session, const std::string& target, std::span<const LedgerEntry> entries) {
+    const std::string body = wire::encode(std::vector(entries.begin(), entries.end()));
+    return session.change({"POST", target, body, {{"Content-Type", "application/octet-stream"}}}).json();
+}
+
 // Calls `use` with each answer.
 void post_in_pages(Session& session, const std::string& target, std::span<const LedgerEntry> entries,
                    const std::function<void(const boost::json::value&)>& use) {
     while (!entries.empty()) {
         const auto page = first_page_of(entries);
-        const std::string body = wire::encode(std::vector(page.begin(), page.end()));
-        use(session.change({"POST", target, body, {{"Content-Type", "application/octet-stream"}}}).json());
+        use(post(session, target, page));
         entries = entries.subspan(page.size());
     }
 }
@@ -51,10 +55,14 @@ void RestoredErasures::apply(const std::string& path) {
     } catch (const std::runtime_error& error) {
         complain(fmt::format("`tandem erase` will not name this backup: {}", error.what()));
     }
-    if (!ledger_ || ledger_->entries.empty()) return;
-    post_in_pages(session_, path + "/erasures", maybe_later_,
-                  [&](const boost::json::value& answer) { were_running_ += count_at(answer, "were_running"); });
-    post_in_pages(session_, path + "/ledger", ledger_->entries, [](const boost::json::value& /*saved*/) {});
+    if (ledger_) {
+        if (ledger_->entries.empty()) return;
+        post_in_pages(session_, path + "/erasures", maybe_later_,
+                      [&](const boost::json::value& answer) { were_running_ += count_at(answer, "were_running"); });
+        post_in_pages(session_, path + "/ledger", ledger_->entries, [](const boost::json::value& /*saved*/) {});
+    } else if (field(post(session_, path + "/erasures?find=1", {}), "found") != true) {
+        return;
+    }
     purge_ = count_at(session_.change({"POST", path + "/purge"}).json(), "erasure");
 }
 
