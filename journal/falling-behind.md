@@ -104,4 +104,7 @@ Commits were late then in shards that had no member on that box too, while the n
 So the likely cause is that it takes the disk from the others, and boxes with disks of their own would not feel it. The read must stay fast after a blackout, and the store begins it before the box knows which case it is in.
 
 One attempt gave that read the pace of a spare's, once the map showed three complete members without the box. Five boxes with no other load, and journals of about 150 MB, made three returns each way. Clients waited 0.04 to 0.19 s with it and 0.13 to 0.26 s without.
-The cluster was healthy within 1.5 s either way, which is sooner than the pace allows, so it cannot have held for long. That shows no gain, and it was not kept. `KnownBugReturningBox.*` shows that the lane does not ask for the pace.
+The cluster was healthy within 1.5 s either way, which is sooner than the pace allows, so it cannot have held for long. That shows no gain, and it was not kept.
+
+The lane now asks for leisure while three other members are complete, and the read then gives way as a backup does, by small synced writes of its own. The full grid had two kills and returns, in turn with the commit before.
+The longest waits were 0.50, 1.71 and 0.57 s with it. In the second, the disk was slow throughout. Without it one run waited 0.69 s, and two were stopped by our time limit before they gave figures. **So no gain is shown.**

@@ -18,11 +18,7 @@ But half of the survivors were still loading after 26 s and the last after 55 s,
 
 A test of the store reads one of 20 shards in under a quarter of the journal's bytes.
 
-## What is left
-
-- A box sends a copy as fast as it is asked to, however pressed it is itself. Only the box that fetches yields.
-- The coordinator begins to replace a lost site's spares after 10 s, whatever the load. That raised a box's copying from 18 to 30 MB/s.
-- A snapshot is still parsed process by process, and a spare's replay is bounded only while its checkpoints come.
+[One leeway for each lane](pacing-repair.md) has since replaced these pacers.
 
 ## Options
 

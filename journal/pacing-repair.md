@@ -1,0 +1,64 @@
+# Repair takes what readings leave
+
+**Problem.** On 24 machines the longest waits, of 2.9, 8.4 and 9.2 s, began 12 to 15 s after a site's loss. Every shard was then given a new spare while the old ones still woke.
+A copy aimed at 400 MB/s on links that carry 150, came from the primary, and was sent as fast as it was asked for, however pressed its source was.
+
+## The decision
+
+Each lane has one `Leeway`, with a rate for sending chunks, one for fetching them and one for replaying. Its only input is whether the lane is pressed. [The architecture](../docs/architecture.md#repair) has its figures.
+It replaces a window for checkpoints, a rule for a pressed lane's pieces, and three separate tests of pressure. A source holds fetches back in their order, and answers a probe with "not yet", so no frame changed and 0.6.1 can fetch from it.
+
+A new member also fetches from a backup, and only once its lane's spares have woken. One spare reads its disk while another replays.
+
+| Option | Verdict (reasoned) |
+|---|---|
+| The coordinator adds no joiner while spares wake | It needs a new report. A joiner that only logs is cheap, and gives commits a fourth disk, so its lane waits instead |
+| Slow down when chunks' round trips grow | A source that holds chunks back would slow its receivers' other copies, and so spread its pressure |
+| A fixed modest rate | A box on a wide network would drain ten times more slowly |
+| A fixed least share | A slow handler can press a lane for good, and its spares' journals would then grow without bound. So it gets an eighth of the log's bytes |
+
+## Measured
+
+These are single runs on 24 machines, and each has other changes too, among them an order of work in the nodes and primaries that follow room. The pacing was not measured alone.
+
+| | Before (9b30d613, twice) | With the leeway (f4202e2f) | With one rest for each megabyte (cce4b9c7, twice, on slower machines) |
+|---|---|---|---|
+| Longest wait during the rebuilding, s | 2.9; 8.4 | 1.3 | Not taken apart. The storm's own were 5.9 and 5.5 |
+| No copy is loading: half, 90% and all of the survivors, s | 26, 37, 43; 28, 34, 35 | 20, 36, 57 | 15, 38, 62; 13, 24, 28 |
+
+**The target of 15 s is missed.** A survivor wakes 12 spares, each for 0.4 core-seconds of loading and about 0.65 of replay, so it needs 13 core-seconds. Sound boxes were done in 14 s. The last ones had lost 3 to 4 of their 8 cores.
+
+**Wrong guess:** that those were slow because they gave way. One had loaded nothing after 18 s, and was still reading its disk. The reader slept before each of a shard's thousands of entries, which probably took milliseconds each there. It now rests once for each megabyte.
+
+## Loading and saving
+
+A shard of 210,000 meters has a snapshot of 50 MB. On a busy machine saving it took 0.18 core-seconds and loading it 0.31. The replay is bounded by a snapshot that falls due after 1.6 s of a node's work.
+So **the target of 0.3 core-seconds with the replay is missed,** and nothing was changed. No function has over 7% of a load. The allocator has 17%, and varints and the walk over the records 12%. A third of a save is first touches of memory and copying.
+Users' states hold pointers, so only saved bytes could be loaded by copying, and [those cost every event 55% more](flat-records.md#options). A replay of 0.1 s would need a snapshot every 4 s.
+
+## The spares' snapshots
+
+| Coder, on chunks of 128 KiB of that snapshot | Leaves | Packing, ms | Opening, ms |
+|---|---|---|---|
+| **LZ4, as between zones today** | 59% | 113 | 18 |
+| Zstandard, level -5 | 56% | 128 | 40 |
+| Zstandard, level -1 | 51% | 184 | 45 |
+| Zstandard, level 3 | 50% | 485 | 47 |
+
+About 100 of a record's 238 bytes are random, so no coder leaves much under 43%. Zstandard would save 4 MB for 0.1 s of the lanes' time, and the lanes are the limit. It was not taken.
+
+| A checkpoint every (reasoned) | Bytes for an event, with two spares | A survivor's waking, core-seconds | Longest replay, s |
+|---|---|---|---|
+| 24 s | 60 | 9 | 0.65 |
+| **47 s, as today** | 31 | 13 | 1.3 |
+| 94 s | 15 | 20 | 2.5 |
+
+Sending them half as often would put the 15 s out of reach on every box, and a shard's 5 s at risk on a short one. So the period stays. One waste is gone: each copy's snapshot falls due at its own times, and a new primary took that to mean that the spares' fresh ones were due too.
+Now only those from the first half of that stretch are. Its gain was not measured.
+
+## What is left
+
+- A lane knows only its own pressure. In the last runs, sound boxes began 9 to 11 loads within 5 s of the storm, for 0.4 cores, while inputs still waited 2 to 5 s on other boxes.
+- The spares that could relieve a short box's shards get no earlier turn.
+- A load's first piece checks and walks the whole snapshot, which holds its node for about 25 ms.
+- A spare could be sent only the bytes of each record that have changed, which we guess to be a quarter. Its source would need the spare's earlier snapshot.
