@@ -74,7 +74,7 @@ bool perform(Worker& worker, Context& context, const Action& action, const Scrip
             if (worker.total < action.number) throw std::runtime_error("too small");
             break;
         case Verb::toil:
-            toiled() = toiled().load() + Duration(action.number);
+            move_handler_clock(Duration(action.number));
             break;
         case Verb::grow:
             worker.ballast.append(static_cast<std::size_t>(action.number), 'x');
@@ -155,6 +155,10 @@ void Worker::on(Context& context, const Script& script) {
 
 Instant handler_clock() {
     return Instant(toiled().load());
+}
+
+void move_handler_clock(Duration time) {
+    toiled() = toiled().load() + time;
 }
 
 const std::atomic<Duration>& handler_time() {

@@ -167,8 +167,9 @@ std::shared_ptr<const Module> test_module(ModuleHash hash);
 ModuleHash add_test_module(abi::Entry entry);
 ModuleHash add_test_module(std::shared_ptr<const Module> module);
 
-// Moves only when a worker toils.
+// Moves only when a handler says so, as a worker does when it toils.
 Instant handler_clock();
+void move_handler_clock(Duration time);
 const std::atomic<Duration>& handler_time();
 
 // What a handler should not depend on. A test changes it to make a replay differ from the first run.

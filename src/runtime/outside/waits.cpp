@@ -23,8 +23,8 @@ constexpr std::size_t most_state_bytes_read = 2 * limits::mib;
 constexpr std::size_t most_handlers_listed = 4096;
 
 struct Wait {
-    TimerKey timer;
-    ByteView purpose;                   // Valid until the timers change.
+    TimerKey timer;                     // Its id is zero if it is in the mail.
+    ByteView purpose;                   // Valid until the timers or the mail change.
     std::optional<AwaitEnded> awaited;  // Empty for an ask in C++.
     WallTime began;
 };
@@ -37,18 +37,29 @@ std::optional<AwaitEnded> awaited_in(const ProcessType& type, ByteView message) 
     return is_one ? std::optional(awaited) : std::nullopt;
 }
 
+// One that is due, and that there has been no time for or that has failed. Nothing overtakes it, so it is first.
+ByteView timer_in_mail(const Process& process) {
+    if (!process.ties || process.ties->mail.empty()) return {};
+    const Event first = process.ties->mail.front();
+    const bool is_timer = first.cause == Cause::timer && first.sender == process.name();
+    return is_timer && !envelope_in(first.message, Envelope::Kind::reply) ? first.message : ByteView();
+}
+
 // The oldest first, and those of one handler together.
-std::vector<Wait> waits_of(const Process& process) {
+std::vector<Wait> waits_of(const Process& process, WallTime now) {
     std::vector<Wait> waits;
     if (!process.instance) return waits;
-    process.timers.for_each_with_key([&](TimerKey key, ByteView timer) {
+    const auto add = [&](TimerKey key, ByteView timer) {
         const std::optional<Envelope> ask = envelope_in(timer, Envelope::Kind::timeout);
         if (const std::optional<AwaitEnded> awaited = awaited_in(process.instance.type(), opened(timer))) {
-            waits.push_back({key, opened(timer), awaited, WallTime(Duration(awaited->flow))});
+            if (awaited->call != schema::every_call)
+                waits.push_back({key, opened(timer), awaited, WallTime(Duration(awaited->flow))});
         } else if (ask) {
             waits.push_back({key, ask->message, std::nullopt, WallTime(ask->time)});
         }
-    });
+    };
+    process.timers.for_each_with_key(add);
+    if (const ByteView timer = timer_in_mail(process); !timer.empty()) add({now, 0}, timer);
     std::ranges::sort(waits, {}, [](const Wait& wait) { return std::pair(wait.began, wait.timer.id); });
     return waits;
 }
@@ -127,8 +138,8 @@ private:
         for (std::size_t place = 0; place < processes.size(); ++place) {
             const ProcessType* const type = processes.type_at(place);
             const Process* const awake = processes.awake_at(place);
-            if (type == nullptr || type->rules->purposes.empty() || (awake != nullptr && awake->timers.empty()))
-                continue;
+            if (type == nullptr || type->rules->purposes.empty()) continue;
+            if (awake != nullptr && awake->timers.empty() && !awake->is_behind()) continue;
             const std::string_view name = processes.name_at(place);
             if (!name.starts_with(list_.prefix) || name <= list_.after) continue;
             if (heap.size() > most_processes_read) {
@@ -149,7 +160,7 @@ private:
     }
 
     void add(const Process& process) {
-        std::vector<Wait> waits = waits_of(process);
+        std::vector<Wait> waits = waits_of(process, shard_.now);
         if (list_.older != Duration{})
             std::erase_if(waits, [&](const Wait& wait) { return wait.began > shard_.now - list_.older; });
         if (waits.empty()) return;
@@ -214,10 +225,23 @@ bool takes_cancellations(const ProcessType& type) {
     });
 }
 
-// It stays a timer, so that exactly one of the reply and the timeout is handled, unless the process cancels it first.
-void time_out_now(ShardState& shard, Process& process, std::uint64_t id, Envelope ask) {
+std::string as_cancelled(Envelope ask) {
     ask.ask = (ask.ask & ~ask_mark::open_call) | ask_mark::cancelled;
-    const std::string message = seal(ask);
+    return seal(ask);
+}
+
+// Or its handler might ask again. One that has run before must run again as it did.
+void cancel_timeout_in_mail(Turn& turn, Process& process) {
+    const std::optional<Envelope> ask = envelope_in(timer_in_mail(process), Envelope::Kind::timeout);
+    if (!ask || find_earlier_run(turn.shard, process.name()) != nullptr) return;
+    const std::string message = as_cancelled(*ask);
+    take_mail(process);
+    keep_mail(turn, process, {Cause::timer, process.name(), message}, MailEnd::front);
+}
+
+// It stays a timer, so that exactly one of the reply and the timeout is handled, unless the process cancels it first.
+void time_out_now(ShardState& shard, Process& process, std::uint64_t id, const Envelope& ask) {
+    const std::string message = as_cancelled(ask);
     TimerSet& timers = process.timers;
     const std::uint64_t last_id = timers.last_id();
     timers.follow_clock_steps(shard.clock_stepped);
@@ -234,7 +258,7 @@ answer::Waiting list_waiting(const Turn& turn, const request::ListWaiting& list)
 }
 
 schema::Problem cancel_waits(Turn& turn, Process& process) {
-    const std::vector<Wait> waits = waits_of(process);
+    const std::vector<Wait> waits = waits_of(process, turn.shard.now);
     if (waits.empty()) return std::string(nothing_waits);
     std::vector<std::string> cancellations;
     for (const Wait* previous = nullptr; const Wait& wait : waits) {
@@ -248,6 +272,10 @@ schema::Problem cancel_waits(Turn& turn, Process& process) {
     if (!cancellations.empty() && (running == nullptr || !takes_cancellations(*running)))
         return "its module was built with Tandem 0.6, whose handlers cannot be cancelled. Build and deploy it again";
     for (const Wait& wait : waits) {
+        if (wait.timer.id == 0) {
+            if (!wait.awaited) cancel_timeout_in_mail(turn, process);
+            continue;
+        }
         const auto ask = envelope_in(process.timers.message_of(wait.timer.id), Envelope::Kind::timeout);
         if (!ask) continue;
         wait.awaited ? process.timers.replace(wait.timer.id, without_marks(*ask, ask_mark::open_call))
