@@ -93,7 +93,8 @@ void EntryFinder::rest_before_reading(std::size_t bytes) {
     if (!is_at_leisure_) return;
     const std::lock_guard lock(resting_);
     // A shard's entries are thousands of short reads, and on a crowded machine even the shortest sleep is long.
-    if ((unrested_bytes_ += bytes) < transfer_bytes) return;
+    unrested_bytes_ += bytes;
+    if (unrested_bytes_ < transfer_bytes) return;
     bytes = std::exchange(unrested_bytes_, 0);
     for (Duration rest(transfer_bytes / bytes_per_microsecond); is_at_leisure_;) {
         std::this_thread::sleep_for(rest);
