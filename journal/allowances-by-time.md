@@ -34,7 +34,11 @@ A gateway also guessed a credit from refusals, for primaries of 0.5.1. A primary
 While a cluster is rolled, a primary of 0.6.1 in that state is therefore sent its open inputs again every 20 ms, within [the window of bytes](full-links.md).
 
 A primary whose held inputs had reached their bound refused whichever gateway came next, and cut its credit to half of what it had there. One with nothing there so got a credit of one, and starved. Only a gateway that has its share of the bound is refused now.
-That gateway then has no credit until all that is held of it is logged. Before, some of its later inputs passed the refused ones and filled the log with gaps, which cost one seed with tiny windows a wait of 9.1 s. That seed now has 3.6 s.
+That gateway then has no credit until all that is held of it is logged. Before, some of its later inputs passed the refused ones and filled the log with gaps, which cost one seed with tiny windows a wait of 9.1 s.
+
+Where the log's bytes are the limit, light inputs could take every opening. Each third one now goes to the other lines first.
+**Seeds with tiny windows and a heavy load still fail about once in a thousand,** with waits of 5 to 9 s, and each of these changes only moved which: that seed had 3.6 s after the first, and 5.4 s after the second. Their shard runs near its capacity, and the cause is not known.
+Two guesses did nothing: dropping the waiting inputs of a client that has left, and keeping the simulated client's backlog in order.
 
 ## Oldest first
 

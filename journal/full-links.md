@@ -27,12 +27,12 @@ There is likewise no common budget for a box. Snapshots give way by [their own p
 
 The machine had a load average of 40 to 60 from other work. "Before" already had [allowances by time](allowances-by-time.md), and no box was taken down in any of these.
 
-| | 0.6.1, three runs | Before | With the window, one run |
+| | 0.6.1, three runs | Before | With the window; a second run, with later changes |
 |---|---|---|---|
-| A burst of 80 MB: a light client's longest wait, s | 6, 24, over 40 | 1.8, 3.9, 2.1 | **0.6** |
-| MB sent, where about 400 suffice | Up to 6,400 | 482, 540, 511 | 407 |
-| The hosts' memory, MiB | | 1,015, 1,213, 991 | 592 |
-| A box returns after 15 s: a light client's longest wait, s | 24 to 31 | 6.3 | **1.3** |
+| A burst of 80 MB: a light client's longest wait, s | 6, 24, over 40 | 1.8, 3.9, 2.1 | **0.6; 0.9** |
+| MB sent, where about 400 suffice | Up to 6,400 | 482, 540, 511 | 407; 418 |
+| The hosts' memory, MiB | | 1,015, 1,213, 991 | 592; 922 |
+| A box returns after 15 s: a light client's longest wait, s | 24 to 31 | 6.3 | **1.3; 1.9** |
 
 The simulator's cards are harsher, since everything waits in one queue with no bound. Five boxes had cards of 80 Mbit/s, half full on average, and a burst of 1.2 to 2.5 s of their time. These are six seeds of `Rebound`:
 
@@ -43,10 +43,10 @@ The simulator's cards are harsher, since everything waits in one queue with no b
 | Also a least window of 8 kB | 8, 15, 5, 5, 22, 16 |
 | The window, and no moves for room | 3, 7, 5, 5, 8, 8 |
 
-**What stands in the way there** is that primaries move although every box's links are full. Each move repeats the open inputs, and the box that ends up with most shards sets the pace. A smaller least window was our guess, and did not help.
+**Primaries moved although every box's links were full.** Each move repeats the open inputs, and the box that ends up with most shards sets the pace. Such moves have since been stopped, and the table was not made again. A smaller least window was our guess, and did not help.
 In two seeds, letting all followers share a full link, where two go first, was no better either.
 
 ## Left open
 
 - Large answers and messages are not paced (`KnownBugNarrowLinks`).
-- A returning box is sent the log that it missed as fast as the links go. The others keep up to 16 MiB of it for each shard, which took five hosts to 2.9 GiB.
+- A returning box is sent the log that it missed as fast as the links go. The others keep up to 16 MiB of it for each shard, which took five hosts to 2.9 and 3.3 GiB.

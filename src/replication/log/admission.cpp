@@ -52,7 +52,11 @@ void Admission::admit(const std::function<Door()>& door, const Take& take) {
         return;
     }
     if (lane_.now != before) rounds_ = {lane_.now - before, rounds_.front()};
-    for (const RequestKind kind : kinds_of_input) {
+    // Where the log's bytes are the limit, the first line could take every opening. So each third goes to the last.
+    auto kinds = kinds_of_input;
+    if (const bool was_shut = std::exchange(was_shut_, false); was_shut && door() != Door::shut && ++openings_ % 3 == 0)
+        std::ranges::reverse(kinds);
+    for (const RequestKind kind : kinds) {
         Line& line = lines_[place_of(kind)];
         while (!line.turns.empty() && has_room(kind, door())) {
             line.next_turn %= line.turns.size();
@@ -73,6 +77,7 @@ void Admission::admit(const std::function<Door()>& door, const Take& take) {
             line.turns.erase(line.turns.begin() + static_cast<std::ptrdiff_t>(line.next_turn));
         }
     }
+    was_shut_ = door() == Door::shut;
 }
 
 void Admission::on_logged(Endpoint from, const peer::Request& input, LogIndex entry, bool holds_acknowledgements) {

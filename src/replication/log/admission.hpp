@@ -104,6 +104,8 @@ private:
     Instant period_ends_;
     Instant turned_away_at_ = Instant::min();  // When a process last did that to an input.
     Instant admitted_at_;
+    bool was_shut_ = false;
+    std::uint64_t openings_ = 0;        // Of a door that was shut while inputs waited.
     std::array<Duration, 2> rounds_{};  // Between the latest calls of `admit` that left inputs waiting.
 };
 
