@@ -84,6 +84,8 @@ A lane that fetched or woke any spare said that it lacked room, and for a minute
 
 ## What is left
 
+[Work follows room](work-follows-room.md) has since replaced the relief, and taught clients of zones.
+
 - Clients do not know of zones. They wait 1.5 times their own box's longest silence, up to 2 s, even for a dead site. In the runs above the last client moved after 0.17, 0.43 and 1.9 s. A live box could say in its answer to a ping that the client's box is gone.
 - The map's verdict on a silent site takes up to 1 s on a noisy cluster. Only the waking of spares waits for it.
 - Short boxes shed their shards and get them back about six seconds later. On 24 machines that made 101 hand-overs in 28 s. The rest after shedding could grow with each repeat.

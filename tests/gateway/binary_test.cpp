@@ -41,6 +41,19 @@ TEST_F(Binary, MakesAConsumerOnlyForAClientThatIsStillThereToRepeatIt) {
     EXPECT_EQ(client.next<to_client::Done>().id, 1);
 }
 
+TEST_F(Binary, TellsOfABoxThatItMissesOnlyAClientThatKnowsTheFrame) {
+    Speaker older(connect(), admin_token());
+    Speaker newer(connect(), admin_token());
+    newer.say(from_client::Unsubscribe{client_knows::more | client_knows::outlook});
+    newer.next<to_client::Outlook>();
+    cluster.freeze(4);
+    EXPECT_TRUE(support::eventually([&] { return std::ranges::count(newer.next<to_client::Outlook>().missed, "b4"); }));
+    cluster.thaw(4);
+    older.say(from_client::History{});
+    for (to_client::Any frame; !std::holds_alternative<to_client::History>(frame = older.next_of_any_kind());)
+        ASSERT_FALSE(std::holds_alternative<to_client::Outlook>(frame));
+}
+
 TEST_F(Binary, RefusesADescriptionThatWouldTakeLongToSearch) {
     description::Module module{.types = {{.kind = description::Kind::structure, .name = "S"}}};
     for (std::uint32_t fingerprint = 1; fingerprint <= 20'000; ++fingerprint)

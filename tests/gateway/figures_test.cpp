@@ -82,6 +82,9 @@ TEST_F(Figures, CountEachBoxsWorkAndItsTakeDown) {
     EXPECT_TRUE(eventually([&] { return total("/work/node_ms/leading") > 0 && total("/work/thread_ms/lanes") > 0; }));
     EXPECT_GT(metric(R"(work_frame_bytes_total{box="b0",frame="append"})"), 0);
     EXPECT_THAT(samples(R"(work_oldest_wait_seconds{box="b0",queue="commit"})"), testing::SizeIs(1));
+    EXPECT_GT(get("/v1/work").json().at_pointer("/room/cores").to_number<double>(), 0);
+    EXPECT_THAT(samples(R"(box_spare_percent{box="b1"})"), testing::SizeIs(1));
+    EXPECT_THAT(samples(R"(work_relieved_total{box="b0",cause="cores"})"), testing::SizeIs(1));
 
     cluster.freeze(4);
     ASSERT_TRUE(eventually([&] { return status().at("boxes").at(4).at("state") == "down"; }));

@@ -98,3 +98,8 @@ catches(PARENT_SAVES_PAST_ITS_SPLIT inputs_are_on_three_disks)
 catches(RELEASE_ON_TWO_DISKS inputs_are_on_three_disks)
 catches(CHILDS_LOG_ALONE_IS_UNBROKEN inputs_are_on_three_disks)
 catches(HALF_OF_A_TAIL_IS_GIVEN only_the_committed_half_runs)
+
+set(model stand_in)
+holds(a_stand_in_with_a_voucher_for_each_entry)
+catches(STAND_IN_COUNTS_AS_A_MEMBER inputs_survive_two_losses)
+catches(ONE_VOUCHER_SERVES_FOR_EVER inputs_survive_two_losses)

@@ -56,9 +56,11 @@ struct BoxConfig {
     std::uint16_t founders = 0;     // The first so many boxes make up the first map. Later ones were added.
     std::uint32_t shards = 0;       // The same on every box, for the cluster's whole life.
     LaneId lanes = 1;               // Likewise.
-    std::uint8_t spares = 2;        // At its founding.
-    std::uint16_t nodes = 0;        // At least one for each lane.
-    std::filesystem::path module;   // The code that a new cluster starts with. Absolute once loaded; may be empty.
+    // A third lets commits pass a slow box after a site's loss, for a quarter more traffic. It is off since that did
+    // not shorten the longest wait. Turn it on where boxes are slow and bytes cheap (journal/sixth-member.md).
+    std::uint8_t spares = 2;       // At its founding.
+    std::uint16_t nodes = 0;       // At least one for each lane.
+    std::filesystem::path module;  // The code that a new cluster starts with. Absolute once loaded; may be empty.
     std::string admin_token;
     std::string sealing_key;  // For services' headers. Empty in a cluster from before 0.6.1, which uses `admin_token`.
     Keys keys;
