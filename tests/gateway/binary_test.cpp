@@ -46,9 +46,9 @@ TEST_F(Binary, TellsOfABoxThatItMissesOnlyAClientThatKnowsTheFrame) {
     Speaker newer(connect(), admin_token());
     newer.say(from_client::Unsubscribe{client_knows::more | client_knows::outlook});
     newer.next<to_client::Outlook>();
-    cluster.freeze(4);
-    EXPECT_TRUE(support::eventually([&] { return std::ranges::count(newer.next<to_client::Outlook>().missed, "b4"); }));
-    cluster.thaw(4);
+    cluster.freeze(2);
+    EXPECT_TRUE(support::eventually([&] { return std::ranges::count(newer.next<to_client::Outlook>().missed, "b2"); }));
+    cluster.thaw(2);
     older.say(from_client::History{});
     for (to_client::Any frame; !std::holds_alternative<to_client::History>(frame = older.next_of_any_kind());)
         ASSERT_FALSE(std::holds_alternative<to_client::Outlook>(frame));

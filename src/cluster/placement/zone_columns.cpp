@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/box_ids.hpp"
+#include "base/protocol_11.hpp"
 
 namespace tandem {
 namespace {
@@ -24,7 +25,8 @@ std::vector<BoxSlot> in_columns(const Map& map, std::string_view zone, const std
 
 }  // namespace
 
-ZoneColumns::ZoneColumns(const Map& map, std::span<const BoxSlot> slots) {
+ZoneColumns::ZoneColumns(const Map& map, std::span<const BoxSlot> slots)
+    : splits_backups_(map.protocol >= since::reported_room && map.since_11().upgraded_in == 0) {
     std::map<std::string_view, std::set<BoxSlot>> zones;
     for (const BoxSlot slot : slots) zones[map.boxes[box_in(slot)].zone].insert(slot);
     if (zones.size() < 2 || zones.contains("")) return;
@@ -51,7 +53,8 @@ BoxId ZoneColumns::box_at(Cell home, std::size_t turn, std::size_t round, std::s
     if (step-- == 0) return box_in(own.slots[(home.column + round) % own.slots.size()]);
     // Two zones take turns to have the first backup, and so do two columns. So four boxes share a dead one's primaries.
     const Row& row = rows_[own.others[step < own.taking_turns ? (step + turn) % own.taking_turns : step]];
-    std::size_t column = home.column + (round < 2 && columns_ > 1 ? round ^ (turn / 2 % 2) : round);
+    const std::size_t first = (turn / 2 + (step == 0 && splits_backups_ ? 1 : 0)) % 2;
+    std::size_t column = home.column + (round < 2 && columns_ > 1 ? round ^ first : round);
     // A zone that lacks the home's column lends it several others.
     if (home.column >= row.slots.size()) column += 2 * (turn / patterns % patterns);
     return box_in(row.slots[column % row.slots.size()]);

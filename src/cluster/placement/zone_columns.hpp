@@ -55,6 +55,9 @@ private:
     std::vector<Row> rows_;
     std::map<BoxSlot, Cell> cells_;
     std::size_t columns_ = 0;  // Of the longest row.
+    // A shard's two backups lie in different columns, so that more boxes can relieve a short one. A cluster that 0.6.1
+    // founded keeps them in one, or its upgrade would wake a spare in every shard (journal/work-follows-room.md).
+    bool splits_backups_ = false;
 };
 
 }  // namespace tandem

@@ -22,6 +22,7 @@ constexpr std::uint32_t busy_percent = 15;  // A lane with less to do has no nee
 constexpr Duration move_gap = 50ms;
 constexpr std::uint32_t least_capacity = 30;  // For being given a share.
 constexpr Duration gift_shows_after = 200ms;
+constexpr Duration room_shows_after = 300ms;
 constexpr Duration evening_gap = 500ms;
 constexpr Duration rest_of_a_node = 5s;
 constexpr Duration traffic_follows_in = 3s;
@@ -122,6 +123,9 @@ void Relief::publish_share(std::span<Membership* const> memberships) {
 bool Relief::is_harmed(const Copy& copy) const {
     const bool is_urgent =
         lane_.rooms.own().is_late() || lane_.rooms.own().loses_cores() || copy.starves.lasts(lane_.now);
+    // Unless work waits, each shard's going is to show before the next goes. Or all would go, and all come back.
+    if (!lane_.rooms.own().is_late() && !copy.starves.lasts(lane_.now) && lane_.now < moved_at_ + room_shows_after)
+        return false;
     return short_since_ <= lane_.now - (is_urgent ? Duration{} : lane_.tuning.settle);
 }
 
