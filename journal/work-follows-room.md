@@ -69,6 +69,17 @@ In a take-over the members cannot confer. Each works out the same order from the
 We replayed both runs' stolen time into 24 simulated boxes with 96 shards. Once the first moves were over, there were 24 and 30 hand-overs in 16 calm seconds. For each shard that is a little over half of the real rate with the first design.
 The second design is a little slower than the first in the table above, which has no storm. It is chosen for the real run's sake.
 
+## The second design on 24 machines
+
+One run, on older and slower machines that lost 16% of their time, waited **5.9 s.** It cannot be set beside the first design's, and it showed two faults.
+
+- **A column was trapped.** A shard's two backups lay in the same column of boxes, and for half of the shards that was their home's too. Two boxes of one column lost 3 and 4.7 cores, so the third led 17 shards. Its site then died, and 16 went to the box that had lost 3.
+  The two backups now lie in different columns. The members are the same as before, and only which of them execute differs.
+- **There were 214 hand-overs in the calm 28 s,** of which 92 were for cores and 32 for balance. The rest were returns. A lane that was full for a moment shed nearly all its shards before its room could show the first one gone, and then got them back.
+  Unless work waits, it now sheds one in 0.3 s. A box that is still robbed also regains its capacity more slowly, and a shard goes home to it only for a clear gain.
+
+**Neither cure has been run on real machines,** and the calm hand-overs have not been shown to fall there.
+
 ## What failed on the way
 
 | Try | What happened | Now |
@@ -94,6 +105,6 @@ In two runs, 54 of 121 take-overs showed by 0.5 s and all but 7 by 0.6 s. Less t
 ## What is left
 
 - Shortness that moves every 2 s is followed too slowly. A look takes 0.3 s, and a lane that is already full hands over late.
-- A shard can go only to its two live backups, and after a site's loss to one. So two robbed neighbours still load a third box.
+- A shard can go only to its two live backups, and after a site's loss to one. Nothing wakes a spare on a box with room for that.
 - Capacity follows only stolen time and shedding. A neighbour on the same kernel shows only once the box is full.
 - Clients over HTTP, and the other languages' libraries, are not told of room or of missed boxes. No client returns to a box that it has left.

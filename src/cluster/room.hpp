@@ -20,7 +20,7 @@ struct Cores {
 
     // Of the time that the box asks for. One that asks for little is not judged by so small a sample.
     [[nodiscard]] std::uint32_t theft_percent() const {
-        return 100 * stolen / std::max({all - std::min(idle, all), all / 2, stolen, 1U});
+        return 100 * stolen / std::max({all - std::min(idle, all), all / 3, stolen, 1U});
     }
     // What urgent work could still have. An idle core would be stolen from as the busy ones are.
     [[nodiscard]] std::uint32_t spare() const { return std::min(idle + upkeep, all) * (100 - theft_percent()) / 100; }

@@ -46,12 +46,15 @@ TEST(Room, PrimariesLeaveABoxThatLosesCoresWithinASecondAndReturnWhenItHasThemBa
     EXPECT_LE(led_by(cluster, robbed), 1);
     cluster.run_for(7s);
     EXPECT_EQ(cluster.host(robbed)->lane(0).moves().for_cores, 4);
-    EXPECT_LE(cluster.primaries_replaced(), 5);
-    EXPECT_EQ(most_led(cluster), 5);
+    EXPECT_EQ(cluster.host(robbed)->lane(0).look_at_work().counts.successions[work::Succession::hand_over], 0);
+    EXPECT_LE(cluster.primaries_replaced(), 2 * 4) << "each of its partners may pass one on";
+    EXPECT_LE(most_led(cluster), 6);
 
     cluster.machine(robbed).stolen_percent = 0;
     EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }, 15s));
-    EXPECT_LE(cluster.primaries_replaced(), 20) << "its partners even out what they still lead for it";
+    const std::uint64_t replaced = cluster.primaries_replaced();
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.primaries_replaced(), replaced);
     EXPECT_EQ(cluster.loads(), loads);
     EXPECT_LT(story.finish(), 400ms);
 }

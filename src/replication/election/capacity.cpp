@@ -17,6 +17,7 @@ constexpr Duration follows_sudden_theft_in = 400ms;
 constexpr Duration follows_theft_in = 5s;
 constexpr Duration rest_after_shedding = 2s;
 constexpr Duration recovers_in = 8s;
+constexpr Duration recovers_if_robbed_in = 30s;
 
 double share_of(Duration part, Duration whole) {
     return std::min(std::chrono::duration<double>(part) / whole, 1.0);
@@ -36,7 +37,9 @@ void Capacity::look(const Room& room, Duration passed) {
     // A lane that only follows is likely to keep up, which does not show that it could lead again.
     if (!room.is_late() && room.spare_percent() >= Room::ample / 2) {
         rest_ -= std::min(rest_, passed);
-        if (rest_ == Duration{}) proven_ = std::min(proven_ + share_of(passed, recovers_in), 1.0);
+        const bool is_robbed = room.cores.theft_percent() > 2 * harmless_theft;
+        if (rest_ == Duration{})
+            proven_ = std::min(proven_ + share_of(passed, is_robbed ? recovers_if_robbed_in : recovers_in), 1.0);
     }
     const double exact = exact_percent();
     if (std::abs(exact - percent_) >= step || exact >= 100) percent_ = static_cast<std::uint32_t>(exact);

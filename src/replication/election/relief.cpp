@@ -48,9 +48,10 @@ bool Relief::fits_at_home(ShardId shard) const {
     const auto partner = partners_.find(home);
     if (theirs == nullptr || copy == copies_.end() || partner == partners_.end()) return true;
     if (!theirs->share.is_burdened) return true;
+    const double margin = theirs->share.capacity_percent < 100 ? uneven : 1;
     return lane_.now >= partner->second.given_at + gift_shows_after &&
            lane_.now >= partner->second.short_at + lane_.tuning.settle &&
-           theirs->share.strain(copy->second.load()) <= lane_.rooms.own().share.strain();
+           margin * theirs->share.strain(copy->second.load()) <= lane_.rooms.own().share.strain();
 }
 
 void Relief::look_at_partners(Duration passed) {
