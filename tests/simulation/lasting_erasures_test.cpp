@@ -226,6 +226,7 @@ TEST_F(RepeatOfErasedInput, IsNotTakenFromAGatewayThatHasMissedTheErasure) {
 }
 
 TEST_F(RepeatOfErasedInput, DoesNotKeepANewLifeFromBeginning) {
+    const ExpectRarePath rare_path("dispatch: a request for an erased name is no repeat");
     start(0, "new");
     EXPECT_EQ(client.unanswered(), 0);
 }
