@@ -41,7 +41,7 @@ public:
             const auto found =
                 std::ranges::find_if(frames_, [](auto& any) { return std::holds_alternative<Frame>(any); });
             if (found == frames_.end()) continue;
-            const Frame frame = std::get<Frame>(*found);
+            Frame frame = std::get<Frame>(*found);
             frames_.erase(found);
             return frame;
         }
@@ -49,7 +49,7 @@ public:
 
     to_client::Any next_of_any_kind() {
         while (frames_.empty()) read_batch();
-        const to_client::Any frame = frames_.front();
+        to_client::Any frame = frames_.front();
         frames_.pop_front();
         return frame;
     }
