@@ -1,8 +1,8 @@
 package tandem;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
 import tandem.TandemException.Kind;
 
 /** A reply, a state or the body of a record, as the cluster gave it. */
@@ -31,8 +31,8 @@ public final class Value {
     /** It fails as {@link Kind#MISMATCH} if the value does not fit. The type may leave fields out. */
     public <T> T as(Class<T> type) {
         try {
-            return mapper.treeToValue(json, type);
-        } catch (JsonProcessingException | IllegalArgumentException error) {
+            return mapper.readValue(new FittingNumbers(mapper.treeAsTokens(json)), type);
+        } catch (IOException | IllegalArgumentException error) {
             throw new TandemException(
                     Kind.MISMATCH, "the value is no " + type.getSimpleName() + ": " + error.getMessage());
         }

@@ -34,7 +34,8 @@ class JsonTest {
         double[] doubles = IntStream.range(-70, 700).mapToDouble(power -> Math.pow(-2, power)).toArray();
         assertArrayEquals(doubles, valueOf(written(doubles)).as(double[].class));
         float[] floats = {0.1f, 0x1p24f, -0x1p31f, 1.2345679e9f, 0x1p63f, Float.MAX_VALUE};
-        assertArrayEquals(floats, valueOf(written(floats)).as(float[].class));
+        // A field rounds to its nearest value, as Jackson does and as a Value refuses to.
+        assertArrayEquals(floats, Json.strictMapper().readValue(written(floats), float[].class));
     }
 
     @Test
@@ -58,5 +59,28 @@ class JsonTest {
         assertFails(MISMATCH, "Mode", () -> valueOf("1").as(Mode.class));
         assertFails(MISMATCH, "Long", () -> valueOf("18446744073709551615").as(Long.class));
         assertThrows(IOException.class, () -> valueOf("{} {}"));
+    }
+
+    @Test
+    void aNarrowTypeTakesOnlyWhatItHolds() throws IOException {
+        assertFails(MISMATCH, "cannot hold 200", () -> valueOf("200").as(byte.class));
+        assertFails(MISMATCH, "Boolean", () -> valueOf("200").as(Boolean.class));
+        assertFails(MISMATCH, "Long", () -> valueOf("\"\"").as(Long.class));
+        assertFails(MISMATCH, "cannot hold", () -> valueOf("9007199254740993").as(double.class));
+        for (String number : List.of("1e300", "1e-300", "16777217", "0.1234567890123")) {
+            assertFails(MISMATCH, "cannot hold", () -> valueOf(number).as(float.class));
+        }
+        assertArrayEquals(
+                new float[] {0.1f, 2e23f, 1.2345679e9f, Float.MIN_VALUE, Float.NaN},
+                valueOf("[0.1,2e23,1234567900,1e-45,\"NaN\"]").as(float[].class));
+        assertArrayEquals(new double[] {3, 0x1p53}, valueOf("[3,9007199254740992]").as(double[].class));
+    }
+
+    @Test
+    void bytesAreAListOfUnsignedNumbers() throws IOException {
+        byte[] bytes = {1, (byte) 200};
+        assertEquals("[1,200]", written(bytes));
+        assertArrayEquals(bytes, valueOf("[1,200]").as(byte[].class));
+        assertFails(MISMATCH, "256", () -> valueOf("[256]").as(byte[].class));
     }
 }
