@@ -1,6 +1,6 @@
 # A producer that sent no timeline could store a position past undone inputs
 
-**Closed in 0.7.0** by [branches](../branches.md): the header is required, and the shard compares it. The rest is about 0.6.1.
+**Closed in 0.7.0** by [branches](../branches.md): the header is required, and the shard compares it. An empty value with `from` 0 still passes: the bridge from Kafka stores its own marks so, and while that was refused no bridge could start, nor one of 0.6.1 outlast a roll. The rest is about 0.6.1.
 
 - **Found by** a model fixing [the same for `kafka in`](position-past-undone-inputs.md).
 - **How it showed.** After a recovery, a `PUT` with no `Tandem-Timeline` was taken if the shard still had its `from`. After disks came back from images, so was one with the header.

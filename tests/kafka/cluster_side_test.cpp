@@ -83,6 +83,11 @@ TEST_F(PlantCluster, TakesAnInputThatSkipsNumbersOnlyIfItHasMissedNone) {
     EXPECT_EQ(send(5, 0, 0), "duplicate");
     EXPECT_EQ(send(20, 0, 12), "gap");
     EXPECT_EQ(cluster.client().call({"PUT", "/v1/producers/log/position", R"({"from":0,"to":12})"}).status, 428U);
+    const auto note = [&](const std::string& body) {
+        return cluster.client().call({"PUT", "/v1/producers/note/position", body, {{"Tandem-Timeline", ""}}}).status;
+    };
+    EXPECT_EQ(note(R"({"from":0,"to":1})"), 200U);
+    EXPECT_EQ(note(R"({"from":1,"to":2})"), 428U);
     EXPECT_EQ(raise(3, 12), 409U);
     EXPECT_EQ(raise(0, 12), 200U);
     EXPECT_EQ(raise(0, 4), 200U);

@@ -139,8 +139,10 @@ void raise_position(Exchange& exchange) {
     read_json_fields(exchange.body, {{"from", &from}, {"to", &to}});
     if (to < from) throw Refusal("to: a position only rises");
     // `from` may have outlasted a loss of the inputs that followed it.
-    const std::string_view theirs = exchange.header("Tandem-Timeline").value_or("");
-    if (theirs.empty()) {
+    const std::optional<std::string_view> theirs = exchange.header("Tandem-Timeline");
+    // The bridge from Kafka, that of 0.6.1 too, stores numbers that count no inputs, and so hold on every timeline.
+    const bool counts_no_inputs = theirs == "" && from == 0;
+    if (!counts_no_inputs && theirs.value_or("").empty()) {
         throw Refusal(
             "this request did nothing. Send it with the header Tandem-Timeline that came with the position, "
             "so that the position cannot pass inputs which a restore or a recovery has undone",
@@ -150,7 +152,7 @@ void raise_position(Exchange& exchange) {
     const auto is_outdated = [&services = exchange.services, timeline] {
         return present_branch(services.map()).id != timeline;
     };
-    if (theirs != timeline_of(exchange.services.map()))
+    if (!counts_no_inputs && theirs != timeline_of(exchange.services.map()))
         throw Refusal(
             "the cluster has had a restore, a recovery or a blackout: read the position, and send again from there",
             Status::conflict);
