@@ -56,6 +56,11 @@ A run always differs from the one before it, so a mark of the run that the disks
 
 **Plain ids that fall.** `tandem branch` is the operator's word, like etcd's `--bump-revision`. It also renumbers the records that wait in consumers, since a device would drop those too, and marks them.
 
+**One record, two ids.** The fault scenarios `erasing` and `growing` showed what it costs that an id names the branch that gave it out: a record that is read on both sides of a blackout has two ids, which agree in their first 43 digits.
+In 0.6.1 only a restore, a recovery or a move of the folders did that. The manual never promised one id, but a reader could have relied on it, so there is an upgrade step.
+An id that named its record's own branch would be stable, but a stream's position rests on what every shard has promised in the present one. That design was not built.
+The rule `consumers_miss_nothing` now allows a second id only if it differs in its branch and follows an outage or the upgrade. It also demands that each reader's ids rise.
+
 ## What went, and what is frozen
 
 Gone: the gateway's watch for marks that are ahead of the clock, with its rounds of questions, and the intersection of pauses. In protocol 11 no shard logs `Parted`, notes a pause or remembers who has read a position.

@@ -5,11 +5,15 @@ from itertools import pairwise, zip_longest
 from typing import Callable, Iterator
 
 from history import History
-from record import ARCHIVE, Act
+from record import ARCHIVE, Act, Consumed
 
 PERIOD_US = 1_000_000
 ASK_TIMEOUT_US = 150_000
 LONGEST_PAUSE_US = 5_000_000
+# In a consumer's id, as in src/client/rest/stream_id.hpp: the record's place and its consumer, and then the branch.
+ID_DIGITS = 75
+RECORD_IN_ID = slice(0, 43)
+BRANCH_IN_ID = slice(43, 51)
 
 Breaches = Iterator[str]
 
@@ -23,10 +27,21 @@ def difference(due: list[object], came: list[object]) -> str | None:
     return next((f"{one} was due, and {other} came" for one, other in zip_longest(due, came) if one != other), None)
 
 
+def name_one_record(history: History, one: str, other: str, at: float) -> bool:
+    """An id also names the branch that gave it out, and a new one begins only with an outage or with protocol 11."""
+    if one == other:
+        return True
+    if one[RECORD_IN_ID] != other[RECORD_IN_ID]:
+        return False
+    if len(one) != len(other):
+        return ID_DIGITS in (len(one), len(other))
+    return one[BRANCH_IN_ID] != other[BRANCH_IN_ID] and any(excuse.began < at for excuse in history.excuses)
+
+
 def consumers_miss_nothing(history: History) -> Breaches:
     everything = {(name, number) for name, acts in history.acts.items() for number in range(1, len(acts) + 1)}
     everything |= {(seen.name, seen.number) for seen in history.steps()}
-    orders: dict[str, list[object]] = {}
+    orders: dict[str, list[Consumed]] = {}
     for (consumer, reader), records in history.consumed.items():
         latest: Counter[str] = Counter()
         for record in records:
@@ -38,13 +53,17 @@ def consumers_miss_nothing(history: History) -> Breaches:
                 yield f"{record} is not what others saw"
         if missed := everything - {(record.name, record.number) for record in records}:
             yield f"reader {reader} of {consumer} missed {len(missed)} records, such as {min(missed)}"
-        order: list[object] = [(record.id, record.name, record.number) for record in records]
-        if fault := difference(orders.setdefault(consumer, order), order):
-            yield f"for reader {reader} of {consumer}, {fault}"
+        yield from (f"{later} does not sort after {earlier}" for earlier, later in pairwise(records)
+                    if later.id <= earlier.id)
+        for due, came in zip_longest(orders.setdefault(consumer, records), records):
+            if not (due and came and (due.name, due.number) == (came.name, came.number)
+                    and name_one_record(history, due.id, came.id, max(due.at, came.at))):
+                yield f"for reader {reader} of {consumer}, {due} was due, and {came} came"
+                break
     following = {one.id: other.id for (consumer, _), records in history.consumed.items() if consumer != ARCHIVE
                  for one, other in pairwise(records)}
     for reopened in history.reopenings:
-        if reopened.first != following.get(reopened.acknowledged):
+        if not name_one_record(history, following.get(reopened.acknowledged, ""), reopened.first, reopened.at):
             yield f"{reopened} should have begun with {following.get(reopened.acknowledged)}"
 
 

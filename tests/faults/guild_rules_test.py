@@ -10,7 +10,8 @@ from checker import judge
 from checker_test import Story
 from guild_rules import ASK_TIMEOUT_US, PERIOD_US
 from history import History
-from record import ARCHIVE, LIVE, Act, Consumed, Erased, Event, Published, Queried, Recorder, Reopened, Scanned, Seen
+from record import (ARCHIVE, LIVE, Act, Consumed, Erased, Event, Excuse, Published, Queried, Recorder, Reopened,
+                    Scanned, Seen)
 
 CHAIR, INSIDER, OUTSIDER, DESK = "chair/0", "member/in", "member/out", "desk/0"
 UNTIL = PERIOD_US + 500
@@ -18,6 +19,10 @@ UNTIL = PERIOD_US + 500
 
 def act(kind: str, peer: str = "", serial: int = 0, value: int = 0, now: int = 0, edition: int = 0) -> Act:
     return Act(kind, peer, serial, value, now, edition, 0)
+
+
+def id_at(place: int, branch: int = 1, checksum: int = 0) -> str:
+    return f"{place:024x}{0:019x}{branch:08x}{checksum:024x}"
 
 
 class GuildRulesTest(unittest.TestCase):
@@ -38,7 +43,7 @@ class GuildRulesTest(unittest.TestCase):
         self.scan = Scanned(99, 98, "a scan", 1, [("a", 1, self.sent.step.digest)], [("a", "b", 1)])
         self.others: dict[str, Event] = {
             "answered": Queried(2, 1, 1, [1, 77]), "table": Published(3, 5, 1), "timed out": Queried(5, 4, 2, [2, 0]),
-            "reopened": Reopened(6, "0", "1"), "erased": Erased(7, "vault/0", ["a journal"], [])}
+            "reopened": Reopened(6, id_at(0), id_at(1)), "erased": Erased(7, "vault/0", ["a journal"], [])}
 
     def readings(self) -> list[list[Consumed]]:
         bodies: list[tuple[str, Act | int]] = [(name, each) for name, acts in self.acts.items() for each in acts]
@@ -47,7 +52,7 @@ class GuildRulesTest(unittest.TestCase):
         first = []
         for place, (name, body) in enumerate(bodies):
             numbers[name] += 1
-            first.append(Consumed(0, LIVE, "first", str(place), name, numbers[name], body))
+            first.append(Consumed(0, LIVE, "first", id_at(place), name, numbers[name], body))
         return [first, [each._replace(reader="second") for each in first],
                 [each._replace(consumer=ARCHIVE, id=f"x{each.id}") for each in first]]
 
@@ -93,9 +98,27 @@ class GuildRulesTest(unittest.TestCase):
         self.assertIn("consumers_miss_nothing", judge(History(self.events(readings))))
 
     def test_an_acknowledgement_that_is_forgotten_or_takes_too_much(self) -> None:
-        for first in ("0", "2"):
-            self.others["reopened"] = Reopened(6, "0", first)
+        self.others["blackout"] = Excuse(4, 5)
+        for first in (id_at(0), id_at(2), id_at(0, branch=2), id_at(2, branch=2)):
+            self.others["reopened"] = Reopened(6, id_at(0), first)
             self.breaks("consumers_miss_nothing")
+
+    def test_a_record_has_another_id_only_in_another_branch_after_an_outage(self) -> None:
+        readings = self.readings()
+        last, place = readings[1][-1]._replace(at=6), len(readings[1]) - 1
+        readings[1][-1] = last._replace(id=id_at(place, branch=2))
+        self.breaks("consumers_miss_nothing", readings=readings)
+        self.others["blackout"] = Excuse(4, 5)
+        self.others["reopened"] = Reopened(6, id_at(0), id_at(1, branch=2))
+        self.breaks(readings=readings)
+        for wrong in (id_at(place, checksum=1), id_at(place + 1, branch=2)):
+            readings[1][-1] = last._replace(id=wrong)
+            self.breaks("consumers_miss_nothing", readings=readings)
+
+    def test_ids_that_do_not_rise(self) -> None:
+        readings = self.readings()
+        readings[2][1] = readings[2][1]._replace(id=readings[2][0].id)
+        self.breaks("consumers_miss_nothing", readings=readings)
 
     def test_false_cuts(self) -> None:
         true, handled = self.scan, ("b", 1, self.handled.step.digest)
