@@ -65,10 +65,11 @@ On 24 machines in three sites, with both limits, an event took 157 bytes in plac
 
 ## What is left
 
+[One beat](one-beat.md) has since saved 20 to 30 bytes. [Bundles](cost-of-an-input.md) were not built, since they would hold too few inputs.
+
 | Step | Bytes for an event, reasoned |
 |---|---|
-| Inputs in bundles, and a short number for each producer in each shard. A producer's id now appears once in an entry for about every second input | 15 |
+| A short number for each producer in each shard. A producer's id now appears once in an entry for about every second input | 10 |
 | One digest's byte for an event in place of two | 4 |
 | Patterns that outlive a packet. A link's packet has about 70 frames, and declares its patterns anew | 7 |
 | Snapshots in the compact form, which needs cuts from the runtime, and fewer of them | 25 |
-| One beat for the cluster, which sends fewer and fuller packets | 10 |

@@ -74,7 +74,9 @@ private:
     void report();
     void report_work();
     void measure_room();
-    [[nodiscard]] std::uint64_t wakeups() const { return node_wakeups_ + log_links_.counters().packets_sent; }
+    [[nodiscard]] std::uint64_t wakeups() const {
+        return node_wakeups_ + log_links_.counters().packets_sent + log_links_.counters().packets_to_own_box;
+    }
 
     Buffer& peer_outbox(Endpoint peer, Traffic traffic) override {
         return (traffic == Traffic::log ? log_links_ : bulk_links_).outbox(peer);

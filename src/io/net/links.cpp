@@ -174,8 +174,12 @@ private:
         if (packet.size() > max_packet_bytes || backlog_of(peer) > backlog_limit_) {
             return inbox_->post({peer.endpoint, LinkFault::overflowed});
         }
-        ++counters_.packets_sent;
-        counters_.bytes_sent += packet.size();
+        if (peer.endpoint.box == self_.box) {
+            ++counters_.packets_to_own_box;
+        } else {
+            ++counters_.packets_sent;
+            counters_.bytes_sent += packet.size();
+        }
         if (peer.connection) {
             peer.connection->enqueue(packet);
             if (!peer.awaiting_room) transmit(peer);

@@ -39,6 +39,7 @@ public:
 };
 
 struct LinkCounters {
+    std::uint64_t packets_to_own_box = 0;  // They never reach the network, so the next two leave them out.
     std::uint64_t packets_sent = 0;
     std::uint64_t bytes_sent = 0;
     std::uint64_t bytes_received = 0;
