@@ -17,6 +17,9 @@ A new member also fetches from a backup, and only once its lane's spares have wo
 | A fixed modest rate | A box on a wide network would drain ten times more slowly |
 | A fixed least share | A slow handler can press a lane for good, and its spares' journals would then grow without bound. So it gets an eighth of the log's bytes |
 
+The least rate was at first a sixteenth for good. A box that stood still for two thirds of the time then counted as pressed, and had not copied a state of 200 MB after a minute.
+So the least rate now doubles for each 5 s that a repair is held to it, up to a half. The unit test that demanded a sixteenth for 60 s now demands it for the first second.
+
 ## Measured
 
 These are single runs on 24 machines, and each has other changes too, among them an order of work in the nodes and primaries that follow room. The pacing was not measured alone.

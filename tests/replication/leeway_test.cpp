@@ -47,14 +47,20 @@ TEST_F(LeewayOfALane, SavesNothingUpForABurst) {
 TEST_F(LeewayOfALane, FallsToItsLeastShareAtOnceAndIsSoonRegained) {
     send_for(10s, Lane::calm);
     send_for(200ms, Lane::pressed);
-    EXPECT_NEAR(send_for(60s, Lane::pressed), 1.0 / 16, 0.01);
+    EXPECT_NEAR(send_for(1s, Lane::pressed), 1.0 / 16, 0.01);
     send_for(1s, Lane::calm);
     EXPECT_GE(send_for(500ms, Lane::calm), 1);
 }
 
-TEST_F(LeewayOfALane, KeepsUpWithAnEighthOfTheLogHoweverLongItIsPressed) {
-    logged_in_a_sweep = 4 * tuning.repair_bytes_per_ms * (tuning.sweep_interval / 1ms);
+TEST_F(LeewayOfALane, RisesToAHalfWhileThePressureLasts) {
+    EXPECT_LT(send_for(5s, Lane::pressed), 1.0 / 8);
+    send_for(10s, Lane::pressed);
     EXPECT_NEAR(send_for(60s, Lane::pressed), 0.5, 0.01);
+}
+
+TEST_F(LeewayOfALane, KeepsUpWithAnEighthOfTheLogHoweverLongItIsPressed) {
+    logged_in_a_sweep = 6 * tuning.repair_bytes_per_ms * (tuning.sweep_interval / 1ms);
+    EXPECT_NEAR(send_for(60s, Lane::pressed), 0.75, 0.01);
 }
 
 TEST_F(LeewayOfALane, PutsABeginningOffOnlyForSoLong) {

@@ -1,7 +1,7 @@
 // What readings leave of a lane's cores and links, for the repairs that no client waits for. Each use has a rate, which
 // falls quickly while the lane is pressed, soon regains a modest level, and rises beyond that only slowly and while it
-// is used up. It never falls to nothing, so every repair ends. The store does the same for the disk (disk_slack.hpp).
-// See journal/pacing-repair.md.
+// is used up. Its least rate rises while it is held to that, so every repair ends soon. The store does the same for the
+// disk (disk_slack.hpp). See journal/pacing-repair.md.
 #pragma once
 
 #include <array>
@@ -34,6 +34,7 @@ private:
     struct Budget {
         double surplus = 1;  // A factor, which sustained use has earned.
         double credit = 0;   // In bytes.
+        double urgency = 1;  // A factor on the least rate, which a long wait has earned.
     };
 
     const Tuning& tuning_;
