@@ -15,12 +15,9 @@ constexpr Protocol ordered_keys = protocol_of_0_7;       // The refusal of a key
 constexpr Protocol mail_while_held = protocol_of_0_7;    // A restored cluster takes an admin's inputs before it acts.
 constexpr Protocol mailboxes = protocol_of_0_7;       // Logging an event puts it in a mailbox, and the primary chooses.
 constexpr Protocol pushed_replies = protocol_of_0_7;  // A deferred reply is sent when it is ready.
-constexpr Protocol small_books = protocol_of_0_7;     // Keys, senders and ended processes take little room.
 constexpr Protocol branches = protocol_of_0_7;        // A shard logs the branch of history that it serves.
 constexpr Protocol guarded_erasures = protocol_of_0_7;  // No input for an erased name is logged unasked.
-constexpr Protocol levelled_copies = protocol_of_0_7;   // At the upgrade, copies compare their whole states.
 constexpr Protocol named_callers = protocol_of_0_7;     // No handler is resumed into an input that lacks its caller.
-constexpr Protocol steady_hashes = protocol_of_0_7;     // A transcript has hashes of what handlers showed and sent.
 constexpr Protocol ended_asks = protocol_of_0_7;        // An ask can be ended, and a waiting handler cancelled.
 
 // What boxes send and store.
@@ -28,12 +25,10 @@ constexpr Protocol compact_entries = protocol_of_0_7;    // An entry's events ha
 constexpr Protocol packed_frames = protocol_of_0_7;      // Lanes send each other peer::Packed.
 constexpr Protocol counted_work = protocol_of_0_7;       // Boxes report where their time and their bytes go.
 constexpr Protocol bases_at_upgrades = protocol_of_0_7;  // An upgrade ends once every copy has saved a new base.
-constexpr Protocol bundles = protocol_of_0_7;            // Inputs travel in bundles, with one answer.
 constexpr Protocol one_beat = protocol_of_0_7;           // The cluster keeps one beat.
 constexpr Protocol reported_room = protocol_of_0_7;      // Boxes report how much room they have.
 constexpr Protocol third_spares = protocol_of_0_7;       // A shard may have six members.
 constexpr Protocol token_shares = protocol_of_0_7;       // Tokens have priorities and rates.
-constexpr Protocol open_repeats = protocol_of_0_7;       // A repeat of an open input is not logged in full.
 constexpr Protocol mended_copies = protocol_of_0_7;      // A copy is mended from a peer, in place of a load.
 
 }  // namespace tandem::since
