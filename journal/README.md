@@ -34,6 +34,12 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Waking spares without slowing readings](waking-spares.md)
 - [The live code keeps two protocols](old-rules.md)
 - [Opening old data without the old rules](migration.md)
+- [Repair takes what readings leave](pacing-repair.md)
+- [Work follows room](work-follows-room.md)
+- [Passing a slow member after a site's loss](sixth-member.md)
+- [Allowances follow the node's own time](allowances-by-time.md)
+- [One order of work in a box](order-of-work.md)
+- [Full links: a window of time at the gateway](full-links.md)
 
 ## Finding faults
 
@@ -79,6 +85,9 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Plain ids follow the clock after a restore](plain-ids.md)
 - [A shard that a recovery has set back](set-back-shards.md)
 - [Backups that follow](following-backups.md)
+- [One list of branches](branches.md)
+- [The ledger of erasures guards every way in](guarded-erasures.md)
+- [Encrypted backups](encrypted-backups.md)
 
 ## Running users' code
 
@@ -105,6 +114,8 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [What is kept of a process that has ended](what-has-ended.md)
 - [An input reaches its handler whole, or is refused](inputs-arrive-whole.md)
 - [TypeScript's objects have a real identity](shared-objects.md)
+- [One scheduler in place of the rules for slow handlers](one-scheduler.md)
+- [Steering handlers that wait](waiting-handlers.md)
 
 ## Deploys
 
@@ -154,6 +165,10 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [Kafka: fencing the writer with transactions](kafka-fencing.md)
 - [Kafka: knowing that an offset still means the same record](kafka-same-log.md)
 - [Kafka: refusals that the cluster keeps](kafka-kept-refusals.md)
+- [Tokens' priorities and rates](token-shares.md)
+- [Handshakes in a crowd](handshakes-in-a-crowd.md)
+- [A Java client, and one suite for four libraries](java-and-conformance.md)
+- [Avro, and topics that grow](avro.md)
 
 ## Speed and scale
 
@@ -190,6 +205,9 @@ Start with [output-commit.md](output-commit.md), which explains the idea that th
 - [A benchmark with the trouble of real machines](rough-machines.md)
 - [A compact form for entries and frames](compact-form.md)
 - [A small process runs in its record](flat-records.md)
+- [One beat between distant zones](one-beat.md)
+- [What an input costs outside the nodes](cost-of-an-input.md)
+- [Memory that a storm touches for the first time](fresh-memory.md)
 
 ## Checking
 
@@ -702,6 +720,25 @@ Most went with a mechanism that is listed above. These have an entry of their ow
 - [`kafka in` copies late refusals one by one if their records were written apart](bugs/kafka-scattered-late-refusals.md)
 - [A `kafka out` with `--part` exited where it should have stood by](bugs/kafka-out-of-a-part-exits-when-replaced.md)
 - [`kafka out` moved keys to partitions that were added long after its flag](bugs/kafka-out-uses-later-partitions-unasked.md)
+- [Seven boxes that got SIGTERM together exited undrained](bugs/scale-down-skips-the-drain.md)
+- [Four things that changed unnoticed](bugs/surroundings-that-change.md)
+- [Four things that branches and guarded erasures forgot](bugs/what-restores-forgot.md)
+- [An erased process returns from an earlier backup](bugs/erased-process-in-an-earlier-copy.md)
+- [An input that throws amid slow ones stops its shard for over five seconds](bugs/throw-amid-slow-inputs.md)
+- [Two kinds of late repeat stay in the journals](bugs/repeats-that-are-not-purged.md)
+- [A change of mode during a blackout gives readers a needless `reset`](bugs/chmod-resets-readers.md)
+- [After `recover`, a consumer's reader skips records that only the surviving copy had](bugs/recovered-tail-is-skipped.md)
+- [After `recover`, one plain id stands for two records](bugs/recovered-tail-keeps-its-plain-ids.md)
+- [A reader with an id of the cluster's twin skips a backlog](bugs/twin-id-skips-a-backlog.md)
+- [Plain ids fall when an operator returns to a majority that was wrongly named as gone](bugs/ids-fall-in-a-kept-majority.md)
+
+## What no system can do
+
+[The promises](../docs/promises.md#where-it-ends) have the arguments.
+
+- [An input is applied twice once its identity is gone](bugs/key-repeated-after-a-day.md)
+- [After a restore, a new call without a name can get the key of an undone one](bugs/unnamed-call-after-a-restore.md)
+- [What a restore cannot know](bugs/what-a-restore-cannot-know.md)
 
 ## Bugs that are open
 
@@ -713,18 +750,7 @@ The README has [the whole list](../README.md#known-issues). These have an entry 
 - [A few seeds with shrunken bounds wait over 5 s](bugs/slow-seeds-of-0.6.0.md)
 - [A large state that was read is taken back if its handler is not deterministic](bugs/read-state-is-taken-back.md)
 - [A package that fills a cache parks its process](bugs/package-fills-a-cache.md)
-- [After a restore, a new call without a name can get the key of an undone one](bugs/unnamed-call-after-a-restore.md)
 - [After an outage of an operator's etcd, four boxes wait for a dead one](bugs/etcd-outage-needs-a-dead-box.md)
-- [An erased process returns from an earlier backup](bugs/erased-process-in-an-earlier-copy.md)
-- [An input is applied twice once its identity is gone](bugs/key-repeated-after-a-day.md)
-- [An input that throws amid slow ones stops its shard for over five seconds](bugs/throw-amid-slow-inputs.md)
-- [Plain ids fall when an operator returns to a majority that was wrongly named as gone](bugs/ids-fall-in-a-kept-majority.md)
-- [Two kinds of late repeat stay in the journals](bugs/repeats-that-are-not-purged.md)
-- [What a restore cannot know](bugs/what-a-restore-cannot-know.md)
-- [A change of mode during a blackout gives readers a needless `reset`](bugs/chmod-resets-readers.md)
 - [Copies differ after beginning from different snapshots of 0.4.0](bugs/copies-differ-after-snapshots-of-0-4.md)
 - [Asks with one name timed out at a sound service](bugs/asks-with-one-name-back-off.md)
-- [After `recover`, a consumer's reader skips records that only the surviving copy had](bugs/recovered-tail-is-skipped.md)
-- [After `recover`, one plain id stands for two records](bugs/recovered-tail-keeps-its-plain-ids.md)
 - [Seven new seeds failed just before 0.6.1](bugs/failed-seeds-of-0.6.1.md)
-- [A reader with an id of the cluster's twin skips a backlog](bugs/twin-id-skips-a-backlog.md)

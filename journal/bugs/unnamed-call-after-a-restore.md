@@ -1,4 +1,4 @@
-# Open: after a restore, a new call without a name can get the key of an undone one
+# After a restore, a new call without a name can get the key of an undone one
 
 - **Found by** a model that listed the limits which the manual admits.
 - **How it showed.** The service does nothing, and the process gets the earlier receipt.
