@@ -43,3 +43,72 @@ Two changes were undone. The test of late keys had been deleted with the old rul
 | 0.7.0 | 14.1, 14.8, 14.0, 13.9 | 139, 238, 160, 123 | 191, 330, 215, 173 | 538, 490, 570, 557 |
 
 Clients' waits are alike but for one worse run, whose cause is unknown. The repair is later because a silent box [now gets half a second](suspecting.md). The grid takes about 2% more cores.
+
+## The tests that the scheduler, flow control, room and the branches changed
+
+Three more models read the tests that others had changed since 91b317c7. The first also ran the earlier forms against the new code, in the simulator on the three seeds that the gate uses.
+
+### Weakened, and now strict again
+
+| Test | How it was weakened | The strict form |
+|---|---|---|
+| `DrawnSlowHandlers` | Twice the bound if the primary dies as the slow events begin. That window was widened after failures | Fails: 1.2 s against 1.13 s, in `KnownBugSlowHandlers.ThatBeginAsTheirPrimaryDies*` |
+| `Rebound` | Its bound of eight times the trouble and 4 s was set after the results. Bursts of 1 to 2 s took 9 to 17 s to pass, and the other troubles 1 to 6 s | Fails, in `KnownBugRebound` |
+| `Room.NothingMovesWhileEveryBoxIsEquallyShort` | A second more to settle, and four moves allowed | Fails on two seeds of three, with 2 and 3 moves, in `KnownBugRoom` |
+| `Room.PrimariesLeaveABox*` | It counted eight hand-overs in all, then 20, and then had no bound | Fails with 12 to 14, in `KnownBugRoom` |
+| `Room.ATakeOverPassesABoxThatIsShort` | 4 s to notice, in place of 2 | Passes, and is back |
+| `StandIns.*`, now `Room.ADeadBoxsBusyPrimaries*` | 15 s with no load for the return, in place of 5 s under load. No bound on waits | Passes, and is back |
+| `HeldInputs.*`, `Scenario.APacedProcess*` | Only under protocol 10, with no successor | Both workloads pass under protocol 11, and run under both |
+| `PacedProcesses.InputsThatArriveTogether*`, `PuttingOffInProtocol10` | The same | Each has a successor in `Scheduler` |
+
+### Rightly replaced, or as strict
+
+| Test | Verdict |
+|---|---|
+| The other `PacedProcesses`, `LivesOnTrial`, `PressureOnAll` | All fail under protocol 11, on what paces, trials and pressure on every sender did. `Scheduler` has their promises, some with tighter bounds. A sender of one message is no longer pressed, by design |
+| `SlowProcesses`, `LongTranscripts`, `Lives`, `Pressure`, `Storms`, `SlowStorms`, `Overruns` | Stricter: the same bodies under both protocols. But `Rig::work_off` now moves the clock over the rests between rounds |
+| `OutOfTime.AnInputDoesNotWait*`, `Answers.NoneIsAcknowledged*` | The same assertions. Slow events were added, since quick ones no longer wait |
+| The earlier `KnownBugSlowHandlers`, `KnownBugStorms`, `KnownBugReleasedReplies`, `KnownBugHiccups`, `KnownBugReturningBox` | Renamed only. The last shows that the journal is read at leisure, and not that clients wait less |
+| `Overload.ABoxWhoseNodesAreAllLate*` | Reversed, since its rule was the fault |
+| `Window.APrimaryThatRefuses*` | Its guessed credit is gone. Its successor shows that the credit falls, and another that credit returns after an overflow |
+| `Uploads.WaitInTheGateway*` | The same 8 MiB, failover and order. The slow answers have their own test |
+| `AdmissionTest.ABacklogFarBeyond*` | 3 s in place of 0.8 s, by design, and asserted from both sides. The earlier times hold behind an input that was turned away |
+| `AdmissionTest.AGatewayThatOverflows*`, `Inputs.AReplyGoesOnce*` | Stricter |
+| `DeposedPrimary.ThatHandsOverAmidABurst*` | Five gateways send the same inputs, so that it still takes its rare path |
+| `Room.ABoxThatIsShortAgainAndAgain*` | Deleted with the doubling rests. A return within 3 s went with them, since capacity now comes back slowly |
+| Three tests that refuse too many spares, the seeds' third spare and slow repair, `HeapTrimmer`, `TwoBoxes` | They follow a new limit or signature |
+
+Two things have less cover. Nothing shows under protocol 11 that a process which was once slow goes to disk, as `ColdShardOfProtocol10` does. And a simulated node is now charged for the entries that it runs, and no longer for all the orders that it gets, so stories with `node_costs` may be lighter.
+
+### Erasures, restores and branches
+
+These verdicts, and TypeScript's, come from reading alone.
+
+| Test | Verdict |
+|---|---|
+| `LatePurges`, deleted | **Unsound.** Protocol 10 still needed them. They are back, [with a fix](bugs/what-restores-forgot.md) |
+| `LateRepeats`, four `RestoredErasure` | Kept under protocol 10. Their case under protocol 11 was untested and broken, and is now tested |
+| `OldDisks.ThreeFromTheLastMoment*`, `AreTheOnlyOnes*` | Weaker: they accept the loss. **The first was also cut to one shard.** With more, one mark may not show the loss, and nothing tests that |
+| `KeptMajority`, `TwoRestores` | Weaker: they need the operator's word. No cluster can know the other's ids |
+| `LateKeys`, `RemovedBox` | Weaker by design: they test a stated limit or an alert |
+| `EarlierBackup`, `HeldRepeat`, `RepeatOfErasedInput` | Stricter |
+| `OldErasure.HasItsRepeats*`, `BranchBookmarks.StayGood*` | As strict, but the first puts the name in the map by hand, and the second holds only for new ids |
+| `OldErasure.IsNotRepeated*` and `ThatBrokeOff*`, `OldMail`, the raises of a position | Sound refusals |
+| `AreNotResetByAChangeOfMode*` | It tests what users get. Plain ids still jump |
+| `DepartureTest` | Sound: the earlier one asserted the bug |
+| `RecoveredTail`, `RecoveredOutput`, `Twins`, `ShowALossOnce*`, `Splits.AChildThatLoses*` | The same assertions |
+
+### TypeScript and services
+
+| Test | Verdict |
+|---|---|
+| `ServiceCalls.ATimeoutSays*` | **Weaker, and no refusal.** The late reply is still lost, as the manual says |
+| `CallKeys.AnUnnamedCall*` | **It asserts the opposite.** The refusal that goes with it is sound but partial: a blank name, a running module and a hand-written `.toml` get past it |
+| `AddedField`, `WaitingHandler.KeepsADeployFromDropping*` | Sound refusals, and then Node's answer |
+| `WaitingHandler.KeepsItsObject*`, `RenamedConstant` | The same bodies |
+
+The checker of these changed `waits_in_node.ts`, whose model took kept messages as a bug did. Nobody has checked that change.
+
+### A rare path that no seed reached
+
+`Simulator.ReachesEveryRarePathThatNoStoryDoes` ran for over ten minutes, since it goes on for 5,000 seeds while a path is left. After 1,000 seeds one was: a request for an erased name that is no repeat. A story took that path already, and now asserts so. The test then passed in 87 s.

@@ -99,6 +99,39 @@ TEST_F(Scheduler, InputsRunAFewAtATimeAndFreelyOnceTheyAreQuick) {
     EXPECT_EQ(rig.state(a).total, 2000);
 }
 
+TEST_F(Scheduler, InputsThatArriveInOneEntryHoldUpTheirShardForTwoOfThem) {
+    const std::string message = encode_message(Script{{{toil, 50'000}, {add, 1}}});
+    Buffer events;
+    for (std::uint64_t seq = 1; seq <= 300; ++seq) {
+        Buffer input;
+        wire::put_frame<request::Any>(input, request::Input{a, producer_id("p"), seq, message});
+        wire::put_frame<event::Any>(events, event::Request{{}, 1'000'000 + seq, input.view()});
+    }
+    EXPECT_LE(spend([&] { rig.append(0, events.view()); }), 2 * 50ms + 250ms);
+    EXPECT_TRUE(is<answer::Saved>(rig.run(beside_a, {})));
+    const auto run_or_waiting = [&] {
+        const ProcessSummary summary = rig.summary(a);
+        return summary.events + summary.mail;
+    };
+    const auto taken = run_or_waiting();
+    rig.restart(0);
+    EXPECT_EQ(run_or_waiting(), taken);
+    deliver_series(1, 300, 50'000);
+    EXPECT_EQ(rig.state(a).total, 300);
+}
+
+// Only the primary times events.
+TEST_F(Scheduler, WhatWaitsAfterSlowInputsIsTheSameOnEveryCopy) {
+    const std::string busy = name_on(0, 100);
+    rig.run(busy, {});
+    for (int nth = 0; nth < 8; ++nth) rig.run(name_on(0, nth), {{toil, 500'000 + nth}});
+    ASSERT_TRUE(is<answer::Withheld>(rig.run(name_on(0, 8), {{toil, 500'000}})));
+    rig.run(b, {{send_each, 100, busy}, {add, 1}});
+    EXPECT_TRUE(rig.snapshot_of(0, true) == rig.snapshot_of(0, false));
+    rig.pass(2s);
+    EXPECT_EQ(rig.state(busy).total, 100);
+}
+
 TEST_F(Scheduler, SlowMailBehindQuickMailEndsItsTurn) {
     rig.run(b, {{send_each, 300, a}, {toil, 1000}});
     rig.run(b, {{send_each, 3000, a}});

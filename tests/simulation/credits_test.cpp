@@ -84,12 +84,14 @@ TEST_F(Credits, ABoxThatIsShortHandsItsShardsToOthersUntilItHasRoomAgain) {
     EXPECT_TRUE(cluster.run_until([&] { return flood.is_over() && led_by(slow) != 0; }));
 }
 
-// A paced process takes a few inputs for each tick. Those that it turns away come again, and keep the log's tail full.
-TEST(HeldInputs, LeaveRoomForTheTickThatTheirProcessAwaits) {
+using HeldInputs = testing::TestWithParam<Protocol>;
+
+// A slow process takes a few inputs for each tick. Those that it turns away come again, and keep the log's tail full.
+TEST_P(HeldInputs, LeaveRoomForTheTickThatTheirProcessAwaits) {
     Options options = with_spares(0, with_boxes(3));
     options.shards = 1;
     options.sync_delay = 30ms;
-    options.protocol = oldest_protocol;
+    options.protocol = GetParam();
     options.handler_clock = hasty_clock;
     Tuning& tuning = options.lane_tuning;
     std::tie(tuning.window_bytes, tuning.tail_that_slows, tuning.tail_that_stops) = std::tuple(750, 1500, 3000);
@@ -102,6 +104,8 @@ TEST(HeldInputs, LeaveRoomForTheTickThatTheirProcessAwaits) {
         ASSERT_TRUE(story.cluster.run_until(has_gone_on, 2s)) << "after " << done << " inputs";
     }
 }
+
+INSTANTIATE_TEST_SUITE_P(, HeldInputs, testing::Values(oldest_protocol, newest_protocol));
 
 }  // namespace
 }  // namespace tandem::sim

@@ -70,6 +70,10 @@ protected:
         cluster.run_for(length);
         return longest_wait;
     }
+    bool is_next_second_like(Duration usual) {
+        return longest_wait_during(1s) < 2 * usual + 50ms &&
+               std::ranges::all_of(senders, [](const Sender& each) { return each.client.unanswered() < 32; });
+    }
 
     // Of as much as the cards carry in that time.
     void burst(Duration length) {
@@ -130,13 +134,22 @@ TEST_P(Rebound, AfterAnOverloadOrAStallTheWaitsAreAsBeforeAndNoSoundBoxIsDown) {
     }
     // The fullest card has about a third to spare, and a box that has returned is owed its log.
     const Instant deadline = world.now() + 8 * length + 4s;
-    const auto is_as_before = [&] {
-        return longest_wait_during(1s) < 2 * usual + 50ms &&
-               std::ranges::all_of(senders, [](const Sender& each) { return each.client.unanswered() < 32; });
-    };
-    while (!is_as_before()) ASSERT_LT(world.now(), deadline);
-    EXPECT_TRUE(is_as_before());
+    while (!is_next_second_like(usual)) ASSERT_LT(world.now(), deadline);
+    EXPECT_TRUE(is_next_second_like(usual));
     EXPECT_THAT(story.boxes_ever_down(), testing::Each(victim));
+}
+
+using KnownBugRebound = Rebound;
+
+INSTANTIATE_TEST_SUITE_P(, KnownBugRebound, testing::Values(4), testing::PrintToStringParamName());
+
+// With a third of the fullest card to spare, a burst needs three times its length.
+TEST_P(KnownBugRebound, ABurstCostsItsOwnTimeAndASecond) {
+    cluster.run_for(500ms);
+    const Duration usual = longest_wait_during(1s);
+    burst(2s);
+    cluster.run_for(2 * 2s + 1s);
+    EXPECT_TRUE(is_next_second_like(usual));
 }
 
 }  // namespace

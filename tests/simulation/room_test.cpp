@@ -85,6 +85,30 @@ TEST(Room, LittleMovesWhileEveryBoxIsEquallyShort) {
     EXPECT_LE(cluster.primaries_replaced() - replaced, 4);
 }
 
+TEST(KnownBugRoom, NothingMovesWhileEveryBoxIsEquallyShort) {
+    Story story(costly_sites(), loaded);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    for (const BoxId box : box_ids(cluster.box_count())) cluster.machine(box).stolen_percent = 55;
+    cluster.run_for(1s);  // The first to notice may still take the others for sound.
+    const std::uint64_t replaced = cluster.primaries_replaced();
+    cluster.run_for(4s);
+    EXPECT_EQ(cluster.primaries_replaced(), replaced);
+}
+
+TEST(KnownBugRoom, OnlyTheShardsOfABoxThatLosesCoresMoveAndEachOnceEitherWay) {
+    Story story(costly_sites(), loaded);
+    Cluster& cluster = story.cluster;
+    story.workload.start();
+    cluster.run_for(2s);
+    const std::ptrdiff_t share = led_by(cluster, robbed);
+    cluster.machine(robbed).stolen_percent = 65;
+    cluster.run_for(7800ms);
+    cluster.machine(robbed).stolen_percent = 0;
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }, 15s));
+    EXPECT_LE(cluster.primaries_replaced(), 2 * share);
+}
+
 TEST(Room, AShardThatFillsALaneByItselfStaysWhereItIs) {
     Options options = with_spares(0, with_boxes(3));
     options.shards = options.lanes = 1;
@@ -103,7 +127,7 @@ TEST(Room, ATakeOverPassesABoxThatIsShort) {
     Cluster& cluster = story.cluster;
     story.workload.start();
     cluster.machine(robbed).stolen_percent = 65;
-    cluster.run_for(4s);
+    cluster.run_for(2s);
     for (const BoxId box : {0, 3, 6}) cluster.power_off(box);
     cluster.run_for(1s);
     EXPECT_EQ(cluster.host(robbed)->lane(0).look_at_work().counts.successions[work::Succession::take_over], 0);
@@ -197,8 +221,8 @@ TEST(Room, ADeadBoxsBusyPrimariesAreSharedOutUntilItReturns) {
     EXPECT_EQ(shared_out.size(), 2);
     EXPECT_EQ(primaries_after(4s), shared_out);
     cluster.start(0);
-    EXPECT_TRUE(cluster.run_until([&] { return cluster.at_rest(); }, 15s));
-    EXPECT_THAT(primaries_after(100ms), testing::ElementsAre(0));
+    EXPECT_THAT(primaries_after(5s), testing::ElementsAre(0));
+    EXPECT_LT(story.finish(), 150ms);
 }
 
 }  // namespace

@@ -327,16 +327,24 @@ TEST_P(EitherWay, AFloodedShardPushesItsClientsBackAndOthersKeepTheirPace) {
     EXPECT_LT(story.finish(), 1s);
 }
 
-TEST(Scenario, APacedProcessOnASlowNodeKeepsUp) {
+void keep_up_with_a_slow_process_on_a_slow_node(Protocol protocol) {
     Options options = with_boxes(5);
-    options.protocol = oldest_protocol;
+    options.protocol = protocol;
     options.handler_clock = hasty_clock;
     Story story(options, {.cells = 1, .gap = 30ms, .steps = 4});
-    const ExpectRarePath rare_path("a slow process is paced");
     for (NodeId node = 0; node < 2; ++node) story.cluster.host(story.member(0))->lane(0).node(node).slow_down(110ms);
     story.workload.start();
     story.cluster.run_for(10s);
     story.finish();
+}
+
+TEST(Scenario, APacedProcessOnASlowNodeKeepsUp) {
+    const ExpectRarePath rare_path("a slow process is paced");
+    keep_up_with_a_slow_process_on_a_slow_node(oldest_protocol);
+}
+
+TEST(Scenario, AProcessWithSlowHandlersOnASlowNodeKeepsUp) {
+    keep_up_with_a_slow_process_on_a_slow_node(newest_protocol);
 }
 
 TEST(Scenario, AReaderThatStopsResumesAtTheNextRecordOrIsToldWhatItMissed) {

@@ -146,6 +146,19 @@ struct Toilers {
         }
     }
 
+    // Returns the box of the clients that this adds, which is not the primary's.
+    BoxId greet_members_from_a_survivor(std::int64_t members) {
+        const BoxId survivor = (cluster.primary_of("toiler/boss").value() + 1) % cluster.box_count();
+        for (int client = 0; client < 5; ++client) add_client(survivor);
+        for (int nth = 0; nth < members; ++nth) clients.at(nth % 5)->send(member(nth), encode_message(Greet{}));
+        await_answers();
+        return survivor;
+    }
+    void kill_primary_after(Duration wait) {
+        const BoxId primary = cluster.primary_of("toiler/boss").value();
+        cluster.world().after(wait, [this, primary] { cluster.power_off(primary); });
+    }
+
     void begin_backup() {
         GatewayThread& thread = cluster.host(0)->lane(0).gateway();
         thread.post(cluster.world().now(), [&thread] {
@@ -232,6 +245,21 @@ TEST(SlowHandlers, OfBroadcastsHoldUpNoOtherProcessWhenABackupBeginsOnFewCores) 
     EXPECT_LT(toilers.longest_wait_of_bystander(Greet{}), 5);
 }
 
+// Twice the slowest handler, and 250 ms.
+Duration allowed_beside(Duration cost) {
+    return 2 * cost * 11 / 10 + 250ms;
+}
+
+// As DrawnSlowHandlers, but with the same bound through a take-over as the slow events begin.
+TEST(KnownBugSlowHandlers, ThatBeginAsTheirPrimaryDiesHoldUpOthersNoLonger) {
+    constexpr Duration cost = 400ms;
+    Toilers toilers(/*slowness=*/1);
+    const BoxId survivor = toilers.greet_members_from_a_survivor(20);
+    toilers.begin_storm({static_cast<std::uint8_t>(Kind::messages), 20, 1, {cost.count()}});
+    toilers.kill_primary_after(cost * 7 / 4);
+    EXPECT_LE(toilers.longest_wait_of_bystander(Greet{}, 4s, survivor), seconds(allowed_beside(cost)));
+}
+
 using DrawnSlowHandlers = testing::TestWithParam<int>;
 
 TEST_P(DrawnSlowHandlers, CostOnlyThemselvesAndNothingOnceTheyAreQuick) {
@@ -246,16 +274,12 @@ TEST_P(DrawnSlowHandlers, CostOnlyThemselvesAndNothingOnceTheyAreQuick) {
 
     Toilers toilers(/*slowness=*/1);
     Cluster& cluster = toilers.cluster;
-    const BoxId primary = cluster.primary_of("toiler/boss").value();
-    const BoxId survivor = (primary + 1) % cluster.box_count();
-    for (int client = 0; client < 5; ++client) toilers.add_client(survivor);
-    for (int nth = 0; nth < members; ++nth) toilers.clients.at(nth % 5)->send(member(nth), encode_message(Greet{}));
-    toilers.await_answers();
+    const BoxId survivor = toilers.greet_members_from_a_survivor(members);
 
     toilers.begin_storm({static_cast<std::uint8_t>(kind), members, each, {cost.count(), random.chance(0.5) ? 1 : 0}});
     const Duration death(random.bits() % 3'000'000);
-    if (has_take_over) cluster.world().after(death, [&] { cluster.power_off(primary); });
-    const Duration allowed = 2 * cost * 11 / 10 + 250ms;
+    if (has_take_over) toilers.kill_primary_after(death);
+    const Duration allowed = allowed_beside(cost);
     // Only running them shows the first two to be slow. Until the backups have replayed those, a take-over waits too.
     const bool repeats_onset = has_take_over && death < 2 * allowed;
     EXPECT_LE(toilers.longest_wait_of_bystander(Greet{}, 4s, survivor), seconds((repeats_onset ? 2 : 1) * allowed));
