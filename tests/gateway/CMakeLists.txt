@@ -1,4 +1,4 @@
-tandem_test(gateway tandem_control tandem_gateway tandem_test_cluster UNITS Accept.*:Balancers.*:Catalog.*:KeyHolders.*:Revoking.*:RightsTable.*:SealedHeaders.*:Waits.*)
+tandem_test(gateway tandem_control tandem_gateway tandem_test_cluster UNITS Accept.*:Balancers.*:Catalog.*:KeyHolders.*:Prefer.*:Revoking.*:RightsTable.*:SealedHeaders.*:Waits.*)
 
 foreach(version 1 2 3 4)
     tandem_add_module(tally${version} tally.cpp)

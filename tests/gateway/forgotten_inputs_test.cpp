@@ -52,6 +52,18 @@ TEST_F(ForgottenInputs, OnlyAWellFormedNameExpires) {
         EXPECT_EQ(add_as(std::string("tandem-until-") + end, 1, 1).status, 200) << end;
 }
 
+TEST(Prefer, IsReadInEverySpelling) {
+    const auto is_lenient = [](const std::vector<const char*>& values) {
+        boost::beast::http::fields headers;
+        for (const char* value : values) headers.insert("prefer", value);
+        return gateway::prefers(headers, "handling", "lenient");
+    };
+    EXPECT_TRUE(is_lenient({"handling=lenient"}));
+    EXPECT_TRUE(is_lenient({"wait=5", "respond-async, Handling = \"lenient\"; x=1"}));
+    EXPECT_FALSE(is_lenient({"handling=strict, handling=lenient"}));
+    EXPECT_FALSE(is_lenient({"", ",;", "wait=5; handling=lenient", "handling=\""}));
+}
+
 TEST(Accept, IsReadInEverySpelling) {
     const auto is_immediate = [](const std::vector<const char*>& values) {
         boost::beast::http::fields headers;

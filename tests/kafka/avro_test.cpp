@@ -191,6 +191,13 @@ TEST_F(KafkaAvro, AFieldThatADeployHasRemovedIsDroppedOnlyWhenAsked) {
     EXPECT_EQ(registry.at(1).first, kafka.name("tallies") + "-Tally");
 }
 
+TEST_F(KafkaAvro, TheRecordsTimeReplacesThatOfItsValue) {
+    const std::int64_t before = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+    kafka.write("samples", {{"a", R"({"second":1, "at":5})"}});
+    const auto in = start_bridge(cluster, kafka, reading("Ping", {"--time-field", "at"}));
+    EXPECT_TRUE(eventually([&] { return state_of("a").at("pinged_ms").as_int64() >= before; }));
+}
+
 TEST_F(KafkaAvro, JsonIsAsLenientWhenAsked) {
     kafka.write("samples", {{"a", R"({"at":5,"second":null,"firmware":[1]})"}, {"a", ""}, {"b", R"({"at":6})"}});
     const auto in = start_bridge(cluster, kafka, reading("Ping", {"--lenient", "--skip-tombstones"}));

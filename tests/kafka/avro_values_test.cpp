@@ -27,7 +27,21 @@ TEST(Avro, GivesLogicalTypesTheirMeaning) {
     EXPECT_EQ(json_of(R"("bytes")", "\4\0\xFF"s), "[0,255]");
     EXPECT_EQ(json_of(R"("string")", "\6a\0b"s), R"("a\u0000b")");
     EXPECT_EQ(json_of(R"(["null","long"])", "\2\6"), "3");
-    EXPECT_EQ(json_of(R"(["null","long","string"])", "\2\6"), R"({"long":3})");
+    EXPECT_EQ(json_of(R"(["null","long","string"])", "\2\6"), R"({"int":3})");
+    EXPECT_EQ(json_of(R"(["boolean","double"])", "\0\1"s), R"({"bool":true})");
+    EXPECT_EQ(json_of(R"(["string",{"type":"long","logicalType":"timestamp-millis"}])", "\2\6"), R"({"time":3})");
+    EXPECT_EQ(json_of(R"({"type":"int","logicalType":"date"})", "\xFE\xFF\xFF\xFF\x0F"), "2147483647");
+}
+
+TEST(Avro, GivesAWholeFloatingPointValueWithEveryDigit) {
+    EXPECT_EQ(json_of(R"("float")", "\1\0\x80\x4E"s), "1073741952.0");
+    EXPECT_EQ(json_of(R"("double")", "\0\0\0\0\0\0\xB0\x43"s), "1152921504606846976.0");
+}
+
+TEST(Avro, TakesASchemaWhateverItsDefaults) {
+    constexpr std::string_view schema =
+        R"({"type":"record","name":"A","fields":[{"name":"a","type":"bytes","default":"\u0000"}]})";
+    EXPECT_EQ(json_of(schema, "\2\7"), R"({"a":[7]})");
 }
 
 TEST(Avro, RefusesARecordThatClaimsTooMuch) {

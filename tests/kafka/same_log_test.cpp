@@ -143,6 +143,21 @@ TEST_F(KafkaLostTail, StopsARunningBridgeThoughAMarkerLiesAtItsLandmark) {
     EXPECT_TRUE(has_applied(5));
 }
 
+using KnownBugKafkaLostTail = KafkaLostTail;
+
+// Two new records get the lost offsets, and are deleted unread. That is a gap, which must stop the bridge.
+TEST_F(KnownBugKafkaLostTail, IsNoticedThoughItWasRefilledAndDeleted) {
+    write("old", 3);
+    const std::uintmax_t synced = std::filesystem::file_size(segment());
+    write("old", 2);
+    ASSERT_NO_FATAL_FAILURE(read_and_stop(5));
+    cut_power(synced);
+    write("new", 3);
+    kafka.expire("readings", 5);
+    const auto bridge = start();
+    EXPECT_FALSE(has_applied(6));
+}
+
 TEST_F(KafkaLostTail, IsNotSuspectedOfARestartThatLosesNothing) {
     write("old", 3);
     const auto bridge = start();

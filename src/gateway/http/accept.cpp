@@ -29,4 +29,16 @@ bool accepts_lines_with(const boost::beast::http::fields& headers, std::string_v
     return false;
 }
 
+bool prefers(const boost::beast::http::fields& headers, std::string_view name, std::string_view value) {
+    for (auto [header, end] = headers.equal_range("Prefer"); header != end; ++header) {
+        for (std::string_view preferences = header->value(); !preferences.empty();) {
+            const std::string as_parameter = ';' + std::string(take_until(preferences, ','));
+            const boost::beast::http::param_list parameters(as_parameter);
+            const auto first = parameters.begin();
+            if (first != parameters.end() && boost::beast::iequals(first->first, name)) return first->second == value;
+        }
+    }
+    return false;
+}
+
 }  // namespace tandem::gateway

@@ -82,7 +82,7 @@ struct JsonInput {
 };
 
 schema::Handling handling_for(const Exchange& exchange) {
-    return exchange.header("Prefer") == "handling=lenient" ? schema::Handling::lenient : schema::Handling::strict;
+    return prefers(exchange.headers, "handling", "lenient") ? schema::Handling::lenient : schema::Handling::strict;
 }
 
 void identify(const Exchange& exchange, JsonInput& into) {

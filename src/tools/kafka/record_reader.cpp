@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "module/schema/json.hpp"
 #include "module/schema/json_reader.hpp"
 #include "module/schema/utf8.hpp"
 #include "module/schema/walk.hpp"
@@ -108,8 +109,18 @@ std::string_view RecordReader::with_time(std::string_view body, const rd_kafka_m
     const std::int64_t time = rd_kafka_message_timestamp(&record, nullptr);
     if (time < 0) throw JsonError("it has no time");
     if (!body.starts_with('{')) throw JsonError("its value is a tombstone, or no object");
-    body.remove_prefix(body.find_first_not_of(" \t\r\n", 1));
-    return keep(fmt::format(R"({{"{}":{}{}{})", options_.time_field, time, body == "}" ? "" : ",", body));
+    Buffer timed;
+    timed.append(fmt::format(R"({{"{}":{})", options_.time_field, time));
+    schema::JsonReader reader(body, schema::max_input_depth);
+    reader.object([&](std::string_view name) {
+        if (name == options_.time_field) return reader.pass_over();
+        timed.append(",");
+        schema::append_json_string(name, timed);
+        timed.append(":");
+        timed.append(reader.skip());
+    });
+    timed.append("}");
+    return keep(std::string(timed.view()));
 }
 
 std::string RecordReader::decode(const avro::Framed& framed, std::string_view part) {

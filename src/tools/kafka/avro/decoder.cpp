@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <chrono>
 #include <cmath>
@@ -16,6 +17,7 @@ namespace {
 constexpr std::size_t largest_json = std::size_t{1} << 20U;
 constexpr std::size_t deepest_schema = 200;
 constexpr std::size_t longest_decimal = 64;
+constexpr double beyond_any_integer = 1e20;
 
 // One of the library's getters, which are macros around these members.
 template <class T>
@@ -87,9 +89,10 @@ private:
 
     void write_int(const Shape& shape, std::int32_t number) {
         using namespace std::chrono;
-        if (shape.logical_type != "date") return out.append(fmt::to_string(number));
         const sys_days day{days(number)};
-        if (day < sys_days(0y / 1 / 1) || day > sys_days(9999y / 12 / 31)) throw BadValue("a date is out of range");
+        // A date that has no spelling stays a number, which a field for dates refuses.
+        if (shape.logical_type != "date" || day < sys_days(0y / 1 / 1) || day > sys_days(9999y / 12 / 31))
+            return out.append(fmt::to_string(number));
         const year_month_day date(day);
         out.append(
             fmt::format(R"("{:04}-{:02}-{:02}")", int{date.year()}, unsigned{date.month()}, unsigned{date.day()}));
@@ -98,9 +101,9 @@ private:
     // With a point, since the cluster would refuse to round a whole number. JSON has no NaN, so its field refuses one.
     void write_floating(auto number) {
         if (!std::isfinite(number)) return write_text(fmt::to_string(number));
-        const std::string text = fmt::to_string(number);
-        out.append(text);
-        if (text.find_first_of(".e") == std::string::npos) out.append(".0");
+        // The shortest spelling of a large number is another integer, which an integer field would take.
+        const bool may_be_integer = number == std::trunc(number) && std::abs(number) < beyond_any_integer;
+        out.append(may_be_integer ? fmt::format("{:.1f}", number) : fmt::to_string(number));
     }
 
     void write_bytes(const Shape& shape, avro_value_t& value) {
@@ -143,15 +146,36 @@ private:
     }
 };
 
+// A reader of the writer's own schema needs no defaults, and the library refuses some, such as a decimal's zero byte.
+void drop_annotations(boost::json::value& schema) {
+    if (schema.is_array()) std::ranges::for_each(schema.get_array(), drop_annotations);
+    if (!schema.is_object()) return;
+    boost::json::object kept;
+    for (const char* name : {"type", "name", "namespace", "fields", "symbols", "items", "values", "size"}) {
+        if (auto* const member = schema.get_object().if_contains(name))
+            drop_annotations(kept[name] = std::move(*member));
+    }
+    schema = std::move(kept);
+}
+
+std::string without_annotations(boost::json::value schema) {
+    drop_annotations(schema);
+    return boost::json::serialize(schema);
+}
+
 boost::json::value parse_schema(std::string_view text) {
     boost::json::parse_options options;
     options.max_depth = deepest_schema;
-    return boost::json::parse(text, {}, options);
+    boost::system::error_code error;
+    boost::json::value schema = boost::json::parse(text, error, {}, options);
+    if (error) throw BadValue("it is not JSON: " + error.message());
+    return schema;
 }
 
 }  // namespace
 
-Decoder::Decoder(std::string_view schema) : datum_(schema), shapes_(parse_schema(schema)) {
+Decoder::Decoder(std::string_view schema)
+    : datum_(without_annotations(parse_schema(schema))), shapes_(parse_schema(schema)) {
     // The library would follow a record as deep as it says, until the stack ends.
     if (shapes_.is_recursive()) throw BadValue("one of its types holds itself, which the bridge cannot read");
 }

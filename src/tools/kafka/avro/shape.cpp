@@ -22,6 +22,18 @@ std::string full_name(const std::string& name, const std::string& space) {
     return space.empty() || name.find('.') != std::string::npos ? name : space + '.' + name;
 }
 
+// The name that a variant gives to an alternative which holds such values.
+std::string alternative_for(const Shape& branch) {
+    static const std::map<std::string_view, std::string_view> names = {
+        {"boolean", "bool"}, {"long", "int"}, {"double", "float"}, {"array", "list"}, {"bytes", "list"}};
+    if (branch.logical_type == "date") return "year_month_day";
+    if (branch.logical_type == "decimal") return "float";
+    if (const std::string_view unit = unit_of(branch.logical_type); !unit.empty())
+        return unit.ends_with("epoch") ? "time" : "duration";
+    const auto found = names.find(branch.name);
+    return found == names.end() ? branch.name : std::string(found->second);
+}
+
 class UnitCheck {
 public:
     explicit UnitCheck(const schema::Schema& module) : module_(module) {}
@@ -69,7 +81,7 @@ const Shape* Shapes::read(const json::value& schema, const std::string& space) {
     Shape& shape = all_.emplace_back(Shape{"union", "union"});
     for (const json::value& branch : schema.as_array()) {
         const Shape* const part = read(branch, space);
-        shape.parts.push_back({part->name, part});
+        shape.parts.push_back({alternative_for(*part), part});
     }
     return &shape;
 }

@@ -14,7 +14,7 @@ namespace tandem::kafka::avro {
 
 struct Shape {
     struct Part {
-        std::string name;  // Of a field, or of a branch's type.
+        std::string name;  // Of a field, or of the variant's alternative that a branch fits.
         const Shape* shape = nullptr;
     };
 
