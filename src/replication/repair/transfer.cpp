@@ -150,8 +150,8 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica, ByteVie
         if (!replica.has_state() || !replica.executes() || !is_of_this_history ||
             log.committed() < fetch.snapshot_from->index)
             return static_cast<void>(uploads_.erase(key));
-        if (is_urgent(upload) || lane_.leeway.lets_begin(upload.first_asked_at))
-            replica.request_snapshot(false, fetch.snapshot_from->extends);
+        upload.wants_snapshot = true;
+        request_snapshot_if_due(upload);
     } else if (!upload.is_ready() && upload.read_ticket == 0) {
         upload.content.position = replica.reach().value_or(Position{});
         upload.unsynced = log.between(log.base().index, log.last());
@@ -166,6 +166,14 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica, ByteVie
 
 bool Uploads::is_urgent(const Upload& upload) const {
     return upload.is_patch || is_awaited(lane_, upload.fetch.shard, upload.fetch.snapshot_from);
+}
+
+void Uploads::request_snapshot_if_due(Upload& upload) {
+    if (!upload.wants_snapshot || upload.is_ready() || !upload.fetch.snapshot_from) return;
+    if (!is_urgent(upload) && !lane_.leeway.lets_begin(upload.first_asked_at)) return;
+    upload.wants_snapshot = false;
+    if (Replica* const replica = lane_.find_replica(upload.fetch.shard))
+        replica->request_snapshot(false, upload.fetch.snapshot_from->extends);
 }
 
 // The leeway changes only in sweeps, so the fetches of one upload stay in their order.
@@ -280,6 +288,8 @@ void Uploads::answer(BoxId to, const peer::Fetch& fetch, const Upload& upload) {
 }
 
 void Uploads::sweep() {
+    // Clients may have begun to wait for a copy that was put off, and its box asks again only much later.
+    for (auto& [key, upload] : uploads_) request_snapshot_if_due(upload);
     answer_held();
     std::erase_if(uploads_,
                   [&](const auto& item) { return lane_.now - item.second.asked_at > lane_.tuning.upload_lifetime; });

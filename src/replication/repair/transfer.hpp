@@ -92,6 +92,7 @@ private:
         Instant first_asked_at;
         Instant asked_at;
         bool is_patch = false;
+        bool wants_snapshot = false;  // The node has yet to be asked for it.
         std::uint64_t read_ticket = 0;
         std::string unsynced;  // The log in memory when the read began, which the disk may not have yet.
         ShardSnapshot content;
@@ -109,6 +110,7 @@ private:
     void report_checkpoint(const peer::Checkpoint& checkpoint, const ShardSnapshot& snapshot);
     void begin(Key key, Upload& upload, const ShardSnapshot& content);
     [[nodiscard]] bool is_urgent(const Upload& upload) const;
+    void request_snapshot_if_due(Upload& upload);
     void answer_held();
     void answer(BoxId to, const peer::Fetch& fetch, const Upload& upload);
 
