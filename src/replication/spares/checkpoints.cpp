@@ -37,7 +37,7 @@ void Checkpoints::sweep() {
         start_afresh();
         return replica_.take_wanted_snapshot();
     }
-    if (fetched_) return;
+    if (fetched_ || is_about_to_execute()) return;
     if (!must_take_its_own() || lane_.now < lane_.wake_for_snapshot_at) {
         const ShardId shard = replica_.shard();
         const bool has_turn = lane_.leeway.lets_begin(content_at_) && lane_.checkpoint_downloads < most_awaited;
@@ -49,6 +49,13 @@ void Checkpoints::sweep() {
     lane_.wake_for_snapshot_at = lane_.now + between_wakes;
     TANDEM_RARE("a spare executes to take its own snapshot");
     replica_.wake();
+}
+
+// One that the map has moved up, as after its box's return, usually wakes within a moment. It then takes its own
+// snapshot, which costs no link anything.
+bool Checkpoints::is_about_to_execute() const {
+    return tries_ == 0 && replica_.is_unbroken() && lane_.now - content_at_ < lane_.tuning.settle &&
+           lane_.map->executes(replica_.shard(), lane_.self.box);
 }
 
 void Checkpoints::start_afresh() {
@@ -142,7 +149,7 @@ void Checkpoints::on(BoxId from, const peer::CheckpointTaken& taken) {
     // It may be the other spare that has asked.
     const ShardId shard = replica_.shard();
     const bool is_of_use = replica_.saved().wanted() || lane_.store.is_worth_saving(shard);
-    if (!is_of_use || !lane_.has_room_for_snapshot_of(shard)) return decline(source);
+    if (!is_of_use || is_about_to_execute() || !lane_.has_room_for_snapshot_of(shard)) return decline(source);
     if (source.taken.is_source)
         download_.emplace(lane_, shard, source.from, taken.ticket, replica_.saved().base_bytes());
 }

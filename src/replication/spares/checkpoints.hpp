@@ -27,6 +27,7 @@ private:
     };
 
     [[nodiscard]] bool only_logs() const { return replica_.state() == Replica::State::logging; }
+    [[nodiscard]] bool is_about_to_execute() const;
     [[nodiscard]] bool can_use(Position position, Position extends) const;
     [[nodiscard]] Position snapshot_to_extend() const;
     [[nodiscard]] bool must_take_its_own() const;
