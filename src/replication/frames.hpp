@@ -331,6 +331,15 @@ struct Packed {
     ByteView frames;
 };
 
+// An Append whose entries are one LZ4 block, for a member that has missed many short ones. Each of those was too short
+// to gain by being compressed alone. From `since::packed_frames` on.
+struct PackedAppend {
+    static constexpr std::size_t most_plain_bytes = 256U << 10U;  // More would hold up a turn.
+
+    Append append;
+    std::uint64_t plain_bytes = 0;
+};
+
 // Follows a heartbeat to each partner after each look, from `since::reported_room` on.
 using tandem::Room;
 
@@ -338,6 +347,6 @@ using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm
                          Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
                          AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
                          SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room,
-                         LongBeatReport, FetchPatch, Handed, RateLevel>;
+                         LongBeatReport, FetchPatch, Handed, RateLevel, PackedAppend>;
 
 }  // namespace tandem::peer

@@ -112,6 +112,7 @@ private:
     NodeId node_for(ShardId shard);
     void dispatch(Endpoint from, ByteView frames);
     void dispatch(Endpoint from, const peer::Packed& packed);
+    void dispatch(Endpoint from, const peer::PackedAppend& packed);
     void dispatch(Endpoint from, const peer::Handed& handed);
     template <class Frame>
     bool holds_for_map(Endpoint from, const Frame& frame);

@@ -1,5 +1,6 @@
 // What a lane does with each frame from its peers, its gateway and its nodes, and with each word from its disk.
 #include "base/rare.hpp"
+#include "protocol/compact/lz4.hpp"
 #include "protocol/compact/reader.hpp"
 #include "protocol/gateway_frames.hpp"
 #include "replication/lane.hpp"
@@ -71,6 +72,15 @@ void Lane::to_member(Endpoint from, const Frame& frame) {
     if (membership->primary || membership->replica.has_snapshot_ready()) touch(frame.shard);
 }
 
+void Lane::dispatch(Endpoint from, const peer::PackedAppend& packed) {
+    std::string entries(std::min<std::uint64_t>(packed.plain_bytes, peer::PackedAppend::most_plain_bytes), '\0');
+    if (!compact::open_lz4(packed.append.entries, entries.data(), entries.size()))
+        return static_cast<void>(++lane_.figures.frames_dropped);
+    peer::Append append = packed.append;
+    append.entries = entries;
+    if (!holds_for_map(from, append)) to_member(from, append);
+}
+
 void Lane::dispatch(Endpoint from, ByteView frames) {
     const auto handle = [&]<class Frame>(const Frame& frame) {
         using namespace peer;
@@ -87,7 +97,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
         } else if constexpr (std::is_same_v<Frame, Relayed>) {
             if (lane_.relays.take(frame)) dispatch(frame.from, frame.frame);
-        } else if constexpr (is_one_of<Frame, Packed, Handed>) {
+        } else if constexpr (is_one_of<Frame, Packed, PackedAppend, Handed>) {
             dispatch(from, frame);
         } else if constexpr (std::is_same_v<Frame, Heartbeat>) {
             if (const auto answer = lane_.peers.on(from, frame, lane_.now)) lane_.send(from, *answer);

@@ -18,6 +18,8 @@ public:
 
     [[nodiscard]] bool has_room() const { return held_ < budget_; }
     void on_given(std::size_t bytes) { held_ += bytes; }
+    // Of what it was given, by compression.
+    void on_spared(std::size_t bytes) { held_ -= std::min(held_, bytes); }
 
     [[nodiscard]] bool wants_a_look(Instant now) const { return now - looked_at_ >= look_interval; }
     // The link now has `held` bytes to deliver, and may have as many as it delivers in `horizon`.

@@ -14,7 +14,8 @@ constexpr std::size_t longest_packed_frame = compact::Writer::most_bytes / 2;
 // Padding is there to make its packet large.
 template <class Frame>
 constexpr bool passes_unpacked =
-    boost::mp11::mp_contains<std::variant<peer::Append, peer::Promise, peer::Padding>, Frame>::value;
+    boost::mp11::mp_contains<std::variant<peer::Append, peer::PackedAppend, peer::Promise, peer::Padding>,
+                             Frame>::value;
 
 // Takes the frames that may be packed together from the front of `frames`, and the one that ends them.
 ByteView take_run(ByteView& frames) {

@@ -4,7 +4,9 @@
 #include <array>
 
 #include "base/planted.hpp"
+#include "base/protocol_11.hpp"
 #include "base/rare.hpp"
+#include "protocol/compact/lz4.hpp"
 
 namespace tandem {
 namespace {
@@ -32,6 +34,14 @@ std::int64_t batch_at(const LaneContext& lane, BoxId box) {
     const Duration period = lane.tuning.spare_batch;
     const int turn = (7 * box + 4 * lane.self.lane) % turns;
     return (lane.wall.time_since_epoch() + period * turn / turns) / period;
+}
+
+// Long entries are compressed already.
+bool are_worth_packing_together(ByteView entries, std::uint64_t count) {
+    constexpr std::size_t fewest = 32;
+    constexpr std::size_t longest_on_average = 512;
+    return count >= fewest && entries.size() <= count * longest_on_average &&
+           entries.size() <= peer::PackedAppend::most_plain_bytes;
 }
 
 }  // namespace
@@ -190,8 +200,19 @@ void Replicator::ship_rest_to(BoxId successor) {
 void Replicator::send_entries(Follower& follower, LogIndex through) {
     const Log& log = replica_.log();
     if (follower.window_start == follower.sent) follower.waiting_since = lane_.now;
-    lane_.send(follower.box, peer::Append{replica_.shard(), term_, log.committed(), kept(), hold_back(follower),
-                                          log.between(follower.sent, through)});
+    const ByteView entries = log.between(follower.sent, through);
+    peer::Append append{replica_.shard(), term_, log.committed(), kept(), hold_back(follower), entries};
+    const bool catches_up = !follower.is_batched && follower.sent < log.committed();
+    if (Buffer block; catches_up && lane_.map->protocol >= since::packed_frames &&
+                      are_worth_packing_together(entries, through - follower.sent) &&
+                      compact::put_lz4(entries, block)) {
+        TANDEM_RARE("missed entries are compressed together");
+        append.entries = block.view();
+        lane_.send(follower.box, peer::PackedAppend{append, entries.size()});
+        lane_.link_paces[follower.box].on_spared(entries.size() - block.size());
+    } else {
+        lane_.send(follower.box, append);
+    }
     follower.sent = through;
     follower.appended_since_sweep = true;
 }
