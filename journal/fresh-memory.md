@@ -42,4 +42,6 @@ The later doublings would explain the waits of 1 to 1.8 s that earlier runs had 
 
 It still touches up to 36 MiB for each copy. Reading a returning member's entries from the journal would need none, and was not built.
 
+In the next two runs no lane stood for more than 250 ms, against 360. Those machines were others, and a robbed box decided the outcome, so the gain is not shown.
+
 Nodes have no reserve. They had idle cores in every run.

@@ -33,6 +33,13 @@ These are single runs on 24 machines, and each has other changes too, among them
 
 **Wrong guess:** that those were slow because they gave way. One had loaded nothing after 18 s, and was still reading its disk. The reader slept before each of a shard's thousands of entries, which probably took milliseconds each there. It now rests once for each megabyte.
 
+## A copy that would replace a slow member
+
+**Wrong guess:** that no client waits for a copy while the map shows three complete members. On 24 machines one of the three had lost five cores, and took a shard's log at a third of its rate.
+The shard was given a joiner, so its commits were quick again, and nothing slowed its inputs. But an acknowledgement needs three logs that reach back to a snapshot, and waited 14 s, while the joiner waited for its turn.
+
+Only the primary sees this. Once a committed entry has been unsaved for 0.4 s, it sends the members `CopiesAwaited`, and their lanes stop pacing that shard. Calling the slow member incomplete would need no frame, but elections rely on that word.
+
 ## Loading and saving
 
 A shard of 210,000 meters has a snapshot of 50 MB. On a busy machine saving it took 0.18 core-seconds and loading it 0.31. The replay is bounded by a snapshot that falls due after 1.6 s of a node's work.

@@ -3,8 +3,8 @@
 **The question.** When a site dies in a storm among 41 million processes, how long does an ordinary reading wait, and for what?
 One machine cannot answer it: its links cost nothing, its boxes are short of cores together, and it has no room for the real rate.
 
-**The answer.** The limit is 0.16 s, and the target 1 s. 0.6.1 took 20 s on busy machines and 5.2 s on calmer ones. With the first changes of 0.7.0 the storm costs 1.4 to 2.7 s, but the rebuilding that follows it cost 2.9, 8.4 and 9.2 s.
-Boxes are no longer full. **What is left is the tail:** a machine that loses cores to other tenants keeps its primaries, and they take in less than arrives.
+**The answer.** The limit is 0.16 s, and the target 1 s. It is not met, and the machines decide more than the code does. 0.7.0 took 2.0 s on the best ones, and 14 and 20 s on the worst, where 0.6.1 had not recovered after 84 s.
+The rebuilding no longer adds a tail of its own. **What is left is the machine that loses half of its cores and still leads shards.** [The latest table](#with-pacing-room-and-one-beat) has the figures, and what to try next.
 
 ## Method
 
@@ -85,13 +85,55 @@ After the third run, a lane that was only fetching or waking spares was allowed 
 **The worst run is no better than 0.6.1's on the same machines.** The storm itself now costs a third as much. But in all three runs with cheaper moves, the longest wait began 12 to 15 s after the storm, when every shard is given a new spare while the old ones are still waking.
 The relief was our guess at a cure, and it was not enough: the box that had lost 3.5 cores still led six shards, and their commits and transcripts were over a second late.
 
+## With pacing, room and one beat
+
+These have [paced repairs](pacing-repair.md), [an order of work](order-of-work.md), [primaries that follow room](work-follows-room.md), [one beat](one-beat.md) and [one scheduler](one-scheduler.md).
+They ran on three sets of machines, and only columns of one set can be compared. The second and third sets needed 1.3 to 1.5 µs to lead an event, and the first 0.8. The last columns' build is that of c7ebafbb, but for a counter.
+
+| | First set: f4202e2f | Second set: cce4b9c7 | Third set: c7ebafbb | 0.6.1 | c7ebafbb |
+|---|---|---|---|---|---|
+| **Longest wait of an ordinary reading, s** | **2.0** | **5.9** | **20.0** | **Over 83.7** | **13.7** |
+| Audits | Passed | Passed | Passed | Not reached in time | Passed |
+| Before the storm: p50; p99, ms | 129; 217 | 147; 287 | 225; 1,180 | 209; 32,506 | 164; 623 |
+| Until 90% had drained: p50; p99, ms | 557; 1,442 | 573; 3,473 | 639; 3,932 | 2,163; 55,575 | 418; 4,456 |
+| Primaries are taken over, s | 0.6; 0.6; 0.6 | 0.6; 0.7; 0.7 | 0; 0.9; 1.1 | | 0.5; 0.9; 1.2 |
+| Inputs wait under 150 ms at primaries, s | 0; 1.8; 1.9 | 0; 5.0; 6.3 | 1.3; 3.9; 16.9 | | 1.4; 7.2; 14.6 |
+| No copy is loading, s | 20; 36; 57 | 15; 38; 62 | 18; 30; 70 | | 14; 21; 28 |
+| Up to the 90%: computing; sending; disk; stolen; idle, % | 32; 22; 3; 16; 27 | 41; 16; 4; 14; 25 | 39; 15; 3; 18; 26 | 49; 20; 4; 12; 15 | 41; 16; 3; 13; 27 |
+| Bytes for an event: calm; in the storm's second | 158; 85 | 186; 129 | 159; 119 | | 171; 131 |
+| A calm box's device: MB and packets a second | 49; 10,600 | 44; 8,000 | 54; 7,200 | 90; 12,400 | 49; 7,900 |
+| Copies loaded before the storm; sound boxes taken down | 0; 0 | 0; 0 | 0; 0 | Not counted; 15 | 0; 0 |
+| Hand-overs: before the storm; in the 20 s after it | 164; 81 | 214; 77 | 154; 45 | | 168; 86 |
+| The box that the slowest reading awaited: stolen cores; idle; primaries | 0.2; 2.8; 23 | 2.3; 1.2; 16 | 3.7; 0.8; 6 | | 3.9; 0.9; 8 |
+
+From cce4b9c7 on, the lanes' bytes include frames that are passed on within a box, so those figures are too high. The device's are not.
+
+| Other runs | Longest wait, s | Before the storm: p50; p99, ms | A calm device: MB; packets | Verdict |
+|---|---|---|---|---|
+| First set, with a beat of 30 ms | 2.7 | 143; 360 | 44; 8,000 | It led to the one beat |
+| First set, c108cbbd with `--spares 3`, and 6% stolen | 2.0 | 123; 201 | 65; 11,300 | No gain for a third more bytes, so the default stays at two |
+| Second set, with four lanes | 5.5 | 160; 319 | 53; 11,900 | No gain, for half as many packets again |
+
+**What they show:**
+
+1. **The late tail is gone** on the first set, where no reading of the rebuilding waited over 1.3 s. No version since has taken a sound box down, or loaded a copy in the calm.
+2. **On the first set the limit is a lane.** Every slow reading awaited a sound box with 20 to 24 shards, whose two lanes were full beside 2.5 idle cores. The compact form is about 40% of a lane's time.
+   [Fresh memory](fresh-memory.md) cost gateways 31% of theirs. Both causes were worked on afterwards, and the third set could not show what that gained.
+3. **On the third set all long waits were behind one box.** It lost about four cores throughout, and its neighbour in the third site over five. It reported a capacity of 11%, and still led seven shards for the whole calm of both runs.
+   In the first run its partners in the first site were robbed too. In the last they were not, so **why it kept them is not known.** It sent resignations that moved nothing, and the likeliest cause is that no backup looks prompt from so late a box.
+4. **Pacing had made a new wait.** In the run of 20 s, one shard committed within 0.7 s and acknowledged after 14 s. It had been given a joiner, whose log counts for commits at once, but for acknowledgements only with its copy.
+   The slow member was still complete, so that copy was paced. A primary now [says when its acknowledgements wait](pacing-repair.md#a-copy-that-would-replace-a-slow-member). That has run only in the simulator.
+5. **Calm hand-overs did not fall.** A cluster on the third set that had no load at all made 331 in 66 s.
+
 **What stands in the way,** in the order to try:
 
-1. The rebuilding starts 10 s after a loss, whatever the load, and a busy source does not slow a copy. It should wait for the spares that are waking, and give way to readings.
-2. A short box keeps primaries, and its allowance halves beside an idle core.
-3. The kernel and the tunnel take a quarter of each machine, for 15,000 packets a second.
+1. A box at a tenth of its capacity must lose its primaries, whatever it thinks of its backups. If both are robbed too, a spare on a box with room must wake first.
+2. Sound boxes begin to wake their spares while the storm's inputs still wait on others.
+3. The lanes' cost for an event, and the hand-overs that gain nothing.
 
-## A run that failed
+## Runs that failed
 
 The first try used other scripts, and had the machines begin the next run as soon as their part in the first was over. For the frozen site that was after 3 s. Its boxes had the same cluster's files, so they rejoined the first run with empty disks, and the second run never formed.
 The first still passed its audits, with a longest wait of 9.2 s on 0.6.1, but it is not the job that was to be measured.
+
+A run on the third set was to hold one box to four cores. Its generators started while the previous cluster still lived, and filled that. The new cluster then rightly answered that it did not know their earlier inputs, so there is no figure.

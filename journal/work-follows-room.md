@@ -78,7 +78,7 @@ One run, on older and slower machines that lost 16% of their time, waited **5.9 
 - **There were 214 hand-overs in the calm 28 s,** of which 92 were for cores and 32 for balance. The rest were returns. A lane that was full for a moment shed nearly all its shards before its room could show the first one gone, and then got them back.
   Unless work waits, it now sheds one in 0.3 s. A box that is still robbed also regains its capacity more slowly, and a shard goes home to it only for a clear gain.
 
-**Neither cure has been run on real machines,** and the calm hand-overs have not been shown to fall there.
+**Two later runs had both cures, and [neither showed a gain](where-the-time-goes.md#with-pacing-room-and-one-beat).** There were 154 and 168 calm hand-overs, and a box that had lost four cores kept seven shards.
 
 ## What failed on the way
 
