@@ -10,4 +10,4 @@ Such purges are [paced](late-repeat-after-erasure.md).
 
 **What is left.** The answer is in the journals until that purge has run. If the calling box dies between the answer and its request for the purge, it stays until the journal is trimmed.
 
-**Test.** `Services.AnAnswerThatComesAfterAnErasureReachesNoNewLifeAndStaysInNoFile`.
+**Test.** `Services.AnAnswerThatComesAfterAnErasureReachesNoNewLifeAndNoFile`.

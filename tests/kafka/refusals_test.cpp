@@ -20,6 +20,7 @@ const ServiceResponse no_outcome{200, "{\"status\":\"unknown\"}\n"};
 ServiceResponse pass_on(const ServiceRequest& request, const ClusterFile& cluster) {
     rest::Request passed{.target = request.target, .body = request.body};
     if (!request.body.empty()) passed.method = "PUT";
+    passed.headers["Tandem-Timeline"] = "";  // Headers are not passed on, and no cluster here goes back.
     if (request.target == "/v1/inputs" || request.target.ends_with("/ack")) passed.method = "POST";
     if (request.target == "/v1/inputs") {
         passed.headers["Accept"] = "application/x-ndjson;replies=immediate";

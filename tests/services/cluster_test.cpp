@@ -35,7 +35,7 @@ boost::json::value listed_market(TestCluster& cluster) {
     return cluster.client().get("/v1/services").at("services").at(1);
 }
 
-TEST(Services, AnAnswerThatComesAfterAnErasureReachesNoNewLifeAndStaysInNoFile) {
+TEST(Services, AnAnswerThatComesAfterAnErasureReachesNoNewLifeAndNoFile) {
     const std::string secret = "Erika-Mustermann-of-Heidestrasse-17";
     std::atomic<bool> is_asked = false;
     std::latch erased(1);
@@ -50,12 +50,12 @@ TEST(Services, AnAnswerThatComesAfterAnErasureReachesNoNewLifeAndStaysInNoFile) 
     EXPECT_TRUE(eventually([&] { return is_asked.load(); }));
     EXPECT_EQ(cluster.tandem({"erase", "payer/a"}).status, 0);
     cluster.send("payer/a", "CallOff", "{}");
-    const auto latest_purge = [&] { return cluster.status().at_pointer("/boxes/0/figures/erased_through"); };
-    const boost::json::value first_purge = latest_purge();
     erased.count_down();
-    EXPECT_TRUE(eventually([&] { return latest_purge() != first_purge; }));
-    for (const BoxId box : cluster.boxes())
-        EXPECT_TRUE(eventually([&] { return storage::files_that_hold(cluster.data(box), secret).empty(); })) << box;
+    // The answer leaves no trace to wait for.
+    for (const Instant end = steady_now() + 3s; steady_now() < end; std::this_thread::sleep_for(50ms)) {
+        for (const BoxId box : cluster.boxes())
+            ASSERT_THAT(storage::files_that_hold(cluster.data(box), secret), testing::IsEmpty());
+    }
     EXPECT_TRUE(cluster.state("payer/a").at("refusals").as_array().empty());
 }
 
