@@ -30,5 +30,6 @@ constexpr Protocol reported_room = protocol_of_0_7;      // Boxes report how muc
 constexpr Protocol third_spares = protocol_of_0_7;       // A shard may have six members.
 constexpr Protocol token_shares = protocol_of_0_7;       // Tokens have priorities and rates.
 constexpr Protocol mended_copies = protocol_of_0_7;      // A copy is mended from a peer, in place of a load.
+constexpr Protocol awaited_copies = protocol_of_0_7;     // A primary says when acknowledgements wait for a copy.
 
 }  // namespace tandem::since

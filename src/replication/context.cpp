@@ -56,7 +56,9 @@ bool LaneContext::lacks_disk_room_for(ShardId shard) const {
 }
 
 bool LaneContext::awaits_copies_of(ShardId shard) const {
-    return plan_of(shard).complete_count() < copies_per_shard || map->is_being_born(shard);
+    if (plan_of(shard).complete_count() < copies_per_shard || map->is_being_born(shard)) return true;
+    const auto told = copies_awaited_at.find(shard);
+    return told != copies_awaited_at.end() && now - told->second < 10 * tuning.confirmed_interval;
 }
 
 bool LaneContext::has_room_for_snapshot_of(ShardId shard) const {

@@ -186,6 +186,7 @@ struct LaneContext {
     SnapshotLine snapshot_line;
     bool tells_of_full_disk = false;
     std::map<BoxId, Instant> full_disks;  // When each was last said to be, for this box's too. Sweeps forget the old.
+    std::map<ShardId, Instant> copies_awaited_at;  // When a primary last said so.
     std::size_t downloads = 0;            // Under way, for a repair or a move.
     std::size_t checkpoint_downloads = 0;
     Fifo<Unsynced> unsynced;

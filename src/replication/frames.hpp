@@ -100,6 +100,12 @@ struct HurriedStatus {
     Status status;
 };
 
+// From a primary to the members, for as long as acknowledgements wait for a slow member whose place a joiner could take
+// if it had its copy. From `since::awaited_copies` on.
+struct CopiesAwaited {
+    ShardId shard = 0;
+};
+
 // Asks every box of the shard's line-ups for a Promise. It is repeated until the claim ends.
 struct Claim {
     ShardId shard = 0;
@@ -347,6 +353,6 @@ using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm
                          Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
                          AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
                          SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room,
-                         LongBeatReport, FetchPatch, Handed, RateLevel, PackedAppend>;
+                         LongBeatReport, FetchPatch, Handed, RateLevel, PackedAppend, CopiesAwaited>;
 
 }  // namespace tandem::peer

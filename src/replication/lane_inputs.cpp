@@ -108,6 +108,8 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
             lane_.own_links.on_bad_links_of(from.box);
         } else if constexpr (std::is_same_v<Frame, DiskIsFull>) {
             lane_.full_disks[from.box] = lane_.now;
+        } else if constexpr (std::is_same_v<Frame, CopiesAwaited>) {
+            if (frame.shard < by_shard_.size()) lane_.copies_awaited_at[frame.shard] = lane_.now;
         } else if constexpr (std::is_same_v<Frame, AskAgeSeen>) {
             lane_.send(from, AgeSeen{lane_.store.witnessed(from.box)});
         } else if constexpr (std::is_same_v<Frame, AgeSeen>) {

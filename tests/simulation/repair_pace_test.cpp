@@ -55,6 +55,26 @@ TEST(RepairPace, ACopyThatAcknowledgementsWaitForIsNotPaced) {
     EXPECT_GT(story.cluster.bytes_copied(), 2'000'000);
 }
 
+// The shard still has three complete members, so only its primary can tell that clients wait for the joiner.
+TEST(RepairPace, ACopyThatWouldReplaceASlowMemberIsNotPaced) {
+    const ExpectRarePath rare_path("acknowledgements wait for a slow member beside a joiner");
+    Options options = with_little_leeway(5, 1);
+    options.shards = 1;
+    options.lanes = 1;
+    Story story(options, large_cells);
+    Cluster& cluster = story.cluster;
+    start_load(story);
+    const BoxId joiner = story.outsider();
+    cluster.power_off(story.member(3));
+    cluster.host(story.member(2))->slow_disk_down(1500ms);
+    const auto joiner_as_member = [&] { return cluster.plan_of(story.cell).find(joiner); };
+    ASSERT_TRUE(cluster.run_until([&] { return joiner_as_member() != nullptr; }));
+    const Instant joined = cluster.world().now();
+    EXPECT_TRUE(cluster.run_until([&] { return joiner_as_member()->complete; }));
+    EXPECT_LT(cluster.world().now() - joined, 3s);
+    EXPECT_GT(cluster.bytes_copied(), 2'000'000);
+}
+
 TEST(RepairPace, NewSparesWaitUntilTheOldOnesHaveWoken) {
     const ExpectRarePath rare_path("a new member waits until the spares have woken");
     Options options = with_little_leeway(6, 2);

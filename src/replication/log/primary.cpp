@@ -436,6 +436,7 @@ void Primary::sweep() {
     }
     if (lane_.now < trim_at_) return;
     trim_at_ = lane_.now + lane_.tuning.confirmed_interval;
+    tell_if_copies_are_awaited();
     const bool is_quiet = std::exchange(last_at_trim_, replica_.log().last()) == replica_.log().last();
     if (is_quiet && replica_.transcripts().has_unlogged()) log_transcripts();
     Service* serving = service();

@@ -154,6 +154,7 @@ private:
     void log_committed_time();
     void log_outages();
     void mark_ages();
+    void tell_if_copies_are_awaited();
     void log_held_notes(Service& service);
     void log_cut_step(CutId cut, CutStep step);
     // False unless the request is one of a cut's two steps that no node sees.
@@ -205,6 +206,7 @@ private:
     TickAlarm tick_alarm_;
     TokenBuckets token_buckets_;
     Instant trim_at_;
+    std::pair<LogIndex, Instant> unsaved_commit_;  // An entry that was committed then, until it is saved.
     LogIndex last_at_trim_{};
     LogIndex awaited_{};  // The log's end at `awaited_since_`.
     Instant awaited_since_;

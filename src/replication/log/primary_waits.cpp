@@ -1,4 +1,6 @@
-// Where a primary keeps things waiting, for the status.
+// Where a primary keeps things waiting, for the status and for the members that could shorten the wait.
+#include "base/protocol_11.hpp"
+#include "base/rare.hpp"
 #include "replication/log/primary.hpp"
 
 namespace tandem {
@@ -20,6 +22,18 @@ std::optional<BoxId> next_to_hold(LogIndex entry, BoxId self, LogIndex durable, 
 void Primary::mark_ages() {
     entry_ages_.reach(replica_.log().last() - LogIndex{}, lane_.now);
     if (Service* serving = service()) serving->send_ages.reach(serving->channels.last_number(), lane_.now);
+}
+
+// A joiner counts for commits at once, but for acknowledgements only with its copy. The map does not show this wait,
+// since the slow member is complete.
+void Primary::tell_if_copies_are_awaited() {
+    const auto& [committed, seen_at] = unsaved_commit_;
+    if (replicator_->saved() >= committed) unsaved_commit_ = {replica_.log().committed(), lane_.now};
+    if (lane_.now - seen_at < lane_.tuning.commit_patience || lane_.map->protocol < since::awaited_copies) return;
+    TANDEM_RARE("acknowledgements wait for a slow member beside a joiner");
+    lane_.copies_awaited_at[replica_.shard()] = lane_.now;
+    for (const Replicator::Follower& follower : replicator_->followers())
+        lane_.send(follower.box, peer::CopiesAwaited{replica_.shard()});
 }
 
 void Primary::add_to(work::Waits& waits) {
