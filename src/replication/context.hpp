@@ -187,7 +187,7 @@ struct LaneContext {
     bool tells_of_full_disk = false;
     std::map<BoxId, Instant> full_disks;  // When each was last said to be, for this box's too. Sweeps forget the old.
     std::map<ShardId, Instant> copies_awaited_at;  // When a primary last said so.
-    std::size_t downloads = 0;            // Under way, for a repair or a move.
+    std::size_t downloads = 0;                     // Under way, for a repair or a move.
     std::size_t checkpoint_downloads = 0;
     Fifo<Unsynced> unsynced;
     bool commit_awaits_disk = false;      // Some entry that is not committed has been given to the store lately.

@@ -61,12 +61,14 @@ TEST(RepairPace, ACopyThatWouldReplaceASlowMemberIsNotPaced) {
     Options options = with_little_leeway(5, 1);
     options.shards = 1;
     options.lanes = 1;
+    options.lane_tuning.window_bytes = 100;
+    options.cluster_tuning.grace = 1s;
     Story story(options, large_cells);
     Cluster& cluster = story.cluster;
     start_load(story);
     const BoxId joiner = story.outsider();
     cluster.power_off(story.member(3));
-    cluster.host(story.member(2))->slow_disk_down(1500ms);
+    cluster.network().set_weather(story.member(2), {.delay = 20ms});  // With that window it falls ever further behind.
     const auto joiner_as_member = [&] { return cluster.plan_of(story.cell).find(joiner); };
     ASSERT_TRUE(cluster.run_until([&] { return joiner_as_member() != nullptr; }));
     const Instant joined = cluster.world().now();
