@@ -44,6 +44,18 @@ TEST(Avro, TakesASchemaWhateverItsDefaults) {
     EXPECT_EQ(json_of(schema, "\2\7"), R"({"a":[7]})");
 }
 
+TEST(Avro, KeepsEveryByteOfAMapsKey) {
+    constexpr std::string_view longs = R"({"type":"map","values":"long"})";
+    EXPECT_EQ(json_of(longs, "\4\6a\0b\2\6a\0c\4\0"s), R"({"a\u0000b":1,"a\u0000c":2})");
+    EXPECT_EQ(json_of(longs, "\0"s), "{}");
+    constexpr std::string_view nested = R"({"type":"record","name":"A","namespace":"n","fields":[
+        {"name":"a","type":["null",{"type":"map","values":{"type":"map","values":{"type":"fixed","name":"B","size":1}}}]},
+        {"name":"b","type":"n.B"}]})";
+    EXPECT_EQ(json_of(nested, "\2\2\2x\2\2y\7\0\0\5"s), R"({"a":{"x":{"y":[7]}},"b":[5]})");
+    EXPECT_THAT(json_of(R"([{"type":"array","items":"long"},{"type":"map","values":"long"}])", "\2\2\2x\6\0"s),
+                HasSubstr(R"({"x":3})"));
+}
+
 TEST(Avro, RefusesARecordThatClaimsTooMuch) {
     const std::string huge = "\xFE\xFF\xFF\xFF\xFF\xFF\xFF\xFF\x7F";
     constexpr std::string_view chain = R"({"type":"record","name":"A","fields":[{"name":"a","type":["null","A"]}]})";

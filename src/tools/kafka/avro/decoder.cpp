@@ -136,30 +136,47 @@ private:
             const char* name = nullptr;
             check(avro_value_get_by_index(&value, place, &item, &name));
             if (place != 0) out.append(",");
-            if (!is_list) {
+            if (shape.kind == "map") {
+                avro_value_t entry = item;
+                check(avro_value_get_by_index(&entry, 0, &item, nullptr));
+                write_string(item);
+                check(avro_value_get_by_index(&entry, 1, &item, nullptr));
+            } else if (!is_list) {
                 write_text(name);
-                out.append(":");
             }
+            if (!is_list) out.append(":");
             write(*shape.parts.at(shape.kind == "record" ? place : 0).shape, item);
         }
         out.append(is_list ? "]" : "}");
     }
 };
 
+// A list of pairs has a map's bytes. The library would cut a map's key at a zero byte.
+boost::json::object list_of_pairs(const boost::json::value& values, int number) {
+    using boost::json::object;
+    const boost::json::array fields{object{{"name", "key"}, {"type", "string"}},
+                                    object{{"name", "value"}, {"type", values}}};
+    const object pair{{"type", "record"}, {"name", fmt::format("tandem_pair_{}", number)}, {"fields", fields}};
+    return {{"type", "array"}, {"items", pair}};
+}
+
 // A reader of the writer's own schema needs no defaults, and the library refuses some, such as a decimal's zero byte.
-void drop_annotations(boost::json::value& schema) {
-    if (schema.is_array()) std::ranges::for_each(schema.get_array(), drop_annotations);
+void simplify(boost::json::value& schema, int& maps) {
+    if (schema.is_array()) {
+        for (boost::json::value& each : schema.get_array()) simplify(each, maps);
+    }
     if (!schema.is_object()) return;
     boost::json::object kept;
     for (const char* name : {"type", "name", "namespace", "fields", "symbols", "items", "values", "size"}) {
-        if (auto* const member = schema.get_object().if_contains(name))
-            drop_annotations(kept[name] = std::move(*member));
+        if (auto* const member = schema.get_object().if_contains(name)) simplify(kept[name] = std::move(*member), maps);
     }
-    schema = std::move(kept);
+    const bool is_map = kept.contains("values") && kept["type"] == "map";
+    schema = is_map ? list_of_pairs(kept["values"], ++maps) : std::move(kept);
 }
 
-std::string without_annotations(boost::json::value schema) {
-    drop_annotations(schema);
+std::string simplified(boost::json::value schema) {
+    int maps = 0;
+    simplify(schema, maps);
     return boost::json::serialize(schema);
 }
 
@@ -174,8 +191,7 @@ boost::json::value parse_schema(std::string_view text) {
 
 }  // namespace
 
-Decoder::Decoder(std::string_view schema)
-    : datum_(without_annotations(parse_schema(schema))), shapes_(parse_schema(schema)) {
+Decoder::Decoder(std::string_view schema) : datum_(simplified(parse_schema(schema))), shapes_(parse_schema(schema)) {
     // The library would follow a record as deep as it says, until the stack ends.
     if (shapes_.is_recursive()) throw BadValue("one of its types holds itself, which the bridge cannot read");
 }
