@@ -39,6 +39,7 @@ These are single runs on 24 machines, and each has other changes too, among them
 The shard was given a joiner, so its commits were quick again, and nothing slowed its inputs. But an acknowledgement needs three logs that reach back to a snapshot, and waited 14 s, while the joiner waited for its turn.
 
 Only the primary sees this. Once a committed entry has been unsaved for 0.4 s, it sends the members `CopiesAwaited`, and their lanes stop pacing that shard. Calling the slow member incomplete would need no frame, but elections rely on that word.
+In the simulator such a joiner had its copy after 0.4 s, against 7.1 s under protocol 10, which lacks the frame. It has not been run on separate machines.
 
 ## Loading and saving
 
