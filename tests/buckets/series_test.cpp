@@ -350,7 +350,7 @@ TEST_F(SeriesOfCuts, AndEveryOtherObjectIsDeletedThoughOneNeverCanBe) {
     SeriesWriter writer(store, following, 5s);
     const AddedCut first = add(writer);
     const std::string stuck = first.series.cut_key(first.taken);
-    store.meddle = [&](const std::string& step) {
+    store.meddle = [stuck](const std::string& step) {
         if (step == "remove " + stuck) throw std::runtime_error("locked");
     };
     for (int cut = 0; cut < 3; ++cut) {
