@@ -258,6 +258,7 @@ TEST_F(IndexedJournalTest, ADamagedEntryIsLeftOutAndOwnedUpTo) {
     append(1, 3000);
     settle();
     for (const Serial segment : folder().list().segments) {
+        if (segment == 1) continue;  // It is empty since the first opening, and may be deleted at any moment.
         const std::size_t offset = os::read_file(folder().segment(segment)).find(events_of(1, 2, 3000));
         if (offset != std::string::npos) flip(folder().segment(segment), offset);
     }
