@@ -142,7 +142,7 @@ TEST(CompactEvents, LeaveAParkForTheLanesToRead) {
 // The cuts fall anywhere, and the bytes have few values or all, so patterns of every length and range occur.
 TEST(CompactForm, ReadsBackWholeHoweverItWasCut) {
     Dice dice(2);  // NOLINT(cert-msc*): the seed is fixed on purpose.
-    compact::Writer writer;
+    compact::Writer& writer = compact::Writer::of_this_thread();
     Buffer unpacking;
     for (int round = 0; round < 600; ++round) {
         std::string plain = noise_of(dice() % (round % 100 == 0 ? 400'000 : 5000), dice, 1 + dice() % 256);
@@ -157,15 +157,17 @@ TEST(CompactForm, ReadsBackWholeHoweverItWasCut) {
             dice() % 2 == 0 ? writer.cut(&plain[end], family, dice() % keys)
                             : writer.cut_varints(&plain[end], family, dice() % keys);
         }
+        writer.cut(plain.data() + plain.size(), 0);
         Buffer packed;
-        writer.finish(packed);
+        writer.finish(packed, round % 2 == 0 ? compact::best_instructions() : compact::Instructions::plain);
         ASSERT_EQ(compact::read(packed.view(), unpacking), plain) << round;
+        ASSERT_EQ(compact::read(packed.view(), unpacking, compact::Instructions::plain), plain) << round;
     }
 }
 
-// A number has up to 32 bits, and its digits come from a rounded inverse.
-TEST(CompactForm, KeepsTheLeastAndTheGreatestDigitsOfEveryRange) {
-    compact::Writer writer;
+// Up to 56 bits are read at once, so wide masks must be divided.
+TEST(CompactForm, KeepsTheLeastAndTheGreatestBytesOfEveryMask) {
+    compact::Writer& writer = compact::Writer::of_this_thread();
     Buffer unpacking;
     constexpr std::size_t length = compact::longest_pattern;
     constexpr std::size_t varying = 33;

@@ -39,7 +39,7 @@ void cut_request(Writer& writer, ByteView payload, std::uint64_t key) {
     writer.cut(end_of(input.process) + sizeof input.producer, family::producer,
                input.seq == 0 ? 0 : static_cast<std::uint64_t>(input.producer));
     const bool has_few_notes = reader.rest().size() <= 2;
-    writer.cut_varints(has_few_notes ? end_of(payload) : reader.rest().data(), family::input,
+    writer.cut(has_few_notes ? end_of(payload) : reader.rest().data(), family::input,
                        fingerprint_of(input.message));
     if (!has_few_notes) writer.cut_varints(end_of(payload), family::notes);
 }
@@ -77,6 +77,7 @@ void cut_events(Writer& writer, ByteView events) {
                                      [&](const event::Message& message) { cut_parcel(writer, message.payload, 0); },
                                      [&](const auto& /*other*/) { writer.cut(reader.rest().data(), family::other); }});
     }
+    writer.cut(end_of(events), family::other);
 }
 
 }  // namespace tandem::compact

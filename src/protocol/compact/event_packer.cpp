@@ -7,7 +7,7 @@
 namespace tandem::compact {
 namespace {
 
-constexpr unsigned entries_between_trials = 15;
+constexpr unsigned entries_between_trials = 63;
 
 ByteView compact_events(ByteView events, Buffer& scratch) {
     Writer& writer = Writer::of_this_thread();

@@ -12,51 +12,67 @@ constexpr std::size_t padding = 3 * longest_pattern;
 
 class Reader {
 public:
+    template <class Way>
     bool put_together(wire::Reader text, ByteView bit_bytes, std::span<char> plain);
+    [[gnu::target("bmi,bmi2,popcnt"), gnu::flatten]] bool put_together_by_bmi2(wire::Reader text, ByteView bit_bytes,
+                                                                               std::span<char> plain) {
+        return put_together<ByBmi2>(text, bit_bytes, plain);
+    }
 
 private:
     struct Pattern {
-        ByteView least;
-        Shapes::Shape shape;
+        const char* first;
+        std::uint32_t length;
+        Masks::Mask mask;
     };
 
+    Pattern take_pattern(BitReader& bits, ByteView first);
+
     Order order_;
-    Shapes shapes_;
-    std::vector<Pattern> patterns_;
+    Masks masks_;
+    std::array<Pattern, most_patterns> patterns_;
 };
 
-[[gnu::flatten]] bool Reader::put_together(wire::Reader text, ByteView bit_bytes, std::span<char> plain) {
+Reader::Pattern Reader::take_pattern(BitReader& bits, ByteView first) {
+    const auto length = static_cast<unsigned>(first.size());
+    std::uint64_t varying = bits.take(std::min(length, 32U));
+    varying |= bits.take(length - std::min(length, 32U)) << 32U;
+    std::array<char, pattern_reach> bytes{};
+    for (std::uint64_t left = varying; left != 0; left &= left - 1)
+        bytes[static_cast<unsigned>(std::countr_zero(left))] = static_cast<char>(bits.take(8));
+    return {first.data(), length, masks_.add(bytes.data(), varying)};
+}
+
+template <class Way>
+bool Reader::put_together(wire::Reader text, ByteView bit_bytes, std::span<char> plain) {
     order_.clear();
-    shapes_.clear();
-    patterns_.resize(families);
+    masks_.clear();
     BitReader bits(bit_bytes.data());
-    for (std::size_t known = families; !plain.empty() && bits.bytes_read() <= bit_bytes.size();) {
-        const PatternId id = order_.take(bits);
-        if (id >= known) {
-            const auto least = text.get<ByteView>();
-            if (id == Order::fresh || least.size() > longest_pattern) return false;
-            Spans spans{};
-            for (std::uint8_t& span : std::span(spans).first(least.size()))
-                span = static_cast<std::uint8_t>(bits.take(bits.take(1) == 0 ? 0 : 8));
-            patterns_.push_back({least, shapes_.add(std::span(spans).first(least.size()))});
-            ++known;
+    char* at = plain.data();
+    char* const end = at + plain.size();
+    PatternId id = 0;
+    for (std::size_t known = families; at < end && bits.bytes_read() <= bit_bytes.size();) {
+        id = order_.take(bits, id);
+        if (id >= families && id < known) [[likely]] {
+            const Pattern pattern = patterns_[id];
+            std::memcpy(at, pattern.first, longest_pattern);
+            masks_.take<Way>(bits, pattern.mask, at, pattern.first);
+            at += pattern.length;
+            continue;
         }
-        const Pattern pattern = id < families ? Pattern{text.get<ByteView>()} : patterns_[id];
-        if (pattern.least.empty() || pattern.least.size() > plain.size()) return false;
-        if (pattern.least.size() > longest_pattern) {
-            pattern.least.copy(plain.data(), plain.size());
-        } else {
-            std::memcpy(plain.data(), pattern.least.data(), longest_pattern);
-            shapes_.take(bits, pattern.shape, plain.data());
-        }
-        plain = plain.subspan(pattern.least.size());
+        const auto piece = text.get<ByteView>();
+        if (id == Order::fresh || piece.empty() || std::cmp_greater(piece.size(), end - at)) return false;
+        at = copy_bytes(at, piece);
+        if (id < families) continue;
+        if (piece.size() > longest_pattern) return false;
+        patterns_[known++] = take_pattern(bits, piece);
     }
-    return plain.empty() && text.done() && bits.bytes_read() == bit_bytes.size();
+    return at == end && text.done() && bits.bytes_read() == bit_bytes.size();
 }
 
 }  // namespace
 
-std::optional<ByteView> read(ByteView packed, Buffer& scratch) {
+std::optional<ByteView> read(ByteView packed, Buffer& scratch, Instructions instructions) {
     wire::Reader reader(packed);
     const std::uint64_t length = reader.varint();
     const std::uint64_t text_length = reader.varint();
@@ -78,8 +94,10 @@ std::optional<ByteView> read(ByteView packed, Buffer& scratch) {
         return std::nullopt;
     }
     // Kept, since allocating its tables would take as long as reading a small packet.
-    thread_local const auto pieces = std::make_unique<Reader>();
-    if (!pieces->put_together(wire::Reader({text, text_length}), {padded_bits, bits.size()}, {plain, length}))
+    thread_local const auto pieces = std::make_unique_for_overwrite<Reader>();
+    const auto put_together =
+        instructions == Instructions::bmi2 ? &Reader::put_together_by_bmi2 : &Reader::put_together<BitByBit>;
+    if (!(*pieces.*put_together)(wire::Reader({text, text_length}), {padded_bits, bits.size()}, {plain, length}))
         return std::nullopt;
     scratch.grow(length);
     return scratch.view();

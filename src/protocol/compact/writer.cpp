@@ -1,10 +1,7 @@
 #include "protocol/compact/writer.hpp"
 
-#include <emmintrin.h>
-
 #include <algorithm>
 
-#include "base/check.hpp"
 #include "base/wire.hpp"
 #include "protocol/compact/lz4.hpp"
 
@@ -15,32 +12,27 @@ namespace {
 constexpr std::uint8_t most_variants = 8;
 constexpr std::size_t fewest_packed_text_bytes = 64;
 
-std::uint64_t mix(std::uint64_t hash, std::uint64_t more) {
-    hash = (hash ^ more) * 0x9E3779B97F4A7C15U;
-    return hash ^ (hash >> 32U);
-}
+// A group's differences, with zeros behind its length.
+struct Differences {
+    Differences(const void* all, std::size_t length) {
+        std::memcpy(bytes.data(), all, longest_pattern);
+        for (std::size_t at = 0; at < longest_pattern; at += sizeof(__m128i)) {
+            const __m128i zeros = _mm_cmpeq_epi8(word_at<__m128i>(static_cast<const char*>(all) + at), __m128i{});
+            varying |= static_cast<std::uint64_t>(_mm_movemask_epi8(zeros) ^ 0xFFFF) << at;
+        }
+        varying &= ~std::uint64_t{0} >> (longest_pattern - length);
+        std::memset(bytes.data() + length, 0, sizeof(std::uint64_t));
+        std::memset(bytes.data() + longest_pattern, 0, sizeof(std::uint64_t));
+    }
 
-std::uint64_t hash_of(Family family, std::size_t length, std::uint64_t key) {
-    return mix(key, (length << family_bits | family) << 48U);
-}
-
-std::uint64_t top_bits_of(const char* piece, std::size_t length) {
-    std::uint64_t bits = 0;
-    for (std::size_t at = 0; at < length; at += sizeof(__m128i))
-        bits |= static_cast<std::uint64_t>(_mm_movemask_epi8(word_at<__m128i>(piece + at))) << at;
-    return bits << (longest_pattern - length) % longest_pattern;  // Those beyond the piece fall out.
-}
-
-template <class Bytes>
-Spans spans_between(const Bytes& least, Bytes most) {
-    for (std::size_t block = 0; block < most.size(); ++block) most[block] -= least[block];
-    return std::bit_cast<Spans>(most);
-}
+    std::array<char, pattern_reach> bytes;
+    std::uint64_t varying = 0;  // A bit for each byte.
+};
 
 }  // namespace
 
 Writer& Writer::of_this_thread() {
-    thread_local const auto writer = std::make_unique<Writer>();
+    thread_local const auto writer = std::make_unique_for_overwrite<Writer>();
     return *writer;
 }
 
@@ -48,142 +40,109 @@ void Writer::begin(ByteView plain) {
     TANDEM_CHECK(plain.size() <= most_bytes);
     plain_ = plain;
     cut_at_ = plain.data();
+    const ByteView tail = plain.substr(plain.size() - std::min(plain.size(), pattern_reach));
+    tail_from_ = tail.data();
+    tail.copy(tail_.data(), tail.size());
     pieces_.clear();
-    groups_.resize(families);
+    text_lengths_.clear();
     for (Family family = 0; family < families; ++family) groups_[family].pattern = groups_[family].family = family;
-    constexpr std::size_t bytes_for_a_slot = 8;
-    slots_.assign(std::clamp(std::bit_ceil(plain.size() / bytes_for_a_slot), 4 * families, 2 * most_patterns), 0);
+    group_count_ = families;
+    constexpr std::size_t bytes_for_a_slot = 16;
+    const std::size_t slots = std::clamp(std::bit_ceil(plain.size() / bytes_for_a_slot), 16 * families, slots_.size());
+    std::fill_n(slots_.begin(), slots, 0);
+    last_slot_ = slots - 1;
+    slot_shift_ = static_cast<unsigned>(std::countl_zero(last_slot_));
+    variants_.fill(0);
 }
 
-const char* Writer::readable_piece(const char* end, Family family) {
-    const char* const last = plain_.data() + plain_.size();
-    TANDEM_CHECK(cut_at_ <= end && end <= last && family < families);
-    const auto length = static_cast<std::size_t>(end - cut_at_);
-    if (length == 0) return nullptr;
-    if (length > longest_pattern) {
-        end_piece(family, end);
-        return nullptr;
-    }
-    if (std::cmp_greater_equal(last - cut_at_, longest_pattern)) return cut_at_;
-    std::memcpy(last_piece_.data(), cut_at_, length);
-    return last_piece_.data();
+void Writer::cut_text(const char* end, Family family) {
+    TANDEM_CHECK(cut_at_ <= end && end <= plain_.data() + plain_.size());
+    if (end == cut_at_) return;
+    text_lengths_.push_back(static_cast<std::uint32_t>(end - cut_at_));
+    end_piece(family, text_lengths_.back());
 }
 
-PatternId& Writer::slot_of(std::uint64_t hash, Family family, std::size_t length) {
-    for (std::size_t place = hash;; ++place) {
-        PatternId& slot = slots_[place & (slots_.size() - 1)];
-        const Group& group = groups_[slot];
-        if (slot == 0 || (group.hash == hash && group.length == length && group.family == family)) return slot;
-    }
+void Writer::begin_group(Slot& slot, Slot tag, const char* piece, Family family, std::size_t length) {
+    if (2 * group_count_ > last_slot_) return cut_text(cut_at_ + length, family);
+    const auto group = static_cast<PatternId>(group_count_++);
+    groups_[group] = {piece, 1, Order::fresh, static_cast<std::uint8_t>(length), family};
+    slot = tag | group;
+    end_piece(group, length);
 }
 
-PatternId Writer::group_of(std::uint64_t hash, Family family, std::size_t length) {
-    PatternId& slot = slot_of(hash, family, length);
-    if (slot != 0) return slot;
-    if (2 * groups_.size() >= slots_.size()) return family;
-    Group& group =
-        groups_.emplace_back(Group{.hash = hash, .length = static_cast<std::uint8_t>(length), .family = family});
-    group.least.fill(~Block{});
-    return slot = static_cast<PatternId>(groups_.size() - 1);
+void Writer::begin_variant(Slot tag, std::uint64_t key, const char* piece, Family family, std::size_t length) {
+    std::uint8_t& variants = variants_[tag_of(family, length, key) >> 56U];
+    if (variants == most_variants) return cut(cut_at_ + length, family, key);
+    ++variants;
+    begin_group(slot_of(tag), tag, piece, family, length);
 }
 
-void Writer::end_piece(PatternId group, const char* end) {
-    pieces_.push_back({static_cast<std::uint32_t>(end - plain_.data()), group});
-    cut_at_ = end;
-}
-
-void Writer::add_piece(PatternId group, const char* piece, const char* end) {
-    end_piece(group, end);
-    Group& joined = groups_[group];
-    ++joined.count;
-    for (std::size_t block = 0; block * sizeof(Block) < joined.length; ++block) {
-        const auto bytes = word_at<Block>(piece + block * sizeof(Block));
-        joined.least[block] = bytes < joined.least[block] ? bytes : joined.least[block];
-        joined.most[block] = bytes > joined.most[block] ? bytes : joined.most[block];
-    }
-}
-
-[[gnu::flatten]] void Writer::cut(const char* end, Family family, std::uint64_t key) {
-    const auto length = static_cast<std::size_t>(end - cut_at_);
-    if (const char* const piece = readable_piece(end, family))
-        add_piece(group_of(hash_of(family, length, key), family, length), piece, end);
-}
-
-[[gnu::flatten]] void Writer::cut_varints(const char* end, Family family, std::uint64_t key) {
-    const auto length = static_cast<std::size_t>(end - cut_at_);
-    const char* const piece = readable_piece(end, family);
-    if (piece == nullptr) return;
-    const std::uint64_t hash = hash_of(family, length, key);
-    const std::uint64_t variant = mix(~hash, top_bits_of(piece, length));
-    PatternId group = slot_of(variant, family, length);
-    if (group == 0) {
-        group = group_of(hash, family, length);
-        if (group >= families && groups_[group].variants < most_variants) {
-            ++groups_[group].variants;
-            group = group_of(variant, family, length);
-        }
-    }
-    add_piece(group, piece, end);
-}
-
-void Writer::choose_patterns() {
-    for (Group& group : std::span(groups_).subspan(families)) {
-        std::size_t piece_bits = 0;
-        std::size_t pattern_bits = 9 * std::size_t{group.length};
-        const Spans spans = spans_between(group.least, group.most);
-        for (std::size_t offset = 0; group.count > 1 && offset < group.length; ++offset) {
-            piece_bits += std::bit_width(spans[offset]);
-            pattern_bits += spans[offset] == 0 ? 0 : 8;
-        }
-        // Text that varies this much may still repeat whole words, which LZ4 finds.
-        const std::size_t text_bits = 7 * std::size_t{group.length};
-        if (pattern_bits + group.count * piece_bits >= group.count * text_bits) group.pattern = group.family;
-    }
+// Unless that would take more room than text, which may repeat whole words that LZ4 finds.
+bool Writer::takes_pattern(Group& group) {
+    if (group.count == 1) return false;
+    const Differences differences(&group.differences, group.length);
+    std::size_t piece_bits = 0;
+    for (std::size_t at = 0; at < group.length; at += sizeof(std::uint64_t))
+        piece_bits += static_cast<std::size_t>(std::popcount(word_at<std::uint64_t>(&differences.bytes[at])));
+    const std::size_t pattern_bits = 9U * group.length + 8U * static_cast<unsigned>(std::popcount(differences.varying));
+    return pattern_bits + (group.count - 1) * piece_bits < std::size_t{7} * group.count * group.length;
 }
 
 void Writer::declare(Group& group, BitWriter& bits) {
-    wire::put(text_, ByteView(reinterpret_cast<const char*>(group.least.data()), group.length));
-    const Spans spans = spans_between(group.least, group.most);
-    for (const unsigned span : std::span(spans).first(group.length))
-        bits.put(span << 1U | (span == 0 ? 0U : 1U), span == 0 ? 1 : 9);
-    group.shape = shapes_.add(std::span(spans).first(group.length));
+    const Differences differences(&group.differences, group.length);
+    const unsigned low = std::min<unsigned>(group.length, 32);
+    bits.put(differences.varying & 0xFFFFFFFFU, low);
+    bits.put(differences.varying >> 32U, group.length - low);
+    for (std::uint64_t left = differences.varying; left != 0; left &= left - 1)
+        bits.put(static_cast<std::uint8_t>(differences.bytes[static_cast<unsigned>(std::countr_zero(left))]), 8);
+    group.mask = masks_.add(differences.bytes.data(), differences.varying);
 }
 
-[[gnu::flatten]] char* Writer::put_pieces(char* room) {
+template <class Way>
+char* Writer::put_pieces(char* room) {
     BitWriter bits(room);
-    Group* const groups = groups_.data();
-    const char* const plain = plain_.data();
-    std::uint32_t begin = 0;
-    for (const Piece piece : pieces_) {
-        Group& group = groups[piece.group];
-        const bool is_fresh = group.pattern == Order::fresh;
-        const PatternId pattern = group.pattern = order_.put(bits, group.family, group.pattern);
-        if (is_fresh) declare(group, bits);
-        if (pattern < families) {
-            wire::put(text_, ByteView(plain + begin, plain + piece.end));
-        } else {
-            shapes_.put(bits, group.shape, plain + begin, reinterpret_cast<const char*>(group.least.data()));
+    const char* piece = plain_.data();
+    const std::uint32_t* text_length = text_lengths_.data();
+    PatternId previous = 0;
+    for (const PatternId number : pieces_) {
+        Group& group = groups_[number];
+        if (group.pattern == Order::fresh && !takes_pattern(group)) group.pattern = group.family;
+        const PatternId pattern = group.pattern;
+        previous = order_.put(bits, previous, group.family, pattern);
+        if (pattern >= families && pattern != Order::fresh) [[likely]] {
+            masks_.put<Way>(bits, group.mask, readable(piece), group.first);
+            piece += group.length;
+            continue;
         }
-        begin = piece.end;
+        const std::size_t length = number < families ? *text_length++ : group.length;
+        wire::put(text_, ByteView(piece, length));
+        piece += length;
+        if (pattern != Order::fresh) continue;
+        group.pattern = previous;
+        declare(group, bits);
     }
     return bits.end();
 }
 
-void Writer::finish(Buffer& out) {
-    if (cut_at_ != plain_.data() + plain_.size()) end_piece(0, plain_.data() + plain_.size());
-    choose_patterns();
+[[gnu::target("bmi,bmi2,popcnt"), gnu::flatten]] char* Writer::put_pieces_by_bmi2(char* room) {
+    return put_pieces<ByBmi2>(room);
+}
+
+void Writer::finish(Buffer& out, Instructions instructions) {
+    const auto length = static_cast<std::size_t>(cut_at_ - plain_.data());
+    TANDEM_CHECK(length <= plain_.size());
     order_.clear();
-    shapes_.clear();
+    masks_.clear();
     text_.clear_after_burst();
     bits_.clear_after_burst();
-    // A pattern and its numbers take fewer bits than its pieces have.
-    char* const room =
-        bits_.reserve(plain_.size() + pieces_.size() * (Order::most_bits / 8 + 1) + sizeof(std::uint64_t));
-    bits_.grow(static_cast<std::size_t>(put_pieces(room) - room));
+    // A pattern's mask and its pieces' bits take less room than those pieces have.
+    char* const room = bits_.reserve(length + pieces_.size() * (Order::most_bits / 8 + 1) + sizeof(std::uint64_t));
+    char* const end = instructions == Instructions::bmi2 ? put_pieces_by_bmi2(room) : put_pieces<BitByBit>(room);
+    bits_.grow(static_cast<std::size_t>(end - room));
 
     packed_text_.clear_after_burst();
     const bool is_packed = text_.size() >= fewest_packed_text_bytes && put_lz4(text_.view(), packed_text_);
-    wire::put(out, plain_.size(), text_.size(), is_packed ? packed_text_.view() : text_.view());
+    wire::put(out, length, text_.size(), is_packed ? packed_text_.view() : text_.view());
     out.append(bits_.view());
 }
 

@@ -17,21 +17,22 @@ constexpr bool passes_unpacked =
     boost::mp11::mp_contains<std::variant<peer::Append, peer::PackedAppend, peer::Promise, peer::Padding>,
                              Frame>::value;
 
-// Takes the frames that may be packed together from the front of `frames`, and the one that ends them.
-ByteView take_run(ByteView& frames) {
+// Whether the first `length` bytes of `frames` may be packed together. If not, it drops them as far as the frame that
+// ends their run.
+bool begins_with_run(ByteView& frames, std::size_t length) {
     wire::Reader reader(frames);
-    std::size_t length = 0;
-    while (!reader.done() && length < longest_packed_frame) {
+    while (frames.size() - reader.rest().size() < length) {
+        const std::size_t before = reader.rest().size();
         bool belongs = false;
         wire::read_frame<peer::Any>(reader, [&]<class Frame>(const Frame&) { belongs = !passes_unpacked<Frame>; });
-        const std::size_t through = frames.size() - reader.rest().size();
-        if (!belongs || through - length > longest_packed_frame) break;
-        length = through;
+        if (belongs && before - reader.rest().size() <= longest_packed_frame) continue;
+        frames = reader.rest();
+        return false;
     }
-    return std::exchange(frames, reader.rest()).substr(0, length);
+    return true;
 }
 
-// `author` tells the lanes apart whose frames this one relays.
+// Stops at a frame that passes unpacked or is cut short. `author` tells the lanes apart whose frames this one relays.
 void cut_frames(compact::Writer& writer, ByteView frames, std::uint64_t author) {
     for (wire::Reader reader(frames); !reader.done();) {
         const auto cut_whole = [&](compact::Family family, std::uint64_t key) {
@@ -51,29 +52,29 @@ void cut_frames(compact::Writer& writer, ByteView frames, std::uint64_t author) 
                 [&](const peer::Relayed& relayed) {
                     writer.cut_varints(relayed.frame.data(), compact::family::relay, relayed.run);
                     cut_frames(writer, relayed.frame, relayed.run);
+                    writer.cut(reader.rest().data(), compact::family::other);
                 },
                 [&](const peer::Handed& handed) {
                     writer.cut(handed.frames.data(), compact::family::other);
                     cut_frames(writer, handed.frames, author);
+                    writer.cut(reader.rest().data(), compact::family::other);
                 },
                 [&]<class Frame>(const Frame& /*other*/) {
-                    cut_whole(compact::family::other, wire::tag_of<peer::Any, Frame>);
+                    passes_unpacked<Frame> ? reader.fail()
+                                           : cut_whole(compact::family::other, wire::tag_of<peer::Any, Frame>);
                 }});
     }
 }
 
-// False, with nothing added, if that gains nothing.
-bool put_packed(ByteView before, ByteView run, Buffer& packet) {
-    thread_local Buffer packed;
-    packed.clear_after_burst();
+// Packs as many frames from the front of `frames` as belong together, and returns those.
+ByteView pack_run(ByteView frames, Buffer& packed) {
+    const ByteView most = frames.substr(0, compact::Writer::most_bytes);
     compact::Writer& writer = compact::Writer::of_this_thread();
-    writer.begin(run);
-    cut_frames(writer, run, 0);
+    writer.begin(most);
+    cut_frames(writer, most, 0);
+    packed.clear_after_burst();
     writer.finish(packed);
-    if (!compact::is_worth_packing(packed.size(), run.size())) return false;
-    packet.append(before);
-    wire::put_frame<peer::Any>(packet, peer::Packed{packed.view()});
-    return true;
+    return {frames.data(), writer.cut_at()};
 }
 
 }  // namespace
@@ -88,12 +89,16 @@ bool are_frames_worth_packing(const Map& map) {
 
 ByteView PacketPacker::pack(ByteView frames) const {
     thread_local Buffer packet;
+    thread_local Buffer packed;
     packet.clear_after_burst();
     const char* copied_to = frames.data();
     for (ByteView rest = frames; rest.size() >= shortest_run_;) {
-        const ByteView run = take_run(rest);
-        if (run.size() >= shortest_run_ && put_packed({copied_to, run.data()}, run, packet))
-            copied_to = run.data() + run.size();
+        if (!begins_with_run(rest, shortest_run_)) continue;
+        const ByteView run = pack_run(rest, packed);
+        rest.remove_prefix(run.size());
+        if (!compact::is_worth_packing(packed.size(), run.size())) continue;
+        packet.append({std::exchange(copied_to, rest.data()), run.data()});
+        wire::put_frame<peer::Any>(packet, peer::Packed{packed.view()});
     }
     if (packet.empty()) return frames;
     packet.append({copied_to, frames.data() + frames.size()});

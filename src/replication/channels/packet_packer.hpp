@@ -3,6 +3,8 @@
 // itself.
 #pragma once
 
+#include <algorithm>
+
 #include "base/buffer.hpp"
 #include "cluster/map/map.hpp"
 
@@ -10,13 +12,13 @@ namespace tandem {
 
 bool has_several_zones(const Map& map);
 
-// Packing takes about 0.3 µs for each frame, which a cluster in one zone is better off spending on its processes. One
+// Packing takes about 0.1 µs for each frame, which a cluster in one zone is better off spending on its processes. One
 // in several has narrower links, and pays for their bytes (journal/compact-form.md).
 bool are_frames_worth_packing(const Map& map);
 
 class PacketPacker {
 public:
-    explicit PacketPacker(std::size_t shortest_run) : shortest_run_(shortest_run) {}
+    explicit PacketPacker(std::size_t shortest_run) : shortest_run_(std::max<std::size_t>(shortest_run, 1)) {}
 
     // The same frames of peer::Any in the same order, with long runs of them within a peer::Packed. The result is
     // never longer, and is valid until the next call on this thread. Any thread may call it.
