@@ -74,7 +74,7 @@ void Lane::to_member(Endpoint from, const Frame& frame) {
 
 void Lane::dispatch(Endpoint from, const peer::PackedAppend& packed) {
     std::string entries(std::min<std::uint64_t>(packed.plain_bytes, peer::PackedAppend::most_plain_bytes), '\0');
-    if (!compact::open_lz4(packed.append.entries, entries.data(), entries.size()))
+    if (entries.size() != packed.plain_bytes || !compact::open_lz4(packed.append.entries, entries.data(), entries.size()))
         return static_cast<void>(++lane_.figures.frames_dropped);
     peer::Append append = packed.append;
     append.entries = entries;

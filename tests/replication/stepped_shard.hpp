@@ -203,6 +203,10 @@ public:
         map_.shards.emplace_back();
         publish();
     }
+    void speak(Protocol protocol) {
+        map_.protocol = protocol;
+        publish();
+    }
     void set_back() {
         map_.later.set_back.push_back({});
         publish();
@@ -231,15 +235,17 @@ public:
     void run(int milliseconds = 500) {
         for (int turn = 0; turn < milliseconds / 5; ++turn) {
             now_ += Duration{5000};
-            for (BoxId id = 0; id < box_count; ++id) {
-                if (!boxes[id].lane_is_busy) boxes[id].turn(now_);
-                for (const auto& [to, stamp] : std::exchange(boxes[id].pings, {})) {
-                    if (passes(id, to) && passes(to, id)) boxes[id].pongs[to] = stamp;
-                }
-                for (const auto& [to, packet] : std::exchange(boxes[id].outboxes, {})) {
-                    if (passes(id, to)) boxes[to].inbox.emplace_back(id, packet.view());
-                }
-            }
+            for (BoxId id = 0; id < box_count; ++id) step(id);
+        }
+    }
+    // One box's turn, with no time passing.
+    void step(BoxId id) {
+        if (!boxes[id].lane_is_busy) boxes[id].turn(now_);
+        for (const auto& [to, stamp] : std::exchange(boxes[id].pings, {})) {
+            if (passes(id, to) && passes(to, id)) boxes[id].pongs[to] = stamp;
+        }
+        for (const auto& [to, packet] : std::exchange(boxes[id].outboxes, {})) {
+            if (passes(id, to)) boxes[to].inbox.emplace_back(id, packet.view());
         }
     }
 
