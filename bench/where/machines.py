@@ -18,6 +18,7 @@ SITES = 3
 WARM_UP = 5
 DEATH_AFTER = 0.3  # The storm's start.
 MODULE = 'lib/tandem/national.so'
+HELD = 'held.json'  # The boxes that may use only some of their cores, with how many.
 SYSTEM_LIBRARIES = ('libc.', 'libm.', 'libgcc_s.', 'libstdc++.')
 
 
@@ -30,6 +31,11 @@ def pack_program(program: Path, folder: Path) -> None:
     for words in map(str.split, needs.splitlines()):
         if len(words) > 2 and words[2].startswith('/') and not words[0].startswith(SYSTEM_LIBRARIES):
             shutil.copy(words[2], folder / 'lib' / words[0])
+
+
+def parse_hold(text: str) -> tuple[str, int]:
+    box, _, cores = text.partition('=')
+    return box, int(cores)
 
 
 def prepare(options: argparse.Namespace) -> None:
@@ -52,6 +58,7 @@ def prepare(options: argparse.Namespace) -> None:
     subprocess.run([boxes_prefix / 'bin/tandem', 'init', '--dir', folder / 'cluster', '--module',
                     boxes_prefix / MODULE, *words, *shlex.split(options.init)],
                    check=True, stdout=subprocess.DEVNULL)
+    (folder / HELD).write_text(json.dumps(dict(options.hold)))
     for script in Path(__file__).parent.glob('*.py'):
         if script.parent.resolve() != options.kit.resolve():
             shutil.copy(script, options.kit)
@@ -87,10 +94,13 @@ class Run:
         return [line[:240] for line in read(self.scratch / 'log').splitlines()[-2000:]]
 
     def play_box(self, number: int) -> Json:
-        host = self.launch('box', ['tandem', 'host', '--config', self.config / f'b{number}.toml',
+        held = json.loads(read(self.kit / HELD)).get(f'b{number}')
+        cpus = sorted(os.sched_getaffinity(0))[:held]
+        host = self.launch('box', ['taskset', '--cpu-list', ','.join(map(str, cpus)),
+                                   'tandem', 'host', '--config', self.config / f'b{number}.toml',
                                    '--data', self.scratch / 'data', '--allow-volatile-data'], 'log')
         try:
-            sampler = Sampler(host.pid)
+            sampler = Sampler(host.pid, cpus)
             sampler.ask_box(self.cluster, self.cluster['endpoints'][number])
             sleep_until(self.start - 2)
             across = self.cluster['endpoints'][(number + self.boxes // SITES + 1) % self.boxes]
@@ -175,3 +185,4 @@ def play(options: argparse.Namespace) -> None:
             told = {name: figures.get(name) for name in ('p50_ms', 'p99_ms', 'longest_wait_ms', 'needless_failovers')}
             print(f'{turn + 1}-{kit.name}:', told if figures.get('ok') else figures.get('error') or result['log'][-1:],
                   flush=True)
+    sleep_until(run.end + gap)  # A load ends early, and one that was played next would fill the old cluster.

@@ -41,6 +41,8 @@ def add_prepare(command: argparse.ArgumentParser) -> None:
     command.add_argument('--host', required=True, help="a machine's address, with {} for its number")
     command.add_argument('--port', type=int, default=7400, help='with no {} in --host, it rises by 10 for each box')
     command.add_argument('--init', default='', help="more flags for `tandem init`, as in --init='--shards 192'")
+    command.add_argument('--hold', type=machines.parse_hold, action='append', default=[], metavar='BOX=CORES',
+                         help='keep that box to so many cores of its machine, as in --hold b9=4')
 
 
 def add_machine(command: argparse.ArgumentParser) -> None:
