@@ -18,6 +18,18 @@ not simply join the shared one: that may lag, and a reader who starts "now" woul
 reader with 256 KiB unsent leaves its subscription, and takes a new one from the shard's retention when it has drained.
 The price is a logged request for each join, and that a reader slower than the retention gets a `gap`.
 
+## A crowd that comes back
+
+A page of a backlog has up to 256 KiB, so a gateway asks for only 512 at once, which among 192 shards is two from each. Each takes a commit.
+When a site dies, a third of the 40,000 readers move to other gateways, about twenty to each shard of each. That was ten commits in a row, just when one took 100 to 400 ms.
+On 24 machines the median box had a reader that was 1.0 s behind throughout the storm, and in one run the longest wait of all, 5.5 s, spent 4.2 s there.
+
+| Option | Verdict |
+|---|---|
+| Share the 512 pages among the shards as they need them | Reasoned: all shards need them at once |
+| More pages | 13,000 readers could then be sent 3 GB that nobody has room for |
+| **A first page of 4 KiB, which counts as a 64th** | Chosen. Most readers have missed only a few records. One that has missed more pays one more commit, and only in a crowd |
+
 ## Traps
 
 - A resent "subscribe from now" is answered twice, with two positions. Taken at face value, the second looks like a gap

@@ -74,6 +74,14 @@ struct Subscribe {
     std::optional<RecordNumber> after;  // Empty: from now.
 };
 
+// From `since::brief_pages` on. As Subscribe, but its answer has only the records that fit in `page_bytes`, if any.
+struct SubscribeBriefly {
+    static constexpr std::size_t page_bytes = 4096;
+
+    ByteView process;
+    std::optional<RecordNumber> after;
+};
+
 // Extends the leases of all this gateway's subscriptions on the shard. Answered by Renewed, which also shows that the
 // gateway is in touch with the primary.
 struct Renew {};
@@ -262,7 +270,7 @@ using Any =
                  DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition,
                  FollowPart, AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit,
                  RepeatEarlierErasures, ReadRemains, RaiseOwnPosition, FindLogEnd, EraseInRestore, Cancel, ListWaiting,
-                 FinishCommandOfAll, ReleaseOwnReplies, NameCaller>;
+                 FinishCommandOfAll, ReleaseOwnReplies, NameCaller, SubscribeBriefly>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {

@@ -63,6 +63,7 @@ TEST(CatchingUp, ReadersTakeTurnsAndNoneAsksWhileItIsFull) {
         std::erase_if(sent, [](const SentRequest& request) { return !request.is<request::Subscribe>(); });
         return sent;
     };
+    for (const SentRequest& brief : rig.sent()) rig.answer(brief.id, answer::Subscribed{.more = true});
     for (int round = 0; round < 2; ++round) {
         const std::vector<SentRequest> sent = subscribes();
         EXPECT_EQ(sent.size(), 64);
@@ -75,6 +76,28 @@ TEST(CatchingUp, ReadersTakeTurnsAndNoneAsksWhileItIsFull) {
         }
     }
     for (const Reader& reader : readers) ASSERT_THAT(reader.seen, ElementsAre("after 0", "1"));
+}
+
+TEST(CatchingUp, ACrowdAsksAtOnceForBriefPagesAndOnlyThoseFarBehindTakeTurns) {
+    std::deque<Reader> readers(1000);
+    Rig rig;
+    for (Reader& reader : readers) rig.dispatcher.feeds().add(reader, "meter/1", 0);
+
+    const std::vector<SentRequest> brief = rig.sent();
+    ASSERT_EQ(brief.size(), readers.size());
+    for (std::size_t nth = 0; nth < brief.size(); ++nth) {
+        ASSERT_TRUE(brief[nth].is<request::SubscribeBriefly>());
+        const bool is_far_behind = nth < 100;
+        rig.answer(brief[nth].id,
+                   is_far_behind ? answer::Subscribed{.more = true} : answer::Subscribed{0, records_between(1, 2)});
+    }
+    for (const std::size_t turns : {64, 36}) {
+        std::vector<SentRequest> whole = rig.sent();
+        std::erase_if(whole, [](const SentRequest& request) { return !request.is<request::Subscribe>(); });
+        EXPECT_EQ(whole.size(), turns);
+        for (const SentRequest& page : whole) rig.answer(page.id, answer::Subscribed{0, records_between(1, 2)});
+    }
+    for (const Reader& reader : readers) ASSERT_THAT(reader.seen, ElementsAre("after 0", "1", "2"));
 }
 
 TEST(UnknownModule, ItsReplyWaitsUntilItCanBeDescribed) {

@@ -108,6 +108,7 @@ Seeds request_seeds() {
     std::string requests;
     const auto add = [&](const auto& request) { requests += wire::encode(frames_of<request::Any>(request)); };
     add(request::Subscribe{name, 0});
+    add(request::SubscribeBriefly{name, 0});
     for (const std::int64_t number : {1, 2, 3, 4}) {
         const std::string message = encode_message(rig::Report{number, rig::name_on(0, 1)});
         add(request::Input{name, {}, static_cast<std::uint64_t>(number), message});

@@ -23,6 +23,20 @@ TEST_F(Outputs, AReaderStartsNowOrWhereItAsks) {
     }
 }
 
+TEST_F(Outputs, ABriefPageHasOnlyTheRecordsThatFit) {
+    const auto brief_page = [&](RecordNumber after) {
+        return std::get<answer::Subscribed>(rig.ask(request::SubscribeBriefly{a, after}));
+    };
+    rig.run(a, {{emit, 2}, {emit, 1, std::string(request::SubscribeBriefly::page_bytes, 'x')}, {emit, 1}});
+    EXPECT_THAT(reports_in(brief_page(0).records), SizeIs(2));
+    EXPECT_TRUE(brief_page(0).more);
+    EXPECT_EQ(brief_page(2).records, "");
+    EXPECT_TRUE(brief_page(2).more);
+    EXPECT_EQ(renew(), 0);
+    EXPECT_THAT(reports_in(brief_page(3).records), SizeIs(1));
+    EXPECT_EQ(renew(), 1);
+}
+
 TEST_F(Outputs, ASubscriptionPrecedesItsProcessAndSurvivesAFailover) {
     subscribe(std::nullopt);
     const std::uint64_t id = rig.last_id();

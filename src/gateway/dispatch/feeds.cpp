@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/protocol_11.hpp"
 #include "base/rare.hpp"
 
 namespace tandem {
@@ -13,6 +14,7 @@ constexpr Duration renewal_check_interval = std::chrono::milliseconds(250);
 constexpr std::size_t pages_of_all_shards = 512;
 constexpr std::size_t fewest_pages = 2;
 constexpr std::size_t most_pages = 64;
+constexpr std::size_t brief_pages_in_a_page = 64;
 
 Era latest_era(const answer::Subscribed& subscribed) {
     return eras_in(subscribed.eras).empty() ? 0 : subscribed.eras.back().era;
@@ -118,6 +120,7 @@ void Feeds::open(FeedReader& reader) {
     feed.position = reader.position_;
     // A reader that takes to eras may still have a plain id stored.
     feed.is_at_plain_id = !reader.started_ && feed.position && (reader.has_plain_ids_ || has_id_offset(*feed.position));
+    feed.is_far_behind = std::exchange(reader.is_far_behind_, false);
     feed.era = reader.era_;
     feed.readers.push_back(&reader);
     reader.feed_ = key;
@@ -134,24 +137,30 @@ void Feeds::join_line(const Feed& feed, std::optional<std::uint64_t> ticket) {
 }
 
 void Feeds::end_turn(Feed& feed) {
-    if (const std::optional<ShardId> shard = std::exchange(feed.turn_at, std::nullopt)) {
-        --lines_[*shard].pages;
-        changed_lines_.insert(*shard);
+    if (const std::optional<Turn> turn = std::exchange(feed.turn, std::nullopt)) {
+        lines_[turn->shard].weight -= turn->weight;
+        changed_lines_.insert(turn->shard);
     }
 }
 
 void Feeds::grant_turns() {
-    const std::size_t allowed = std::clamp(pages_of_all_shards / (shards_.size() + 1), fewest_pages, most_pages);
+    const std::size_t pages = std::clamp(pages_of_all_shards / (shards_.size() + 1), fewest_pages, most_pages);
+    const std::size_t allowed = pages * brief_pages_in_a_page;
     for (const ShardId shard : std::exchange(changed_lines_, {})) {
-        for (Line& line = lines_[shard]; line.pages < allowed && !line.waiting.empty();) {
+        Line& line = lines_[shard];
+        // Readers come back a few at a time, so half of the allowance is kept for those that may follow.
+        const bool is_crowded = calls_.speaks(since::brief_pages) &&
+                                line.weight + line.waiting.size() * brief_pages_in_a_page > allowed / 2;
+        while (line.weight < allowed && !line.waiting.empty()) {
             const auto next = line.waiting.extract(line.waiting.begin());
             Feed& feed = feeds_.at(next.mapped());
             // Otherwise the first readers of a full connection could keep its last from ever having a turn.
             if (feed.readers.size() == 1 && feed.readers[0]->is_full()) feed.readers[0]->ticket_ = next.key();
             if (!pause_full_readers(feed)) continue;
-            ++line.pages;
-            feed.turn_at = shard;
-            subscribe(feed);
+            const bool is_brief = is_crowded && !feed.is_far_behind;
+            feed.turn = {shard, is_brief ? 1 : brief_pages_in_a_page};
+            line.weight += feed.turn->weight;
+            is_brief ? subscribe<request::SubscribeBriefly>(feed) : subscribe(feed);
         }
     }
 }
@@ -188,9 +197,10 @@ void Feeds::follow_splits() {
     }
 }
 
+template <class Request>
 void Feeds::subscribe(Feed& feed) {
     if (feed.live) unsubscribe(feed);
-    const request::Subscribe request{feed.process, feed.position};
+    const Request request{feed.process, feed.position};
     feed.subscription = calls_.call(feed.shard, request, subscribe_caller_, feed.key);
 }
 
@@ -229,6 +239,7 @@ bool Feeds::start_at_plain_id(Feed& feed, RecordNumber answered_after) {
 
 void Feeds::on_subscribed(Feed& feed, const answer::Subscribed& subscribed) {
     end_turn(feed);
+    feed.is_far_behind = subscribed.more;
     awaiting_modules_.erase(feed.key);
     feed.ids = PlainIds(subscribed.eras);
     if (std::exchange(feed.is_at_plain_id, false) && !start_at_plain_id(feed, subscribed.after)) {
@@ -319,6 +330,7 @@ bool Feeds::pause_full_readers(Feed& feed) {
         reader->position_ = feed.position;
         reader->feed_.reset();
         reader->is_paused_ = true;
+        reader->is_far_behind_ = feed.is_far_behind;
         paused_since_[reader] = calls_.now();
         return true;
     });

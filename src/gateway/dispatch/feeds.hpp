@@ -42,6 +42,7 @@ private:
     bool has_plain_ids_ = false;
     bool started_ = false;
     bool is_paused_ = false;
+    bool is_far_behind_ = false;  // As its feed was when it was paused.
     std::optional<std::uint64_t> ticket_;  // Its place in the line, if it was paused when its turn came.
     std::optional<std::uint64_t> feed_;
 };
@@ -85,6 +86,11 @@ public:
 private:
     using FeedKey = std::uint64_t;
 
+    struct Turn {
+        ShardId shard = 0;
+        std::size_t weight = 0;  // In brief pages.
+    };
+
     // One subscription, and the readers that have had every record through `position`.
     struct Feed {
         FeedKey key = 0;
@@ -98,13 +104,15 @@ private:
         Era era = 0;
         PlainIds ids;
         std::vector<FeedReader*> readers;
-        std::optional<ShardId> turn_at;  // While its Subscribe counts among that shard's pages.
-        std::string undescribed;         // The next record's fingerprint, while it is in `awaiting_modules_`.
+        std::optional<Turn> turn;    // While its Subscribe counts among a shard's pages.
+        bool is_far_behind = false;  // Its last page did not reach the latest record.
+        std::string undescribed;     // The next record's fingerprint, while it is in `awaiting_modules_`.
     };
 
     // A page can be large, and comes whether its reader has room or not. So feeds that may be behind take turns.
+    // Each turn takes a commit, and after a gateway's death thousands are a little behind, so a crowd gets brief pages.
     struct Line {
-        std::size_t pages = 0;                     // Asked for.
+        std::size_t weight = 0;                    // Of the pages that have been asked for.
         std::map<std::uint64_t, FeedKey> waiting;  // By ticket.
     };
 
@@ -123,6 +131,7 @@ private:
     void unlist(const Feed& feed);
     void join_line(const Feed& feed, std::optional<std::uint64_t> ticket = std::nullopt);
     void end_turn(Feed& feed);
+    template <class Request = request::Subscribe>
     void subscribe(Feed& feed);
     void unsubscribe(Feed& feed);
     void on_subscribed(Feed& feed, const answer::Subscribed& subscribed);

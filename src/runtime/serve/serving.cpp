@@ -53,15 +53,9 @@ public:
         if (!turn_.workspace.held_state.serve(read.checksum, read.offset, shard_.now, send)) answer(answer::NotFound{});
     }
 
-    void operator()(const request::Subscribe& subscribe) {
-        if (const schema::Problem problem = check_name(turn_, subscribe.process)) return refuse(*problem);
-        shard_.subscriptions.remove(client_, shard_.processes);
-        Process* const known = shard_.processes.find_to_read(subscribe.process);
-        Process& process = known != nullptr && known->output ? *known : shard_.processes.find_or_add(subscribe.process);
-        const OutputLog& log = shard_.output_of(process).log;
-        const answer::Subscribed backlog = log.read(subscribe.after.value_or(log.latest()), shard_.id_offset);
-        if (!backlog.more) shard_.subscriptions.add(client_, process, shard_.now);
-        if (backlog.records.empty() || has_room_to_answer()) answer(backlog);
+    void operator()(const request::Subscribe& asked) { subscribe(asked.process, asked.after, OutputLog::Page::whole); }
+    void operator()(const request::SubscribeBriefly& asked) {
+        subscribe(asked.process, asked.after, OutputLog::Page::brief);
     }
 
     void operator()(const request::Renew& /*renew*/) {
@@ -323,6 +317,17 @@ private:
         if (turn_.outputs->size() <= limits::answer_bytes) return true;
         answer(answer::Busy{});
         return false;
+    }
+
+    void subscribe(ByteView name, std::optional<RecordNumber> after, OutputLog::Page page) {
+        if (const schema::Problem problem = check_name(turn_, name)) return refuse(*problem);
+        shard_.subscriptions.remove(client_, shard_.processes);
+        Process* const known = shard_.processes.find_to_read(name);
+        Process& process = known != nullptr && known->output ? *known : shard_.processes.find_or_add(name);
+        const OutputLog& log = shard_.output_of(process).log;
+        const answer::Subscribed backlog = log.read(after.value_or(log.latest()), shard_.id_offset, page);
+        if (!backlog.more) shard_.subscriptions.add(client_, process, shard_.now);
+        if (backlog.records.empty() || has_room_to_answer()) answer(backlog);
     }
 
     void answer_read(const request::Read& read, std::size_t most_bytes) {

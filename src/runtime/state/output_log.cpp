@@ -145,15 +145,15 @@ void OutputLog::trim(WallTime now, const Retention& retention) {
     }
 }
 
-answer::Subscribed OutputLog::read(RecordNumber after, IdOffset id_offset) const {
-    answer::Subscribed backlog = read_records(after);
+answer::Subscribed OutputLog::read(RecordNumber after, IdOffset id_offset, Page page) const {
+    answer::Subscribed backlog = read_records(after, page);
     backlog.eras = earlier_eras_;
     list_jump(id_offset, backlog.eras);
     if (era_.era != 0) backlog.eras.push_back(era_);
     return backlog;
 }
 
-answer::Subscribed OutputLog::read_records(RecordNumber after) const {
+answer::Subscribed OutputLog::read_records(RecordNumber after, Page page) const {
     if (after >= latest_ || blocks_.empty()) return {.after = latest_};
     after = std::max(after, blocks_.front().first - 1);
     const Block& block = *std::prev(std::ranges::upper_bound(blocks_, after + 1, {}, &Block::first));
@@ -161,9 +161,14 @@ answer::Subscribed OutputLog::read_records(RecordNumber after) const {
     for (RecordNumber skipped = block.first; skipped <= after && !records.done(); ++skipped) records.get<ByteView>();
 
     const ByteView wanted = records.rest();
-    const auto taken = [&] { return wanted.size() - records.rest().size(); };
-    while (!records.done() && taken() < limits::backlog_answer_bytes) records.get<ByteView>();
-    return {.after = after, .records = wanted.substr(0, taken()), .more = !records.done()};
+    std::size_t taken = 0;
+    while (!records.done() && taken < limits::backlog_answer_bytes) {
+        records.get<ByteView>();
+        const std::size_t with_this = wanted.size() - records.rest().size();
+        if (page == Page::brief && with_this > request::SubscribeBriefly::page_bytes) break;
+        taken = with_this;
+    }
+    return {.after = after, .records = wanted.substr(0, taken), .more = taken < wanted.size()};
 }
 
 void OutputLog::postpone(Duration by) {

@@ -28,6 +28,9 @@ struct RunOfRecords {
 
 class OutputLog {
 public:
+    // A whole page has a record however large that is. A brief one may have none.
+    enum class Page : std::uint8_t { whole, brief };
+
     OutputLog() = default;
     // It has no records, and its next follows these runs.
     explicit OutputLog(std::span<const RunOfRecords> runs);
@@ -66,7 +69,7 @@ public:
     [[nodiscard]] WallTime next_expiry(const Retention& retention, bool has_ended = false) const;
     [[nodiscard]] std::size_t bytes() const { return records_.size(); }
     // As many of the records that follow `after` as fit in one answer. `id_offset` is that of the next record.
-    [[nodiscard]] answer::Subscribed read(RecordNumber after, IdOffset id_offset) const;
+    [[nodiscard]] answer::Subscribed read(RecordNumber after, IdOffset id_offset, Page page = Page::whole) const;
 
     // Counts every record as written that much later.
     void postpone(Duration by);
@@ -82,7 +85,7 @@ private:
 
     void begin(Era era, IdOffset id_offset);
     void list_jump(IdOffset id_offset, std::vector<EraStart>& listed) const;
-    [[nodiscard]] answer::Subscribed read_records(RecordNumber after) const;
+    [[nodiscard]] answer::Subscribed read_records(RecordNumber after, Page page) const;
     [[nodiscard]] std::uint64_t end_offset() const;
     [[nodiscard]] std::uint64_t kept() const { return blocks_.empty() ? 0 : latest_ + 1 - blocks_.front().first; }
     [[nodiscard]] bool needs_new_block(WallTime now, const Retention& retention) const;
