@@ -55,8 +55,21 @@ bool LaneContext::lacks_disk_room_for(ShardId shard) const {
            std::cmp_less(std::ranges::count_if(members, has_room), copies_per_shard);
 }
 
+// The map is no guide to that: it shows a death only after half a second, or once etcd has elected a leader.
+bool LaneContext::takes_for_gone(BoxId box) const {
+    return peers.misses(box, now, std::max(peers.patience_with(box), tuning.lag_of_many));
+}
+
+std::size_t LaneContext::complete_copies_in_touch(ShardId shard) const {
+    const auto counts = [&](const Member& member) { return member.complete && !takes_for_gone(member.box); };
+    return static_cast<std::size_t>(std::ranges::count_if(plan_of(shard).members(), counts));
+}
+
 bool LaneContext::awaits_copies_of(ShardId shard) const {
-    if (plan_of(shard).complete_count() < copies_per_shard || map->is_being_born(shard)) return true;
+    const ShardPlan& plan = plan_of(shard);
+    if (plan.complete_count() < copies_per_shard || map->is_being_born(shard)) return true;
+    const bool has_joiner = plan.complete_count() < plan.members().size();
+    if (has_joiner && plan.find(self.box) != nullptr && complete_copies_in_touch(shard) < copies_per_shard) return true;
     const auto told = copies_awaited_at.find(shard);
     return told != copies_awaited_at.end() && now - told->second < 10 * tuning.confirmed_interval;
 }

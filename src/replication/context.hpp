@@ -137,6 +137,10 @@ struct LaneContext {
     // Whether full disks leave the shard with too few members that have room. Any others it can do without, so it goes
     // on until their hosts stop.
     [[nodiscard]] bool lacks_disk_room_for(ShardId shard) const;
+    // Of a partner. It has been missed for longer than a hiccup lasts, so repairs no longer count on it.
+    [[nodiscard]] bool takes_for_gone(BoxId box) const;
+    // For a shard of which this box is a member.
+    [[nodiscard]] std::size_t complete_copies_in_touch(ShardId shard) const;
     // Whether clients or a split wait until more members have the shard on disk.
     [[nodiscard]] bool awaits_copies_of(ShardId shard) const;
     // Whether a snapshot of the shard may be taken or fetched now, beside those that the lane has in memory.

@@ -387,7 +387,19 @@ void Membership::step_down() {
 
 bool Membership::awaits_turn_to_fetch() const {
     return replica.state() == Replica::State::empty && !download_ && !claim_ && backup_ && backup_->has_matched() &&
-           is_member();
+           is_member() && !lane_.takes_for_gone(box_of(backup_->term()));
+}
+
+// Where a shard has more joiners than acknowledgements need, the shards are divided among them.
+bool Membership::is_first_choice_to_fetch() const {
+    const Members& members = plan().members();
+    std::size_t copies = lane_.complete_copies_in_touch(replica.shard());
+    for (std::size_t turn = 0; turn < members.size() && copies < copies_per_shard; ++turn) {
+        const Member& member = members[(replica.shard() + turn) % members.size()];
+        if (member.box == lane_.self.box) return true;
+        copies += member.complete || lane_.takes_for_gone(member.box) ? 0 : 1;
+    }
+    return false;
 }
 
 // A shard's second joiner starts with another source than its first, in case the first is slow because of its source.
@@ -401,7 +413,7 @@ void Membership::start_fetching() {
         is_before_this = is_before_this && member.box != lane_.self.box;
         if (is_before_this && (is_spare ? !is_to_execute(member.box) : !member.has_held)) ++place;
         if (member.complete && is_to_execute(member.box) && member.box != lane_.self.box &&
-            member.box != sources.front())
+            member.box != sources.front() && !lane_.takes_for_gone(member.box))
             sources.push_back(member.box);
     }
     // A snapshot takes time from its node, and it is the primary's that clients wait for.

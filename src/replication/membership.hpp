@@ -50,6 +50,8 @@ public:
 
     // A copy without state fetches a snapshot, when the lane gives it its turn.
     [[nodiscard]] bool awaits_turn_to_fetch() const;
+    [[nodiscard]] bool is_first_choice_to_fetch() const;
+    [[nodiscard]] bool is_fetching() const { return download_.has_value(); }
     void start_fetching();
     // Likewise a spare that the map has moved up wakes, if the shard has two other live copies.
     [[nodiscard]] bool awaits_turn_to_wake() const;

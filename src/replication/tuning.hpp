@@ -47,7 +47,7 @@ struct Tuning {
     std::size_t chunk_bytes = 128U << 10U;  // Of a copy, or of a long transcript.
     std::size_t copy_bytes_per_ms = 400'000;    // What a lane's copies aim at together, however long the round trip.
     std::size_t repair_bytes_per_ms = 32'000;   // The modest rate of a repair that no client waits for (leeway.hpp).
-    std::size_t copies_at_once = 4;             // Paces repair: snapshots that one lane fetches at a time.
+    std::size_t copies_at_once = 4;             // Snapshots that a lane fetches at a time. Twice that if clients wait.
     std::size_t load_bytes = 512U << 10U;       // Of a log that is being loaded, how much is copied in one turn.
     std::size_t cores = 1024;                   // That the lane and its nodes can use.
     std::size_t unreplayed_bytes = 64U << 20U;  // Read from the disk, at which a lane's other copies wait to read.

@@ -55,6 +55,44 @@ TEST(RepairPace, ACopyThatAcknowledgementsWaitForIsNotPaced) {
     EXPECT_GT(story.cluster.bytes_copied(), 2'000'000);
 }
 
+// The map names the dead as complete members and as sources, and the paced copies have taken every turn.
+TEST(RepairPace, CopiesThatTwoDeathsMakeUrgentDoNotWaitForTheMap) {
+    Story story(with_little_leeway(5, 2), large_cells);
+    Cluster& cluster = story.cluster;
+    start_load(story);
+    cluster.crash(0);
+    cluster.machine(0).disk = {};
+    cluster.start(0);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.bytes_copied() > 0; }));
+    cluster.map_store().set_down(true);
+    cluster.power_off(1);
+    cluster.power_off(2);
+    const Instant died_at = cluster.world().now();
+    Client& client = story.client_at(3);
+    for (std::size_t cell = 0; cell < large_cells.cells; ++cell) story.workload.send(client, cell_name(cell));
+    EXPECT_TRUE(cluster.run_until([&] { return story.workload.acknowledged(client) == large_cells.cells; }));
+    EXPECT_LT(cluster.world().now() - died_at, 800ms);
+    EXPECT_GT(cluster.bytes_copied(), 2'000'000);
+}
+
+TEST(RepairPace, UnderLastingPressureOnlyTheFirstCopiesWaitToBegin) {
+    Options options = with_spares(2, with_boxes(5));
+    options.shards = 40;
+    Story story(options, {.cells = 120, .gap = 5ms});
+    Cluster& cluster = story.cluster;
+    story.promise_no_pause();
+    story.workload.start();
+    for (const BoxId box : box_ids(5)) cluster.host(box)->slow_nodes_down(late_turn);
+    cluster.run_for(4s);
+    cluster.crash(0);
+    cluster.machine(0).disk = {};
+    cluster.start(0);
+    cluster.run_for(1s);
+    const Instant began = cluster.world().now();
+    const auto is_whole = [](const ShardPlan& plan) { return plan.complete_count() == 5; };
+    EXPECT_TRUE(cluster.run_until([&] { return std::ranges::all_of(cluster.map().shards, is_whole); }, 15s));
+}
+
 // The shard still has three complete members, so only its primary can tell that clients wait for the joiner.
 TEST(RepairPace, ACopyThatWouldReplaceASlowMemberIsNotPaced) {
     const ExpectRarePath rare_path("acknowledgements wait for a slow member beside a joiner");

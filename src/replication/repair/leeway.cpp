@@ -36,6 +36,7 @@ void Leeway::judge(bool is_pressed, std::uint64_t logged_bytes, Instant now) {
 
     const double fall = std::exp2(-passed / halving_time);
     ease_ = std::clamp(ease_ * (is_pressed ? fall : std::exp2(passed / regaining_time)), least_ease, 1.0);
+    if (is_ample()) ample_at_ = now;
     for (auto& [surplus, credit, urgency] : budgets_) {
         const bool may_rise = credit <= 0 && ease_ == 1;
         surplus *= is_pressed ? fall : std::exp2((may_rise ? passed : -passed) / probing_time);

@@ -29,6 +29,7 @@ public:
     [[nodiscard]] bool lets_begin(Instant waiting_since) const {
         return is_ample() || now_ - waiting_since >= tuning_.repair_yields_for;
     }
+    [[nodiscard]] Instant last_ample_at() const { return ample_at_; }
 
 private:
     struct Budget {
@@ -42,6 +43,7 @@ private:
     double ease_ = 1;  // The part of the modest rate that pressure has left.
     std::uint64_t logged_bytes_ = 0;
     Instant logged_at_;
+    Instant ample_at_;
     Instant now_;
     bool is_idle_ = true;  // It logs nothing, so it has no readings to make way for.
 };

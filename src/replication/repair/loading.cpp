@@ -77,20 +77,31 @@ void pace_fetching(LaneContext& lane, std::span<Membership* const> memberships) 
             return each->awaits_turn_to_wake() || is_busy_waking(lane, each->replica);
         });
     };
+    const auto is_awaited = [&](const Membership& membership) {
+        return lane.awaits_copies_of(membership.replica.shard());
+    };
+    // Those that clients wait for have turns of their own, since the others may be held back for seconds.
+    auto awaited = static_cast<std::size_t>(std::ranges::count_if(
+        memberships, [&](const Membership* each) { return each->is_fetching() && is_awaited(*each); }));
     const auto may_begin = [&](const Membership& membership) {
-        if (lane.awaits_copies_of(membership.replica.shard())) return true;
-        if (lane.downloads > 0 && !lane.leeway.is_ample()) return false;
+        if (is_awaited(membership)) return awaited < 2 * lane.tuning.copies_at_once;
+        if (lane.downloads >= (lane.leeway.is_ample() ? lane.tuning.copies_at_once : 1)) return false;
         if (!membership.is_new_member() || !has_spare_to_wake()) return true;
         TANDEM_RARE("a new member waits until the spares have woken");
         return false;
     };
-    while (lane.downloads < lane.tuning.copies_at_once) {
+    const auto rank = [&](const Membership& membership) {
+        return std::tuple(!is_awaited(membership), !membership.is_first_choice_to_fetch(),
+                          membership.plan().complete_count());
+    };
+    for (;;) {
         Membership* next = nullptr;
         for (Membership* each : memberships) {
             if (!each->awaits_turn_to_fetch() || !may_begin(*each)) continue;
-            if (next == nullptr || each->plan().complete_count() < next->plan().complete_count()) next = each;
+            if (next == nullptr || rank(*each) < rank(*next)) next = each;
         }
         if (next == nullptr || !lane.has_room_for_snapshot_of(next->replica.shard())) return;
+        awaited += is_awaited(*next) ? 1 : 0;
         next->start_fetching();
     }
 }

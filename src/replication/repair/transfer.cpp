@@ -64,8 +64,12 @@ void Download::fetch(std::uint64_t length) {
     probe_at_ = lane_.now + lane_.tuning.fetch_retry_after;
 }
 
+// A source that is missed may only have stalled, so it is given as long as its chunks have taken so far.
 bool Download::is_abandoned() const {
-    return lane_.now - std::max(heard_at_, lane_.awake_since) > source_patience;
+    const Duration silence = lane_.now - std::max(heard_at_, lane_.awake_since);
+    const Duration invested = received_ == 0 ? Duration{} : heard_at_ - began_at_;
+    const bool is_partner = lane_.peers.is_partner({source_, lane_.self.lane});
+    return silence > source_patience || (silence > invested && is_partner && lane_.takes_for_gone(source_));
 }
 
 void Download::fill_window() {
@@ -114,6 +118,7 @@ std::optional<ShardSnapshot> Download::on(BoxId from, const peer::Chunk& chunk) 
         memory_ = whole_->open(chunk.total);
         lane_.held_snapshots.note(whole_, chunk.total, lane_.now);
         received_ = 0;
+        began_at_ = lane_.now;
         go_back();
     }
     if (chunk.offset > received_ && chunk.stamp >= went_back_at_ && went_back_at_ < lane_.now) go_back();
@@ -136,7 +141,7 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica, ByteVie
     const auto known = uploads_.find(key);
     if (known == uploads_.end() || known->second.fetch.ticket != fetch.ticket) {
         if (fetch.snapshot_from == peer::only_the_checkpoint) return;
-        uploads_[key] = {.first_asked_at = lane_.now, .is_patch = !changes.empty()};
+        uploads_[key] = {.is_patch = !changes.empty()};
     }
     Upload& upload = uploads_[key];
     upload.fetch = fetch;
@@ -170,7 +175,9 @@ bool Uploads::is_urgent(const Upload& upload) const {
 
 void Uploads::request_snapshot_if_due(Upload& upload) {
     if (!upload.wants_snapshot || upload.is_ready() || !upload.fetch.snapshot_from) return;
-    if (!is_urgent(upload) && !lane_.leeway.lets_begin(upload.first_asked_at)) return;
+    // It waits for a storm to pass. If each waited afresh, lasting pressure would allow only a shard in every few
+    // seconds.
+    if (!is_urgent(upload) && !lane_.leeway.lets_begin(lane_.leeway.last_ample_at())) return;
     upload.wants_snapshot = false;
     if (Replica* const replica = lane_.find_replica(upload.fetch.shard))
         replica->request_snapshot(false, upload.fetch.snapshot_from->extends);

@@ -63,6 +63,7 @@ private:
     std::uint64_t asked_ = 0;
     std::uint64_t window_ = 0;  // Grows with each chunk, and starts afresh after a loss.
     Duration round_trip_ = Duration::max();
+    Instant began_at_;  // When the source had the whole ready.
     Instant went_back_at_;
     Instant heard_at_ = lane_.now;
     Instant probe_at_;
@@ -89,7 +90,6 @@ private:
     using Key = std::pair<ShardId, BoxId>;
     struct Upload {
         peer::Fetch fetch;  // The latest.
-        Instant first_asked_at;
         Instant asked_at;
         bool is_patch = false;
         bool wants_snapshot = false;  // The node has yet to be asked for it.
