@@ -43,6 +43,7 @@ librdkafka:
 
 servers:
 	scripts/fetch-s3-server
+	scripts/fetch-kubernetes
 	scripts/install-packages java
 	scripts/fetch-kafka-broker
 
@@ -84,11 +85,13 @@ test-sanitize: librdkafka servers
 
 soak:
 	scripts/install-packages build test
+	scripts/fetch-kubernetes
 	cmake -G Ninja -B $(RELEASE)
-	cmake --build $(RELEASE) --parallel $(JOBS) --target faults containment_test node_test schema_test
+	cmake --build $(RELEASE) --parallel $(JOBS) --target faults containment_test node_test schema_test tally
 	$(RELEASE)/bin/containment_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_OnDisk/*'
 	$(RELEASE)/bin/node_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_ByTheClock.*'
 	tests/faults/run.py play two_sick --build $(RELEASE) --seed 314 --spares 0
+	tests/kubernetes/play --build $(RELEASE) all
 	tests/faults/soak.py --build $(RELEASE)
 	$(RELEASE)/bin/schema_test --gtest_also_run_disabled_tests --gtest_filter='DISABLED_LargeState.*'
 

@@ -83,6 +83,7 @@ std::string advice_without_mark(const BoxConfig& config) {
 
 Control::Plane::Plane(const BoxConfig& config, const std::filesystem::path& data, net::Listener& listener)
     : config_(config),
+      trust_(hash_of_trust(config.keys)),
       listener_(listener),
       incarnation_(draw_incarnation()),
       journal_(data, config),
@@ -466,6 +467,7 @@ ClusterView Control::Plane::view() {
                                       map->boxes[config_.self].fault == BoxFault::unreachable;
     ClusterView view{.self = config_.self,
                      .keys = hash_of_keys(config_.keys),
+                     .trust = trust_,
                      .now = now(),
                      .map = agent_.newest() ? agent_.newest() : first_map_,
                      .founded = agent_.newest() != nullptr,

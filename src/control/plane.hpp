@@ -81,6 +81,7 @@ private:
     Loop loop_{"control", Loop::Priority::urgent};
     Loop disk_{"map-journal", Loop::Priority::urgent};
     const BoxConfig& config_;
+    const std::string trust_;  // For the status.
     net::Listener& listener_;
     std::uint64_t incarnation_;
     MapJournal journal_;

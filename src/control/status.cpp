@@ -84,6 +84,7 @@ public:
         return {{"healthy", is_current() && health_.healthy && has_all_seats()},
                 {"answered_by", name(view_.self)},
                 {"keys", view_.keys},
+                {"trust", view_.trust},
                 {"now_ms", whole_ms(view_.now.time_since_epoch())},
                 {"in_touch", view_.in_touch},
                 {"map_version", view_.founded ? map_.version : 0},

@@ -43,6 +43,7 @@ struct BoxFigures {
 struct ClusterView {
     BoxId self = 0;
     std::string keys;                                      // A hash of this box's.
+    std::string trust;                                     // And one of its authorities.
     std::vector<std::pair<BoxId, std::string>> exposures;  // As exposure.hpp has them.
     WallTime now;
     MapPtr map;  // Before there is one, the map that the cluster will start with.

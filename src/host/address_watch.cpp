@@ -5,39 +5,12 @@
 #include <thread>
 #include <utility>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-
 namespace tandem {
-namespace {
-
-using boost::asio::ip::tcp;
-
-bool is_of_this_machine(const std::string& address) {
-    boost::asio::io_context io;
-    boost::system::error_code error;
-    const tcp::endpoint any_port(boost::asio::ip::make_address(address, error), 0);
-    tcp::socket socket(io);
-    if (!error) socket.open(any_port.protocol(), error);
-    if (!error) socket.bind(any_port, error);
-    return !error;
-}
-
-}  // namespace
 
 struct AddressWatch::Lookup {
     std::vector<std::string> found;
     std::atomic<bool> is_done = false;
 };
-
-std::vector<std::string> AddressWatch::ask_system(const std::string& name) {
-    boost::asio::io_context io;
-    boost::system::error_code error;
-    std::vector<std::string> addresses;
-    for (const auto& found : tcp::resolver(io).resolve(name, "", error))
-        addresses.push_back(found.endpoint().address().to_string());
-    return addresses;
-}
 
 AddressWatch::AddressWatch(const BoxConfig& config, Resolve resolve) : resolve_(std::move(resolve)) {
     const std::string name = listening_address(config).address;

@@ -61,15 +61,18 @@ class Network:
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         run(*ANSWER_ARP)
         for box in range(boxes):
-            run("ip", "-batch", "-", text=f"""netns add b{box}
-                link add port{box} type veth peer name eth0 netns b{box}
-                addr add {address(CLIENTS)} peer {address(box)} dev port{box}
-                link set port{box} up""")
-            run(*inside(box), *ANSWER_ARP)
-            run(*inside(box), "ip", "-batch", "-", text=f"""link set lo up
-                addr add {address(box)} peer {address(CLIENTS)} dev eth0
-                link set eth0 up
-                route add default via {address(CLIENTS)}""")
+            self.attach(box)
+
+    def attach(self, box: int) -> None:
+        run("ip", "-batch", "-", text=f"""netns add b{box}
+            link add port{box} type veth peer name eth0 netns b{box}
+            addr add {address(CLIENTS)} peer {address(box)} dev port{box}
+            link set port{box} up""")
+        run(*inside(box), *ANSWER_ARP)
+        run(*inside(box), "ip", "-batch", "-", text=f"""link set lo up
+            addr add {address(box)} peer {address(CLIENTS)} dev eth0
+            link set eth0 up
+            route add default via {address(CLIENTS)}""")
 
     @contextmanager
     def dropping(self, affected: list[Link], condition: str = "") -> Iterator[None]:

@@ -1,6 +1,7 @@
 // Reading and changing the map: status, boxes and recovery.
 #include <fmt/format.h>
 
+#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 #include <ranges>
@@ -8,6 +9,7 @@
 #include "gateway/http/json_fields.hpp"
 #include "gateway/http/map_changes.hpp"
 #include "gateway/http/map_json.hpp"
+#include "gateway/http/restart_safety.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/text.hpp"
 
@@ -27,10 +29,16 @@ void get_ping(Exchange& exchange) {
 
 // A box that does not serve never gets here. One that is being drained still serves, but is about to be stopped.
 void get_ready(Exchange& exchange) {
-    const Services& services = exchange.services;
+    Services& services = exchange.services;
+    const bool asks_for_safety = exchange.target.flag("safe").value_or(false);
     if (services.map().boxes.at(services.config.self).state != BoxState::up)
         throw Refusal("this box is not ready for new clients: try another", Status::service_unavailable);
-    exchange.reply.json(R"({"ready":true})");
+    if (!asks_for_safety) return exchange.reply.json(R"({"ready":true})");
+    services.control.status(services.back_here<std::string>([reply = exchange.reply](const std::string& status) {
+        const std::string objection = objection_to_restart(json::parse(status));
+        if (objection.empty()) return reply.json(R"({"ready":true,"safe":true})");
+        reply.problem(Status::service_unavailable, "no box should be restarted now, since " + objection);
+    }));
 }
 
 void get_map(Exchange& exchange) {

@@ -70,7 +70,7 @@ constexpr auto routes = std::to_array<Route>({
     even_in_an_outage({verb::get, "/v1/work", get_work, read, cluster}),
     even_in_an_outage({verb::get, "/metrics", get_metrics, read, cluster}),
     {verb::get, "/v1/ping", get_ping, anyone, nothing},
-    {verb::get, "/v1/ready", get_ready, anyone, nothing},
+    {verb::get, "/v1/ready", get_ready, anyone, nothing, "safe"},
     of_the_map({verb::get, "/v1/map", get_map, read, cluster}),
     of_the_map({verb::get, "/v1/shards", get_shards, read, cluster}),
 

@@ -7,6 +7,10 @@
 namespace tandem {
 namespace {
 
+std::filesystem::path next_authority_file(const ClusterFolder& folder) {
+    return folder.path() / "authority.next";
+}
+
 Authority find_or_make_authority(const std::filesystem::path& file) {
     if (!std::filesystem::exists(file)) {
         const Authority made = make_authority();
@@ -20,7 +24,7 @@ Authority find_or_make_authority(const std::filesystem::path& file) {
 RotationStep rotate_keys(const ClusterFolder& folder) {
     std::vector<BoxConfig> configs = folder.load_configs();
     ClusterFile cluster = load_cluster_file(folder.cluster_file());
-    const std::filesystem::path next_file = folder.path() / "authority.next";
+    const std::filesystem::path next_file = next_authority_file(folder);
     const Authority next = find_or_make_authority(next_file);
     const auto trusts_next = [&](const std::string& ca) { return is_signed_by(next.certificate, ca); };
     const auto uses_next = [&](const BoxConfig& box) { return is_signed_by(box.keys.certificate, next.certificate); };
@@ -46,6 +50,15 @@ RotationStep rotate_keys(const ClusterFolder& folder) {
         os::sync_folder(next_file.parent_path());
     }
     return step;
+}
+
+Authority signing_authority(const ClusterFolder& folder) {
+    const Keys keys = folder.load_configs().front().keys;
+    if (std::filesystem::exists(next_authority_file(folder))) {
+        Authority next = parse_authority(read_text_file(next_authority_file(folder)));
+        if (is_signed_by(keys.certificate, next.certificate)) return next;
+    }
+    return parse_authority(keys.ca + "\n" + read_text_file(folder.authority_key()));
 }
 
 }  // namespace tandem

@@ -15,4 +15,7 @@ enum class RotationStep : std::uint8_t {
 // Rewrites the folder's files for the next step, and returns it. Every box must be running the present ones.
 RotationStep rotate_keys(const ClusterFolder& folder);
 
+// The one that signed the keys which the folder's boxes now have.
+Authority signing_authority(const ClusterFolder& folder);
+
 }  // namespace tandem

@@ -200,6 +200,12 @@ std::string hash_of_keys(const Keys& keys) {
     return fmt::format("{:016x}", hash64(keys.ca + keys.certificate));
 }
 
+std::string hash_of_trust(const Keys& keys) {
+    const Certificate own = read_certificate(keys.certificate, "a certificate is damaged");
+    const std::uint64_t signer = X509_issuer_name_hash(own.get());
+    return fmt::format("{:016x}", hash64(without_authorities(keys.ca, ""), signer));
+}
+
 std::string make_token() {
     return fmt::format("{:02x}", fmt::join(random_bytes<32>(), ""));
 }

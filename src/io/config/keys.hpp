@@ -32,6 +32,8 @@ std::string without_authorities(const std::string& authorities, const std::strin
 
 // Changes with the certificate and with the authorities, and reveals neither.
 std::string hash_of_keys(const Keys& keys);
+// Changes with the authorities and with which of them signed the certificate, so it is the same on every box.
+std::string hash_of_trust(const Keys& keys);
 
 // 256 bits from the operating system, in hexadecimal.
 std::string make_token();

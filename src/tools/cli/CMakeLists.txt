@@ -9,6 +9,12 @@ target_link_libraries(tandem_cli PRIVATE CLI11::CLI11 OpenSSL::Crypto zstd)
 find_package(CURL 7.87 REQUIRED)
 target_include_directories(tandem_cli SYSTEM PRIVATE ${CURL_INCLUDE_DIRS})
 
+# The manifests' template is compiled in, so that `tandem init` needs nothing beside the program.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS kubernetes/tandem.yaml)
+file(READ kubernetes/tandem.yaml text)
+file(CONFIGURE OUTPUT tandem.yaml.inc CONTENT "R\"file(@text@)file\"" @ONLY)
+target_include_directories(tandem_cli PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+
 add_executable(tandem main.cpp)
 target_link_libraries(tandem PRIVATE tandem_cli tandem_node)
 add_dependencies(tandem tandem-bench)

@@ -14,10 +14,6 @@ namespace {
 namespace json = boost::json;
 using namespace std::chrono_literals;
 
-std::string box_path(const std::string& name) {
-    return "/v1/boxes/" + rest::percent_encode(name);
-}
-
 BoxConfig config_with_new_keys(const ClusterFolder& folder, const BoxAddress& box, BoxId number, std::uint16_t nodes) {
     if (!std::filesystem::exists(folder.authority_key())) {
         throw std::runtime_error(fmt::format("{} is missing. Adding a box takes the folder that `tandem init` wrote",
@@ -68,8 +64,7 @@ void add_box(Session& session, const AddBoxOptions& options) {
     json::value status = session.status();
     if (find_box(status, box.name) && std::filesystem::exists(folder.config(box.name)))
         throw std::runtime_error(fmt::format("there is already a box named {}", box.name));
-    const json::object body{{"name", box.name}, {"address", box.address}, {"port", box.port}, {"zone", box.zone}};
-    const json::value added = session.change({"POST", "/v1/boxes", json::serialize(body)}).json();
+    const json::value added = session.change({"POST", "/v1/boxes", json::serialize(to_json(box))}).json();
     for (const Instant deadline = steady_now() + session.timeout(); !find_box(status, box.name);
          status = session.status()) {
         if (steady_now() > deadline) throw std::runtime_error("the box is not listed yet; run this command again");

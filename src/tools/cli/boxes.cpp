@@ -8,6 +8,14 @@ namespace tandem::cli {
 
 namespace json = boost::json;
 
+std::string box_path(const std::string& name) {
+    return "/v1/boxes/" + rest::percent_encode(name);
+}
+
+json::object to_json(const BoxAddress& box) {
+    return {{"name", box.name}, {"address", box.address}, {"port", box.port}, {"zone", box.zone}};
+}
+
 BoxAddress address_of(const json::value& box) {
     return {text_at(box, "name"), text_at(box, "address"), static_cast<std::uint16_t>(count_at(box, "port")),
             field(box, "zone").is_string() ? text_at(box, "zone") : ""};

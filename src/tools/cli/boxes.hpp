@@ -9,7 +9,9 @@
 
 namespace tandem::cli {
 
+std::string box_path(const std::string& name);
 BoxAddress address_of(const boost::json::value& box);
+boost::json::object to_json(const BoxAddress& box);
 std::vector<std::string> endpoints_of(const std::vector<BoxAddress>& boxes);
 // These three leave out removed boxes. `box_named` throws if there is none.
 std::optional<BoxId> find_box(const boost::json::value& status, const std::string& name);

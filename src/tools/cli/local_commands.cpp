@@ -203,6 +203,27 @@ int init(const ClusterFolder& folder, const ClusterSpec& spec, bool json) {
     return EXIT_SUCCESS;
 }
 
+int init_for_kubernetes(const ClusterFolder& folder, const ClusterSpec& spec, const kubernetes::Deployment& deployment,
+                        bool json) {
+    check_module(spec.module);
+    folder.init(spec);
+    kubernetes::write_manifests(folder, deployment);
+    const std::string manifests = kubernetes::manifests_file(folder).string();
+    if (json) {
+        say_json({{"cluster", folder.cluster_file().string()}, {"manifests", manifests}});
+        return EXIT_SUCCESS;
+    }
+    say("Wrote a cluster of {} boxes to {}. Keep that folder private, since it has the keys.", spec.boxes.size(),
+        folder.path().string());
+    if (!spec.module.empty() && spec.module != grid_module())
+        say("The image must have your module as /usr/lib/tandem/{}.", spec.module.filename().string());
+    say("Choose the volumes' size at the end of tandem.yaml. Then, once the namespace {} exists:",
+        deployment.in_namespace);
+    say("  kubectl apply -f {}", manifests);
+    say("  kubectl -n {0} rollout status statefulset/{1}", deployment.in_namespace, kubernetes::stateful_set);
+    return EXIT_SUCCESS;
+}
+
 int up(const ClusterFolder& folder, const UpOptions& options) {
     if (const auto supervisor = Supervisor::find(folder)) {
         UpOptions detached = options;

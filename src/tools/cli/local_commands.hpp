@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "io/config/founding.hpp"
+#include "tools/cli/kubernetes/manifests.hpp"
 #include "tools/scaffold/scaffold.hpp"
 
 namespace tandem::cli {
@@ -22,6 +23,8 @@ int replay(const ReplayArguments& arguments, const std::filesystem::path& cluste
 int list_inputs(const std::vector<std::filesystem::path>& data, const std::string& since);
 
 int init(const ClusterFolder& folder, const ClusterSpec& spec, bool json);
+int init_for_kubernetes(const ClusterFolder& folder, const ClusterSpec& spec, const kubernetes::Deployment& deployment,
+                        bool json);
 
 struct UpOptions {
     ClusterSpec spec;  // Used only if the folder holds no cluster yet.

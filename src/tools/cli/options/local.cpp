@@ -6,10 +6,12 @@
 #include "io/config/kept_addresses.hpp"
 #include "io/config/text_file.hpp"
 #include "io/storage/file_system.hpp"
+#include "tools/cli/kubernetes/pod_commands.hpp"
 #include "tools/cli/local_commands.hpp"
 #include "tools/cli/migration/commands.hpp"
 #include "tools/cli/migration/old_data.hpp"
 #include "tools/cli/options/command_line.hpp"
+#include "tools/cli/terminal.hpp"
 #include "tools/launch/installation.hpp"
 
 namespace tandem::cli {
@@ -24,6 +26,9 @@ struct LocalArguments {
     std::vector<int> cpus;
     std::vector<std::string> names;
     std::vector<std::string> zones;
+    bool is_for_kubernetes = false;
+    kubernetes::Deployment deployment;
+    kubernetes::PodPaths pod;
     std::uint16_t box_count = 5;
     std::uint16_t first_port = 7400;
 };
@@ -95,6 +100,59 @@ std::array<CLI::Option*, 2> add_box_options(CLI::App& command, LocalArguments& g
     return {config, data};
 }
 
+void add_init(CommandLine& line, LocalArguments& given) {
+    CLI::App& init = line.command(line.root(), "init", "Write the configuration and keys of a new cluster", [&] {
+        ClusterSpec& spec = given.up.spec;
+        if (given.is_for_kubernetes) {
+            kubernetes::place_in_pods(spec, given.box_count, given.deployment);
+            return init_for_kubernetes(ClusterFolder(given.path), spec, given.deployment, line.session().json);
+        }
+        for (const std::string& box : given.names) spec.boxes.push_back(parse_box_address(box));
+        for (const std::string& zone : given.zones) assign_zone(spec.boxes, zone);
+        return cli::init(ClusterFolder(given.path), spec, line.session().json);
+    });
+    add_shape(init, given);
+    CLI::Option* const boxes =
+        init.add_option("--box", given.names, "Once for each box")->type_name("NAME=ADDRESS:PORT");
+    add_site_etcd(init, given);
+    CLI::Option* const zones =
+        init.add_option("--zone", given.zones, "Boxes that may fail together share a zone")->type_name("BOX=ZONE");
+    init.add_option("--name", given.up.spec.names, "One more name for the boxes' certificates, such as a balancer's")
+        ->type_name("HOST");
+
+    CLI::Option* const in_pods =
+        init.add_flag("--kubernetes", given.is_for_kubernetes, "In place of --box: also write DIR/tandem.yaml")
+            ->excludes(boxes, zones);
+    init.add_option("--boxes", given.box_count, "How many pods")->capture_default_str()->needs(in_pods);
+    in_pods->needs(
+        init.add_option("--image", given.deployment.image, "The pods' image")->type_name("IMAGE")->needs(in_pods));
+    init.add_option("--namespace", given.deployment.in_namespace, "The pods' namespace")
+        ->capture_default_str()
+        ->type_name("NAME")
+        ->needs(in_pods);
+    init.callback([&given] {
+        if (given.names.empty() && !given.is_for_kubernetes) throw CLI::RequiredError("--box");
+    });
+}
+
+void add_pod_commands(CommandLine& line, LocalArguments& given) {
+    CLI::App& pod = line.command(line.root(), "pod", "What a pod of `init --kubernetes` runs around its host", {});
+    pod.require_subcommand(1);
+    CLI::App& join = line.command(pod, "join", "Add this pod's box if it is new, and write its configuration", [&] {
+        kubernetes::join(given.pod, line.session());
+        return EXIT_SUCCESS;
+    });
+    join.add_option("--authority", given.pod.authority, "The Secret tandem-authority")->required()->type_name("DIR");
+    join.add_option("--data", given.pod.data, "The host's data folder")->required()->type_name("PATH");
+    CLI::App& leave =
+        line.command(pod, "leave", "Wait until a restart is safe, or drain and remove a box that is scaled away", [&] {
+            kubernetes::leave(given.pod.config, line.session());
+            return EXIT_SUCCESS;
+        });
+    for (CLI::App* const command : {&join, &leave})
+        command->add_option("--config", given.pod.config, "The box's .toml file")->required()->type_name("FILE");
+}
+
 void add_migrate(CommandLine& line, LocalArguments& given) {
     const auto run = [&] {
         if (!given.folder_to_migrate.empty()) {
@@ -138,17 +196,7 @@ void add_local_commands(CommandLine& line) {
         ->required()
         ->type_name("DIR");
 
-    CLI::App& init = line.command(line.root(), "init", "Write the configuration and keys of a new cluster", [&] {
-        for (const std::string& box : given.names) given.up.spec.boxes.push_back(parse_box_address(box));
-        for (const std::string& zone : given.zones) assign_zone(given.up.spec.boxes, zone);
-        return cli::init(ClusterFolder(given.path), given.up.spec, line.session().json);
-    });
-    add_shape(init, given);
-    init.add_option("--box", given.names, "Once for each box")->required()->type_name("NAME=ADDRESS:PORT");
-    add_site_etcd(init, given);
-    init.add_option("--zone", given.zones, "Boxes that may fail together share a zone")->type_name("BOX=ZONE");
-    init.add_option("--name", given.up.spec.names, "One more name for the boxes' certificates, such as a balancer's")
-        ->type_name("HOST");
+    add_init(line, given);
 
     CLI::App& host =
         line.command(line.root(), "host", "Run one box. SIGTERM drains it first; SIGINT stops it at once", [&] {
@@ -159,10 +207,11 @@ void add_local_commands(CommandLine& line) {
                             fmt::format("--config {} --data {}", given.path.string(), given.data.string()));
             unstamp_if_moved(given.data);
             storage::require_fit_file_system(given.data, given.allow_volatile_data);
-            keep_or_recall_own_address(config, std::filesystem::absolute(given.data));
+            await_own_address(config, std::filesystem::absolute(given.data), complain);
             return run_host(config, std::filesystem::absolute(given.data));
         });
     for (CLI::Option* const option : add_box_options(host, given)) option->required();
+    add_pod_commands(line, given);
     add_migrate(line, given);
 }
 
