@@ -174,22 +174,27 @@ private:
         if (packet.size() > max_packet_bytes || backlog_of(peer) > backlog_limit_) {
             return inbox_->post({peer.endpoint, LinkFault::overflowed});
         }
-        if (peer.endpoint.box == self_.box) {
-            ++counters_.packets_to_own_box;
-        } else {
-            ++counters_.packets_sent;
-            counters_.bytes_sent += packet.size();
-        }
+        if (peer.endpoint.box == self_.box) return send_within_box(peer.endpoint, packet);
+        ++counters_.packets_sent;
+        counters_.bytes_sent += packet.size();
         if (peer.connection) {
             peer.connection->enqueue(packet);
             if (!peer.awaiting_room) transmit(peer);
-        } else if (peer.endpoint == self_) {
-            inbox_->post({self_, std::string(packet)});
         } else {
             if (peer.waiting.empty()) switchboard_.dial(line_, peer.endpoint, peer.connections_seen);
             peer.waiting.emplace_back(packet);
             peer.waiting_bytes += packet.size();
         }
+    }
+
+    // A box's lanes are threads of one process, so this needs no socket, cipher or checksum.
+    void send_within_box(Endpoint to, ByteView packet) {
+        const std::shared_ptr<Inbox> inbox = switchboard_.inbox_of({line_.service, to.lane});
+        if (!inbox) return inbox_->post({to, LinkFault::unreachable});
+        if (inbox->packet_bytes > backlog_limit_) return inbox_->post({to, LinkFault::overflowed});
+        ++counters_.packets_to_own_box;
+        inbox->packet_bytes += packet.size();
+        inbox->post({self_, std::string(packet)});
     }
 
     // Setting the timer also clears its readiness.
@@ -277,7 +282,10 @@ private:
             Peer& peer = peer_at(notice.peer);
             std::visit(wire::Overloaded{
                            [&](std::unique_ptr<Connection>& fresh) { connect(peer, std::move(fresh), handler); },
-                           [&](const std::string& packet) { deliver(peer, packet, handler); },
+                           [&](const std::string& packet) {
+                               inbox_->packet_bytes -= packet.size();
+                               deliver(peer, packet, handler);
+                           },
                            [&](LinkFault fault) { report(peer, fault, handler); },
                        },
                        notice.what);

@@ -271,6 +271,14 @@ void Switchboard::set_address(BoxId box, const BoxAddress& address) {
 
 void Switchboard::attach(Line line, const std::shared_ptr<Inbox>& inbox) {
     operator_->attach(line, inbox);
+    const std::lock_guard lock(inboxes_mutex_);
+    inboxes_[line] = inbox;
+}
+
+std::shared_ptr<Inbox> Switchboard::inbox_of(Line line) const {
+    const std::lock_guard lock(inboxes_mutex_);
+    const auto found = inboxes_.find(line);
+    return found == inboxes_.end() ? nullptr : found->second.lock();
 }
 
 void Switchboard::dial(Line line, Endpoint peer, std::uint64_t connections_seen) {

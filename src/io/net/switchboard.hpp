@@ -4,7 +4,9 @@
 #include <array>
 #include <atomic>
 #include <limits>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <variant>
 
@@ -14,12 +16,14 @@
 
 namespace tandem::net {
 
-// For the thread of one `Links`: a new connection, a fault, or a packet that it sent to itself.
+// For the thread of one `Links`: a new connection, a fault, or a packet from a lane of the same box.
 struct Notice {
     Endpoint peer;
     std::variant<std::unique_ptr<Connection>, LinkFault, std::string> what;
 };
-using Inbox = os::Mailbox<Notice>;
+struct Inbox : os::Mailbox<Notice> {
+    std::atomic<std::size_t> packet_bytes = 0;  // Senders add to it, and drop their packets if it is too large.
+};
 
 // Which of this box's `Links`.
 struct Line {
@@ -43,6 +47,8 @@ public:
 
     // Calls for the line are taken for as long as the inbox lives.
     void attach(Line line, const std::shared_ptr<Inbox>& inbox);
+    // Null while that line is starting or stopping.
+    [[nodiscard]] std::shared_ptr<Inbox> inbox_of(Line line) const;
     // Answered by one notice: a connection or a fault. `connections_seen` is how many the line has had to that peer;
     // if another is on its way already, that one is the answer.
     void dial(Line line, Endpoint peer, std::uint64_t connections_seen);
@@ -52,6 +58,8 @@ public:
 private:
     class Operator;
     std::array<std::atomic<bool>, std::size_t{std::numeric_limits<BoxId>::max()} + 1> shut_out_{};
+    mutable std::mutex inboxes_mutex_;
+    std::map<Line, std::weak_ptr<Inbox>> inboxes_;
     std::unique_ptr<Operator> operator_;
 };
 

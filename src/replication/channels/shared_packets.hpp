@@ -1,5 +1,5 @@
 // One packet to each box, in place of one to each of its lanes (journal/one-beat.md). The frames for a box's other
-// lanes go with those for the lane that has this one's number, which hands them on over the box's own links.
+// lanes go with those for the lane that has this one's number, which hands them on within the box.
 #pragma once
 
 #include <vector>
