@@ -23,26 +23,30 @@ bool Channels::has_room_in_flight() {
         return true;
     in_flight_.drop_confirmed();
     if (in_flight_.bytes() < lane_.tuning.window_bytes / 4) return true;
-    open_channels();
-    return false;
+    open_channels_owing(in_flight_.middle());
+    return in_flight_.bytes() < lane_.tuning.window_bytes / 2;
 }
 
-void Channels::open_channels_for(ShardId to) {
-    if (in_flight_.has_any_to(to)) open_channels();
-}
-
-void Channels::open_channels() {
-    in_flight_.hand_over([&](const output::Send& send, Instant sent_at) {
+void Channels::open_channels(const auto& is_chosen) {
+    in_flight_.hand_over(is_chosen, [&](const output::Send& send, Instant owes_since) {
         const auto [place, fresh] = channels_.try_emplace(send.to);
         Channel& channel = place->second;
         if (fresh) {
             channel.patience = lane_.tuning.channel_probe_after;
-            channel.probe_at = sent_at + channel.patience;
+            channel.probe_at = owes_since + channel.patience;
         }
         wire::put(channel.unconfirmed, Queued{send.number, send.payload});
         channel.sent_bytes = channel.unconfirmed.size();
         channel.last_sent = send.number;
     });
+}
+
+void Channels::open_channels_for(ShardId to) {
+    if (in_flight_.has_any_to(to)) open_channels([&](ShardId each, const InFlight::Receiver&) { return each == to; });
+}
+
+void Channels::open_channels_owing(SendNumber number) {
+    open_channels([&](ShardId, const InFlight::Receiver& receiver) { return receiver.unconfirmed_from <= number; });
 }
 
 void Channels::recall(ShardId to) {
@@ -97,7 +101,7 @@ void Channels::transmit(ShardId to, Channel& channel) {
 
 void Channels::on(const peer::Confirm& confirm) {
     const auto found = channels_.empty() ? channels_.end() : channels_.find(confirm.to);
-    if (found == channels_.end()) return in_flight_.confirm(confirm.to, confirm.number);
+    if (found == channels_.end()) return in_flight_.confirm(confirm.to, confirm.number, lane_.now);
     Channel& channel = found->second;
 
     wire::Reader queue(channel.unconfirmed.view());
@@ -117,6 +121,23 @@ void Channels::on(const peer::Confirm& confirm) {
     if (channel.sent_bytes == 0) channel.last_sent = 0;
     renew_patience(channel);
     transmit(confirm.to, channel);
+    if (!has_caught_up(channel)) return;
+
+    // Under steady traffic it would never drain.
+    TANDEM_RARE("a channel that has caught up is closed");
+    for (wire::Reader sent(channel.unconfirmed.view()); !sent.done();) {
+        const auto [number, payload] = sent.get<Queued>();
+        in_flight_.add({confirm.to, number, payload}, lane_.now);
+    }
+    channels_.erase(found);
+}
+
+// All is sent, none of it is about to count as lagging, and the queue has room for it.
+bool Channels::has_caught_up(const Channel& channel) const {
+    const SendNumber lately = last_number_in_round_[(round_ + 2) % last_number_in_round_.size()];
+    return !channel.waiting && channel.sent_bytes == channel.unconfirmed.size() &&
+           wire::Reader(channel.unconfirmed.view()).varint() > lately &&
+           in_flight_.bytes() + channel.sent_bytes < lane_.tuning.window_bytes / 4;
 }
 
 void Channels::on(const peer::Resend& resend) {
@@ -149,7 +170,8 @@ void Channels::renew_patience(Channel& channel) const {
 
 void Channels::probe_overdue() {
     in_flight_.drop_confirmed();
-    if (in_flight_.oldest_sent_at() <= lane_.now - lane_.tuning.channel_probe_after) open_channels();
+    const Instant overdue = lane_.now - lane_.tuning.channel_probe_after;
+    open_channels([&](ShardId, const InFlight::Receiver& receiver) { return receiver.owes_since <= overdue; });
     for (auto& [to, channel] : channels_) {
         if (lane_.now < channel.probe_at) continue;
         lane_.send_to_primary(to, peer::ChannelProbe{shard_, to, channel.last_sent, lane_.now});
@@ -176,7 +198,7 @@ std::optional<event::Confirmed> Channels::take_confirmed() {
     // The runtime keeps books on each send that is called lagging, which is slow. So sends that are merely in flight,
     // or wait out a failover, hold `through` back instead.
     const SendNumber old = std::exchange(last_number_in_round_[round_++ % last_number_in_round_.size()], last_number_);
-    if (in_flight_.unconfirmed_from() <= old) open_channels();
+    open_channels_owing(old);
     event::Confirmed confirmed{.through = std::max(confirmed_through(), old)};
     if (confirmed.through == all_confirmed_through_) return std::nullopt;
     for (const auto& [to, channel] : channels_) {

@@ -56,9 +56,12 @@ private:
     [[nodiscard]] bool is_held(ShardId to) const { return held_.all || std::ranges::count(held_.to, to) != 0; }
     [[nodiscard]] bool has_room_in_flight();
     void send_on_channel(const output::Send& send);
-    // Gives a channel to each receiver that has sends in flight, if this one has.
+    // Each gives channels to receivers that have sends in flight: as for InFlight::hand_over; to that one; and to those
+    // that have yet to confirm a send up to that number.
+    void open_channels(const auto& is_chosen);
     void open_channels_for(ShardId to);
-    void open_channels();
+    void open_channels_owing(SendNumber number);
+    [[nodiscard]] bool has_caught_up(const Channel& channel) const;
     void take_waiting(Channel& channel, SendNumber confirmed) const;
     void transmit(ShardId to, Channel& channel);
     void restart(ShardId to, Channel& channel);

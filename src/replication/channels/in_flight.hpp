@@ -1,9 +1,10 @@
-// The parcels that a shard has sent once and expects to be confirmed within a few beats, which nearly all are. They lie
-// in one queue, and each receiver has two numbers, so neither a send nor its confirmation looks anything up or
+// The parcels that a shard has sent once, to receivers that keep confirming them, which nearly all do. They lie
+// in one queue, and each receiver has a few numbers, so neither a send nor its confirmation looks anything up or
 // allocates. Whatever needs more than that is a Channel's work (journal/thin-channels.md).
 #pragma once
 
 #include <limits>
+#include <optional>
 
 #include "base/fifo.hpp"
 #include "base/shrinker.hpp"
@@ -14,12 +15,23 @@ namespace tandem {
 
 class InFlight {
 public:
+    struct Receiver {
+        SendNumber last_sent = 0;  // Zero if that is confirmed.
+        SendNumber unconfirmed_from = 0;
+        std::uint64_t first_byte = 0;  // Of all that the queue has had. Its earlier sends are confirmed or handed over.
+        Instant owes_since;  // It has confirmed nothing new since then.
+    };
+
     static constexpr SendNumber none = std::numeric_limits<SendNumber>::max();
 
     [[nodiscard]] std::size_t bytes() const { return sends_.size(); }
     [[nodiscard]] bool has_any_to(ShardId to) { return !batches_.empty() && receivers_[to].last_sent != 0; }
-    [[nodiscard]] Instant oldest_sent_at() const {
-        return batches_.empty() ? Instant::max() : batches_.front().sent_at;
+    // Sends up to this number make up about the older half of the queue.
+    [[nodiscard]] SendNumber middle() const {
+        SendNumber highest = 0;
+        for (std::size_t place = 0, older = 0; 2 * older < bytes(); older += batches_[place++].bytes)
+            highest = std::max(highest, batches_[place].highest);
+        return highest;
     }
 
     // Returns the number of the send before it to that shard, or zero if that is confirmed.
@@ -35,14 +47,16 @@ public:
         batches_.back().highest = std::max(batches_.back().highest, send.number);
 
         Receiver& receiver = receivers_[send.to];
-        receiver.unconfirmed_from = receiver.last_sent == 0 ? send.number : receiver.unconfirmed_from;
+        if (receiver.last_sent == 0) receiver = {0, send.number, dropped_bytes_ + sends_.size() - size, now};
         return std::exchange(receiver.last_sent, send.number);
     }
 
-    void confirm(ShardId to, SendNumber through) {
+    void confirm(ShardId to, SendNumber through, Instant now) {
         if (to >= receivers_.all().size()) return;
         Receiver& receiver = receivers_[to];
-        receiver.unconfirmed_from = std::max(receiver.unconfirmed_from, through + 1);
+        if (through < receiver.unconfirmed_from) return;
+        receiver.unconfirmed_from = through + 1;
+        receiver.owes_since = now;
         receiver.last_sent = through >= receiver.last_sent ? 0 : receiver.last_sent;
     }
 
@@ -61,23 +75,27 @@ public:
         for (; !batches_.empty() && batches_.front().highest < lowest; batches_.pop_front())
             bytes += batches_.front().bytes;
         shrinker_.consume(sends_, bytes);
+        dropped_bytes_ += bytes;
     }
 
-    // Calls `take(send, sent_at)` with each that is unconfirmed, in order, and is then empty.
-    void hand_over(const auto& take) {
-        const char* at = sends_.view().data();
-        for (; !batches_.empty(); batches_.pop_front()) {
-            for (const char* const end = at + batches_.front().bytes; at != end;) {
-                const auto head = word_at<Head>(at);
-                const ByteView payload(at + sizeof head, head.size);
-                const Receiver& receiver = receivers_[head.to];
-                if (receiver.last_sent != 0 && head.number >= receiver.unconfirmed_from)
-                    take(output::Send{head.to, head.number, payload}, batches_.front().sent_at);
-                at = payload.end();
-            }
+    // Calls `take(send, owes_since)` with each unconfirmed send to the receivers for which `is_chosen(shard, receiver)`
+    // holds, in order, and then has none to those.
+    void hand_over(const auto& is_chosen, const auto& take) {
+        std::vector<std::optional<Receiver>> chosen;
+        for (ShardId to = 0; to < receivers_.all().size(); ++to) {
+            if (receivers_[to].last_sent == 0 || !is_chosen(to, receivers_[to])) continue;
+            chosen.resize(receivers_.all().size());
+            chosen[to] = std::exchange(receivers_[to], {});
         }
-        shrinker_.consume(sends_, sends_.size());
-        receivers_.clear();
+        if (chosen.empty()) return;
+        for (std::size_t at = 0; at != sends_.size();) {
+            const auto head = word_at<Head>(sends_.data() + at);
+            const std::optional<Receiver>& receiver = chosen[head.to];
+            if (receiver && dropped_bytes_ + at >= receiver->first_byte && head.number >= receiver->unconfirmed_from)
+                take(output::Send{head.to, head.number, sends_.view().substr(at + sizeof head, head.size)}, receiver->owes_since);
+            at += sizeof head + head.size;
+        }
+        drop_confirmed();
     }
 
 private:
@@ -92,12 +110,9 @@ private:
         std::size_t bytes = 0;
         SendNumber highest = 0;
     };
-    struct Receiver {
-        SendNumber last_sent = 0;  // Zero if that is confirmed.
-        SendNumber unconfirmed_from = 0;
-    };
 
     Buffer sends_;  // Each is a Head and its payload.
+    std::uint64_t dropped_bytes_ = 0;
     Shrinker shrinker_;
     Fifo<Batch> batches_;
     ByShard<Receiver> receivers_;
