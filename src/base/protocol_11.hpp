@@ -24,6 +24,7 @@ constexpr Protocol brief_pages = protocol_of_0_7;       // A reader can ask for 
 // What boxes send and store.
 constexpr Protocol compact_entries = protocol_of_0_7;    // An entry's events have their compact form.
 constexpr Protocol packed_frames = protocol_of_0_7;      // Lanes send each other peer::Packed.
+constexpr Protocol bundles = protocol_of_0_7;            // Lanes send inputs and their answers in bundles.
 constexpr Protocol counted_work = protocol_of_0_7;       // Boxes report where their time and their bytes go.
 constexpr Protocol bases_at_upgrades = protocol_of_0_7;  // An upgrade ends once every copy has saved a new base.
 constexpr Protocol one_beat = protocol_of_0_7;           // The cluster keeps one beat.

@@ -65,6 +65,19 @@ struct Answer {
     ByteView payload;
 };
 
+// The same answer to several requests. From `since::bundles` on.
+struct Answers {
+    std::uint64_t first_id = 0;
+    ByteView payload;
+    ByteView steps;  // A varint for each later id, which exceeds the one before by so much.
+
+    // It stops at a malformed step.
+    void for_each(const auto& handle) const {
+        wire::Reader reader(steps);
+        for (std::uint64_t id = first_id; reader.ok(); id += reader.varint()) handle(Answer{id, payload});
+    }
+};
+
 // The primary has neither logged the request nor kept it.
 struct Busy {
     std::uint64_t id = 0;
@@ -102,7 +115,7 @@ struct RateLevel {
     std::uint32_t gateways = 0;    // That share those.
 };
 
-using Any = std::variant<Answer, Busy, LinkBroke, Led, Committed, Credit, RateLevel>;
+using Any = std::variant<Answer, Busy, LinkBroke, Led, Committed, Credit, RateLevel, Answers>;
 
 }  // namespace to_gateway
 }  // namespace tandem

@@ -17,6 +17,7 @@
 #include "protocol/node_frames.hpp"
 #include "protocol/store.hpp"
 #include "replication/arrivals.hpp"
+#include "replication/channels/bundles.hpp"
 #include "replication/channels/relays.hpp"
 #include "replication/channels/shared_packets.hpp"
 #include "replication/committed_time.hpp"
@@ -120,12 +121,12 @@ struct LaneContext {
             put_counted(outbox, peer::Padding{std::string(ethernet_bytes, ' ')});
     }
     // A subscription can name a box that this map has yet to hear of.
-    void answer(const output::Answer& answer) {
-        const bool known = answer.to.box < map->boxes.size() && answer.to.lane < map->lanes;
-        if (!known) return;
-        if (committed_time.is_news_to(answer.to.box * map->lanes + answer.to.lane))
-            send(answer.to, peer::Committed{committed_time.latest()});
-        send(answer.to, peer::Answer{answer.id, answer.payload});
+    template <class Frame>
+    void answer(Endpoint to, const Frame& frame) {
+        if (to.box >= map->boxes.size() || to.lane >= map->lanes) return;
+        if (committed_time.is_news_to(to.box * map->lanes + to.lane))
+            send(to, peer::Committed{committed_time.latest()});
+        send(to, frame);
     }
     template <class Frame>
     void order(NodeId node, const Frame& frame) {
@@ -170,12 +171,14 @@ struct LaneContext {
 
     Buffer to_self;
     Buffer scratch;
+    Buffer lone_input;
     Buffer packed_events;
     Buffer prefaced_events;
     std::shared_ptr<const Buffer> owner_of_node_frames;  // While they are being read. It may be null.
     PeerWatch peers{self, ports, tuning};
     Relays relays{*this};
     SharedPackets shared_packets{self};
+    AnswerBundler answers{*this};
     OwnDisk own_disk{*this};
     OwnLinks own_links{*this};
     CommittedTime committed_time;

@@ -178,10 +178,19 @@ struct Resend {
 // A gateway's request travels to the primary, and what comes back to the gateway, unchanged.
 using from_gateway::Request;
 using to_gateway::Answer;
+using to_gateway::Answers;
 using to_gateway::Busy;
 using to_gateway::Committed;
 using to_gateway::Credit;
 using to_gateway::RateLevel;
+
+// In place of several Requests that are inputs (channels/bundles.hpp). From `since::bundles` on.
+struct Inputs {
+    ShardId shard = 0;
+    RequestKind kind = RequestKind::input;
+    Edition edition = 0;
+    ByteView events;  // Frames of event::Request.
+};
 
 struct SnapshotFrom {
     LogIndex index{};  // It must stand at or after this entry.
@@ -293,9 +302,10 @@ struct Relayed {
 };
 
 template <class Frame>
-constexpr bool may_be_relayed = boost::mp11::mp_contains<
-    std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads, Committed, Credit, RateLevel>,
-    Frame>::value;
+constexpr bool may_be_relayed =
+    boost::mp11::mp_contains<std::variant<Message, Confirm, ChannelProbe, Resend, Request, Answer, Busy, Leads,
+                                          Committed, Credit, RateLevel, Inputs, Answers>,
+                             Frame>::value;
 
 // To every lane (beat_vote.hpp). It counts the commits that were watched in the round
 // before.
@@ -353,6 +363,6 @@ using Any = std::variant<Heartbeat, Append, Ack, Probe, Status, Message, Confirm
                          Busy, Claim, Promise, Refusal, Resign, Leads, Fetch, Chunk, Fetched, Relayed, Padding,
                          AskAgeSeen, AgeSeen, Committed, Duty, AskForCheckpoint, Checkpoint, CheckpointTaken,
                          SelfContained, Weaned, Credit, BeatReport, BadLinks, DiskIsFull, HurriedStatus, Packed, Room,
-                         LongBeatReport, FetchPatch, Handed, RateLevel, PackedAppend, CopiesAwaited>;
+                         LongBeatReport, FetchPatch, Handed, RateLevel, PackedAppend, CopiesAwaited, Inputs, Answers>;
 
 }  // namespace tandem::peer

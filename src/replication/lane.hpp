@@ -135,6 +135,7 @@ private:
     [[nodiscard]] Duration patience_with_commits() const { return std::max(beat_, lane_.tuning.call_on_spare); }
 
     LaneContext lane_;
+    InputBundler input_bundler_{lane_};
     Uploads uploads_;
     OldDisks old_disks_;
     BeatVote beat_vote_;

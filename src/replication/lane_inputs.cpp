@@ -74,7 +74,8 @@ void Lane::to_member(Endpoint from, const Frame& frame) {
 
 void Lane::dispatch(Endpoint from, const peer::PackedAppend& packed) {
     std::string entries(std::min<std::uint64_t>(packed.plain_bytes, peer::PackedAppend::most_plain_bytes), '\0');
-    if (entries.size() != packed.plain_bytes || !compact::open_lz4(packed.append.entries, entries.data(), entries.size()))
+    if (entries.size() != packed.plain_bytes ||
+        !compact::open_lz4(packed.append.entries, entries.data(), entries.size()))
         return static_cast<void>(++lane_.figures.frames_dropped);
     peer::Append append = packed.append;
     append.entries = entries;
@@ -86,14 +87,14 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
         using namespace peer;
         if constexpr (is_one_of<Frame, Append, Probe, peer::Claim, Promise, Refusal, Resign>) {
             if (!holds_for_map(from, frame)) to_member(from, frame);
-        } else if constexpr (is_one_of<Frame, Ack, Status, HurriedStatus, Request, SelfContained, Weaned>) {
+        } else if constexpr (is_one_of<Frame, Ack, Status, HurriedStatus, Request, Inputs, SelfContained, Weaned>) {
             to_primary(frame.shard, from, frame);
         } else if constexpr (is_one_of<Frame, Message, ChannelProbe>) {
             // What a replaced primary still sends is committed, but its successor sends that too.
             if (lane_.routes[frame.from] == from) to_primary(frame.to, from, frame);
         } else if constexpr (is_one_of<Frame, Confirm, Resend>) {
             to_primary(frame.from, from, frame);
-        } else if constexpr (is_one_of<Frame, Answer, Busy, Committed, Credit, RateLevel>) {
+        } else if constexpr (is_one_of<Frame, Answer, Answers, Busy, Committed, Credit, RateLevel>) {
             wire::put_frame<to_gateway::Any>(lane_.ports.gateway_outbox(), frame);
         } else if constexpr (std::is_same_v<Frame, Relayed>) {
             if (lane_.relays.take(frame)) dispatch(frame.from, frame.frame);
@@ -144,8 +145,7 @@ void Lane::dispatch(Endpoint from, ByteView frames) {
 }
 
 void Lane::on_gateway_frames(ByteView frames) {
-    wire::for_each_frame<from_gateway::Any>(
-        frames, [&](const from_gateway::Request& request) { lane_.send_to_primary(request.shard, request); });
+    input_bundler_.send(frames);
 }
 
 ByteView Lane::on_node_frames(ByteView frames, std::shared_ptr<const Buffer> owner) {

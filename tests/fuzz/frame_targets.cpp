@@ -18,6 +18,7 @@
 #include "protocol/input_notes.hpp"
 #include "protocol/node_frames.hpp"
 #include "protocol/requests.hpp"
+#include "replication/channels/bundles.hpp"
 #include "replication/channels/packet_packer.hpp"
 #include "replication/frames.hpp"
 #include "runtime/execute/transcriber.hpp"
@@ -183,6 +184,7 @@ bool compact_form(ByteView input) {
     };
     Buffer read;
     const std::optional<ByteView> plain = compact::read(input, read);
+    TANDEM_CHECK(compact::read(input, scratch, compact::Instructions::plain) == plain);
     TANDEM_CHECK(survives_packing(plain.value_or(input.substr(0, compact::Writer::most_bytes))));
     return plain.has_value();
 }
@@ -200,11 +202,36 @@ Seeds compact_form_seeds() {
     return {std::string(compact::EventPacker(1).pack(events, scratch).substr(1))};
 }
 
+// A bundle that opens has the same inputs however it is divided.
+bool bundles(ByteView input) {
+    std::size_t answers = 0;
+    peer::Answers{.steps = input}.for_each([&](const peer::Answer& /*answer*/) { ++answers; });
+    TANDEM_CHECK(answers <= input.size() + 1);
+
+    std::optional<Bundle> bundle = Bundle::open({}, {.events = input});
+    if (!bundle) return false;
+    std::vector<std::uint64_t> ids;
+    bundle->for_each(0, [&](const peer::Request& each) { ids.push_back(each.id); });
+    TANDEM_CHECK(ids.size() == bundle->count);
+    for (std::uint32_t most = 1; bundle->count != 0; ++most) {
+        const Bundle front = bundle->take_front(most);
+        TANDEM_CHECK(front.last_id == ids[ids.size() - bundle->count - 1]);
+        TANDEM_CHECK(Bundle::open({}, {.events = front.events}).value().count == front.count);
+    }
+    return bundle->events.empty();
+}
+
+Seeds bundle_seeds() {
+    return {frames_of<event::Any>(event::Request{{}, 1, "one"}, event::Request{{}, 1000, ""},
+                                  event::Request{{}, 1U << 30U, "three"}, event::Request{{}, 4, "four"})};
+}
+
 }  // namespace
 
 std::vector<Target> frame_targets() {
     return {{"frames", frames, one_frame_of_each_kind},
             {"compact_form", compact_form, compact_form_seeds},
+            {"bundles", bundles, bundle_seeds},
             {"packets", packets, [] { return Seeds{packet_of("one") + packet_of("") + packet_of("three")}; }},
             {"tls_records", tls_records, tls_record_seeds},
             {"credits", credits, credit_seeds},

@@ -110,6 +110,21 @@ TEST_F(LinksTest, ServicesAndLanesAreKeptApart) {
     }
 }
 
+TEST_F(LinksTest, PacketsForAnotherLaneOfTheBoxAreBoundedToo) {
+    Station& sender = start(config_of(0), 1000);
+    sender.send({0, 1}, "early");
+    ASSERT_TRUE(run_until([&] { return !sender.faults.empty(); }));
+    Station& receiver = add_to_last_box(Service::log, 1);
+    const std::string large(600, 'x');
+    for (const std::string& packet : {large, large, std::string("dropped")}) sender.send({0, 1}, packet);
+    ASSERT_TRUE(run_until([&] { return receiver.packets.size() == 2 && sender.faults.size() == 2; }));
+    sender.send({0, 1}, "later");
+    ASSERT_TRUE(run_until([&] { return receiver.packets.size() == 3; }));
+    EXPECT_THAT(receiver.packets, ElementsAre(large, large, "later"));
+    EXPECT_THAT(sender.faults, ElementsAre(LinkFault::unreachable, LinkFault::overflowed));
+    EXPECT_EQ(sender.links.counters().bytes_sent, 0);
+}
+
 TEST_F(LinksTest, CallsThatCrossLoseNothing) {
     for (int round = 0; round < 200; ++round) {
         boxes.clear();

@@ -252,6 +252,17 @@ TEST_F(PackedPackets, ShrinkFramesForAnotherLaneToo) {
     EXPECT_LT(packed_bytes(), frames.size() / 2);
 }
 
+TEST_F(PackedPackets, ShrinkBundlesToo) {
+    for (ShardId shard = 0; shard < 4; ++shard) {
+        Buffer events;
+        for (std::uint64_t id = 0; id < 20; ++id)
+            wire::put_frame<event::Any>(events, event::Request{{3, 1}, 70'000 + id, serial_load.input(dice)});
+        add(peer::Inputs{.shard = shard, .events = events.view()});
+        add(peer::Answers{90'000, "ok", noise_of(20, dice, 128)});
+    }
+    EXPECT_LT(packed_bytes(), frames.size() / 2);
+}
+
 TEST_F(PackedPackets, MayHoldMoreThanOneWriterTakes) {
     add_traffic(30'000);
     ASSERT_GT(frames.size(), compact::Writer::most_bytes);

@@ -64,9 +64,10 @@ public:
         lane->on_gateway_frames(std::exchange(requests, {}).view());
         lane->end_turn(entries);
         if (auto report = lane->take_report()) petitions = report->petitions;
+        const auto hear = [&](const to_gateway::Answer& answer) { heard.emplace_back(answer.payload); };
         wire::for_each_frame<to_gateway::Any>(
             std::exchange(to_gateway_, {}).view(),
-            wire::Overloaded{[&](const to_gateway::Answer& answer) { heard.emplace_back(answer.payload); },
+            wire::Overloaded{hear, [&](const to_gateway::Answers& answers) { answers.for_each(hear); },
                              [](const auto&) {}});
     }
 

@@ -15,9 +15,9 @@ constexpr std::size_t fetched_ahead = 4;  // Answers, for each of the two steps.
 
 void Dispatcher::deliver(ByteView frames) {
     answer_ids_.clear();
-    wire::for_each_frame<to_gateway::Any>(
-        frames, wire::Overloaded{[&](const to_gateway::Answer& frame) { answer_ids_.push_back(frame.id); },
-                                 [](const auto&) {}});
+    const auto note_id = [&](const to_gateway::Answer& frame) { answer_ids_.push_back(frame.id); };
+    const auto note_ids = [&](const to_gateway::Answers& frame) { frame.for_each(note_id); };
+    wire::for_each_frame<to_gateway::Any>(frames, wire::Overloaded{note_id, note_ids, [](const auto&) {}});
     std::span<const RequestId> coming = answer_ids_;
     for (const RequestId id : coming.first(std::min(coming.size(), 2 * fetched_ahead))) calls_.expect_answer(id);
     const auto on_answer = [&](const to_gateway::Answer& frame) {
@@ -34,6 +34,7 @@ void Dispatcher::deliver(ByteView frames) {
             if (streamed || !calls_.on_answer(frame.id, answer)) feeds_.on_answer(frame.id, answer);
         });
     };
+    const auto on_answers = [&](const to_gateway::Answers& frame) { frame.for_each(on_answer); };
     const auto on_busy = [&](const to_gateway::Busy& frame) { calls_.on_busy(frame.id); };
     const auto on_link_broke = [&](const to_gateway::LinkBroke& frame) {
         for (ShardId shard = 0; shard < calls_.shard_count(); ++shard) {
@@ -47,8 +48,8 @@ void Dispatcher::deliver(ByteView frames) {
     const auto on_committed = [&](const to_gateway::Committed& frame) { history_.on_committed(frame.time); };
     const auto on_credit = [&](const to_gateway::Credit& frame) { calls_.on_credit(frame); };
     const auto on_rate_level = [&](const to_gateway::RateLevel& frame) { calls_.on_rate_level(frame); };
-    wire::for_each_frame<to_gateway::Any>(
-        frames, wire::Overloaded{on_rate_level, on_answer, on_busy, on_link_broke, on_led, on_committed, on_credit});
+    wire::for_each_frame<to_gateway::Any>(frames, wire::Overloaded{on_rate_level, on_answer, on_answers, on_busy,
+                                                                   on_link_broke, on_led, on_committed, on_credit});
 }
 
 void Dispatcher::set_map(MapPtr map) {

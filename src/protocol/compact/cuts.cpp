@@ -39,8 +39,7 @@ void cut_request(Writer& writer, ByteView payload, std::uint64_t key) {
     writer.cut(end_of(input.process) + sizeof input.producer, family::producer,
                input.seq == 0 ? 0 : static_cast<std::uint64_t>(input.producer));
     const bool has_few_notes = reader.rest().size() <= 2;
-    writer.cut(has_few_notes ? end_of(payload) : reader.rest().data(), family::input,
-                       fingerprint_of(input.message));
+    writer.cut(has_few_notes ? end_of(payload) : reader.rest().data(), family::input, fingerprint_of(input.message));
     if (!has_few_notes) writer.cut_varints(end_of(payload), family::notes);
 }
 

@@ -22,7 +22,9 @@ enum : Family {
     request_end,
     answer,
     confirmation,
-    relay
+    relay,
+    bundle,
+    steps
 };
 }  // namespace family
 

@@ -21,7 +21,8 @@ struct ByBmi2 {
 struct BitByBit {
     static std::uint64_t gather(std::uint64_t word, std::uint64_t mask) {
         std::uint64_t bits = 0;
-        for (std::uint64_t bit = 1; mask != 0; mask &= mask - 1, bit <<= 1U) bits |= (word & mask & -mask) != 0 ? bit : 0;
+        for (std::uint64_t bit = 1; mask != 0; mask &= mask - 1, bit <<= 1U)
+            bits |= (word & mask & -mask) != 0 ? bit : 0;
         return bits;
     }
     static std::uint64_t scatter(std::uint64_t bits, std::uint64_t mask) {

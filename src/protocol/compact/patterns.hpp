@@ -121,10 +121,11 @@ public:
         do {
             const Word low = take_word();
             const auto low_width = static_cast<std::uint8_t>(std::popcount(low.mask));
-            const bool fits = low_width + std::popcount(word_at<std::uint64_t>(bytes + std::countr_zero(varying))) <= most_bits;
+            const bool fits =
+                low_width + std::popcount(word_at<std::uint64_t>(bytes + std::countr_zero(varying))) <= most_bits;
             const Word high = fits ? take_word() : Word{0, longest_pattern};
-            steps_[size_++] = {low.mask, high.mask, low.at, high.at, low_width,
-                               static_cast<std::uint8_t>(low_width + std::popcount(high.mask))};
+            steps_[size_++] = {low.mask, high.mask, low.at,
+                               high.at,  low_width, static_cast<std::uint8_t>(low_width + std::popcount(high.mask))};
         } while (varying != 0);
         return {first, size_};
     }

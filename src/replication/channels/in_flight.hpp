@@ -19,7 +19,7 @@ public:
         SendNumber last_sent = 0;  // Zero if that is confirmed.
         SendNumber unconfirmed_from = 0;
         std::uint64_t first_byte = 0;  // Of all that the queue has had. Its earlier sends are confirmed or handed over.
-        Instant owes_since;  // It has confirmed nothing new since then.
+        Instant owes_since;            // It has confirmed nothing new since then.
     };
 
     static constexpr SendNumber none = std::numeric_limits<SendNumber>::max();
@@ -92,7 +92,8 @@ public:
             const auto head = word_at<Head>(sends_.data() + at);
             const std::optional<Receiver>& receiver = chosen[head.to];
             if (receiver && dropped_bytes_ + at >= receiver->first_byte && head.number >= receiver->unconfirmed_from)
-                take(output::Send{head.to, head.number, sends_.view().substr(at + sizeof head, head.size)}, receiver->owes_since);
+                take(output::Send{head.to, head.number, sends_.view().substr(at + sizeof head, head.size)},
+                     receiver->owes_since);
             at += sizeof head + head.size;
         }
         drop_confirmed();

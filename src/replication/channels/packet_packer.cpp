@@ -49,6 +49,14 @@ void cut_frames(compact::Writer& writer, ByteView frames, std::uint64_t author) 
                     cut_whole(compact::family::request_end, 0);
                 },
                 [&](const peer::Answer& /*answer*/) { cut_whole(compact::family::answer, 0); },
+                [&](const peer::Inputs& inputs) {
+                    writer.cut_varints(inputs.events.data(), compact::family::bundle);
+                    compact::cut_events(writer, inputs.events);
+                },
+                [&](const peer::Answers& answers) {
+                    writer.cut_varints(answers.steps.data(), compact::family::answer, 1);
+                    writer.cut(reader.rest().data(), compact::family::steps);
+                },
                 [&](const peer::Relayed& relayed) {
                     writer.cut_varints(relayed.frame.data(), compact::family::relay, relayed.run);
                     cut_frames(writer, relayed.frame, relayed.run);

@@ -14,8 +14,8 @@ constexpr std::uint32_t always_held = 256;  // So many inputs of a gateway may w
 
 }  // namespace
 
-bool Admission::hold(Endpoint from, const peer::Request& input) {
-    Line& line = lines_[place_of(input.kind)];
+bool Admission::hold(Endpoint from, const Bundle& inputs) {
+    Line& line = lines_[place_of(inputs.kind)];
     Account& account = line.accounts[from];
     // One that has little here is not refused for the others' backlogs, or it would never have a turn.
     const std::size_t most = lane_.tuning.tail_that_stops;
@@ -29,14 +29,33 @@ bool Admission::hold(Endpoint from, const peer::Request& input) {
         return false;
     }
     TANDEM_RARE("an input waits at its primary");
-    Buffer& held = account.held;
-    if (held.empty()) line.turns.push_back(from);
-    held_bytes_ -= held.size();
-    wire::put(held, input);
-    ++account.held_count;
-    account.ages.add(1, lane_.now);
-    held_bytes_ += held.size();
+    if (account.held.empty()) line.turns.push_back(from);
+    account.held.append(inputs.events);
+    account.bundles.push_back({{inputs.kind, inputs.edition, inputs.count, inputs.last_id}, inputs.events.size()});
+    account.held_count += inputs.count;
+    account.ages.add(inputs.count, lane_.now);
+    held_bytes_ += inputs.events.size();
     return true;
+}
+
+std::uint32_t Admission::room_for(RequestKind kind, Door door) const {
+    if (door == Door::shut) return 0;
+    const std::uint32_t allowance = allowance_of(kind);
+    const std::uint32_t room = allowance - std::min(allowance, line_of(kind).unrun);
+    if (door == Door::open) return room;
+    return kind == RequestKind::light_input ? std::min(room, trickle - std::min(trickle, light_since_sweep_)) : 0;
+}
+
+void Admission::take_turn(Endpoint from, Account& account, std::uint32_t most, const Take& take) {
+    Held& first = account.bundles.front();
+    first.bundle.events = account.held.view().substr(0, first.bytes);
+    const Bundle taken = first.bundle.take_front(most);
+    first.bytes -= taken.events.size();
+    if (first.bytes == 0) account.bundles.pop_front();
+    take(from, taken);
+    account.held.consume(taken.events.size());
+    account.held_count -= taken.count;
+    held_bytes_ -= taken.events.size();
 }
 
 void Admission::on_refusing(Endpoint from, RequestKind kind) {
@@ -58,16 +77,15 @@ void Admission::admit(const std::function<Door()>& door, const Take& take) {
         std::ranges::reverse(kinds);
     for (const RequestKind kind : kinds) {
         Line& line = lines_[place_of(kind)];
-        while (!line.turns.empty() && has_room(kind, door())) {
+        while (!line.turns.empty()) {
+            const std::uint32_t room = room_for(kind, door());
+            if (room == 0) break;
             line.next_turn %= line.turns.size();
             const Endpoint from = line.turns[line.next_turn];
             Account& account = line.accounts.at(from);
-            wire::Reader reader(account.held.view());
-            take(from, reader.get<peer::Request>());
-            const std::size_t size = account.held.size() - reader.rest().size();
-            account.held.consume(size);
-            --account.held_count;
-            held_bytes_ -= size;
+            // Where room is scarce, no gateway waits for another's whole bundle.
+            const auto share = static_cast<std::uint32_t>(allowance_of(kind) / line.turns.size());
+            take_turn(from, account, std::clamp(share, 1U, room), take);
             if (!account.held.empty()) {
                 ++line.next_turn;
                 continue;
@@ -80,19 +98,19 @@ void Admission::admit(const std::function<Door()>& door, const Take& take) {
     was_shut_ = door() == Door::shut;
 }
 
-void Admission::on_logged(Endpoint from, const peer::Request& input, LogIndex entry, bool holds_acknowledgements) {
-    const std::size_t place = place_of(input.kind);
+void Admission::on_logged(Endpoint from, const Bundle& inputs, LogIndex entry, bool holds_acknowledgements) {
+    const std::size_t place = place_of(inputs.kind);
     if (unrun_.empty() || unrun_.back().entry != entry) unrun_.push_back({entry, lane_.now});
-    ++unrun_.back().inputs[place];
+    unrun_.back().inputs[place] += inputs.count;
     Line& line = lines_[place];
-    ++line.unrun;
-    ++lane_.counts.inputs;
-    light_since_sweep_ += input.kind == RequestKind::light_input ? 1 : 0;
+    line.unrun += inputs.count;
+    lane_.counts.inputs += inputs.count;
+    light_since_sweep_ += inputs.kind == RequestKind::light_input ? inputs.count : 0;
     // Otherwise its answer gives the credit back soon enough.
     if (!holds_acknowledgements && !line.accounts.contains(from)) return;
     Account& account = line.accounts[from];
-    account.taken = input.id;
-    ++account.taken_in_period;
+    account.taken = inputs.last_id;
+    account.taken_in_period += inputs.count;
 }
 
 // What an input causes runs in other shards, at no lower priority. So low ones go by the room of the whole box.
@@ -159,8 +177,9 @@ bool Admission::is_better_handed_back(Account& account) const {
 // If a busy process turns one input away, those behind it can only meet a gap, and its repeat would wait behind them
 // all. In the gateway they wait at no cost (journal/held-backlogs.md). All go, since credit returns in the order sent.
 void Admission::hand_back(Line& line, Endpoint gateway, Account& account) {
-    for (wire::Reader held(account.held.view()); !held.done();)
-        lane_.send(gateway, peer::Busy{held.get<peer::Request>().id});
+    Bundle{.events = account.held.view()}.for_each(
+        shard_, [&](const peer::Request& input) { lane_.send(gateway, peer::Busy{input.id}); });
+    account.bundles.clear();
     lane_.figures.requests_refused += std::exchange(account.held_count, 0);
     held_bytes_ -= account.held.size();
     account.held.clear_after_burst();

@@ -23,17 +23,17 @@ public:
         ajar,  // Its node or its backups are far behind, so only a trickle of light inputs passes.
         shut,  // It holds too much in memory.
     };
-    using Take = std::function<void(Endpoint, const peer::Request&)>;
+    using Take = std::function<void(Endpoint, const Bundle&)>;
 
     Admission(LaneContext& lane, ShardId shard, NodeId node)
         : lane_(lane), shard_(shard), node_(node), allowance_(lane.tuning) {}
 
-    // Whether an input that has just come may be logged now.
-    [[nodiscard]] bool lets_in(RequestKind kind, Door door) const {
-        return line_of(kind).turns.empty() && has_room(kind, door);
+    // How many inputs that have just come may be logged now.
+    [[nodiscard]] std::uint32_t lets_in(RequestKind kind, Door door) const {
+        return line_of(kind).turns.empty() ? room_for(kind, door) : 0;
     }
-    // False if it must be refused instead.
-    [[nodiscard]] bool hold(Endpoint from, const peer::Request& input);
+    // False if they must be refused instead.
+    [[nodiscard]] bool hold(Endpoint from, const Bundle& inputs);
     // The shard takes no input for now, so that gateway is to try with only a few.
     void on_refusing(Endpoint from, RequestKind kind);
     [[nodiscard]] bool is_holding() const { return held_bytes_ != 0; }
@@ -46,7 +46,7 @@ public:
     // Passes on held inputs for as long as there is room.
     void admit(const std::function<Door()>& door, const Take& take);
 
-    void on_logged(Endpoint from, const peer::Request& input, LogIndex entry, bool holds_acknowledgements);
+    void on_logged(Endpoint from, const Bundle& inputs, LogIndex entry, bool holds_acknowledgements);
     // The node may have been given none of these entries before `held_until`.
     void on_executed(LogIndex through, Duration took, Instant held_until);
     void on_answer(ByteView answer);
@@ -54,9 +54,14 @@ public:
     void sweep(bool holds_acknowledgements);
 
 private:
+    struct Held {
+        Bundle bundle;  // Without its events.
+        std::size_t bytes = 0;
+    };
     // A gateway has one only while its inputs wait or their acknowledgements do, and until it has full credit again.
     struct Account {
-        Buffer held;  // Requests.
+        Buffer held;  // The bundles' events.
+        Fifo<Held> bundles;
         Ages ages;
         std::uint32_t held_count = 0;
         std::uint32_t credit = full_credit;
@@ -83,10 +88,9 @@ private:
     static constexpr std::uint32_t trickle = 4;  // For each sweep.
 
     [[nodiscard]] const Line& line_of(RequestKind kind) const { return lines_[place_of(kind)]; }
-    [[nodiscard]] bool has_room(RequestKind kind, Door door) const {
-        if (door == Door::shut || line_of(kind).unrun >= allowance_of(kind)) return false;
-        return door == Door::open || (kind == RequestKind::light_input && light_since_sweep_ < trickle);
-    }
+    [[nodiscard]] std::uint32_t room_for(RequestKind kind, Door door) const;
+    // Passes on some of the first bundle that the account holds.
+    void take_turn(Endpoint from, Account& account, std::uint32_t most, const Take& take);
     [[nodiscard]] std::uint32_t allowance_of(RequestKind kind) const;
     [[nodiscard]] Duration share_of_node() const;
     [[nodiscard]] bool is_better_handed_back(Account& account) const;

@@ -16,7 +16,8 @@ public:
     // Call it now and then.
     void note_transcripts_committed(LogIndex through, Instant now);
 
-    [[nodiscard]] bool turns_away(ByteView input) const { return !names_.empty() && is_for_one(input); }
+    [[nodiscard]] bool has_any() const { return !names_.empty(); }
+    [[nodiscard]] bool turns_away(ByteView input) const { return has_any() && is_for_one(input); }
 
 private:
     [[nodiscard]] bool is_for_one(ByteView input) const;

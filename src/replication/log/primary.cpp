@@ -9,31 +9,6 @@
 #include "protocol/requests.hpp"
 
 namespace tandem {
-namespace {
-
-// What the shard is to log of a request, if it may take it. One that is set back would answer from a state that others
-// have left behind, so it takes only what revives it. Once it has caught up, a late copy of that could set it back.
-std::optional<ByteView> admitted_part(const Map& map, ShardId shard, const peer::Request& request) {
-    // This one has no answer, and the copies that a revival needs may be waiting for it.
-    if (!request.is_input() && request::is_any_of<request::TryLoading>(request.payload)) return request.payload;
-    wire::Reader reader(request.payload);
-    if (request.is_input() || reader.varint() != wire::tag_of<request::Any, request::Revive>) {
-        return map.is_set_back(shard) ? std::nullopt : std::optional(request.payload);
-    }
-    const auto revive = reader.get<request::Revive>();
-    const bool is_due = std::ranges::count(map.later.set_back, SetBack{shard, revive.since}) != 0;
-    return is_due ? std::optional(revive.command) : std::nullopt;
-}
-
-// For a request whose gateway has heard of other erasures than this box has.
-bool must_await_guard(const GuardedNames& guarded, GuardCount of_gateway, const peer::Request& request) {
-    if (guarded.missed_since(of_gateway) == 0) return request::is_any_of<request::FindLogEnd>(request.payload);
-    if (!request::is_any_of<request::Input, request::AnswerCall>(request.payload)) return request.is_input();
-    wire::Reader reader(request.payload.substr(1));
-    return guarded.may_have_named_since(of_gateway, wire::Fixed64{hash64(reader.get<ByteView>())});
-}
-
-}  // namespace
 
 Primary::Primary(LaneContext& lane, Replica& replica) : lane_(lane), replica_(replica), tick_alarm_(lane, replica) {
     replica_.transcripts().begin_logging();
@@ -215,66 +190,6 @@ void Primary::follow_protocol() {
     log(event::OfferSalt{wire::Fixed64{lane_.map->origin}});
 }
 
-void Primary::on(Endpoint from, const peer::Request& request) {
-    if (request.kind == RequestKind::rate_report) {
-        if (const auto report = wire::decode<from_gateway::RateReport>(request.payload))
-            lane_.send(from, token_buckets_.on(from, *report, lane_.now));
-        return;
-    }
-    if (!request.is_input() && places_cut(from, request)) return;
-    Service* serving = service();
-    if (serving == nullptr) return defer(from, request);
-    // Readers and operators are few. Held up with the inputs, they would never get through a flood of those.
-    if (!request.is_input()) return full() ? refuse(from, request) : take(*serving, from, request);
-    if (lacks_disk_room_ || lane_.map->is_set_back(replica_.shard())) {
-        serving->admission.on_refusing(from, request.kind);
-        return refuse(from, request);
-    }
-    log_owed_tick(*serving);
-    if (serving->admission.lets_in(request.kind, door(*serving))) return take(*serving, from, request);
-    if (!serving->admission.hold(from, request)) refuse(from, request);
-}
-
-// After this entry's messages and timers.
-void Primary::admit_inputs() {
-    Service* serving = service();
-    if (serving == nullptr) return;
-    take_deferred_messages(*serving);
-    log_owed_tick(*serving);
-    serving->admission.admit([&] { return door(*serving); },
-                             [&](Endpoint from, const peer::Request& input) { take(*serving, from, input); });
-}
-
-void Primary::refuse(Endpoint from, const peer::Request& request) {
-    TANDEM_RARE("request refused as busy");
-    ++lane_.figures.requests_refused;
-    lane_.send(from, peer::Busy{request.id});
-}
-
-void Primary::take(Service& service, Endpoint from, const peer::Request& request) {
-    const auto [edition, guards] = RequestEdition::unpack(request.edition);
-    if (edition != service.ownership.edition) return TANDEM_RARE("request for another edition dropped");
-    if (const GuardedNames& guarded = lane_.map->since_11().guarded;
-        guards != guarded.count && must_await_guard(guarded, guards, request)) [[unlikely]]
-        return refuse(from, request);
-    const std::optional<ByteView> payload = admitted_part(*lane_.map, replica_.shard(), request);
-    if (!payload || service.large_emitters.turns_away(*payload)) return refuse(from, request);
-    if (lane_.map->is_held() && request::awaits_release(*payload)) {
-        Buffer held;
-        wire::put_frame<answer::Any>(held, answer::Held{});
-        return lane_.send(from, peer::Answer{request.id, held.view()});
-    }
-    // Gateways probe idle shards, which must not look like work.
-    const bool is_probe =
-        !request.is_input() && wire::Reader(*payload).varint() == wire::tag_of<request::Any, request::WhichModules>;
-    log(event::Request{from, request.id, *payload}, is_probe ? 0 : 1);
-    const LogIndex entry = open_index();
-    request.is_input() ? service.admission.on_logged(from, request, entry, holds_acknowledgements())
-                       : service.cut_wait.on_logged(entry, from, request.id, *payload);
-    if (!uncommitted_requests_.empty() && uncommitted_requests_.back().first == entry) uncommitted_requests_.pop_back();
-    uncommitted_requests_.push_back({entry, replica_.time()});
-}
-
 void Primary::note_long_transcripts(Service& service, ByteView transcripts) {
     const Log& log = replica_.log();
     for (wire::Reader reader(transcripts); reader.rest().size() > lane_.tuning.tail_that_stops;) {
@@ -378,13 +293,14 @@ void Primary::release() {
                          [&](const output::Recall& recall) { serving->channels.recall(recall.to); },
                          [&](const output::Answer& answer) {
                              if (serving->admission.is_holding()) serving->admission.on_answer(answer.payload);
-                             lane_.answer(answer);
+                             lane_.answers.add(answer);
                          },
                          [&](const Gate::Confirmation& confirmation) {
                              lane_.send_to_primary(
                                  confirmation.sender,
                                  peer::Confirm{confirmation.sender, replica_.shard(), confirmation.number});
                          }});
+    lane_.answers.flush();
     serving->cut_wait.forget_through(safe);
     if (safe >= led_from_) serving->channels.count_from(serving->last_sent_before);
     if (serving->split_at && *serving->split_at <= safe) {

@@ -31,6 +31,7 @@ public:
     // Events to be ordered.
     void on(Endpoint from, const peer::Message& message);
     void on(Endpoint from, const peer::Request& request);
+    void on(Endpoint from, const peer::Inputs& inputs);
     void on_alarm();
     void log_clock_step();
     // Other shards, and the backups.
@@ -127,13 +128,20 @@ private:
     // The figures count it as so many events.
     template <class Event>
     void log(const Event& event, std::uint64_t count = 1);
+    // Where to put so many.
+    Buffer& begin_events(std::uint64_t count);
     template <class Frame>
     void defer(Endpoint from, const Frame& frame);
     void take(Service& service, const peer::Message& message);
     [[nodiscard]] bool has_room_for_messages(Service& service) const;
     void take_deferred_messages(Service& service);
+    // These are in primary_in_requests.cpp.
+    void offer(Service& service, Endpoint from, Bundle inputs);
+    void take(Service& service, Endpoint from, const Bundle& inputs);
     void take(Service& service, Endpoint from, const peer::Request& request);
+    void note_request_logged();
     void refuse(Endpoint from, const peer::Request& request);
+    void refuse(Endpoint from, const Bundle& inputs);
     void admit_inputs();
     void log_owed_tick(const Service& service);
     void note_long_transcripts(Service& service, ByteView transcripts);
@@ -227,10 +235,14 @@ private:
 
 template <class Event>
 void Primary::log(const Event& event, std::uint64_t count) {
+    wire::put_frame<event::Any>(begin_events(count), event);
+}
+
+inline Buffer& Primary::begin_events(std::uint64_t count) {
     if (events_.size() >= lane_.tuning.entry_bytes) seal();
-    wire::put_frame<event::Any>(events_, event);
     lane_.figures.events_logged += count;
     event_count_ += count;
+    return events_;
 }
 
 template <class Frame>
