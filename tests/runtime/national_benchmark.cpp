@@ -29,14 +29,14 @@ constexpr Duration beat = 9ms;
 constexpr std::uint32_t beats_per_second = 1s / beat;
 constexpr std::uint32_t beats_per_confirmation = 11;
 constexpr std::uint32_t beats_in_flight = 4;
-constexpr std::uint32_t one_lively_in = 25;
+constexpr std::uint32_t one_lively_in = 12;
 constexpr double events_of_report = 2 + 1.0 / national::reports_per_summary;
 constexpr ModuleHash national_hash{1};
 
 struct Shape {
     std::uint32_t meters = 1'000'000;
     std::uint32_t shards = 4;
-    std::uint32_t state_bytes = 100;
+    std::uint32_t state_bytes = 130;
     std::uint32_t seconds = 10;
     std::uint32_t storms = 2;
     bool grouped = false;

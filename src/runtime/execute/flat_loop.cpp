@@ -56,8 +56,9 @@ bool run_letters_and_requests(Turn& turn, wire::Reader& events) {
     const std::span<Item> items = worklist.read_stretch(events, shard);
     if (!items.empty()) worklist.begin_fetching(shard, unread);
     InputsOfEntry inputs;
-    for (Item& item : items) {
-        worklist.fetch_ahead_of(&item, shard);
+    for (std::size_t nth = 0; nth < items.size(); ++nth) {
+        worklist.fetch_ahead_of(nth, shard);
+        const Item& item = items[nth];
         turn.addressee_place = item.place;
         if (item.kind == Item::Kind::message) [[likely]] {
             const letter::Message letter{item.to, item.from, item.body};

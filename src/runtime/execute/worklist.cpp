@@ -19,35 +19,53 @@ void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
     prefetch_bytes(shard.outbox.end(), bytes + 1);
 }
 
+using Items = std::span<Worklist::Item>;
+
+void ask_for_slots(Items items, const ProcessTable& processes) {
+    for (const Worklist::Item& item : items) processes.prefetch_slot(item.hash);
+}
+
+void ask_for_homes(Items items, const ProcessTable& processes) {
+    for (Worklist::Item& item : items) item.place = processes.guess_place(item.hash);
+    for (const Worklist::Item& item : items) processes.prefetch_to_change(item.place);
+}
+
+void ask_for_records(Items items, const ProcessTable& processes) {
+    for (const Worklist::Item& item : items) processes.prefetch(item.place);
+}
+
+void ask_for_states(Items items, const ProcessTable& processes) {
+    for (const Worklist::Item& item : items) processes.prefetch_state(item.place);
+}
+
 }  // namespace
 
-[[gnu::always_inline]] inline Worklist::Item& Worklist::add(const ProcessTable& processes, Item::Kind kind, ByteView to,
+[[gnu::always_inline]] inline Worklist::Item& Worklist::add(Item::Kind kind, ByteView to,
                                                             ByteView body) {
-    if (count_ + home_lead >= items_.size()) [[unlikely]]
-        items_.resize(2 * (count_ + home_lead));
+    if (count_ == items_.size()) [[unlikely]]
+        items_.resize(2 * (count_ + batch));
     Item& item = items_[count_++];
     item.kind = kind;
     item.to = by_halves(to);
     item.body = by_halves(body);
     item.hash = hash64(to);
-    processes.prefetch_slot(item.hash);
     return item;
 }
 
 // Whether all were messages.
-[[gnu::always_inline]] inline bool Worklist::read_letters(const ProcessTable& processes, ByteView letters) {
+[[gnu::always_inline]] inline bool Worklist::read_letters(ByteView letters) {
     bool are_messages = true;
     for (wire::Reader reader(letters); !reader.done();) {
         if (begins_with<letter::Any, letter::Message>(reader.rest())) [[likely]] {
             const letter::Message message = read_message(reader);
             if (reader.ok())
-                add(processes, Item::Kind::message, message.to, message.message).from = by_halves(message.from);
+                add(Item::Kind::message, message.to, message.message).from = by_halves(message.from);
             continue;
         }
         const ByteView rest = reader.rest();
         const ByteView frame = rest.substr(0, size_of_first_letter(rest));
         if (frame.empty()) break;
-        add(processes, Item::Kind::other_letter, addressee_of(frame), frame);
+        add(Item::Kind::other_letter, addressee_of(frame), frame);
         reader.bytes(frame.size());
         are_messages = false;
     }
@@ -55,8 +73,7 @@ void prefetch_ends(const ShardState& shard, std::size_t event_bytes) {
 }
 
 template <class NoteParcel>
-[[gnu::always_inline]] inline void Worklist::read(wire::Reader& events, const ProcessTable& processes,
-                                                  NoteParcel note_parcel) {
+[[gnu::always_inline]] inline void Worklist::read(wire::Reader& events, NoteParcel note_parcel) {
     constexpr std::size_t longest_stretch = 512;  // The list stays in the cache.
     count_ = 0;
     wire::Reader reader = events;
@@ -66,14 +83,14 @@ template <class NoteParcel>
             const auto parcel = reader.get<event::Message>();
             if (!reader.ok()) break;
             note_parcel(parcel);
-            goes_on = read_letters(processes, Parcel::open(parcel.payload).letters);
+            goes_on = read_letters(Parcel::open(parcel.payload).letters);
         } else if (begins_with<event::Any, event::Request>(reader.rest())) {
             reader.bytes(1);
             const auto request = reader.get<event::Request>();
             if (!reader.ok()) break;
             goes_on = begins_with<request::Any, request::Input>(request.payload);
             const Item::Kind kind = goes_on ? Item::Kind::input : Item::Kind::other_request;
-            Item& item = add(processes, kind, addressee_of(request.payload), request.payload);
+            Item& item = add(kind, addressee_of(request.payload), request.payload);
             item.origin = request.origin;
             item.request = request.id;
         } else {
@@ -86,38 +103,42 @@ template <class NoteParcel>
 [[gnu::flatten]] std::span<Worklist::Item> Worklist::read_stretch(wire::Reader& events, ShardState& shard) {
     constexpr std::size_t most_kept = 65'536;
     if (items_.size() > most_kept) items_ = {};
-    read(events, shard.processes, [&](const event::Message& parcel) { shard.taken.note(parcel.from, parcel.number); });
+    read(events, [&](const event::Message& parcel) { shard.taken.note(parcel.from, parcel.number); });
     return std::span(items_).first(count_);
 }
 
 // All at once, so that the stretch waits for the disk only once.
 void Worklist::fetch_those_on_disk(const ProcessTable& processes) {
-    const std::span<Item> items = std::span(items_).first(count_);
-    for (Item& item : items) item.place = processes.prefetch_home(item.hash);
-    for (const Item& item : items) processes.prefetch(item.place);
+    for (const auto ask : {ask_for_slots, ask_for_homes, ask_for_records}) ask(items_from(0, count_), processes);
 }
 
 void Worklist::begin_fetching(const ShardState& shard, std::size_t event_bytes) {
     const ProcessTable& processes = shard.processes;
     if (processes.any_is_on_disk()) fetch_those_on_disk(processes);
-    const auto first = [&](std::size_t count) { return std::span(items_).first(std::min(count, count_)); };
     prefetch_ends(shard, event_bytes);
-    for (Item& item : first(home_lead)) item.place = processes.prefetch_home(item.hash);
-    for (const Item& item : first(record_lead)) processes.prefetch(item.place);
-    for (const Item& item : first(state_lead)) processes.prefetch_state(item.place);
-    // Whatever lies beyond the end is fetched too, so make that something which is needed anyway.
-    for (Item& beyond : std::span(items_).subspan(count_, home_lead)) {
-        beyond.hash = items_.front().hash;
-        beyond.place = items_.front().place;
-    }
+    ask_for_slots(items_from(0, 4 * batch), processes);
+    ask_for_homes(items_from(0, 3 * batch), processes);
+    ask_for_records(items_from(0, 2 * batch), processes);
+    ask_for_states(items_from(0), processes);
 }
 
-void Worklist::fetch_receivers_ahead_of(const Item* item, const ProcessTable& processes) {
-    const auto receiver = [&](std::size_t lead) { return processes.likely_receiver_of(item[lead].place); };
-    processes.prefetch_receiver_of(item[home_lead].place);
-    processes.prefetch_home_at(receiver(record_lead));
-    processes.prefetch(receiver(state_lead));
-    processes.prefetch_state(receiver(vectors_lead));
+void Worklist::fetch_for_batches(std::size_t first, const ProcessTable& processes) {
+    for (const Item& item : items_from(first)) {
+        if (const Process* const process = processes.awake_at(item.place)) prefetch_short_vectors(process->instance);
+    }
+    ask_for_states(items_from(first + batch), processes);
+    if (processes.knows_receivers()) fetch_receivers_for_batches(first, processes);
+    ask_for_records(items_from(first + 2 * batch), processes);
+    ask_for_homes(items_from(first + 3 * batch), processes);
+    ask_for_slots(items_from(first + 4 * batch), processes);
+}
+
+void Worklist::fetch_receivers_for_batches(std::size_t first, const ProcessTable& processes) {
+    const auto receiver = [&](const Item& item) { return processes.likely_receiver_of(item.place); };
+    for (const Item& item : items_from(first)) processes.prefetch(receiver(item));
+    for (const Item& item : items_from(first + batch)) processes.prefetch_to_change(receiver(item));
+    for (const Item& item : items_from(first + 2 * batch)) processes.prefetch_receiver_of(item.place);
+    for (const Item& item : items_from(first)) processes.prefetch_state(receiver(item));
 }
 
 void Worklist::search_for_vectors(const Instance& instance) {
@@ -132,8 +153,9 @@ void Worklist::search_for_vectors(const Instance& instance) {
 
 void Worklist::fetch_slots(const ShardState& shard, ByteView events) {
     wire::Reader reader(events);
-    read(reader, shard.processes, [](const event::Message& /*parcel*/) {});
-    for (const Item& item : std::span(items_).first(count_)) targets_.push_back({&shard.processes, item.hash});
+    read(reader, [](const event::Message& /*parcel*/) {});
+    ask_for_slots(items_from(0, count_), shard.processes);
+    for (const Item& item : items_from(0, count_)) targets_.push_back({&shard.processes, item.hash});
     prefetch_bytes(shard.taken.end());
     prefetch_ends(shard, events.size());
 }
@@ -141,7 +163,7 @@ void Worklist::fetch_slots(const ShardState& shard, ByteView events) {
 void Worklist::fetch_from_disk(const ShardState& shard, ByteView events) {
     for (wire::Reader reader(events); !reader.done() && reader.ok();) {
         const std::size_t unread = reader.rest().size();
-        read(reader, shard.processes, [](const event::Message& /*parcel*/) {});
+        read(reader, [](const event::Message& /*parcel*/) {});
         fetch_those_on_disk(shard.processes);
         if (reader.rest().size() == unread) wire::read_frame<event::Any>(reader, [](const auto& /*other*/) {});
     }

@@ -1,7 +1,12 @@
 // An entry's letters and requests, decoded once, so that each can run while the memory of later ones is on its way.
 //
 // A node wakes to cold caches, and an event is then a chain of misses: index, home, record, state, and what the state
-// points to. While one event runs, each of those is being fetched for a later one. Fetching changes nothing.
+// points to. Before each *batch* of events, each of those is asked for on behalf of a later batch. Fetching changes
+// nothing.
+//
+// It is done in bursts because a processor may finish no later instruction until it has looked the prefetched page up,
+// which takes 200 to 400 ns on a virtual machine. Only lookups that follow each other closely overlap
+// (journal/fetching-in-bursts.md).
 #pragma once
 
 #include <span>
@@ -33,18 +38,12 @@ public:
 
     // Before a stretch runs, and before each of its items.
     void begin_fetching(const ShardState& shard, std::size_t event_bytes);
-    [[gnu::always_inline]] void fetch_ahead_of(Item* item, const ShardState& shard) {
+    [[gnu::always_inline]] void fetch_ahead_of(std::size_t nth, const ShardState& shard) {
+        if (nth % batch == 0) fetch_for_batches(nth, shard.processes);
         // A store to a cold line holds up all later ones, and the processor foresees these too late.
         constexpr std::uintptr_t ahead = 4 * cache_line;
         for (const void* const end : {shard.digests.end(), shard.outbox.end(), shard.recent_inputs.end()})
             prefetch_line(reinterpret_cast<std::uintptr_t>(end) + ahead);
-        const ProcessTable& processes = shard.processes;
-        item[home_lead].place = processes.prefetch_home(item[home_lead].hash);
-        processes.prefetch(item[record_lead].place);
-        processes.prefetch_state(item[state_lead].place);
-        if (const Process* const process = processes.awake_at(item[vectors_lead].place))
-            prefetch_short_vectors(process->instance);
-        if (processes.knows_receivers()) fetch_receivers_ahead_of(item, processes);
     }
 
     // An entry of a few events is over before anything that it asks for could arrive. So the entries that a node wakes
@@ -55,11 +54,7 @@ public:
     void fetch_from_disk(const ShardState& shard, ByteView events);
 
 private:
-    // How many items ahead each link is asked for.
-    static constexpr std::size_t home_lead = 14;
-    static constexpr std::size_t record_lead = 9;
-    static constexpr std::size_t state_lead = 5;
-    static constexpr std::size_t vectors_lead = 2;
+    static constexpr std::size_t batch = 16;
 
     struct Target {
         const ProcessTable* table = nullptr;
@@ -89,15 +84,21 @@ private:
                                                               : ByteView();
     }
     void search_for_vectors(const Instance& instance);
-    static void fetch_receivers_ahead_of(const Item* item, const ProcessTable& processes);
+    // Those of the stretch from `first` on, which may be fewer or none.
+    [[nodiscard]] std::span<Item> items_from(std::size_t first, std::size_t count = batch) {
+        first = std::min(first, count_);
+        return std::span(items_).subspan(first, std::min(count, count_ - first));
+    }
+    void fetch_for_batches(std::size_t first, const ProcessTable& processes);
+    void fetch_receivers_for_batches(std::size_t first, const ProcessTable& processes);
     void fetch_those_on_disk(const ProcessTable& processes);
 
     template <class NoteParcel>
-    void read(wire::Reader& events, const ProcessTable& processes, NoteParcel note_parcel);
-    bool read_letters(const ProcessTable& processes, ByteView letters);
-    Item& add(const ProcessTable& processes, Item::Kind kind, ByteView to, ByteView body);
+    void read(wire::Reader& events, NoteParcel note_parcel);
+    bool read_letters(ByteView letters);
+    Item& add(Item::Kind kind, ByteView to, ByteView body);
 
-    std::vector<Item> items_;  // At least `home_lead` more than `count_`, so that looking ahead needs no check.
+    std::vector<Item> items_;  // The first `count_` are the stretch.
     std::size_t count_ = 0;
     std::vector<Target> targets_;
     std::uint32_t states_seen_ = 0;

@@ -3,6 +3,9 @@
 // the search for a name that is not there.
 #pragma once
 
+#include <emmintrin.h>
+
+#include <bit>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -50,8 +53,23 @@ public:
     [[nodiscard]] std::optional<std::size_t> find(std::string_view name, std::uint64_t hash) const;
     [[nodiscard]] std::optional<std::size_t> find_by_hash(std::uint64_t hash) const;
     // The steps of a search, for prefetching. The second may be wrong, or `nowhere`.
-    void prefetch_slot(std::uint64_t hash) const { prefetch_lines<1>(&slots_[hash & mask()]); }
+    void prefetch_slot(std::uint64_t hash) const {
+        const auto first = reinterpret_cast<std::uintptr_t>(&slots_[hash & mask()]);
+        prefetch_line(first);
+        prefetch_line(first + 7 * sizeof(std::uint32_t));
+    }
     [[nodiscard, gnu::always_inline]] std::size_t guess(std::uint64_t hash) const {
+        // Eight slots at once, since a loop over them would be mispredicted for every other name.
+        const std::uint32_t mask = this->mask();
+        const std::uint32_t* const first = &slots_[std::min<std::uint32_t>(hash & mask, mask - 7)];
+        const auto matches = [&](const std::uint32_t* four) {
+            const __m128i tags = _mm_andnot_si128(_mm_set1_epi32(static_cast<int>(mask)),
+                                                  _mm_loadu_si128(reinterpret_cast<const __m128i*>(four)));
+            return _mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(tags, _mm_set1_epi32(static_cast<int>(hash & ~mask)))));
+        };
+        const auto found = static_cast<unsigned>(matches(first) | matches(first + 4) << 4);
+        if (found != 0) [[likely]]
+            return (first[std::countr_zero(found)] & mask) - 1;
         return probe(hash, [](std::size_t /*place*/) { return true; });
     }
     void prefetch_start(std::size_t place) const { prefetch_lines<1>(&starts_[place]); }

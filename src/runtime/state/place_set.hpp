@@ -7,6 +7,8 @@
 #include <optional>
 #include <utility>
 
+#include "base/prefetch.hpp"
+
 namespace tandem::runtime {
 
 class PlaceSet {
@@ -29,6 +31,11 @@ public:
             if (found != 0) return word * word_bits + static_cast<std::size_t>(std::countr_zero(found));
         }
         return std::nullopt;
+    }
+
+    // The place may be beyond the last.
+    void prefetch(std::size_t place) const {
+        prefetch_line(reinterpret_cast<std::uintptr_t>(words_.data()) + place / word_bits * sizeof(Word));
     }
 
     // This and `erase` return whether they changed anything.

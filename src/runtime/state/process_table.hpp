@@ -183,6 +183,13 @@ public:
     // The steps of a lookup, so that many can wait for memory at once. `prefetch` is the third. The second returns a
     // place, which may be the wrong one, or become so, or lie beyond the last.
     void prefetch_slot(std::uint64_t hash) const { names_.prefetch_slot(hash); }
+    [[nodiscard, gnu::always_inline]] std::size_t guess_place(std::uint64_t hash) const { return names_.guess(hash); }
+    // With what noting a change needs.
+    void prefetch_to_change(std::size_t place) const {
+        prefetch_home_at(place);
+        changes_.prefetch(place);
+        unsettled_.prefetch(place);
+    }
     [[nodiscard, gnu::always_inline]] std::size_t prefetch_home(std::uint64_t hash) const {
         const std::size_t place = names_.guess(hash);
         prefetch_home_at(place);
