@@ -20,9 +20,6 @@ namespace tandem {
 namespace {
 
 constexpr std::size_t least_for_a_lane = std::size_t{24} << 20U;
-constexpr std::size_t most_for_a_lane = std::size_t{128} << 20U;
-// Small enough to fill the ends of glibc's heaps of 64 MiB, which it would otherwise hand out first, untouched.
-constexpr std::size_t block_bytes = std::size_t{4} << 20U;
 constexpr std::size_t tolerated_bytes = std::size_t{64} << 20U;
 constexpr unsigned looks_before_a_trim = 4;
 
@@ -42,6 +39,13 @@ std::int64_t bytes_in_use() {
     return static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
 }
 
+// The allocator's own words touch the huge page at each end of a block, so this asks in between.
+bool has_been_touched(std::uintptr_t block) {
+    unsigned char resident = 0;
+    const std::uintptr_t middle = whole_pages(block + HeapReserve::block_bytes / 2);
+    return ::mincore(std::bit_cast<void*>(middle), page_bytes, &resident) == 0 && (resident & 1U) != 0;
+}
+
 }  // namespace
 
 // NOLINTBEGIN(concurrency-mt-unsafe): there is only one thread yet.
@@ -57,12 +61,10 @@ void restart_with_huge_pages(char** argv) {
 }
 // NOLINTEND(concurrency-mt-unsafe)
 
-std::size_t HeapReserve::for_lane(std::uint64_t bytes_sent_in_a_second) {
-    return std::clamp(4 * bytes_sent_in_a_second, least_for_a_lane, most_for_a_lane);
-}
-
-std::size_t HeapReserve::for_gateway(std::uint64_t bytes_sent_in_a_second) {
-    return (for_lane(bytes_sent_in_a_second) - least_for_a_lane) * 2 / 3;
+HeapReserve::Sizes HeapReserve::sizes_for(std::uint64_t bytes_sent_in_a_second, std::uint64_t memory_budget) {
+    const std::size_t both = std::max(least_for_a_lane, std::min(6 * bytes_sent_in_a_second, memory_budget / 100));
+    const std::size_t gateway = (both - least_for_a_lane) / 2;
+    return {both - gateway, gateway};
 }
 
 void HeapReserve::set_size(std::size_t bytes) {
@@ -73,18 +75,20 @@ void HeapReserve::top_up(std::size_t bytes) {
     // The allocator will hand out this same memory when the heap next grows. Populating changes no byte, so it does no
     // harm if that happens meanwhile.
     std::vector<std::unique_ptr<char[]>> blocks(bytes / block_bytes);
-    std::vector<std::uintptr_t> starts;
     for (auto& block : blocks) {
-        block = std::make_unique_for_overwrite<char[]>(block_bytes + page_bytes);
-        starts.push_back(whole_pages(std::bit_cast<std::uintptr_t>(block.get())));
+        block = std::make_unique_for_overwrite<char[]>(block_bytes);
+        const auto start = std::bit_cast<std::uintptr_t>(block.get());
+        if (has_been_touched(start)) continue;
+        return toucher_.post([start] {
+            // Whoever maps or unmaps memory waits for the running call.
+            constexpr std::size_t at_once = std::size_t{256} << 10U;
+            for (std::uintptr_t at = start - start % page_bytes; at < start + block_bytes - page_bytes; at += at_once)
+                ::madvise(std::bit_cast<void*>(at), at_once, MADV_POPULATE_WRITE);
+        });
     }
-    toucher_.post([starts = std::move(starts)] {
-        for (const std::uintptr_t start : starts)
-            ::madvise(std::bit_cast<void*>(start), block_bytes, MADV_POPULATE_WRITE);
-    });
 }
 
-void HeapReserve::release_the_rest() {
+void HeapReserve::release_all() {
     toucher_.post([] { ::malloc_trim(0); });
 }
 

@@ -12,22 +12,27 @@ namespace tandem {
 // program starts, so this starts it again, unless the operator has set GLIBC_TUNABLES. Nodes inherit the setting.
 void restart_with_huge_pages(char** argv);
 
-// Keeps some touched memory free in a thread's heap. A failover or a storm makes the queues of a lane and of its
-// gateway grow just when they must be quick, and a virtual machine takes about 3 ms for each megabyte that it touches
-// for the first time (journal/fresh-memory.md).
+// Keeps some touched memory free in a thread's heap. A failover or a storm makes queues grow just when they must be
+// quick, and a virtual machine takes about 3 ms for each megabyte that it touches for the first time. The reserve is
+// filled slowly, since filling it in the storm that has drained it would double the harm (journal/fresh-memory.md).
 class HeapReserve {
 public:
-    // Each holds a few seconds of the lane's traffic. A lane with little gets enough for a failover, and its gateway
-    // none.
-    static std::size_t for_lane(std::uint64_t bytes_sent_in_a_second);
-    static std::size_t for_gateway(std::uint64_t bytes_sent_in_a_second);
+    // Each holds a few seconds of the lane's traffic, and both together a small part of the lane's memory budget. A
+    // lane with little of either gets enough for a failover, and its gateway none.
+    struct Sizes {
+        std::size_t lane = 0;
+        std::size_t gateway = 0;
+    };
+    static Sizes sizes_for(std::uint64_t bytes_sent_in_a_second, std::uint64_t memory_budget);
 
     // Of the lane's and its gateway's together. So much is not worth a trim.
     void set_size(std::size_t bytes);
-    // On the thread whose heap it is, now and then.
+    // Once a second, on the thread whose heap it is. Another thread then touches at most one more block.
     void top_up(std::size_t bytes);
-    // After such a burst: gives the system back what all threads have freed. The next `top_up` restores the reserve.
-    void release_the_rest();
+    // After a load: gives the system back what all threads have freed, and the reserve with it.
+    void release_all();
+
+    static constexpr std::size_t block_bytes = std::size_t{8} << 20U;
 
 private:
     std::size_t size_ = 0;

@@ -56,7 +56,8 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
       log_links_(listener, net::Service::log, id),
       bulk_links_(listener, net::Service::bulk, id),
       cores_(config.cpus, id),
-      nodes_(nodes_of_lane(config, id), memory_budget_of(config) / config.lanes),
+      memory_budget_(memory_budget_of(config) / config.lanes),
+      nodes_(nodes_of_lane(config, id), memory_budget_),
       lane_({config.self, id}, nodes_of_lane(config, id), *this, store_, tuning_for(config)),
       gateway_(config, id, control, [this] { doorbell_.ring(); }) {
     const auto pack = [this](Endpoint to, ByteView outbox) { return lane_.pack(to, outbox); };
@@ -344,21 +345,22 @@ void LaneThread::on_link_fault(Endpoint peer, net::LinkFault fault) {
 }
 
 void LaneThread::tend_memory() {
+    has_loaded_ |= lane_.is_loading();
     if (lane_.is_copying() || lane_.is_loading()) release_memory_at_ = now_ + 3s;
     if (now_ >= release_memory_at_) {
         release_memory_at_ = Instant::max();
         bulk_links_.shrink_buffers();
-        heap_reserve_.release_the_rest();
+        if (std::exchange(has_loaded_, false)) heap_reserve_.release_all();
     }
     if (now_ < top_up_at_) return;
     top_up_at_ = now_ + 1s;
     const std::uint64_t sent_now = log_links_.counters().bytes_sent;
     const std::uint64_t sent = sent_now - std::exchange(sent_at_top_up_, sent_now);
-    const std::size_t for_gateway = HeapReserve::for_gateway(sent);
-    heap_reserve_.set_size(HeapReserve::for_lane(sent) + for_gateway);
+    const HeapReserve::Sizes sizes = HeapReserve::sizes_for(sent, memory_budget_);
+    heap_reserve_.set_size(sizes.lane + sizes.gateway);
     if (!pace_.is_busy()) return;
-    heap_reserve_.top_up(HeapReserve::for_lane(sent));
-    if (for_gateway != 0) gateway_.post([this, for_gateway] { heap_reserve_.top_up(for_gateway); });
+    heap_reserve_.top_up(sizes.lane);
+    if (sizes.gateway != 0) gateway_.post([this, sizes] { heap_reserve_.top_up(sizes.gateway); });
 }
 
 void LaneThread::report_work() {

@@ -114,6 +114,7 @@ private:
     net::Links log_links_;
     net::Links bulk_links_;
     LaneCores cores_;
+    std::uint64_t memory_budget_;
     Nodes nodes_;
     Lane lane_;
     os::Mailbox<MapPtr> maps_;
@@ -145,6 +146,7 @@ private:
     Instant top_up_at_;
     std::uint64_t sent_at_top_up_ = 0;
     Instant release_memory_at_ = Instant::max();
+    bool has_loaded_ = false;  // Since then.
     Duration longest_turn_{};
     std::jthread thread_;
 };

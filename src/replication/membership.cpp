@@ -127,7 +127,7 @@ void Membership::on(BoxId from, const peer::Claim& claim) {
 
     const Log& log = replica.log();
     const bool can_send_the_rest =
-        log.contains(claim.last) && log.between(claim.last.index, log.last()).size() <= lane_.tuning.window_bytes;
+        log.contains(claim.last) && log.bytes_between(claim.last.index, log.last()) <= lane_.tuning.window_bytes;
     const bool is_further =
         TANDEM_PLANTED("furthest-log-by-index") ? log.last() > claim.last.index : log.last_position() > claim.last;
     const bool is_better = !claim.has_state || (is_further && !can_send_the_rest);
@@ -139,9 +139,10 @@ void Membership::on(BoxId from, const peer::Claim& claim) {
     }
     if (claim_) give_up_claim(false);
     if (!TANDEM_PLANTED("promise-does-not-bind")) voter_.on_claim(claim.term);
+    Buffer joined;
     lane_.send(from, peer::Promise{claim.shard, claim.term, voter_.first_epoch(), *reach, replica.has_lost_entries(),
                                    can_send_the_rest && !TANDEM_PLANTED("promise-omits-unsynced")
-                                       ? log.between(claim.last.index, log.last())
+                                       ? log.between(claim.last.index, log.last(), joined)
                                        : ByteView{}});
 }
 

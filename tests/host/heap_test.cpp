@@ -17,6 +17,18 @@ bool is_resident(std::uintptr_t address) {
     return ::mincore(std::bit_cast<void*>(whole_pages(address)), page_bytes, &resident) == 0 && (resident & 1U) != 0;
 }
 
+TEST(HeapReserve, FollowsTrafficWithinAShareOfTheBudget) {
+    constexpr std::uint64_t mib = 1U << 20U;
+    const auto both = [](std::uint64_t sent, std::uint64_t budget) {
+        const HeapReserve::Sizes sizes = HeapReserve::sizes_for(sent, budget);
+        return sizes.lane + sizes.gateway;
+    };
+    EXPECT_EQ(HeapReserve::sizes_for(mib, 8000 * mib).gateway, 0);
+    EXPECT_EQ(both(10 * mib, 8000 * mib), 60 * mib);
+    EXPECT_EQ(both(100 * mib, 8000 * mib), 80 * mib);
+    EXPECT_EQ(both(100 * mib, 100 * mib), both(0, 0));
+}
+
 TEST(HeapTrimmer, GivesBackAFreedBacklogOnceItHasLainIdleForAWhile) {
 #ifdef __SANITIZE_ADDRESS__
     GTEST_SKIP() << "the sanitizer has an allocator of its own";

@@ -6,8 +6,8 @@
 
 #include "base/check.hpp"
 #include "base/fifo.hpp"
-#include "base/shrinker.hpp"
 #include "protocol/store.hpp"
+#include "replication/log/entry_bytes.hpp"
 
 namespace tandem {
 
@@ -24,8 +24,8 @@ public:
     [[nodiscard]] LogIndex last() const { return base_.index + slots_.size(); }
     [[nodiscard]] LogIndex committed() const { return committed_; }
     [[nodiscard]] LogIndex durable() const { return durable_; }
-    [[nodiscard]] std::size_t bytes() const { return bytes_.size(); }
-    [[nodiscard]] std::uint64_t bytes_ever() const { return forgotten_bytes_ + bytes_.size(); }  // Since `start_after`.
+    [[nodiscard]] std::size_t bytes() const { return bytes_.end() - bytes_.begin(); }
+    [[nodiscard]] std::uint64_t bytes_ever() const { return bytes_.end(); }  // Since `start_after`.
     [[nodiscard]] Term term_at(LogIndex index) const { return index == base_.index ? base_.term : slot(index).term; }
 
     [[nodiscard]] Position position_at(LogIndex index) const { return {term_at(index), index}; }
@@ -42,31 +42,35 @@ public:
     // The earliest entry, from `least` on, after which no more than so many bytes follow.
     [[nodiscard]] LogIndex first_within(std::size_t bytes, LogIndex least = {}) const {
         LogIndex index = std::max(base_.index, least);
-        while (bytes_.size() - end_of(index) > bytes) index = index + 1;
+        while (bytes_.end() - end_of(index) > bytes) index = index + 1;
         return index;
     }
     // Of the entries that cannot be forgotten yet.
-    [[nodiscard]] std::size_t unsettled_bytes() const { return bytes_.size() - end_of(std::min(committed_, durable_)); }
+    [[nodiscard]] std::size_t unsettled_bytes() const { return bytes_.end() - end_of(std::min(committed_, durable_)); }
 
-    // The entries in (after, through].
-    [[nodiscard]] ByteView between(LogIndex after, LogIndex through) const {
-        return bytes_.view().substr(end_of(after), end_of(through) - end_of(after));
+    // These two are for the entries in (after, through]. A view may lie in `scratch`.
+    [[nodiscard]] std::size_t bytes_between(LogIndex after, LogIndex through) const {
+        const std::uint64_t from = end_of(after);
+        const std::uint64_t to = end_of(through);
+        return (to < from ? bytes_.end() : to) - from;
     }
-
-    // With room to spare, so that no later append has to move them all.
-    void reserve(std::size_t bytes) {
-        if (bytes_.capacity() < 2 * bytes) bytes_.reserve(2 * bytes);
+    [[nodiscard]] ByteView between(LogIndex after, LogIndex through, Buffer& scratch) const {
+        return bytes_.view(end_of(after), end_of(after) + bytes_between(after, through), scratch);
+    }
+    [[nodiscard]] ByteView entry(LogIndex index) const {
+        Buffer never_needed;
+        return between(index - 1, index, never_needed);
     }
 
     void append(const Entry& entry, ByteView bytes, WriteNumber write) {
         TANDEM_CHECK(entry.position.index == last() + 1);
         bytes_.append(bytes);
-        slots_.push_back({forgotten_bytes_ + bytes_.size(), write, entry.position.term});
+        slots_.push_back({bytes_.end(), write, entry.position.term});
     }
 
     void cut_after(LogIndex index) {
         TANDEM_CHECK(index >= committed_);
-        bytes_.truncate(end_of(index));
+        bytes_.cut_from(end_of(index));
         while (last() > index) slots_.pop_back();
         durable_ = std::min(durable_, index);
     }
@@ -82,11 +86,9 @@ public:
 
     void forget_through(LogIndex index) {
         TANDEM_CHECK(index <= committed_ && index <= durable_);
-        const std::size_t size = end_of(index);
+        bytes_.forget_before(end_of(index));
         const Position base = position_at(index);
         for (auto count = index - base_.index; count > 0; --count) slots_.pop_front();
-        shrinker_.consume(bytes_, size);
-        forgotten_bytes_ += size;
         base_ = base;
     }
 
@@ -101,16 +103,14 @@ private:
         TANDEM_CHECK(index > base_.index && index <= last());
         return slots_[index - base_.index - 1];
     }
-    [[nodiscard]] std::size_t end_of(LogIndex index) const {
-        return index == base_.index ? 0 : slot(index).end - forgotten_bytes_;
+    [[nodiscard]] std::uint64_t end_of(LogIndex index) const {
+        return index == base_.index ? bytes_.begin() : slot(index).end;
     }
 
     Position base_;
     LogIndex committed_{};
     LogIndex durable_{};
-    std::uint64_t forgotten_bytes_ = 0;
-    Buffer bytes_;
-    Shrinker shrinker_;
+    EntryBytes bytes_;
     Fifo<Slot> slots_;
 };
 

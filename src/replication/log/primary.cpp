@@ -195,7 +195,7 @@ void Primary::note_long_transcripts(Service& service, ByteView transcripts) {
     for (wire::Reader reader(transcripts); reader.rest().size() > lane_.tuning.tail_that_stops;) {
         const auto [of, lines] = reader.get<Transcript>();
         if (lines.size() > lane_.tuning.tail_that_stops && of > log.base().index)
-            service.large_emitters.on_long_transcript(wire::Reader(log.between(of - 1, of)).get<Entry>());
+            service.large_emitters.on_long_transcript(wire::Reader(log.entry(of)).get<Entry>());
     }
 }
 

@@ -10,7 +10,7 @@ constexpr Duration commit_note_interval = std::chrono::milliseconds(200);
 
 std::optional<WallTime> time_of_first_uncommitted(const Log& log) {
     if (log.committed() == log.last()) return std::nullopt;
-    return wire::Reader(log.between(log.committed(), log.committed() + 1)).get<Entry>().time;
+    return wire::Reader(log.entry(log.committed() + 1)).get<Entry>().time;
 }
 
 }  // namespace

@@ -178,7 +178,7 @@ void Replica::catch_up_at_once() {
 
 bool Replica::gives_way() {
     if (is_replaying_ || woken_at_ || fed_ < log_.base().index || fed_ >= log_.committed()) return false;
-    if (!debt_.borrows(lane_.primaries_lack_cores, log_.between(fed_, log_.committed()).size(), lane_.now))
+    if (!debt_.borrows(lane_.primaries_lack_cores, log_.bytes_between(fed_, log_.committed()), lane_.now))
         return false;
     TANDEM_RARE("a backup gives way to its box's primaries");
     return true;
@@ -201,16 +201,12 @@ void Replica::trim(LogIndex unwanted_through) {
     const Tuning& tuning = lane_.tuning;
     const std::size_t most = kept_after_ == LogIndex{} ? tuning.kept_bytes : tuning.most_kept_bytes();
     const LogIndex for_members = std::max({kept_after_, log_.first_within(most), unwanted_through});
-    // After a death all of a lane's logs grow in step. If they doubled, all would be copied into fresh memory in one
-    // turn, again and again (journal/fresh-memory.md). A block of this size is mapped, and costs only what is used.
-    if (for_members < log_.committed() && log_.between(for_members, log_.committed()).size() > tuning.kept_bytes / 32)
-        log_.reserve(tuning.kept_bytes);
     const LogIndex bound = log_.first_within(tuning.kept_bytes + tuning.tail_that_stops);
     LogIndex for_node = state_ == State::live && bound <= due_ ? supplied() : bound;
     if (state_ == State::logging || awaits_turn_to_read()) for_node = log_.last();
     const LogIndex through = std::min({for_members, for_node, log_.committed(), log_.durable()});
     if (through <= log_.base().index) return;
-    trimmed_bytes_ += log_.between(log_.base().index, through).size();
+    trimmed_bytes_ += log_.bytes_between(log_.base().index, through);
     log_.forget_through(through);
     if (trimmed_bytes_ < tuning.load_bytes / 2) return;
     trimmed_bytes_ = 0;
@@ -257,7 +253,7 @@ void Replica::feed() {
     if (awaits_half()) due_ = std::min(due_, lineage_.birth()->at - 1);
     // A primary's node gets all at once, since it can be told to lead only at the log's end.
     is_replaying_ =
-        is_replaying_ && !ahead_ && (stored_ || log_.between(fed_, log_.last()).size() > lane_.tuning.load_bytes);
+        is_replaying_ && !ahead_ && (stored_ || log_.bytes_between(fed_, log_.last()) > lane_.tuning.load_bytes);
     if (!is_replaying_) give_due();
     lane_.has_loading |= awaits_piece();
     if (woken_at_ && executed_ >= *woken_at_ && !lags()) woken_at_.reset();
@@ -274,7 +270,7 @@ std::size_t Replica::give_due(std::size_t most_bytes) {
     Buffer scratch;
     std::size_t bytes = 0;
     for (; fed_ < due_ && bytes < most_bytes; fed_ = fed_ + 1) {
-        const ByteView entry = stored_ ? stored_->chain.entries[stored_->next++] : log_.between(fed_, fed_ + 1);
+        const ByteView entry = stored_ ? stored_->chain.entries[stored_->next++] : log_.entry(fed_ + 1);
         to_node::Execute execute{.entry = entry, .is_replay = is_replaying_};
         if (fed_ < transcribed) {
             execute.transcript = transcripts_.logged(fed_ + 1, scratch);

@@ -17,7 +17,6 @@ void Replica::open(Holdings holdings) {
     next = begin_log(chain, held.committed);
     std::size_t log_bytes = 0;
     for (const ByteView bytes : std::span(chain.entries).subspan(next)) log_bytes += bytes.size();
-    log_.reserve(log_bytes);
     lane_.has_loading = true;
     if (log_bytes <= lane_.tuning.load_bytes) open_piece();
 }
@@ -125,7 +124,7 @@ void Replica::load(Position position, const BinPtr& snapshot, std::span<const By
         if (entry.position.index > position.index) lineage_.read(entry);
     };
     for (const ByteView entry : stored) for_each_entry(entry, read);
-    for_each_entry(log_.between(log_.base().index, log_.last()), read);
+    for (LogIndex after = log_.base().index; after < log_.last(); after = after + 1) for_each_entry(log_.entry(after + 1), read);
     transcripts_.commit_through(log_.committed());
     if (lineage_.birth() && position < last_saved()) saved_.want({log_.committed(), /*is_whole=*/true});
 

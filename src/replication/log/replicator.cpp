@@ -51,7 +51,7 @@ Replicator::Replicator(LaneContext& lane, Replica& replica, Term term, std::span
     const Log& log = replica.log();
     // A wrong guess costs a round trip, since the first probe goes with the first entry.
     const LogIndex guess = log.unsettled_bytes() < lane.tuning.window_bytes ? log.committed() : log.last();
-    const bool has_kept_a_burst = log.between(replica.kept_after(), log.committed()).size() > lane.tuning.kept_bytes;
+    const bool has_kept_a_burst = log.bytes_between(replica.kept_after(), log.committed()) > lane.tuning.kept_bytes;
     for (const Member& member : lane.plan_of(replica.shard()).members()) {
         if (member.box == lane.self.box) continue;
         const auto vote = std::ranges::find(votes, member.box, &Vote::box);
@@ -89,7 +89,7 @@ bool Replicator::waits_for_its_batch(const Follower& follower) const {
     const Log& log = replica_.log();
     if (!follower.is_batched || follower.window_start < log.base().index) return false;
     const bool commits_wait = stuck_since_ != Instant::max() && lane_.now - stuck_since_ > lane_.tuning.heartbeat;
-    return !commits_wait && log.between(follower.sent, log.last()).size() < 2 * full_batch_bytes(lane_.tuning);
+    return !commits_wait && log.bytes_between(follower.sent, log.last()) < 2 * full_batch_bytes(lane_.tuning);
 }
 
 void Replicator::ship_batches() {
@@ -98,7 +98,7 @@ void Replicator::ship_batches() {
         if (!waits_for_its_batch(follower)) continue;
         const std::int64_t batch = batch_at(lane_, follower.box);
         const bool is_due = std::exchange(follower.batch, batch) != batch;
-        if (is_due || log.between(follower.sent, log.last()).size() > full_batch_bytes(lane_.tuning))
+        if (is_due || log.bytes_between(follower.sent, log.last()) > full_batch_bytes(lane_.tuning))
             ship_through(follower, log.committed());
     }
 }
@@ -129,7 +129,7 @@ void Replicator::choose_who_gives_way() {
     const Log& log = replica_.log();
     const Tuning& tuning = lane_.tuning;
     const auto bytes_after = [&](LogIndex index) {
-        return log.between(std::max(index, log.base().index), log.last()).size();
+        return log.bytes_between(std::max(index, log.base().index), log.last());
     };
     const auto trails = [&](const Follower& one) {
         return bytes_after(one.sent) > bytes_after(log.committed()) + full_batch_bytes(tuning);
@@ -174,7 +174,7 @@ void Replicator::ship_through(Follower& follower, LogIndex last) {
     if (follower.gives_way) return TANDEM_RARE("a follower gives way on full links");
     LogIndex through = follower.sent;
     const auto has_room = [&] {
-        const std::size_t unanswered = log.between(follower.window_start, through).size();
+        const std::size_t unanswered = log.bytes_between(follower.window_start, through);
         if (unanswered >= lane_.tuning.window_bytes) return false;
         if (unanswered < LinkPace::unpaced_bytes || lane_.look_at_link_to(follower.box).has_room()) return true;
         follower.link_full_at = lane_.now;
@@ -185,7 +185,7 @@ void Replicator::ship_through(Follower& follower, LogIndex last) {
     if (lane_.ports.is_congested({follower.box, lane_.self.lane}))
         return TANDEM_RARE("entries wait for a congested link");
     for (; through < last && has_room(); through = through + 1)
-        lane_.link_paces[follower.box].on_given(log.between(through, through + 1).size());
+        lane_.link_paces[follower.box].on_given(log.bytes_between(through, through + 1));
     send_entries(follower, through);
 }
 
@@ -200,7 +200,8 @@ void Replicator::ship_rest_to(BoxId successor) {
 void Replicator::send_entries(Follower& follower, LogIndex through) {
     const Log& log = replica_.log();
     if (follower.window_start == follower.sent) follower.waiting_since = lane_.now;
-    const ByteView entries = log.between(follower.sent, through);
+    Buffer joined;
+    const ByteView entries = log.between(follower.sent, through, joined);
     peer::Append append{replica_.shard(), term_, log.committed(), kept(), hold_back(follower), entries};
     const bool catches_up = !follower.is_batched && follower.sent < log.committed();
     if (Buffer block; catches_up && lane_.map->protocol >= since::packed_frames &&

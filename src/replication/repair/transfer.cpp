@@ -159,7 +159,8 @@ void Uploads::on(BoxId from, const peer::Fetch& fetch, Replica& replica, ByteVie
         request_snapshot_if_due(upload);
     } else if (!upload.is_ready() && upload.read_ticket == 0) {
         upload.content.position = replica.reach().value_or(Position{});
-        upload.unsynced = log.between(log.base().index, log.last());
+        Buffer joined;
+        upload.unsynced = log.between(log.base().index, log.last(), joined);
         lane_.store.read(fetch.shard, upload.read_ticket = ++lane_.last_ticket);
     }
     if (!upload.is_ready()) return answer(from, fetch, upload);
