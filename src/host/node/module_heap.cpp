@@ -166,8 +166,46 @@ void* system_calloc(std::size_t count, std::size_t size) noexcept {
     return next_definition<calloc>("calloc")(count, size);
 }
 
+// The small block of each size that user code has freed last. Most handlers make a temporary name or two. In a heap
+// with holes glibc answers with a slightly larger one, files that under its true size when it is freed, and so takes
+// another cold hole for every event, which was a tenth of a node's time.
+class SpareBlocks {
+public:
+    // All zeros, or null.
+    void* take(std::size_t size) {
+        if (size > largest) return nullptr;
+        std::size_t slot = slot_for(size);
+        slot += blocks_[slot].start == nullptr ? 1 : 0;
+        const Block block = std::exchange(blocks_[slot], {});
+        return block.start == nullptr || block.size < size ? put_back(slot, block)
+                                                           : std::memset(block.start, 0, block.size);
+    }
+
+    // False if the system must have it. It also gets a block that is freed twice, both times, and complains.
+    bool keep(void* start);
+
+private:
+    static constexpr std::size_t step = 16;
+    static constexpr std::size_t largest = 128;
+
+    struct Block {
+        void* start = nullptr;
+        std::size_t size = 0;
+    };
+
+    static std::size_t slot_for(std::size_t size) { return (std::max(size, step) + step / 2 - 1) / step; }
+    void* put_back(std::size_t slot, Block block) {
+        blocks_[slot] = block;
+        return nullptr;
+    }
+
+    std::array<Block, largest / step + 3> blocks_{};
+};
+constinit SpareBlocks spare_blocks;
+
 void* system_malloc(std::size_t size) noexcept {
     if (!count_for_user_code(size)) return next_definition<malloc>("malloc")(size);
+    if (void* const spare = spare_blocks.take(size)) return spare;
     // `calloc` leaves fresh pages untouched, but passes by the cache of small blocks.
     constexpr std::size_t large = std::size_t{64} << 10U;
     if (size >= large) return system_calloc(1, size);
@@ -194,6 +232,18 @@ void first_free(void* block) noexcept {
 
 void system_free(void* block) noexcept {
     next_free.load(std::memory_order_relaxed)(block);
+}
+
+bool SpareBlocks::keep(void* start) {
+    if (start == nullptr || std::bit_cast<std::uintptr_t>(start) % step != 0) return false;
+    const std::size_t size = ::malloc_usable_size(start);
+    if (size == 0 || size > largest + step) return false;
+    Block& block = blocks_[slot_for(size)];
+    if (block.start == start)
+        system_free(std::exchange(block, {}).start);
+    else if (block.start == nullptr)
+        block = {start, size};
+    return block.start == start;
 }
 
 bool is_for_module(const void* caller) {
@@ -237,7 +287,7 @@ void* malloc(std::size_t size) noexcept {
 
 void free(void* block) noexcept {
     if (std::bit_cast<std::uintptr_t>(block) >= heaps.lowest) return release(block);
-    system_free(block);
+    if (!is_user_code_running() || !spare_blocks.keep(block)) system_free(block);
 }
 
 void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
