@@ -157,7 +157,7 @@ TEST_F(FlatRecords, AStormMovesNoQuietProcessAndTakesNoMemory) {
     const std::vector<const void*> before = objects();
     const std::uint64_t resident = memory().resident();
     send_to_all("text", Rearm{900});
-    EXPECT_EQ(table.unsettled_count(), count);
+    EXPECT_EQ(table.unsettled_count(), 0);
     pass(20s);
     EXPECT_EQ(table.unsettled_count(), 0);
     EXPECT_EQ(objects(), before);

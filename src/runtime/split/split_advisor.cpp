@@ -19,18 +19,25 @@ std::uint64_t bytes_at(const ProcessTable& processes, std::size_t place) {
     return std::max(rest_of_a_record + processes.settled_bytes_at(place), beside_the_state);
 }
 
+// Calls `visit(place, times)`. Of many processes that are settled or at rest, one in each stretch stands for all.
+void for_each_in_sample(const ProcessTable& processes, const auto& visit) {
+    constexpr std::size_t sample = 8192;
+    const std::size_t one_in = 1 + (processes.size() - processes.unsettled_count()) / sample;
+    for (auto place = processes.first_unsettled_from(0); place; place = processes.first_unsettled_from(*place + 1))
+        visit(*place, 1);
+    for (std::size_t first = 0; first < processes.size(); first += one_in) {
+        const std::size_t place = first + hash64({}, first) % one_in;
+        if (place < processes.size() && !processes.is_unsettled(place)) visit(place, one_in);
+    }
+}
+
 struct Weights {
-    // Of many processes that are settled or at rest, a sample stands for all.
     Weights(const ProcessTable& processes, const auto& weigh) {
-        constexpr std::size_t sample = 8192;
-        const std::size_t one_in = 1 + (processes.size() - processes.unsettled_count()) / sample;
-        for (std::size_t place = 0; place < processes.size(); ++place) {
-            const std::size_t times = processes.is_unsettled(place) ? 1 : one_in;
-            if (times != 1 && hash64({}, place) % times != 0) continue;
+        for_each_in_sample(processes, [&](std::size_t place, std::size_t times) {
             const std::uint64_t weight = times * weigh(processes, place);
             largest = std::max(largest, of_groups[point_of(processes.name_at(place))] += weight);
             total += weight;
-        }
+        });
     }
 
     // The highest point that has at least so much from it on, and how much that is.
@@ -59,7 +66,8 @@ std::uint64_t large_bytes_of(const ShardState& shard, const SplitOptions& option
 // A parent takes no snapshot until its child has saved, so a very large shard gives up a piece at a time.
 std::optional<Point> cut_for_size(const ProcessTable& processes, std::uint64_t large_bytes) {
     std::uint64_t total = 0;
-    for (std::size_t place = 0; place < processes.size(); ++place) total += bytes_at(processes, place);
+    for_each_in_sample(processes,
+                       [&](std::size_t place, std::size_t times) { total += times * bytes_at(processes, place); });
     if (total < large_bytes) return std::nullopt;
     const Weights bytes(processes, bytes_at);
     if (bytes.total - bytes.largest < large_bytes) return std::nullopt;
@@ -69,7 +77,7 @@ std::optional<Point> cut_for_size(const ProcessTable& processes, std::uint64_t l
 // Nothing is gained if one group has most of the work.
 std::optional<Point> cut_for_work(const ShardState& shard) {
     const Weights events(shard.processes, [&](const ProcessTable& processes, std::size_t place) -> std::uint64_t {
-        return processes.is_unsettled(place) ? processes.awake_at(place)->rate.per_second(shard.now) : 0;
+        return processes.rests(place) ? 0 : processes.awake_at(place)->rate.per_second(shard.now);
     });
     const auto [point, above] = events.cut_off(events.total / 4 + 1);
     return above != 0 && above <= events.total * 3 / 4 ? std::optional(point) : std::nullopt;

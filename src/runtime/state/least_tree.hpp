@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.hpp"
+
 namespace tandem::runtime {
 
 class LeastTree {
@@ -16,8 +18,11 @@ public:
     // How many places have a number.
     [[nodiscard]] std::size_t count() const { return count_; }
     [[nodiscard]] std::uint64_t at(std::size_t place) const { return place < places() ? levels_[0][place] : none; }
-    [[nodiscard]] const void* address_of(std::size_t place) const {
-        return place < places() ? &levels_[0][place] : nullptr;
+    // What `set` needs of the two lowest levels.
+    void prefetch(std::size_t place) const {
+        if (place >= places()) return;
+        prefetch_lines<3>(&levels_[0][place / fan * fan]);
+        if (levels_.size() > 1) prefetch_lines<1>(&levels_[1][place / fan]);
     }
     [[nodiscard]] std::size_t bytes() const { return sizeof(std::uint64_t) * (places() + places() / (fan - 1)); }
     void set(std::size_t place, std::uint64_t number);

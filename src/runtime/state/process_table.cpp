@@ -32,7 +32,9 @@ void ProcessTable::note_first_change(std::size_t place) {
     if (listed_changes_ != nullptr) listed_changes_->push_back(static_cast<std::uint32_t>(place));
     changes_.insert(place);
     homes_[place].noted_in = round_;
-    if (!rests(place)) unsettle(place);
+    if (rests(place) || !unsettled_.insert(place)) return;
+    ++unsettled_count_;
+    stirred_.push_back(static_cast<std::uint32_t>(place));
 }
 
 std::size_t ProcessTable::place_of(std::string_view name) const {
@@ -159,7 +161,7 @@ void ProcessTable::write_record(std::size_t place, std::uint32_t module, Buffer&
 void ProcessTable::prefetch_resting(std::size_t place) const {
     records_.store()->prefetch(homes_[place].packed().address);
     names_.prefetch_start(place);
-    prefetch_lines<1>(timer_ranks_.address_of(place));
+    timer_ranks_.prefetch(place);
 }
 
 void ProcessTable::prefetch(std::string_view name) const {
@@ -173,7 +175,8 @@ void ProcessTable::prefetch_all(std::span<const std::uint64_t> hashes) const {
         const auto batch = hashes.first(std::min(places.size(), hashes.size()));
         hashes = hashes.subspan(batch.size());
         for (const std::uint64_t hash : batch) prefetch_slot(hash);
-        std::ranges::transform(batch, places.begin(), [this](std::uint64_t hash) { return prefetch_home(hash); });
+        std::ranges::transform(batch, places.begin(), [this](std::uint64_t hash) { return guess_place(hash); });
+        for (const std::size_t place : std::span(places).first(batch.size())) prefetch_to_change(place);
         for (const std::size_t place : std::span(places).first(batch.size())) prefetch(place);
         for (const std::size_t place : std::span(places).first(batch.size())) prefetch_state(place);
     }
@@ -221,6 +224,7 @@ void ProcessTable::divide(Range range, ProcessTable& other, const OnMoved& on_mo
     unsettled_ = {};
     awake_count_ = unsettled_count_ = awake_bytes_ = 0;
     woken_.clear();
+    stirred_.clear();
     for (std::size_t place = 0; place < homes.size(); ++place) {
         if (place + look_ahead < homes.size() && !homes[place + look_ahead].rests())
             prefetch_lines<record_lines>(homes[place + look_ahead].process());
@@ -259,6 +263,7 @@ void ProcessTable::swap_records(ProcessTable& other) {
     std::swap(unsettled_count_, other.unsettled_count_);
     std::swap(awake_count_, other.awake_count_);
     woken_.swap(other.woken_);
+    stirred_.swap(other.stirred_);
     std::swap(timer_ranks_, other.timer_ranks_);
     std::swap(names_, other.names_);
     in_order_.swap(other.in_order_);

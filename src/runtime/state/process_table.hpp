@@ -1,5 +1,5 @@
 // A shard's processes, by name and by place. Each is *awake*, as objects, or *at rest*, as a record in memory or on
-// disk. One that is awake may be *settled*: it is plain and quiet, so periodic walks need not read it. None of this
+// disk. One that is awake may be *settled*: it is plain and not busy, so periodic walks need not read it. None of this
 // ever shows in what executing a log yields, and residency.hpp decides it.
 #pragma once
 
@@ -85,6 +85,9 @@ public:
     [[nodiscard]] bool is_settled(std::size_t place) const { return !unsettled_.contains(place) && !rests(place); }
     // The rest are settled, or at rest.
     [[nodiscard]] bool is_unsettled(std::size_t place) const { return unsettled_.contains(place); }
+    [[nodiscard]] std::optional<std::size_t> first_unsettled_from(std::size_t place) const {
+        return unsettled_.first_from(place);
+    }
     [[nodiscard]] std::size_t unsettled_count() const { return unsettled_count_; }
     // Null if it rests, or the place is beyond the last.
     [[nodiscard, gnu::always_inline]] const Process* awake_at(std::size_t place) const {
@@ -222,8 +225,7 @@ public:
 
     // Call once it has been saved, since only that shows how large a state has grown.
     void note_saved(std::size_t place) {
-        if (is_settled(place) && awake_at(place)->instance.last_saved_size() > settled_bytes_at(place) + 64)
-            unsettle(place);
+        if (is_settled(place) && has_outgrown_its_count(place)) unsettle(place);
     }
     // For so many processes in all, which are about to be added.
     void reserve(std::size_t count);
@@ -293,6 +295,9 @@ private:
             note_first_change(place);
     }
     void note_first_change(std::size_t place);
+    [[nodiscard]] bool has_outgrown_its_count(std::size_t place) const {
+        return homes_[place].process()->instance.last_saved_size() > homes_[place].awake_bytes() + 64;
+    }
     void unsettle(std::size_t place) { unsettled_count_ += unsettled_.insert(place) ? 1 : 0; }
     void forget_unsettled(std::size_t place) { unsettled_count_ -= unsettled_.erase(place) ? 1 : 0; }
     // Directory::nowhere if there is no such process.
@@ -314,8 +319,9 @@ private:
     PlaceSet unsettled_;  // Of those that are awake.
     std::size_t unsettled_count_ = 0;
     std::size_t awake_count_ = 0;
-    std::vector<Woken> woken_;  // Since the Residency last looked.
-    LeastTree timer_ranks_;     // The TimerQueue's. They lie here because they move with their processes.
+    std::vector<Woken> woken_;            // Since the Residency last looked.
+    std::vector<std::uint32_t> stirred_;  // Likewise: the places of those that were settled, and have changed.
+    LeastTree timer_ranks_;               // The TimerQueue's. They lie here because they move with their processes.
     RestingRecords records_;
     std::uint64_t awake_bytes_ = 0;
     Buffer body_;

@@ -68,6 +68,17 @@ bool is_better_awake(const Process& process) {
            timers <= TimerSet::slots && process.timers.own_annex_bytes() <= largest_annex;
 }
 
+// It stays in the cache, and settling it after each of its events would cost more than the walks do.
+bool is_busy(const Process& process, WallTime now) {
+    constexpr std::uint32_t most_each_second = 8;
+    return process.rate.per_second(now) > most_each_second;
+}
+
+// Unless the node is short of memory.
+bool stays_awake(const Process& process) {
+    return is_better_awake(process) || !is_small(process);
+}
+
 // Other tables point to the rest, or count on finding them awake.
 bool can_rest(const Process& process) {
     if (process.cannot_rest || (process.ties && (!process.ties->is_still() || process.ties->empty()))) return false;
@@ -110,9 +121,36 @@ void Residency::keep_awake(Process& process, bool may_settle) {
     const std::uint32_t bytes = memory_of(process);
     table.awake_bytes_ += std::uint64_t{bytes} - home.awake_bytes();
     home.set_awake_bytes(bytes);
-    if (!may_settle || !process.is_plain() || bytes > largest_settled) return;
-    table.forget_unsettled(process.place);
-    home.noted_in = 0;
+    if (may_settle && process.is_plain() && bytes <= largest_settled) settle(process.place);
+}
+
+void Residency::settle(std::size_t place) {
+    shard_.processes.forget_unsettled(place);
+    shard_.processes.homes_[place].noted_in = 0;
+}
+
+void Residency::tend_stirred(RecordStore& store) {
+    ProcessTable& table = shard_.processes;
+    std::vector<std::uint32_t>& places = table.stirred_;
+    std::size_t stale = 0;
+    for (const std::uint32_t place : places) {
+        const Process* const process = table.awake_at(place);
+        if (process == nullptr || is_busy(*process, shard_.now)) continue;
+        if (process->is_plain() && !process->timers.has_own_annex() && !table.has_outgrown_its_count(place) &&
+            stays_awake(*process)) [[likely]] {
+            settle(place);
+        } else if (choose_form(place, process->rate.per_second(shard_.now) <= 1, store)) {
+            continue;
+        }
+        if (TimerQueue::is_soon_stale(*process, shard_.now)) places[stale++] = place;
+    }
+    places.resize(stale);
+    for (const std::size_t place : places) shard_.timers.prefetch_rank(place);
+    for (const std::size_t place : places) {
+        if (!table.rests(place)) shard_.timers.enqueue_exactly(*table.homes_[place].process());
+    }
+    places.clear();
+    if (places.capacity() > 16 * limits::kib) places.shrink_to_fit();
 }
 
 // For one that is awake. True if it now rests.
@@ -122,7 +160,7 @@ bool Residency::choose_form(std::size_t place, bool is_quiet, RecordStore& store
     const bool is_wanted = should_rest(process, is_quiet, store);
     const bool rests = is_wanted && can_rest(process) && rest(process, store);
     // A shard that grows will want the others to rest.
-    if (!rests) keep_awake(process, is_quiet && !is_wanted && (is_better_awake(process) || !is_small(process)));
+    if (!rests) keep_awake(process, is_quiet && !is_wanted && stays_awake(process));
     recount(store);
     return rests;
 }
@@ -148,6 +186,7 @@ void Residency::tend(RecordStore& store) {
     constexpr Duration between_looks = 100ms;
     ProcessTable& table = shard_.processes;
     const bool is_time_to_look = shard_.now - tended_at_ >= between_looks;
+    if (!table.stirred_.empty()) tend_stirred(store);
     if (table.woken_.empty() && !is_time_to_look) return;
     if (is_time_to_look) tended_at_ = shard_.now;
 
@@ -217,8 +256,8 @@ void Residency::look_at_awake(RecordStore& store, WallTime now) {
         for (const std::size_t place : std::span(places).first(found)) {
             const Process& process = *table.awake_at(place);
             // To settle too soon costs little.
-            const bool may_rest = is_short_of_memory(store) || !is_better_awake(process);
-            if (choose_form(place, process.rate.quiet_for(now) >= (may_rest ? enough : quiet_while), store))
+            const bool may_rest = is_short_of_memory(store) || !stays_awake(process);
+            if (choose_form(place, may_rest ? process.rate.quiet_for(now) >= enough : !is_busy(process, now), store))
                 rested_bytes += table.record_size_at(place) + limits::kib / 4;
         }
         left = std::min(left, table.unsettled_count());

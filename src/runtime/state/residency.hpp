@@ -3,7 +3,8 @@
 //
 // A process stays awake until the node is short of memory, so that a storm costs no waking and no fresh memory. The
 // exception is a small one that takes several times as much awake, or that has only been started. If that wakes after a
-// quiet while, it rests again at the end of the entry, while it is in the processor's cache.
+// quiet while, it rests again at the end of the entry, while it is in the processor's cache. A settled one that
+// has had an event is likewise settled again there, unless it is busy.
 #pragma once
 
 #include "runtime/state/process_table.hpp"
@@ -41,6 +42,8 @@ private:
     [[nodiscard]] bool should_rest(const Process& process, bool is_quiet, const RecordStore& store) const;
     bool choose_form(std::size_t place, bool is_quiet, RecordStore& store);
     void keep_awake(Process& process, bool may_settle);
+    void settle(std::size_t place);
+    void tend_stirred(RecordStore& store);
     void unsettle_all();
     bool rest(Process& process, RecordStore& store);
     void look_at_awake(RecordStore& store, WallTime now);

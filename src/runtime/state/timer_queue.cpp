@@ -44,6 +44,14 @@ bool TimerQueue::comes_up_in_time(const Process& process) {
     return process.timers.queued_rank <= earliest_rank_of(process.timers);
 }
 
+bool TimerQueue::is_soon_stale(const Process& process, WallTime now) {
+    constexpr Duration soon = std::chrono::milliseconds(1500);
+    const std::uint64_t rank = process.timers.queued_rank;
+    if (rank == LeastTree::none || time_of_rank(rank) > now + soon) return false;
+    const std::optional<TimerKey> earliest = process.timers.earliest();
+    return !earliest || earliest->due > now + 2 * soon;
+}
+
 void TimerQueue::set_rank(Process& process, std::uint64_t rank) {
     if (std::exchange(process.timers.queued_rank, rank) != rank) processes_.timer_ranks_.set(process.place, rank);
 }
@@ -64,15 +72,16 @@ void TimerQueue::remove(Process& process) {
 }
 
 void TimerQueue::visit_fetched(std::span<const std::uint32_t> places, const auto& visit) const {
-    constexpr std::size_t lead = 8;
-    for (std::size_t nth = 0; nth < places.size() + 2 * lead; ++nth) {
-        if (nth < places.size()) {
-            prefetch_lines<1>(&processes_.homes_[places[nth]]);
-            prefetch_lines<1>(processes_.timer_ranks_.address_of(places[nth]));
+    constexpr std::size_t at_once = 32;
+    while (!places.empty()) {
+        const auto batch = places.first(std::min(at_once, places.size()));
+        places = places.subspan(batch.size());
+        for (const std::size_t place : batch) processes_.prefetch_to_change(place);
+        for (const std::size_t place : batch) prefetch_rank(place);
+        for (const std::size_t place : batch) {
+            if (!processes_.is_on_disk(place)) processes_.prefetch(place);
         }
-        if (nth - lead < places.size() && !processes_.is_on_disk(places[nth - lead]))
-            processes_.prefetch(places[nth - lead]);
-        if (nth >= 2 * lead) visit(places[nth - 2 * lead]);
+        for (const std::size_t place : batch) visit(place);
     }
 }
 
@@ -88,8 +97,6 @@ std::vector<Process*> TimerQueue::take_due(TimerKey last) {
         if (const std::optional<TimerKey> earliest = process.timers.earliest(); earliest && *earliest <= last) {
             remove(process);
             due.emplace_back(*earliest, &process);
-            processes_.prefetch_slot(hash64(process.name()));
-            processes_.prefetch_state(place);
         } else {
             enqueue_exactly(process);
             ++insertions_;

@@ -55,7 +55,7 @@ bool TimerSet::could_use(const Annex& other) const {
 void TimerSet::share_annex(Annexes& annexes) {
     constexpr std::size_t longest_shared = 64;  // Longer ones are seldom alike, and count for their process.
     if (empty()) annex_.reset();
-    if (!annex_ || annex_->use_count() != 1) return;
+    if (!has_own_annex()) return;
     if (annex_->more && annex_->more->due_by_id.empty()) annex_->more.reset();
     if (annex_->more || annex_->third.id != 0) return;
     for (std::size_t slot = 0; slot < slots; ++slot) {
@@ -73,7 +73,7 @@ void TimerSet::share_annex(Annexes& annexes) {
 }
 
 std::size_t TimerSet::own_annex_bytes() const {
-    if (!annex_ || annex_->use_count() != 1) return 0;
+    if (!has_own_annex()) return 0;
     std::size_t bytes = sizeof(Annex);
     for (const std::string& message : annex_->messages) bytes += message.capacity();
     return bytes;

@@ -144,8 +144,9 @@ public:
     void save(Buffer& out) const;
     void load(wire::Reader& in);
 
-    // These two concern only memory. The first gives up the set's annex for one of those, or offers it there.
+    // These three concern only memory. The first gives up the set's annex for one of those, or offers it there.
     void share_annex(Annexes& annexes);
+    [[nodiscard]] bool has_own_annex() const { return annex_ && annex_->use_count() == 1; }
     [[nodiscard]] std::size_t own_annex_bytes() const;
 
     // The TimerQueue's rank of the process. It has a copy here, so that setting a later timer need not look there.
