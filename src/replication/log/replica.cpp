@@ -178,8 +178,7 @@ void Replica::catch_up_at_once() {
 
 bool Replica::gives_way() {
     if (is_replaying_ || woken_at_ || fed_ < log_.base().index || fed_ >= log_.committed()) return false;
-    if (!debt_.borrows(lane_.primaries_lack_cores, log_.bytes_between(fed_, log_.committed()), lane_.now))
-        return false;
+    if (!debt_.borrows(lane_.primaries_lack_cores, log_.bytes_between(fed_, log_.committed()), lane_.now)) return false;
     TANDEM_RARE("a backup gives way to its box's primaries");
     return true;
 }

@@ -124,7 +124,8 @@ void Replica::load(Position position, const BinPtr& snapshot, std::span<const By
         if (entry.position.index > position.index) lineage_.read(entry);
     };
     for (const ByteView entry : stored) for_each_entry(entry, read);
-    for (LogIndex after = log_.base().index; after < log_.last(); after = after + 1) for_each_entry(log_.entry(after + 1), read);
+    for (LogIndex after = log_.base().index; after < log_.last(); after = after + 1)
+        for_each_entry(log_.entry(after + 1), read);
     transcripts_.commit_through(log_.committed());
     if (lineage_.birth() && position < last_saved()) saved_.want({log_.committed(), /*is_whole=*/true});
 

@@ -40,8 +40,7 @@ void ask_for_states(Items items, const ProcessTable& processes) {
 
 }  // namespace
 
-[[gnu::always_inline]] inline Worklist::Item& Worklist::add(Item::Kind kind, ByteView to,
-                                                            ByteView body) {
+[[gnu::always_inline]] inline Worklist::Item& Worklist::add(Item::Kind kind, ByteView to, ByteView body) {
     if (count_ == items_.size()) [[unlikely]]
         items_.resize(2 * (count_ + batch));
     Item& item = items_[count_++];
@@ -58,8 +57,7 @@ void ask_for_states(Items items, const ProcessTable& processes) {
     for (wire::Reader reader(letters); !reader.done();) {
         if (begins_with<letter::Any, letter::Message>(reader.rest())) [[likely]] {
             const letter::Message message = read_message(reader);
-            if (reader.ok())
-                add(Item::Kind::message, message.to, message.message).from = by_halves(message.from);
+            if (reader.ok()) add(Item::Kind::message, message.to, message.message).from = by_halves(message.from);
             continue;
         }
         const ByteView rest = reader.rest();

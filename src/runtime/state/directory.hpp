@@ -65,7 +65,8 @@ public:
         const auto matches = [&](const std::uint32_t* four) {
             const __m128i tags = _mm_andnot_si128(_mm_set1_epi32(static_cast<int>(mask)),
                                                   _mm_loadu_si128(reinterpret_cast<const __m128i*>(four)));
-            return _mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(tags, _mm_set1_epi32(static_cast<int>(hash & ~mask)))));
+            return _mm_movemask_ps(
+                _mm_castsi128_ps(_mm_cmpeq_epi32(tags, _mm_set1_epi32(static_cast<int>(hash & ~mask)))));
         };
         const auto found = static_cast<unsigned>(matches(first) | matches(first + 4) << 4);
         if (found != 0) [[likely]]
