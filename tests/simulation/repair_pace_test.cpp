@@ -88,7 +88,6 @@ TEST(RepairPace, UnderLastingPressureOnlyTheFirstCopiesWaitToBegin) {
     cluster.machine(0).disk = {};
     cluster.start(0);
     cluster.run_for(1s);
-    const Instant began = cluster.world().now();
     const auto is_whole = [](const ShardPlan& plan) { return plan.complete_count() == 5; };
     EXPECT_TRUE(cluster.run_until([&] { return std::ranges::all_of(cluster.map().shards, is_whole); }, 15s));
 }
