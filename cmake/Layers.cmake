@@ -1,5 +1,5 @@
 # Run as a script by the build. It fails if a file under src/ includes one from a layer above its own.
-set(layers base protocol module script cluster replication runtime io client control gateway host tools)
+set(layers base protocol module query script cluster replication runtime io client control gateway host tools)
 
 file(GLOB_RECURSE folders RELATIVE ${SOURCES} ${SOURCES}/*pp)
 list(TRANSFORM folders REPLACE "/.*" "")

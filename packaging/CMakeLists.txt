@@ -38,7 +38,7 @@ endif()")
 
 # The notices of the very versions that were compiled in. Only Debian is sure to have them there.
 set(boost ${Boost_VERSION_MAJOR}.${Boost_VERSION_MINOR})
-foreach(library musl libboost${boost} libcli11 libfmt libspdlog libtomlplusplus libxxhash)
+foreach(library musl libboost${boost} libcli11 libfmt libpg-query libprotobuf-c libspdlog libtomlplusplus libxxhash)
     file(REAL_PATH /usr/share/doc/${library}-dev/copyright notice)
     install(FILES ${notice} DESTINATION share/doc/tandem/third-party RENAME ${library} OPTIONAL)
 endforeach()

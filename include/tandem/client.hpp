@@ -186,7 +186,7 @@ struct ScannedMail {
 
 struct ScanOptions {
     // An input that a parked process has acknowledged is in no state yet. Unless this is set, a scan that meets one
-    // throws after its last state.
+    // throws after its last state, and a query throws.
     bool allow_waiting = false;
 };
 
@@ -272,6 +272,17 @@ public:
         return scan_as(prefix, client::local_type<State>, decode, on_mail, options);
     }
 
+    // The whole answer to a query in SQL, from one cut. Row has a field for each column, of the same name, and an
+    // optional one where a value may be null. Throws ClientError.
+    template <class Row>
+    std::vector<Row> query(std::string_view sql, const ScanOptions& options = {}) {
+        std::vector<Row> rows;
+        query_as(
+            sql, client::local_type<Row>, [&](std::string_view row) { rows.push_back(client::decode<Row>(row)); },
+            options);
+        return rows;
+    }
+
     // Reads the process's output after the given record or, with none, from when the cluster gets this request.
     ReaderId follow(std::string_view process, std::optional<std::uint64_t> after, OnRecord on_record,
                     std::uint64_t era = 0);
@@ -308,6 +319,8 @@ private:
     std::optional<std::string> fetch_state(std::string_view process, const client::LocalType& type);
     std::uint64_t scan_as(std::string_view prefix, const client::LocalType& type, const client::OnScanned& on_state,
                           const OnMail& on_mail, const ScanOptions& options);
+    void query_as(std::string_view sql, const client::LocalType& type,
+                  const std::function<void(std::string_view row)>& on_row, const ScanOptions& options);
     Received received(std::string_view message);
 
     [[nodiscard]] client::Session& session() const;

@@ -20,6 +20,7 @@ constexpr Protocol guarded_erasures = protocol_of_0_7;  // No input for an erase
 constexpr Protocol named_callers = protocol_of_0_7;     // No handler is resumed into an input that lacks its caller.
 constexpr Protocol ended_asks = protocol_of_0_7;        // An ask can be ended, and a waiting handler cancelled.
 constexpr Protocol brief_pages = protocol_of_0_7;       // A reader can ask for only a little of its backlog.
+constexpr Protocol queries = protocol_of_0_7;           // A cut can be opened for a query.
 
 // What boxes send and store.
 constexpr Protocol compact_entries = protocol_of_0_7;    // An entry's events have their compact form.

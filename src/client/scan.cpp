@@ -59,14 +59,6 @@ struct Line {
     bool is_end = false;
 };
 
-// The box that the client is using comes first.
-ClusterFile cluster_of(const Session& session) {
-    ClusterFile cluster{session.access().endpoints, session.access().token, session.access().ca};
-    const auto in_use = static_cast<std::ptrdiff_t>(session.boxes().endpoint());
-    std::ranges::rotate(cluster.endpoints, cluster.endpoints.begin() + in_use);
-    return cluster;
-}
-
 std::string fields_of(const LocalType& type) {
     const schema::Schema local(type.describe());
     std::vector<std::string_view> names;
@@ -105,6 +97,13 @@ ClientError broken_off(const std::exception& cause) {
 }
 
 }  // namespace
+
+ClusterFile cluster_of(const Session& session) {
+    ClusterFile cluster{session.access().endpoints, session.access().token, session.access().ca};
+    const auto in_use = static_cast<std::ptrdiff_t>(session.boxes().endpoint());
+    std::ranges::rotate(cluster.endpoints, cluster.endpoints.begin() + in_use);
+    return cluster;
+}
 
 Scan::Scan(const Session& session, const LocalType& wanted, const OnScanned& on_state, const Client::OnMail& on_mail)
     : patience_(session.options().patience),

@@ -10,6 +10,9 @@ namespace tandem::client {
 
 class Session;
 
+// For requests over HTTP. The box that the client is using comes first.
+ClusterFile cluster_of(const Session& session);
+
 class Scan {
 public:
     Scan(const Session& session, const LocalType& wanted, const OnScanned& on_state, const Client::OnMail& on_mail);

@@ -1,4 +1,4 @@
-tandem_library(gateway tandem_client tandem_cluster tandem_config tandem_control tandem_dispatch tandem_schema Boost::json Boost::url OpenSSL::SSL
+tandem_library(gateway tandem_client tandem_cluster tandem_config tandem_control tandem_dispatch tandem_schema tandem_sql Boost::json Boost::url OpenSSL::SSL
                spdlog::spdlog)
 # Only libcurl's headers are needed here: see outside/curl_library.hpp.
 find_package(CURL 7.87 REQUIRED)

@@ -14,6 +14,7 @@
 #include "gateway/dispatch/erase.hpp"
 #include "gateway/dispatch/reviver.hpp"
 #include "gateway/limits.hpp"
+#include "gateway/query_line.hpp"
 
 namespace tandem::gateway {
 
@@ -35,7 +36,8 @@ struct Services {
     Access access;
     // From any thread: runs the function on the gateway's.
     std::function<void(std::function<void()>)> post;
-    // Runs the function on a helper thread, for work that would make this one late with its heartbeats.
+    // Runs the function on a helper thread, for work that would make this one late with its heartbeats. They run one
+    // at a time, in order.
     std::function<void(std::function<void()>)> offload;
     std::shared_ptr<Figures> figures;
     Catalog catalog;
@@ -48,6 +50,7 @@ struct Services {
     std::size_t arriving_body_bytes = 0;
     std::size_t large_answer_bytes = 0;  // Of answers over limits::unsent_bytes that their clients have yet to read.
     std::size_t listings = 0;
+    QueryLine queries;
     Outlook outlook;
     std::uint64_t outlook_changes = 0;
     bool is_tending_secrets = false;

@@ -15,6 +15,9 @@ using ModuleHash = wire::Fixed64;
 // A shard drops a cut of which it has heard nothing for this long.
 inline constexpr Duration cut_lease = std::chrono::seconds(60);
 
+// The same for a query's, whose gateway never waits for its client.
+inline constexpr Duration query_lease = std::chrono::seconds(20);
+
 struct CutContents {
     enum class Kind : std::uint8_t { backup, states, states_and_mail };
 
@@ -62,6 +65,15 @@ struct OpenCut {
     CutId cut{};
     CutContents contents;
     std::uint32_t splits = 0;  // How many the gateway knows of.
+};
+
+// From `since::queries` on, as OpenCut. What is read is the shard's part of the answer (query/part.hpp), all in unit
+// zero. ReadCut is answered by Unfinished until that is ready, and by NotFound if the primary has changed since the
+// cut.
+struct OpenQuery {
+    CutId cut{};
+    ByteView plan;
+    std::uint32_t splits = 0;
 };
 
 // For every shard. Answered by Cut for `take`, and otherwise by Done; by NotFound if the shard has lost the cut.

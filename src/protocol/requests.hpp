@@ -270,7 +270,7 @@ using Any =
                  DryCheck, KeepCheck, TryLoading, TakeCalls, AnswerCall, ListCalls, RaisePosition, ReadPosition,
                  FollowPart, AcknowledgePart, KeyResumeAll, SetTableOnce, ListProducersInSlices, PrepareIfFit,
                  RepeatEarlierErasures, ReadRemains, RaiseOwnPosition, FindLogEnd, EraseInRestore, Cancel, ListWaiting,
-                 FinishCommandOfAll, ReleaseOwnReplies, NameCaller, SubscribeBriefly>;
+                 FinishCommandOfAll, ReleaseOwnReplies, NameCaller, SubscribeBriefly, OpenQuery>;
 
 template <class... Requests>
 bool is_any_of(ByteView request) {

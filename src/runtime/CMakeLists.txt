@@ -1,1 +1,1 @@
-tandem_library(runtime tandem_protocol tandem_module Boost::json)
+tandem_library(runtime tandem_protocol tandem_module tandem_query Boost::json)

@@ -77,12 +77,13 @@ public:
         if (has_background_a_turn) {
             for (const ShardId shard : std::vector(snapshotting_.begin(), snapshotting_.end()))
                 write_piece(slots_[shard], out);
+            if (!querying_.empty()) work_on_a_query();
         }
         reports_.flush(out);
     }
 
     [[nodiscard]] bool has_backlog() const {
-        return !waiting_.empty() || !loading_.empty() || !snapshotting_.empty() || is_wiping_;
+        return !waiting_.empty() || !loading_.empty() || !snapshotting_.empty() || !querying_.empty() || is_wiping_;
     }
     [[nodiscard]] bool leads_any() const {
         return std::ranges::any_of(slots_,
@@ -135,6 +136,7 @@ private:
         std::unique_ptr<runtime::Snapshotter> snapshotter;  // Null unless the copy is running.
         to_node::TakeSnapshot snapshot_order;               // The latest.
         bool is_snapshot_postponed = false;                 // Until a split's event::Release.
+        bool is_querying = false;                           // It is in `querying_`.
         runtime::SplitAdvisor split_advisor;
         // By the last orders that came, since a Lead makes all before it urgent.
         bool is_to_lead = false;
@@ -274,6 +276,8 @@ private:
         if (slot.is_snapshot_postponed) begin_snapshot(slot, out);
         if (slot.snapshotter->is_waiting() && slot.snapshotter->try_to_begin_again()) report_waiting(slot, out);
         slot.snapshotter->after_entry();
+        if (runtime::Cuts::has_query_work(slot.copy->state()) && !std::exchange(slot.is_querying, true))
+            querying_.push_back(slot.copy->state().id);
         if (records().memory().resident() > records().budget()) press_next_shard(slot.copy->state().now);
         const Duration work = now() - entry_began_;
         slot.share_left -= work / time_per_step;
@@ -293,7 +297,9 @@ private:
         if (slot.copy) slot.copy->expect(order.park);
     }
     static void obey(Slot& slot, const to_node::Follow& /*follow*/, Buffer& /*out*/) {
-        if (slot.copy) slot.copy->follow();
+        if (!slot.copy) return;
+        slot.copy->follow();
+        runtime::Cuts::give_up_queries(slot.copy->state());
     }
     void obey(Slot& slot, const to_node::TakeSnapshot& take, Buffer& out) {
         if (!slot.snapshotter) return reports_.put(out, from_node::BinReturned{take.bin});
@@ -357,6 +363,18 @@ private:
         slot.loading.reset();
         if (was_mended) wipe_what_was_dropped();
         return true;
+    }
+
+    // One piece for all the shards, so that an entry never waits for more.
+    void work_on_a_query() {
+        const ShardId shard = querying_.front();
+        querying_.pop_front();
+        Slot& slot = slots_[shard];
+        slot.is_querying = slot.copy && !slot.copy->is_stopped() && runtime::Cuts::has_query_work(slot.copy->state());
+        if (!slot.is_querying) return;
+        on_task_(work::Task::saving);
+        runtime::Cuts::work_on_queries(slot.copy->state());
+        querying_.push_back(shard);
     }
 
     [[nodiscard]] Instant now() const {
@@ -457,6 +475,7 @@ private:
     Duration round_time_{};        // That its entries have taken.
     std::deque<ShardId> waiting_;  // Those with a backlog, in the order of their turns.
     std::deque<ShardId> loading_;
+    std::deque<ShardId> querying_;
     std::set<ShardId> snapshotting_;
     bool is_wiping_ = false;  // The pages of a dropped shard, whose processes may be erased elsewhere.
     ShardId last_pressed_ = 0;

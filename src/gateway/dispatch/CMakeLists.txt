@@ -1,1 +1,1 @@
-tandem_library(dispatch tandem_cluster tandem_protocol)
+tandem_library(dispatch tandem_cluster tandem_protocol tandem_query)

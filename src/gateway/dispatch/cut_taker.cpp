@@ -15,11 +15,12 @@ ModuleHash latest_of(const std::vector<ModuleHash>& modules) {
 
 class CutTaker final : public Caller, public std::enable_shared_from_this<CutTaker> {
 public:
-    CutTaker(Dispatcher& dispatcher, CutId id, CutContents contents, std::function<void(const TakenCut&)> done,
-             int tries_left)
+    CutTaker(Dispatcher& dispatcher, CutId id, CutContents contents, std::string plan,
+             std::function<void(const TakenCut&)> done, int tries_left = 30)
         : dispatcher_(dispatcher),
           calls_(dispatcher.calls()),
           contents_(std::move(contents)),
+          plan_(std::move(plan)),
           done_(std::move(done)),
           tries_left_(tries_left),
           taken_(calls_.shard_count()),
@@ -57,8 +58,10 @@ public:
     }
 
 private:
-    [[nodiscard]] request::OpenCut opening() const {
-        return {cut_.id, contents_, static_cast<std::uint32_t>(cut_.layout.splits().size())};
+    [[nodiscard]] request::Any opening() const {
+        const auto splits = static_cast<std::uint32_t>(cut_.layout.splits().size());
+        if (!plan_.empty()) return request::OpenQuery{cut_.id, plan_, splits};
+        return request::OpenCut{cut_.id, contents_, splits};
     }
 
     void ask_each(const auto& request_for, void (CutTaker::*next)()) {
@@ -81,7 +84,7 @@ private:
         if (!is_lost_ || tries_left_ == 0) return finish();
         TANDEM_RARE("dispatch: a cut is taken again");
         const CutId next{static_cast<std::uint64_t>(cut_.id) + 1};
-        std::make_shared<CutTaker>(dispatcher_, next, contents_, done_, tries_left_ - 1)->open();
+        std::make_shared<CutTaker>(dispatcher_, next, contents_, plan_, done_, tries_left_ - 1)->open();
     }
 
     // Shards hold their answers until all have cut. One whose node lags has as good as cut once it has committed.
@@ -139,6 +142,7 @@ private:
     Dispatcher& dispatcher_;
     Calls& calls_;
     CutContents contents_;
+    std::string plan_;
     std::function<void(const TakenCut&)> done_;
     int tries_left_;
     bool is_lost_ = false;
@@ -156,8 +160,12 @@ private:
 
 void take_cut(Dispatcher& dispatcher, CutId id, const CutContents& contents,
               std::function<void(const TakenCut&)> done) {
-    constexpr int retries = 30;
-    std::make_shared<CutTaker>(dispatcher, id, contents, std::move(done), retries)->open();
+    std::make_shared<CutTaker>(dispatcher, id, contents, "", std::move(done))->open();
+}
+
+void take_cut_for_query(Dispatcher& dispatcher, CutId id, std::string plan, std::function<void(const TakenCut&)> done) {
+    const CutContents states{CutContents::Kind::states};
+    std::make_shared<CutTaker>(dispatcher, id, states, std::move(plan), std::move(done))->open();
 }
 
 void tell_every_shard(Calls& calls, CutId id, CutStep step) {

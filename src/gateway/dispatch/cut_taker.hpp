@@ -22,6 +22,8 @@ struct TakenCut {
 // `id` must be random. A split undoes a cut that is being taken, and the next id is then tried.
 // Afterwards any gateway can read the cut with request::ReadCut.
 void take_cut(Dispatcher& dispatcher, CutId id, const CutContents& contents, std::function<void(const TakenCut&)> done);
+// The same for a query, with its encoded plan. The cut then has only its id, its layout and its problem.
+void take_cut_for_query(Dispatcher& dispatcher, CutId id, std::string plan, std::function<void(const TakenCut&)> done);
 
 // For `keep` and `drop`, which need no answer.
 void tell_every_shard(Calls& calls, CutId id, CutStep step);

@@ -51,6 +51,7 @@ constexpr auto routes = std::to_array<Route>({
     {verb::get, "/v1/processes", list_processes, read, processes, "prefix parked sort after limit"},
     {verb::get, "/v1/waiting", list_waiting, read, processes, "prefix older_ms after limit"},
     {verb::get, "/v1/states", get_states, read, processes, "prefix fields mail"},
+    {verb::post, "/v1/query", post_query, read, processes, "columns enum_names"},
     {verb::get, "/v1/producers", list_producers, read, cluster},
     {verb::get, "/v1/producers/*", get_producer, read, producers, "process prefix"},
     {verb::get, "/v1/producers/*/position", get_position, read, producers},

@@ -96,6 +96,7 @@ void deploy_file(Services& services, const Reply& reply, const DeployOrder& orde
                  ModuleOrigin origin);
 void post_rollback(Exchange& exchange);
 void get_states(Exchange& exchange);
+void post_query(Exchange& exchange);
 void get_table(Exchange& exchange);
 void put_table(Exchange& exchange);
 void list_services(Exchange& exchange);

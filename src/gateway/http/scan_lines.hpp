@@ -3,18 +3,9 @@
 
 #include "gateway/catalog.hpp"
 #include "protocol/cut_items.hpp"
+#include "query/part.hpp"
 
 namespace tandem::gateway {
-
-// Acknowledged, and in no state yet.
-struct WaitingInputs {
-    std::uint64_t count = 0;
-    std::string at;  // One of their processes.
-
-    void add(std::uint64_t more, std::string_view process) {
-        if (std::exchange(count, count + more) == 0) at = process;
-    }
-};
 
 class ScanLines {
 public:
@@ -38,7 +29,7 @@ public:
 
     [[nodiscard]] ByteView text() const { return text_.view(); }
     [[nodiscard]] std::uint64_t states() const { return states_; }
-    [[nodiscard]] const WaitingInputs& waiting() const { return waiting_; }
+    [[nodiscard]] const query::WaitingInputs& waiting() const { return waiting_; }
     [[nodiscard]] const schema::Problem& problem() const { return problem_; }
 
 private:
@@ -63,7 +54,7 @@ private:
     Buffer value_;
     Buffer text_;
     std::uint64_t states_ = 0;
-    WaitingInputs waiting_;
+    query::WaitingInputs waiting_;
     std::uint64_t waiting_in_line_ = 0;
     schema::Problem problem_;
 };

@@ -7,6 +7,7 @@
 
 #include "gateway/dispatch/cut_taker.hpp"
 #include "gateway/http/accept.hpp"
+#include "gateway/http/line_stream.hpp"
 #include "gateway/http/routes.hpp"
 #include "gateway/http/scan_lines.hpp"
 #include "gateway/http/text.hpp"
@@ -16,23 +17,16 @@ namespace {
 
 constexpr std::size_t shards_at_once = 16;
 constexpr std::uint32_t page_bytes = 512U << 10U;
-constexpr Duration look_gap = std::chrono::seconds(1);  // Between looks at whether the client reads.
 
 bool wants_all_mail(const Exchange& exchange) {
     return exchange.target.text("mail") == "all";
 }
 
-class Scan final : public Session, public Caller, public std::enable_shared_from_this<Scan> {
+class Scan final : public LineStream, public Caller, public std::enable_shared_from_this<Scan> {
 public:
     Scan(const Takeover& takeover, const Exchange& exchange)
-        : Session(takeover.connection),
-          services_(exchange.services),
-          token_(exchange.token),
-          chunked_(takeover.chunked),
-          has_inputs_(wants_all_mail(exchange)) {
-        connection().output().append(
-            fmt::format("{}Content-Type: application/x-ndjson\r\nX-Accel-Buffering: no\r\nConnection: close\r\n{}\r\n",
-                        takeover.head, chunked_ ? "Transfer-Encoding: chunked\r\n" : ""));
+        : LineStream(takeover, exchange), has_inputs_(wants_all_mail(exchange)) {
+        begin();
     }
 
     void start(CutContents contents, bool is_encoded) {
@@ -70,19 +64,7 @@ public:
         break_off(fmt::format("shard {} is not serving. See tandem status, and try again", shard));
     }
 
-    void on_input(Buffer& input) override { input.clear(); }
-    // A slow client may need minutes for the pages that it has been given, and the cut must outlast that.
-    void on_alarm() override {
-        const std::uint64_t taken = connection().bytes_taken();
-        if (std::exchange(bytes_taken_, taken) != taken) return note_progress();
-        if (services_.now() + look_gap / 2 >= give_up_at_) return break_off("the client has stopped reading");
-        connection().set_alarm(services_.now() + look_gap);
-    }
     void on_all_sent() override { read_on(); }
-    void on_cluster_change() override {
-        if (services_.access.is_revoked(token_)) break_off(services_.access.why_revoked(token_));
-    }
-    [[nodiscard]] bool owes_answer() const override { return !has_ended_; }
 
 private:
     struct Reading {
@@ -90,8 +72,6 @@ private:
         std::string partial_item;
         bool has_page_under_way = false;
     };
-
-    [[nodiscard]] bool is_open() const { return attached() && !has_ended_; }
 
     // The cut says which module runs, since this box's map may be behind. The C++ client reads the values by the
     // description that this box has given it, so for that one they must agree.
@@ -116,16 +96,11 @@ private:
         if (!is_open() || !is_taken_ || reader_is_behind(0)) return;
         Calls& calls = services_.calls();
         while (readings_.size() < shards_at_once && next_shard_ < shards_) readings_[next_shard_++];
-        if (readings_.empty()) return end(fmt::format(R"({{"end":true,"count":{}{}}})", states_, waiting_members()));
+        if (readings_.empty()) return end(states_, waiting_);
         for (auto& [shard, reading] : readings_) {
             if (!reading.next || std::exchange(reading.has_page_under_way, true)) continue;
             calls.call(shard, request::ReadCut{cut_, *reading.next, page_bytes}, shared_from_this(), shard);
         }
-    }
-
-    [[nodiscard]] std::string waiting_members() const {
-        if (waiting_.count == 0) return {};
-        return fmt::format(R"(,"waiting_inputs":{},"waiting_at":{})", waiting_.count, json_string(waiting_.at));
     }
 
     void convert(ShardId shard, const std::shared_ptr<ScanLines>& lines) {
@@ -150,31 +125,11 @@ private:
         read_on();
     }
 
-    void note_progress() {
-        give_up_at_ = services_.now() + cut_lease * 3 / 4;
-        connection().set_alarm(services_.now() + look_gap);
+    // A slow client may need minutes for the pages that it has been given, and the cut must outlast that.
+    void on_progress() override {
         if (services_.now() < keep_at_) return;
         keep_at_ = services_.now() + cut_lease / 6;
         if (is_taken_) tell_every_shard(services_.calls(), cut_, CutStep::keep);
-    }
-
-    void send(ByteView text) {
-        if (text.empty()) return;
-        Buffer& out = connection().output();
-        if (chunked_) out.append(fmt::format("{:x}\r\n", text.size()));
-        out.append(text);
-        if (chunked_) out.append("\r\n");
-    }
-
-    void break_off(std::string_view why) { end(fmt::format(R"({{"error":{}}})", json_string(why))); }
-
-    void end(const std::string& last_line) {
-        if (!is_open()) return;
-        send(last_line + "\n");
-        if (chunked_) connection().output().append("0\r\n\r\n");
-        has_ended_ = true;
-        drop_cut();
-        connection().finish();
     }
 
     void drop_cut() {
@@ -183,9 +138,6 @@ private:
 
     void on_detach() override { drop_cut(); }
 
-    Services& services_;
-    const Grant token_;
-    const bool chunked_;
     bool has_inputs_;
     const schema::Schema* numbering_ = nullptr;  // For the whole scan, whatever is deployed.
     const std::uint64_t latest_deploy_ = services_.map().modules.began;
@@ -195,14 +147,11 @@ private:
     std::uint32_t shards_ = 0;  // At the cut.
     CutId cut_ = new_cut_id();
     bool is_taken_ = false;
-    bool has_ended_ = false;
     Instant keep_at_;
-    Instant give_up_at_;
-    std::uint64_t bytes_taken_ = 0;  // At the last alarm.
     ShardId next_shard_ = 0;
     std::map<ShardId, Reading> readings_;
     std::uint64_t states_ = 0;
-    WaitingInputs waiting_;
+    query::WaitingInputs waiting_;
 };
 
 // A misspelt field would otherwise give a whole scan of empty states.

@@ -38,5 +38,7 @@ enum class Handling : bool { strict, lenient };
 
 // Writes a quoted JSON string. Bytes that are not UTF-8 become U+FFFD.
 void append_json_string(std::string_view text, Buffer& out);
+// One that is not finite becomes a string.
+void append_json_real(double number, Buffer& out);
 
 }  // namespace tandem::schema

@@ -134,9 +134,8 @@ private:
 
     void floating(const Type& type) {
         const double number = read_floating(in_, type);
-        if (std::isnan(number)) return out_.append("\"NaN\"");
-        if (std::isinf(number)) return out_.append(number > 0 ? "\"Infinity\"" : "\"-Infinity\"");
-        type.size == sizeof(float) ? append_number(static_cast<float>(number), out_) : append_number(number, out_);
+        if (type.size != sizeof(float) || !std::isfinite(number)) return append_json_real(number, out_);
+        append_number(static_cast<float>(number), out_);
     }
 
     void structure(const Type& type) {
@@ -236,6 +235,12 @@ void append_json_string(std::string_view text, Buffer& out) {
     }
     out.append(text.substr(copied));
     write_raw(out, '"');
+}
+
+void append_json_real(double number, Buffer& out) {
+    if (std::isnan(number)) return out.append("\"NaN\"");
+    if (std::isinf(number)) return out.append(number > 0 ? "\"Infinity\"" : "\"-Infinity\"");
+    append_number(number, out);
 }
 
 Problem value_to_json(const Schema& schema, TypeId type, ByteView value, Buffer& out, const Schema* current) {

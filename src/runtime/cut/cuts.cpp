@@ -5,6 +5,7 @@
 #include "protocol/cut_owner.hpp"
 #include "protocol/parcel.hpp"
 #include "runtime/cut/image.hpp"
+#include "runtime/cut/query_walk.hpp"
 #include "runtime/deploy/deploy.hpp"
 #include "runtime/execute/turn.hpp"
 
@@ -19,7 +20,7 @@ constexpr std::size_t largest_page = limits::mib;
 
 }  // namespace
 
-Cuts::Cuts(ShardState& shard) : shard_(shard) {
+Cuts::Cuts(ShardState& shard) : shard_(shard), queries_(std::make_unique<QueryWalk>(shard)) {
     shard_.has_cuts = true;
 }
 
@@ -37,31 +38,37 @@ void Cuts::begin_entry(Turn& turn, const Entry& entry) {
     for (Cut& cut : self.cuts_) {
         if (turn.shard.now > cut.expires) self.end(cut);
     }
-    if (std::ranges::count(self.cuts_, Phase::open, &Cut::phase) != 0) self.take_those_named_in(entry.events);
+    if (std::ranges::count(self.cuts_, Phase::open, &Cut::phase) != 0) self.take_those_named_in(turn, entry.events);
     self.stamp_.clear();
     for (const Cut& cut : self.cuts_) {
         if (cut.phase == Phase::taken) wire::put(self.stamp_, cut.id);
     }
 }
 
-void Cuts::take_those_named_in(ByteView events) {
+void Cuts::take_those_named_in(Turn& turn, ByteView events) {
     const auto on_parcel = [&](const event::Message& message) {
-        for (wire::Reader stamp(Parcel::open(message.payload).stamp); !stamp.done();) take(stamp.get<CutId>());
+        for (wire::Reader stamp(Parcel::open(message.payload).stamp); !stamp.done();) take(turn, stamp.get<CutId>());
     };
     const auto on_request = [&](const event::Request& request) {
         wire::Reader payload(request.payload);
         if (payload.varint() != wire::tag_of<request::Any, request::AdvanceCut>) return;
-        if (const auto advance = payload.get<request::AdvanceCut>(); advance.step == CutStep::take) take(advance.cut);
+        if (const auto advance = payload.get<request::AdvanceCut>(); advance.step == CutStep::take)
+            take(turn, advance.cut);
     };
     wire::for_each_frame<event::Any>(events, wire::Overloaded{on_parcel, on_request, [](const auto& /*other*/) {}});
 }
 
-void Cuts::take(CutId id) {
+void Cuts::take(Turn& turn, CutId id) {
     const auto cut = std::ranges::find(cuts_, id, &Cut::id);
     if (cut == cuts_.end() || cut->phase != Phase::open) return;
     cut->phase = Phase::taken;
+    if (const std::string plan = std::exchange(cut->plan, {}); !plan.empty() && turn.outputs != nullptr) {
+        queries_->begin(id, plan, turn.workspace.query_bytes);
+        return shard_.processes.watch_for_cut(this);
+    }
     if (!cut->image) return;
     cut->image->take();
+    taken_images_.push_back(cut->image.get());
     shard_.processes.watch_for_cut(this);
     shard_.keys.watch_for_cut(this);
 }
@@ -73,7 +80,7 @@ void Cuts::end_entry(ByteView sends) {
 }
 
 bool Cuts::awaits_backup_cut(const ShardState& shard) {
-    const auto is_awaited = [](const Cut& cut) { return cut.is_backup && cut.phase == Phase::open; };
+    const auto is_awaited = [](const Cut& cut) { return cut.is_backup() && cut.phase == Phase::open; };
     return shard.cuts && std::ranges::any_of(shard.cuts->cuts_, is_awaited);
 }
 
@@ -86,7 +93,21 @@ std::vector<CutId> Cuts::unsealed(const ShardState& shard) {
     return ids;
 }
 
+bool Cuts::has_query_work(const ShardState& shard) {
+    return shard.has_cuts && shard.cuts->queries_->has_work();
+}
+
+void Cuts::work_on_queries(ShardState& shard) {
+    shard.cuts->queries_->work();
+}
+
+void Cuts::give_up_queries(ShardState& shard) {
+    if (shard.has_cuts) shard.cuts->queries_ = std::make_unique<QueryWalk>(shard);
+}
+
+// The split would have to read all that a query has not, and must not wait for the disk.
 void Cuts::end_unsealed() {
+    if (shard_.processes.any_is_on_disk()) give_up_queries(shard_);
     for (Cut& cut : cuts_) {
         if (cut.phase < Phase::sealed) end(cut);
     }
@@ -96,10 +117,13 @@ void Cuts::end_all() {
     for (Cut& cut : cuts_) end(cut);
 }
 
-void Cuts::end(Cut& cut) const {
+void Cuts::end(Cut& cut) {
     cut.phase = Phase::ended;
-    cut.expires = shard_.now + cut_lease;
+    cut.expires = shard_.now + cut.lease();
+    std::erase(taken_images_, cut.image.get());
     cut.image.reset();
+    cut.plan = std::string();
+    queries_->drop(cut.id);
 }
 
 void Cuts::end_abandoned_for(CutId next) {
@@ -113,7 +137,7 @@ void Cuts::end_abandoned_for(CutId next) {
 
 bool Cuts::end_silent_backup() {
     const auto last_heard = [](const Cut& cut) {
-        return cut.is_backup && cut.phase != Phase::ended ? cut.expires - cut_lease : WallTime::max();
+        return cut.is_backup() && cut.phase != Phase::ended ? cut.expires - cut_lease : WallTime::max();
     };
     Cut& stalest = *std::ranges::min_element(cuts_, {}, last_heard);
     if (last_heard(stalest) > shard_.now - cut_gives_way_after) return false;
@@ -125,32 +149,56 @@ Cuts::Cut* Cuts::find(ShardState& shard, CutId id) {
     if (!shard.cuts) return nullptr;
     const auto cut = std::ranges::find(shard.cuts->cuts_, id, &Cut::id);
     if (cut == shard.cuts->cuts_.end() || cut->phase == Phase::ended) return nullptr;
-    cut->expires = shard.now + cut_lease;
+    cut->expires = shard.now + cut->lease();
     return &*cut;
+}
+
+bool Cuts::has_same_splits(Turn& turn, Subscriber client, std::uint32_t splits) {
+    const std::size_t own = turn.layout().splits().size();
+    if (own == splits && !is_handing_over(turn.shard, turn.workspace)) return true;
+    own > splits ? turn.answer(client, answer::NotFound{}) : turn.answer(client, answer::Busy{});
+    return false;
+}
+
+bool Cuts::makes_room(Turn& turn, Subscriber client, CutId id, Purpose purpose) {
+    static constexpr std::array too_many{"too many scans are under way", "too many backups are under way",
+                                         "too many queries are under way"};
+    ShardState& shard = turn.shard;
+    if (!shard.cuts) shard.cuts = std::make_unique<Cuts>(shard);
+    const std::vector<Cut>& cuts = shard.cuts->cuts_;
+    if (std::ranges::count(cuts, id, &Cut::id) != 0) {
+        turn.answer(client, answer::Done{});
+        return false;
+    }
+    shard.cuts->end_abandoned_for(id);
+    const auto is_rival = [&](const Cut& cut) { return cut.phase != Phase::ended && cut.purpose == purpose; };
+    const std::ptrdiff_t most = purpose == Purpose::query ? query::limits::running_in_shard : most_cuts;
+    if (std::ranges::count_if(cuts, is_rival) < most || (purpose == Purpose::backup && shard.cuts->end_silent_backup()))
+        return true;
+    turn.answer(client, answer::Full{too_many.at(static_cast<std::size_t>(purpose))});
+    return false;
 }
 
 void Cuts::serve(Turn& turn, Subscriber client, const request::OpenCut& open) {
     ShardState& shard = turn.shard;
-    const std::size_t splits = turn.layout().splits().size();
-    if (splits > open.splits) return turn.answer(client, answer::NotFound{});
-    if (splits < open.splits || is_handing_over(shard, turn.workspace)) return turn.answer(client, answer::Busy{});
-    // A backup waits for a deploy to end. A recovery can put a shard back into one that no gateway is finishing.
-    if (open.contents.is_backup() && !convert_more_states(turn)) return turn.answer(client, answer::Unfinished{});
-    if (open.contents.is_backup() && is_amid_one_broadcast(shard)) return turn.answer(client, answer::Unfinished{});
-    if (!shard.cuts) shard.cuts = std::make_unique<Cuts>(shard);
-    std::vector<Cut>& cuts = shard.cuts->cuts_;
-    if (std::ranges::count(cuts, open.cut, &Cut::id) != 0) return turn.answer(client, answer::Done{});
-    shard.cuts->end_abandoned_for(open.cut);
+    if (!has_same_splits(turn, client, open.splits)) return;
     const bool is_backup = open.contents.is_backup();
-    const auto is_rival = [&](const Cut& cut) { return cut.phase != Phase::ended && cut.is_backup == is_backup; };
-    if (std::ranges::count_if(cuts, is_rival) >= most_cuts && !(is_backup && shard.cuts->end_silent_backup())) {
-        return turn.answer(client,
-                           answer::Full{is_backup ? "too many backups are under way" : "too many scans are under way"});
-    }
+    // A backup waits for a deploy to end. A recovery can put a shard back into one that no gateway is finishing.
+    if (is_backup && !convert_more_states(turn)) return turn.answer(client, answer::Unfinished{});
+    if (is_backup && is_amid_one_broadcast(shard)) return turn.answer(client, answer::Unfinished{});
+    const Purpose purpose = is_backup ? Purpose::backup : Purpose::scan;
+    if (!makes_room(turn, client, open.cut, purpose)) return;
     if (is_backup && !may_finish_broadcasts(turn)) return turn.answer(client, answer::Unfinished{});
-    cuts.push_back({{open.cut, is_backup, Phase::open, shard.now + cut_lease},
-                    std::make_unique<Image>(shard, turn.workspace.records, open.contents)});
+    shard.cuts->cuts_.push_back({{open.cut, purpose, Phase::open, shard.now + cut_lease},
+                                 std::make_unique<Image>(shard, turn.workspace.records, open.contents)});
     if (is_backup) finish_broadcasts(turn);
+    turn.answer(client, answer::Done{});
+}
+
+void Cuts::serve(Turn& turn, Subscriber client, const request::OpenQuery& open) {
+    if (!has_same_splits(turn, client, open.splits) || !makes_room(turn, client, open.cut, Purpose::query)) return;
+    turn.shard.cuts->cuts_.push_back(
+        {{open.cut, Purpose::query, Phase::open, turn.shard.now + query_lease}, nullptr, std::string(open.plan)});
     turn.answer(client, answer::Done{});
 }
 
@@ -166,11 +214,14 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::AdvanceCut& advan
     }
     if (cut == nullptr || cut->phase == Phase::open) return turn.answer(client, answer::NotFound{});
     if (advance.step != CutStep::take) return turn.answer(client, answer::Done{});
+    if (turn.shard.cuts->queries_->find(cut->id) != nullptr) return turn.answer(client, answer::Cut{});
     cut->image ? turn.answer(client, cut->image->summary()) : turn.answer(client, answer::NotFound{});
 }
 
 void Cuts::serve(Turn& turn, Subscriber client, const request::ReadCut& read) {
     const Cut* const cut = find(turn.shard, read.cut);
+    if (cut != nullptr && cut->phase == Phase::sealed && cut->purpose == Purpose::query)
+        return turn.shard.cuts->serve_part(turn, client, read);
     if (cut == nullptr || cut->phase != Phase::sealed || !cut->image || !cut->image->skip_to(read.from)) {
         return turn.answer(client, answer::NotFound{});
     }
@@ -181,10 +232,22 @@ void Cuts::serve(Turn& turn, Subscriber client, const request::ReadCut& read) {
     turn.answer(client, answer::CutPage{page.view(), next});
 }
 
+void Cuts::serve_part(Turn& turn, Subscriber client, const request::ReadCut& read) const {
+    const QueryRun* const run = queries_->find(read.cut);
+    if (run == nullptr || read.from.offset > run->stream().size()) return turn.answer(client, answer::NotFound{});
+    if (!run->is_over()) return turn.answer(client, answer::Unfinished{});
+    if (turn.outputs != nullptr && turn.outputs->size() > limits::answer_bytes)
+        return turn.answer(client, answer::Busy{});
+    answer::CutPage page{
+        run->stream().substr(read.from.offset, std::clamp<std::size_t>(read.page_bytes, 1, largest_page))};
+    if (const std::uint64_t end = read.from.offset + page.bytes.size(); end < run->stream().size())
+        page.next = {0, end};
+    turn.answer(client, page);
+}
+
 void Cuts::before_process_changes(std::size_t place) {
-    for (const Cut& cut : cuts_) {
-        if (cut.phase != Phase::open && cut.image) cut.image->save_process(place);
-    }
+    for (Image* const image : taken_images_) image->save_process(place);
+    queries_->read(place);
 }
 
 void Cuts::before_key_changes(KeyNumber key) {

@@ -19,6 +19,7 @@
 namespace tandem::runtime {
 
 class Image;
+class QueryWalk;
 struct ShardState;
 struct Subscriber;
 struct Turn;
@@ -44,12 +45,18 @@ public:
     // Those that are taken and not sealed. The primary holds its answers meanwhile (replication/log/cut_wait.hpp).
     [[nodiscard]] static std::vector<CutId> unsealed(const ShardState& shard);
 
+    // Queries run between entries, a piece at a time, and only on the copy that leads.
+    [[nodiscard]] static bool has_query_work(const ShardState& shard);
+    static void work_on_queries(ShardState& shard);
+    static void give_up_queries(ShardState& shard);
+
     // For a split. A sealed cut outlasts one, since it saves each process before that leaves.
     void end_unsealed();
     // For an erasure, since an image may hold the process.
     void end_all();
 
     static void serve(Turn& turn, Subscriber client, const request::OpenCut& open);
+    static void serve(Turn& turn, Subscriber client, const request::OpenQuery& open);
     static void serve(Turn& turn, Subscriber client, const request::AdvanceCut& advance);
     static void serve(Turn& turn, Subscriber client, const request::ReadCut& read);
 
@@ -60,21 +67,31 @@ private:
     // One that has ended is remembered for a while, so that a late repeat of its opening cannot begin it again.
     enum class Phase : std::uint8_t { open, taken, sealed, ended };
 
+    enum class Purpose : std::uint8_t { scan, backup, query };
+
     struct Logged {
         CutId id{};
-        bool is_backup = false;
+        Purpose purpose = Purpose::scan;
         Phase phase = Phase::open;
         WallTime expires;
+
+        [[nodiscard]] bool is_backup() const { return purpose == Purpose::backup; }
+        [[nodiscard]] Duration lease() const { return purpose == Purpose::query ? query_lease : cut_lease; }
     };
     struct Cut : Logged {
         std::unique_ptr<Image> image;  // Null also if this copy was loaded after the opening.
+        std::string plan;              // A query's, until the cut. Empty likewise.
     };
 
     // Extends its lease. Null if it is unknown or has ended.
     static Cut* find(ShardState& shard, CutId id);
-    void take(CutId id);
-    void take_those_named_in(ByteView events);
-    void end(Cut& cut) const;
+    // False if it has answered.
+    static bool has_same_splits(Turn& turn, Subscriber client, std::uint32_t splits);
+    static bool makes_room(Turn& turn, Subscriber client, CutId id, Purpose purpose);
+    void take(Turn& turn, CutId id);
+    void take_those_named_in(Turn& turn, ByteView events);
+    void serve_part(Turn& turn, Subscriber client, const request::ReadCut& read) const;
+    void end(Cut& cut);
     void end_abandoned_for(CutId next);
     // False if there is none.
     bool end_silent_backup();
@@ -85,6 +102,8 @@ private:
 
     ShardState& shard_;
     std::vector<Cut> cuts_;
+    std::vector<Image*> taken_images_;  // Of those. Many queries leave many ended cuts to pass over.
+    std::unique_ptr<QueryWalk> queries_;
     Buffer stamp_;  // The running entry's: a CutId for each cut that is taken and not sealed.
 };
 

@@ -69,6 +69,7 @@ struct Workspace {
     TableValues table_values;  // After the modules that destroy them.
     Spill spill;
     RecordStore records;
+    std::shared_ptr<std::atomic<std::size_t>> query_bytes = std::make_shared<std::atomic<std::size_t>>();
     HeldState held_state;
     ProducerListings producer_listings;
     Loops loops;

@@ -190,6 +190,9 @@ public:
         }
         Cuts::serve(turn_, client_, open);
     }
+    void operator()(const request::OpenQuery& open) {
+        shard_.protocol >= since::queries ? Cuts::serve(turn_, client_, open) : answer(answer::Busy{});
+    }
     void operator()(const request::AdvanceCut& advance) { Cuts::serve(turn_, client_, advance); }
     void operator()(const request::ReadCut& read) { Cuts::serve(turn_, client_, read); }
     void operator()(const request::Restore& restore) { serve_restore(turn_, client_, restore); }

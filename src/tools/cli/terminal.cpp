@@ -1,6 +1,7 @@
 #include "tools/cli/terminal.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/json.hpp>
@@ -114,6 +115,16 @@ std::string grouped(std::uint64_t number) {
 
 std::string count_of(std::uint64_t count, std::string_view one, std::string_view many) {
     return fmt::format("{} {}", grouped(count), count == 1 ? one : many);
+}
+
+DataOutput::DataOutput() : is_terminal_(::isatty(STDOUT_FILENO) == 1) {}
+
+void DataOutput::print(std::string_view line) const {
+    is_terminal_ ? say_line(line) : fmt::print("{}\n", line);
+}
+
+void DataOutput::finish() {
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) throw std::runtime_error("the output cannot be written");
 }
 
 void Table::add(std::vector<std::string> row) {

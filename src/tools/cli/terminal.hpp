@@ -36,6 +36,19 @@ std::string brief(const boost::json::value& value, std::size_t most_bytes = 200)
 std::string count_of(std::uint64_t count, std::string_view one, std::string_view many);
 std::string grouped(std::uint64_t number);
 
+// Many lines for another program. A file gets users' text as it is, and only a terminal needs it made harmless.
+class DataOutput {
+public:
+    DataOutput();
+
+    void print(std::string_view line) const;
+    // Throws if any could not be written.
+    static void finish();
+
+private:
+    bool is_terminal_;
+};
+
 class Table {
 public:
     void add(std::vector<std::string> row);

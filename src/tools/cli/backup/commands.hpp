@@ -12,6 +12,12 @@ struct ExportOptions {
     bool allows_waiting = false;
 };
 
+struct QueryCommand {
+    std::string sql;
+    bool csv = false;
+    bool allows_waiting = false;
+};
+
 struct BackupOptions {
     std::string place;  // A folder, or s3://BUCKET/PATH.
     std::string endpoint;
@@ -27,5 +33,6 @@ void backup(Session& session, const BackupOptions& options);
 void restore(Session& session, const BackupOptions& options);
 void release(Session& session);
 void export_states(Session& session, const ExportOptions& options);
+void ask_and_print(Session& session, const QueryCommand& command);
 
 }  // namespace tandem::cli

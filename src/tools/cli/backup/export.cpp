@@ -2,60 +2,30 @@
 #include <unistd.h>
 
 #include <boost/json.hpp>
-#include <charconv>
 
-#include "module/schema/json_reader.hpp"
 #include "tools/cli/backup/commands.hpp"
+#include "tools/cli/backup/csv.hpp"
 #include "tools/cli/backup/progress.hpp"
 #include "tools/cli/terminal.hpp"
 
 namespace tandem::cli {
 namespace {
 
-// Such as an amount of money, which is saved as text. With an apostrophe, a spreadsheet would leave it out of a sum.
-bool is_negative_number(std::string_view text) {
-    if (!text.starts_with('-') || text.find_first_not_of("0123456789.eE+-") != std::string_view::npos) return false;
-    double number = 0;
-    return std::from_chars(text.begin(), text.end(), number).ptr == text.end();
-}
-
-// A spreadsheet takes a cell that begins like a formula for one, even in quotes, unless an apostrophe comes first.
-std::string text_cell(std::string_view text) {
-    const std::size_t first = text.find_first_not_of(' ');
-    const bool is_risky =
-        first != std::string_view::npos && std::string_view("=+-@\t\r\n'").find(text[first]) != std::string_view::npos;
-    std::string cell = is_risky && !is_negative_number(text) ? "\"'" : "\"";
-    for (const char letter : text) cell.append(letter == '"' ? 2 : 1, letter);
-    return cell + '"';
-}
-
-std::string read_cell(schema::JsonReader& reader) {
-    const schema::JsonKind kind = reader.peek();
-    if (kind == schema::JsonKind::string) return text_cell(reader.string());
-    const std::string_view value = reader.skip();
-    if (kind == schema::JsonKind::array || kind == schema::JsonKind::object) return text_cell(value);
-    return kind == schema::JsonKind::null ? "" : std::string(value);
-}
-
 class Printer {
 public:
     explicit Printer(const ExportOptions& options) : is_csv_(options.csv), columns_(options.fields) {}
 
-    void print_state(std::string_view line) { is_csv_ ? print_row(line) : print(line); }
+    void print_state(std::string_view line) { is_csv_ ? print_row(line) : output_.print(line); }
 
     void finish() {
         if (is_csv_) print_heading();
-        if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
-            throw std::runtime_error("the output cannot be written");
+        DataOutput::finish();
     }
 
 private:
-    // A file gets users' text as it is, and only a terminal needs it made harmless.
-    void print(std::string_view line) const { is_terminal_ ? say_line(line) : fmt::print("{}\n", line); }
-
     void print_heading() {
         if (std::exchange(has_heading_, true)) return;
-        print(columns_.empty() ? "process" : fmt::format("process,{}", fmt::join(columns_, ",")));
+        output_.print(columns_.empty() ? "process" : fmt::format("process,{}", fmt::join(columns_, ",")));
     }
 
     void print_row(std::string_view line) {
@@ -80,10 +50,10 @@ private:
         });
         print_heading();
         cells.insert(cells.begin(), process);
-        print(fmt::format("{}", fmt::join(cells, ",")));
+        output_.print(fmt::format("{}", fmt::join(cells, ",")));
     }
 
-    const bool is_terminal_ = ::isatty(STDOUT_FILENO) == 1;
+    DataOutput output_;
     const bool is_csv_;
     std::vector<std::string> columns_;
     bool has_heading_ = false;

@@ -9,6 +9,7 @@ namespace {
 
 struct BackupArguments {
     ExportOptions exported;
+    QueryCommand query;
     BackupOptions backup;
 };
 
@@ -58,7 +59,7 @@ void add_backup_and_restore(CommandLine& line, BackupOptions& options) {
 
 void add_backup_commands(CommandLine& line) {
     auto& given = line.keep<BackupArguments>();
-    line.begin_heading("Back up and export");
+    line.begin_heading("Back up, export and query");
     add_backup_and_restore(line, given.backup);
     line.remote(line.root(), "release", "Let a restored cluster run", release);
 
@@ -73,6 +74,14 @@ void add_backup_commands(CommandLine& line) {
     states.add_flag("--csv", given.exported.csv, "A table in place of JSON lines");
     states.add_flag("--allow-waiting", given.exported.allows_waiting,
                     "Succeed even if acknowledged inputs wait at parked processes, and so are in no state");
+
+    CLI::App& asked = line.remote(line.root(), "query", "Answer a question about all processes of a type, in SQL",
+                                  [&](Session& session) { ask_and_print(session, given.query); });
+    asked.add_option("SQL", given.query.sql, "Such as \"select region, count(*) from meter group by region\"")
+        ->required();
+    asked.add_flag("--csv", given.query.csv, "CSV in place of a table");
+    asked.add_flag("--allow-waiting", given.query.allows_waiting,
+                   "Succeed even if acknowledged inputs wait at parked processes, and so are in no state");
 }
 
 }  // namespace tandem::cli

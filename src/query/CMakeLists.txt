@@ -1,0 +1,1 @@
+tandem_library(query tandem_protocol tandem_schema)

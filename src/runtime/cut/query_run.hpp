@@ -1,0 +1,54 @@
+// One query on one shard, from its cut until its part has been fetched. Only the copy that leads has it, and it keeps
+// no earlier state: a process is added to the part when the walk reaches it, or else just before it changes.
+#pragma once
+
+#include "query/fields.hpp"
+#include "query/part.hpp"
+#include "runtime/state/shard_state.hpp"
+
+namespace tandem::runtime {
+
+class QueryRun {
+public:
+    // At the cut, between two entries. The shard must outlive it.
+    QueryRun(const ShardState& shard, ByteView plan, query::SharedBytes held);
+
+    // The part's stream is then whole. It may say that the query has failed.
+    [[nodiscard]] bool is_over() const { return !part_; }
+    [[nodiscard]] ByteView stream() const { return stream_.view(); }
+
+    // The rest are for one that is not over. Those that throw, throw std::runtime_error for `fail`.
+    [[nodiscard]] std::optional<std::size_t> first_unread(std::size_t from) const { return unread_.first_from(from); }
+    // Whether `read` is still needed for that place. If its name tells all that matters, this deals with it.
+    [[nodiscard]] bool is_due(std::size_t place);
+    // For one that is due. `state` is empty, or what an earlier call has saved of this process.
+    void read(std::size_t place, const Process& process, Buffer& state);
+    [[nodiscard]] std::size_t steps_per_row() const { return steps_per_row_; }
+    // How many of those `is_due` may take.
+    [[nodiscard]] std::size_t steps_by_name() const { return plan_.name_filter || cells_.empty() ? steps_per_row_ : 0; }
+    [[nodiscard]] bool has_enough() const { return part_->is_full(); }
+    void finish();
+    void fail(const query::Failure& failure);
+
+private:
+    void add(const query::Row& row);
+    ByteView in_planned_type(const Process& process, ByteView state);
+    [[noreturn]] void refuse_earlier_state(const Process& process, std::string_view why) const;
+
+    const ShardState& shard_;
+    query::Plan plan_;
+    std::size_t steps_per_row_ = 0;
+    const ProcessType* type_ = nullptr;  // In the plan's module.
+    std::vector<std::string> drops_;     // That its deploy allowed.
+    PlaceSet unread_;
+    std::optional<query::FieldReader> reader_;
+    std::vector<query::Value> cells_;
+    const ProcessType* converts_by_names_ = nullptr;  // An earlier type that is known to need no hook.
+    Buffer converted_;
+    std::optional<query::Part> part_;
+    query::Allowance allowance_;
+    std::size_t counted_bytes_ = 0;
+    Buffer stream_;
+};
+
+}  // namespace tandem::runtime

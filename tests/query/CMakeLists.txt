@@ -1,0 +1,10 @@
+find_package(SQLite3 REQUIRED)
+tandem_test(query tandem_sql tandem_sim tandem_test_cluster tandem_client SQLite::SQLite3 CORES 3
+            UNITS Oracle.*:Language.*:InShard.*:*/Simulated.*)
+target_sources(query_test PRIVATE oracle.cpp)
+
+foreach(version 1 2 3)
+    tandem_add_module(estate${version} estate${version}.cpp)
+    tandem_give_strings(query_test ESTATE${version}="$<TARGET_FILE:estate${version}>")
+    add_dependencies(query_test estate${version})
+endforeach()

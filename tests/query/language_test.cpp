@@ -1,0 +1,218 @@
+// What queries mean, with no runtime: states go straight into a few parts, and those into an answer.
+#include <gmock/gmock.h>
+
+#include "module/schema/json.hpp"
+#include "query/fields.hpp"
+#include "query/oracle.hpp"
+#include "query/sql/planner.hpp"
+
+namespace tandem::oracle {
+namespace {
+
+using estate::Site;
+using testing::HasSubstr;
+
+struct Sites {
+    std::vector<Site> all;
+
+    [[nodiscard]] std::string ask(std::string_view sql, bool names_enumerators = false) const try {
+        constexpr ShardId shards = 3;
+        constexpr std::size_t page_bytes = 100;
+        const schema::Schema& schema = estate_module()->schema();
+        query::Answer answer(query::sql::plan_query(sql, schema, {}), std::make_shared<std::atomic<std::size_t>>());
+        const query::Plan plan = query::decode_plan(wire::encode(answer.query().plan)).value();
+        const query::FieldReader reader(schema, schema.find_process("site")->state, plan.fields);
+        std::vector<query::Value> cells(plan.fields.size());
+        for (ShardId shard = 0; shard < shards; ++shard) {
+            query::Part part(plan);
+            for (std::size_t place = shard; place < all.size(); place += shards) {
+                const std::string name = fmt::format("site/{}", place);
+                const std::string state = encode_value(all[place]);
+                if (!part.passes_by_name({name, cells})) continue;
+                reader.read(state, cells);
+                part.add({name, cells});
+            }
+            Buffer stream;
+            part.write(stream);
+            for (std::size_t at = 0; at < stream.size(); at += page_bytes)
+                answer.add(shard, stream.view().substr(at, page_bytes));
+        }
+        answer.finish();
+        Buffer lines;
+        answer.write_lines(0, SIZE_MAX, names_enumerators, lines);
+        return std::string(lines.view());
+    } catch (const query::Failure& failure) {
+        return fmt::format("refused: {}", failure.what());
+    }
+
+    [[nodiscard]] std::string exported() const {
+        const schema::Schema& schema = estate_module()->schema();
+        Buffer lines;
+        for (std::size_t place = 0; place < all.size(); ++place) {
+            lines.append(fmt::format(R"({{"process":"site/{}","state":)", place));
+            EXPECT_FALSE(value_to_json(schema, schema.find_process("site")->state, encode_value(all[place]), lines));
+            lines.append("}\n");
+        }
+        return std::string(lines.view());
+    }
+};
+
+TEST(Oracle, RandomQueriesGiveWhatSqliteGivesOnAnExport) {
+    int with_rows = 0;
+    for (std::uint64_t seed = 1; seed <= 10 && !HasFailure(); ++seed) {
+        Random random(seed + 1000 * static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed)));
+        Sites sites;
+        while (sites.all.size() < 1 + (seed - 1) * 15) sites.all.push_back(random_site(random));
+        const Sqlite sqlite(sites.exported());
+        for (int round = 0; round < 300 && !HasFailure(); ++round) {
+            const RandomQuery query = random_query(random);
+            const std::string lines = sites.ask(query.for_tandem);
+            ASSERT_THAT(lines, testing::Not(testing::StartsWith("refused"))) << query.for_tandem;
+            with_rows += sqlite.expect_same(query, lines) > 1 ? 1 : 0;
+        }
+    }
+    EXPECT_GT(with_rows, 1000);
+}
+
+TEST(Language, SumsOfIntegersAreExactBeyond64Bits) {
+    const Sites sites{std::vector<Site>(5, {.watts = INT64_MIN, .serial = UINT64_MAX})};
+    EXPECT_EQ(sites.ask("select sum(watts) as w, sum(serial) as s, max(serial) - 1 as m from site"),
+              "{\"w\":-46116860184273879040,\"s\":92233720368547758075,\"m\":18446744073709551614}\n");
+    EXPECT_EQ(
+        sites.ask(
+            "select count(*) as n from site where serial = 18446744073709551615 and serial < 18446744073709551616.0"),
+        "{\"n\":5}\n");
+    EXPECT_THAT(sites.ask("select serial * serial from site"), HasSubstr("refused: integer overflow"));
+    EXPECT_THAT(sites.ask("select sum(watts * watts) from site"), HasSubstr("refused: integer overflow"));
+}
+
+TEST(Language, ASumOfRealsLosesNothingToItsOrder) {
+    const Sites sites{{{.volts = 1e100}, {.volts = 1}, {.volts = 2}, {.volts = 4}, {.volts = -1e100}}};
+    EXPECT_EQ(sites.ask("select sum(volts) as v from site"), "{\"v\":7}\n");
+}
+
+TEST(Language, NumbersThatAreNotFiniteSortLastAndEqualZerosAreOneGroup) {
+    const Sites sites{{{.volts = NAN}, {.volts = -0.0}, {.volts = INFINITY}, {.volts = 0}, {.volts = -NAN}}};
+    EXPECT_EQ(sites.ask("select volts as v, count(*) as n from site group by v"),
+              "{\"v\":0,\"n\":2}\n{\"v\":\"Infinity\",\"n\":1}\n{\"v\":\"NaN\",\"n\":2}\n");
+}
+
+TEST(Language, TextWithZeroBytesSortsAsItsBytes) {
+    const Sites sites{
+        {{.owner = std::string("a\0b", 3)}, {.owner = "a"}, {.owner = std::string("a\0", 2)}, {.owner = "ab"}}};
+    EXPECT_EQ(sites.ask("select _name as n from site order by owner desc, 1"),
+              "{\"n\":\"site/3\"}\n{\"n\":\"site/0\"}\n{\"n\":\"site/2\"}\n{\"n\":\"site/1\"}\n");
+}
+
+TEST(Language, AStarGivesTheNameAndEveryFieldAsAnExportDoes) {
+    Random random(1);
+    const Sites sites{{random_site(random)}};
+    const std::string exported = sites.exported();
+    const std::string fields = exported.substr(exported.find("\"feeder\""));
+    EXPECT_EQ(sites.ask("select * from site"), R"({"_name":"site/0",)" + fields.substr(0, fields.size() - 2) + '\n');
+}
+
+TEST(Language, ColumnsAreNamedAsTheyWereWritten) {
+    const Sites sites{{{.watts = 5, .mode = estate::Mode::eco}}};
+    EXPECT_EQ(
+        sites.ask(
+            R"(SELECT s.WATTS, Place.Town, watts as totalWatts, -3 As "é", watts+1, watts, mode as order FROM Site s;)"),
+        R"({"watts":5,"place.town":"","totalWatts":5,"é":-3,"watts + 1":6,"watts_2":5,"order":1})"
+        "\n");
+    EXPECT_EQ(sites.ask("select COUNT(*), max(mode) from site where watts!=-1 -- all", true),
+              "{\"count(*)\":1,\"max(mode)\":\"eco\"}\n");
+    EXPECT_EQ(sites.ask("select watts * 2 as twice from site where twice = 10 limit all"), "{\"twice\":10}\n");
+}
+
+TEST(Language, WhatIsWrongOrUnsupportedIsRefusedByName) {
+    const std::vector<std::pair<const char*, const char*>> cases{
+        {"", "empty"},
+        {"selec 1", "syntax error at or near \"selec\""},
+        {"select end from site", "double quotes"},
+        {"select user from site", "double quotes"},
+        {"select 'open from site", "unterminated"},
+        {"select 1", "needs from"},
+        {"select from site", "select something"},
+        {"select 1 from site; select 2 from site", "one query"},
+        {"select 1 from sight", "no process type \"sight\"; the module has: "},
+        {"select 1 from order", "no process type \"order\""},
+        {"select wats from site", "site has no field \"wats\"; it has: _name, feeder, "},
+        {"select place.city from site", "place has no field \"city\"; it has: town, zone, height"},
+        {"select watts.x from site", "watts has no field \"x\": its type is int64"},
+        {"select 1 from site where mode = 'half'", "has no \"half\""},
+        {"select 1 from site where installed > '2027-1-5'", "is not written like"},
+        {"select 1 from site where owner = 5", "owner is text, and 5 is an integer"},
+        {"select 1 from site where watts", "where needs a condition"},
+        {"select 1 from site where watts like '1'", "like needs text"},
+        {"select 1 from site where owner like note", "pattern in single quotes"},
+        {"select 1 from site where count(*) > 1", "cannot be used in where"},
+        {"select sum(owner) from site", "sum needs a number"},
+        {"select sum(sum(watts)) from site", "another aggregate"},
+        {"select volts % 2 from site", "% needs integers"},
+        {"select owner, count(*) from site", "owner must be in group by"},
+        {"select 1 from site order by history", "history is a whole list"},
+        {"select 1 from site order by 2", "none of the query's 1 columns"},
+        {"select 1 from site limit -1", "limit needs"},
+        {"delete from site", "delete is not supported"},
+        {"update site set watts = 1", "update is not supported"},
+        {"select distinct owner from site", "distinct"},
+        {"select count(distinct owner) from site", "distinct"},
+        {"select owner from site group by owner having count(*) > 1", "having"},
+        {"select 1 from site limit 1 offset 1", "offset"},
+        {"select 1 from site join purse on true", "join"},
+        {"select 1 from site, purse", "join"},
+        {"select 1 from (select 1 from site) s", "subquery"},
+        {"select 1 from site where watts in (select 1)", "subquery"},
+        {"select 1 from site union select 2 from site", "union"},
+        {"with s as (select 1) select 1 from s", "with"},
+        {"select sum(watts) over () from site", "window"},
+        {"select case when true then 1 end from site", "case"},
+        {"select lower(owner) from site", "function lower"},
+        {"select cast(watts as text) from site", "cast"},
+        {"select owner || 'x' from site", "operator ||"},
+        {"select history[1] from site", "index"},
+        {"select 1 from site where watts = $1", "parameter"},
+    };
+    for (const auto& [sql, why] : cases)
+        EXPECT_THAT(Sites{}.ask(sql), testing::AllOf(testing::StartsWith("refused"), HasSubstr(why))) << sql;
+}
+
+std::string repeated(std::string_view text, int times) {
+    std::string all;
+    for (; times > 0; --times) all += text;
+    return all;
+}
+
+TEST(Language, ALongListIsTakenButDeepOrDoublingWorkIsRefused) {
+    const Sites sites{{{.watts = -7}}};
+    const std::string where = "select count(*) as n from site where ";
+    EXPECT_EQ(sites.ask(where + "watts in (" + repeated("-1,", 20'000) + "-7)"), "{\"n\":1}\n");
+    EXPECT_EQ(sites.ask(where + repeated("not ", 980) + "true"), "{\"n\":1}\n");
+    EXPECT_EQ(sites.ask(where + repeated("1+", 980) + "watts = 973"), "{\"n\":1}\n");
+    EXPECT_THAT(sites.ask(where + repeated("1+", 30'000) + "1 = 0"), HasSubstr("may have 1000 names"));
+    EXPECT_THAT(sites.ask(where + repeated("(", 100) + "watts" + repeated(" between 0 and 1)", 100)),
+                HasSubstr("steps"));
+}
+
+TEST(Language, QueriesShareALimitOfMemoryAndGiveBackWhatTheyHeld) {
+    const auto all = std::make_shared<std::atomic<std::size_t>>();
+    const auto fault_of = [](query::Allowance& allowance, std::size_t bytes) -> std::optional<query::Fault> {
+        try {
+            allowance.hold(bytes);
+            return std::nullopt;
+        } catch (const query::Failure& failure) {
+            return failure.fault();
+        }
+    };
+    query::Allowance first(all, {100, 150});
+    EXPECT_EQ(fault_of(first, 101), query::Fault::too_large);
+    EXPECT_EQ(fault_of(first, 100), std::nullopt);
+    {
+        query::Allowance second(all, {100, 150});
+        EXPECT_EQ(fault_of(second, 51), query::Fault::passing);
+    }
+    EXPECT_EQ(*all, 100);
+}
+
+}  // namespace
+}  // namespace tandem::oracle
