@@ -45,6 +45,7 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
       box_name_(config.boxes[config.self].name),
       control_(control),
       core_watch_(core_watch),
+      memory_budget_(memory_budget_of(config) / config.lanes),
       folder_(storage::lane_folder(data, id)),
       spill_({.file = os::spill_file_in(folder_)}),
       store_({folder_,
@@ -56,7 +57,6 @@ LaneThread::LaneThread(const BoxConfig& config, LaneId id, const std::filesystem
       log_links_(listener, net::Service::log, id),
       bulk_links_(listener, net::Service::bulk, id),
       cores_(config.cpus, id),
-      memory_budget_(memory_budget_of(config) / config.lanes),
       nodes_(nodes_of_lane(config, id), memory_budget_),
       lane_({config.self, id}, nodes_of_lane(config, id), *this, store_, tuning_for(config)),
       gateway_(config, id, control, [this] { doorbell_.ring(); }) {

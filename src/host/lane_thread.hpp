@@ -107,14 +107,14 @@ private:
     CoreWatch& core_watch_;
     std::random_device entropy_;
     os::Worker packer_{"packer"};
-    HostShelf shelf_;
+    std::uint64_t memory_budget_;
+    HostShelf shelf_{memory_budget_};
     std::filesystem::path folder_;
     Spill spill_;
     storage::DiskStore store_;
     net::Links log_links_;
     net::Links bulk_links_;
     LaneCores cores_;
-    std::uint64_t memory_budget_;
     Nodes nodes_;
     Lane lane_;
     os::Mailbox<MapPtr> maps_;

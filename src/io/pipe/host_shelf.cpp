@@ -14,7 +14,8 @@ namespace tandem {
 namespace {
 
 constexpr std::uint64_t smallest_mapping = std::uint64_t{16} << 20U;
-constexpr std::uint64_t most_idle_bytes = std::uint64_t{32} << 20U;
+constexpr std::uint64_t least_idle_bytes = std::uint64_t{32} << 20U;
+constexpr std::uint64_t quickly_wiped_bytes = std::uint64_t{1} << 20U;
 
 class SharedBin final : public Bin {
 public:
@@ -57,6 +58,8 @@ private:
 
 class HostShelf::Bins {
 public:
+    explicit Bins(std::uint64_t most_idle_bytes) : most_idle_bytes_(most_idle_bytes) {}
+
     [[nodiscard]] int fd() const { return file_.get(); }
 
     BinPtr take() {
@@ -75,18 +78,20 @@ public:
 private:
     void give_back(SharedBin* bin) {
         const std::lock_guard lock(mutex_);
-        if (idle_bytes_ + bin->used_bytes() <= most_idle_bytes) {
+        const bool stays_warm = idle_bytes_ + bin->used_bytes() <= most_idle_bytes_;
+        if (stays_warm) idle_bytes_ += bin->used_bytes();
+        if (stays_warm && bin->used_bytes() <= quickly_wiped_bytes) {
             bin->wipe();
-            idle_bytes_ += bin->used_bytes();
             return warm_.push_back(bin);
         }
-        sweeper_.post([this, bin] {
-            bin->free_memory();
+        sweeper_.post([this, bin, stays_warm] {
+            stays_warm ? bin->wipe() : bin->free_memory();
             const std::lock_guard lock(mutex_);
-            cold_.push_back(bin);
+            (stays_warm ? warm_ : cold_).push_back(bin);
         });
     }
 
+    const std::uint64_t most_idle_bytes_;
     os::Fd file_ = create_shared_file("tandem-shelf", shelf_capacity);
     std::mutex mutex_;
     std::vector<std::unique_ptr<SharedBin>> all_;
@@ -96,7 +101,8 @@ private:
     os::Worker sweeper_{"shelf"};
 };
 
-HostShelf::HostShelf() : bins_(std::make_unique<Bins>()) {}
+HostShelf::HostShelf(std::uint64_t memory_budget)
+    : bins_(std::make_unique<Bins>(std::max(least_idle_bytes, memory_budget / 64))) {}
 
 HostShelf::~HostShelf() = default;
 

@@ -1,5 +1,5 @@
 // The lane's side of the shelf. It hands out the bin that was given back last, because the first touch of fresh memory
-// costs a virtual machine many times the copy. Beyond a few such bins, a thread of its own frees their memory.
+// costs a virtual machine many times the copy. A thread of its own wipes large bins, and frees those beyond a few.
 #pragma once
 
 #include <memory>
@@ -11,7 +11,8 @@ namespace tandem {
 // It must outlive its bins.
 class HostShelf final : public Shelf {
 public:
-    HostShelf();
+    // The idle bins keep a small part of the lane's `memory_budget`, or 32 MiB if that is more.
+    explicit HostShelf(std::uint64_t memory_budget = 0);
     ~HostShelf() override;
 
     // For nodes to inherit as shelf_memory_fd.

@@ -57,6 +57,7 @@ bool run_letters_and_requests(Turn& turn, wire::Reader& events) {
     if (!items.empty()) worklist.begin_fetching(shard, unread);
     InputsOfEntry inputs;
     for (std::size_t nth = 0; nth < items.size(); ++nth) {
+        if (nth % Worklist::batch == 0) shard.residency.settle_stirred();
         worklist.fetch_ahead_of(nth, shard);
         const Item& item = items[nth];
         turn.addressee_place = item.place;

@@ -19,6 +19,8 @@ namespace tandem::runtime {
 
 class Worklist {
 public:
+    static constexpr std::size_t batch = 16;
+
     struct Item {
         enum class Kind : std::uint8_t { message, other_letter, input, other_request };
 
@@ -54,8 +56,6 @@ public:
     void fetch_from_disk(const ShardState& shard, ByteView events);
 
 private:
-    static constexpr std::size_t batch = 16;
-
     struct Target {
         const ProcessTable* table = nullptr;
         std::uint64_t hash = 0;

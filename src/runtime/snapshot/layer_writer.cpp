@@ -1,5 +1,7 @@
 #include "runtime/snapshot/layer_writer.hpp"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/hash.hpp"
 #include "runtime/consume/saving.hpp"
 #include "runtime/snapshot/layers.hpp"
@@ -67,17 +69,19 @@ void LayerWriter::plan_reads() {
     for (const std::uint32_t place : std::exchange(on_disk_, {})) processes.prefetch(place);
 }
 
-// Records lie in the order in which they came to rest, so the processor cannot foresee the next.
+// The processor cannot foresee where the next record lies.
 void LayerWriter::prefetch_ahead_of(std::size_t place) {
-    constexpr std::size_t lead = 12;
-    if (prefetched_until_ <= place) prefetched_ = 0;
-    for (prefetched_until_ = std::max(prefetched_until_, place); prefetched_ < lead; ++prefetched_) {
-        const std::optional<std::size_t> next = unsaved_.first_from(prefetched_until_);
-        if (!next) return;
-        if (!shard_.processes.is_on_disk(*next)) shard_.processes.prefetch(*next);
-        prefetched_until_ = *next + 1;
+    if (place < prefetched_until_) return;
+    const ProcessTable& processes = shard_.processes;
+    boost::container::static_vector<std::size_t, 32> places;
+    for (std::optional next = place; next && places.size() < places.capacity(); next = unsaved_.first_from(*next + 1))
+        places.push_back(*next);
+    prefetched_until_ = places.back() + 1;
+    for (const std::size_t each : places) processes.prefetch_home_at(each);
+    for (const std::size_t each : places) {
+        if (!processes.is_on_disk(each)) processes.prefetch(each);
     }
-    --prefetched_;
+    for (const std::size_t each : places) processes.prefetch_state(each);
 }
 
 void LayerWriter::save_keys_through(KeyNumber last) {

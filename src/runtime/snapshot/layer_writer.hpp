@@ -49,7 +49,6 @@ private:
     const bool tries_loading_;
     bool is_loadable_ = true;
     PlaceSet unsaved_;
-    std::size_t prefetched_ = 0;  // About so many unsaved processes lie before the next place.
     std::size_t prefetched_until_ = 0;
     std::size_t next_place_ = 0;          // None below it is unsaved.
     std::vector<std::uint32_t> on_disk_;  // Places, of which some may have been saved since.

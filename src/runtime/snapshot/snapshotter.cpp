@@ -15,7 +15,7 @@ Snapshotter::Snapshotter(ShardState& shard, LayerSizes loaded, const SnapshotOpt
       saved_sizes_(loaded),
       unsaved_{.first_key = first_changed_key_} {
     shard_.processes.take_changes();
-    shard_.processes.watch_changes(this);
+    shard_.processes.watch_changes(this, &unsaved_.processes);
     shard_.keys.watch_changes(this);
 }
 

@@ -153,9 +153,10 @@ Process& ProcessTable::wake(std::size_t place) {
 }
 
 void ProcessTable::write_record(std::size_t place, std::uint32_t module, Buffer& out) const {
-    wire::put(out, name_at(place));
-    if (rests(place)) return records_.write_body(homes_[place].packed().address, module, out);
-    write_body(*homes_[place].process(), module, out);
+    const Process* const process = awake_at(place);
+    wire::put(out, process != nullptr ? process->name() : name_at(place));
+    if (process == nullptr) return records_.write_body(homes_[place].packed().address, module, out);
+    write_body(*process, module, out);
 }
 
 void ProcessTable::prefetch_resting(std::size_t place) const {

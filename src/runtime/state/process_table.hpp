@@ -192,6 +192,7 @@ public:
         prefetch_home_at(place);
         changes_.prefetch(place);
         unsettled_.prefetch(place);
+        if (watchers_set_ != nullptr) watchers_set_->prefetch(place);
     }
     [[nodiscard, gnu::always_inline]] std::size_t prefetch_home(std::uint64_t hash) const {
         const std::size_t place = names_.guess(hash);
@@ -213,7 +214,11 @@ public:
     }
     void note_receiver(std::size_t sender, std::size_t receiver);
 
-    void watch_changes(ChangeWatcher* watcher) { watcher_ = watcher; }
+    // `consulted` is a set in which the watcher looks each place up, and which is therefore fetched ahead.
+    void watch_changes(ChangeWatcher* watcher, const PlaceSet* consulted = nullptr) {
+        watcher_ = watcher;
+        watchers_set_ = consulted;
+    }
     void prefetch_head() const { prefetch_lines<2>(this); }
     // The places whose process has changed, come or gone since the last call.
     PlaceSet take_changes();
@@ -295,6 +300,20 @@ private:
             note_first_change(place);
     }
     void note_first_change(std::size_t place);
+    // Calls `visit(place)` for each, and fetches the records and the timers' ranks of many at once.
+    void visit_fetched(std::span<const std::uint32_t> places, const auto& visit) const {
+        constexpr std::size_t at_once = 32;
+        while (!places.empty()) {
+            const auto batch = places.first(std::min(at_once, places.size()));
+            places = places.subspan(batch.size());
+            for (const std::size_t place : batch) prefetch_home_at(place);
+            for (const std::size_t place : batch) timer_ranks_.prefetch(place);
+            for (const std::size_t place : batch) {
+                if (place < size() && !is_on_disk(place)) prefetch(place);
+            }
+            for (const std::size_t place : batch) visit(place);
+        }
+    }
     [[nodiscard]] bool has_outgrown_its_count(std::size_t place) const {
         return homes_[place].process()->instance.last_saved_size() > homes_[place].awake_bytes() + 64;
     }
@@ -326,6 +345,7 @@ private:
     std::uint64_t awake_bytes_ = 0;
     Buffer body_;
     ChangeWatcher* watcher_ = nullptr;
+    const PlaceSet* watchers_set_ = nullptr;
     ChangeWatcher* cut_watcher_ = nullptr;
     Fifo<std::uint32_t>* listed_changes_ = nullptr;
     std::unique_ptr<NamesInOrder> in_order_;

@@ -129,28 +129,38 @@ void Residency::settle(std::size_t place) {
     shard_.processes.homes_[place].noted_in = 0;
 }
 
-void Residency::tend_stirred(RecordStore& store) {
+void Residency::settle_stirred() {
     ProcessTable& table = shard_.processes;
-    std::vector<std::uint32_t>& places = table.stirred_;
-    std::size_t stale = 0;
-    for (const std::uint32_t place : places) {
+    for (const std::uint32_t place : table.stirred_) {
         const Process* const process = table.awake_at(place);
         if (process == nullptr || is_busy(*process, shard_.now)) continue;
         if (process->is_plain() && !process->timers.has_own_annex() && !table.has_outgrown_its_count(place) &&
             stays_awake(*process)) [[likely]] {
             settle(place);
-        } else if (choose_form(place, process->rate.per_second(shard_.now) <= 1, store)) {
-            continue;
+        } else {
+            changed_in_form_.push_back(place);
         }
-        if (TimerQueue::is_soon_stale(*process, shard_.now)) places[stale++] = place;
+        if (TimerQueue::is_soon_stale(*process, shard_.now)) soon_stale_.push_back(place);
     }
-    places.resize(stale);
-    for (const std::size_t place : places) shard_.timers.prefetch_rank(place);
-    for (const std::size_t place : places) {
-        if (!table.rests(place)) shard_.timers.enqueue_exactly(*table.homes_[place].process());
+    table.stirred_.clear();
+}
+
+void Residency::tend_stirred(RecordStore& store) {
+    ProcessTable& table = shard_.processes;
+    settle_stirred();
+    table.visit_fetched(soon_stale_, [&](std::size_t place) {
+        Process* const process = table.awake_at(place) == nullptr ? nullptr : table.homes_[place].process();
+        if (process != nullptr && TimerQueue::is_soon_stale(*process, shard_.now))
+            shard_.timers.enqueue_exactly(*process);
+    });
+    table.visit_fetched(changed_in_form_, [&](std::size_t place) {
+        if (const Process* const process = table.awake_at(place))
+            choose_form(place, process->rate.per_second(shard_.now) <= 1, store);
+    });
+    for (std::vector<std::uint32_t>* const places : {&table.stirred_, &soon_stale_, &changed_in_form_}) {
+        places->clear();
+        if (places->capacity() > 16 * limits::kib) places->shrink_to_fit();
     }
-    places.clear();
-    if (places.capacity() > 16 * limits::kib) places.shrink_to_fit();
 }
 
 // For one that is awake. True if it now rests.
@@ -186,7 +196,7 @@ void Residency::tend(RecordStore& store) {
     constexpr Duration between_looks = 100ms;
     ProcessTable& table = shard_.processes;
     const bool is_time_to_look = shard_.now - tended_at_ >= between_looks;
-    if (!table.stirred_.empty()) tend_stirred(store);
+    if (!table.stirred_.empty() || !changed_in_form_.empty() || !soon_stale_.empty()) tend_stirred(store);
     if (table.woken_.empty() && !is_time_to_look) return;
     if (is_time_to_look) tended_at_ = shard_.now;
 

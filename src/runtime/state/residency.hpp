@@ -17,6 +17,8 @@ class Residency {
 public:
     explicit Residency(ShardState& shard) : shard_(shard) {}
 
+    // Between two runs, while the processes that have just run are still in the cache. It moves none.
+    void settle_stirred();
     // After each entry. It does a bounded amount of work.
     void tend(RecordStore& store);
     // For a node that is short of memory, whose shards may have no entries. `now` is the time of its latest. It reads
@@ -55,6 +57,9 @@ private:
     WallTime tended_at_;
     WallTime run_closed_at_;
     WallTime looked_at_;
+    // Of the running entry: those that `settle_stirred` could not settle, and those whose timers' ranks are stale.
+    std::vector<std::uint32_t> changed_in_form_;
+    std::vector<std::uint32_t> soon_stale_;
     std::size_t next_place_ = 0;  // Of the lap through those that are unsettled.
     TimerSet::Annexes annexes_;
     std::vector<std::uint32_t> to_move_;  // Places. A removal may have given one to another process.

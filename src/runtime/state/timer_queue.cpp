@@ -71,20 +71,6 @@ void TimerQueue::remove(Process& process) {
     set_rank(process, LeastTree::none);
 }
 
-void TimerQueue::visit_fetched(std::span<const std::uint32_t> places, const auto& visit) const {
-    constexpr std::size_t at_once = 32;
-    while (!places.empty()) {
-        const auto batch = places.first(std::min(at_once, places.size()));
-        places = places.subspan(batch.size());
-        for (const std::size_t place : batch) processes_.prefetch_to_change(place);
-        for (const std::size_t place : batch) prefetch_rank(place);
-        for (const std::size_t place : batch) {
-            if (!processes_.is_on_disk(place)) processes_.prefetch(place);
-        }
-        for (const std::size_t place : batch) visit(place);
-    }
-}
-
 std::vector<Process*> TimerQueue::take_due(TimerKey last) {
     const std::vector<std::uint32_t> places = processes_.timer_ranks_.places_up_to(rank_of(last));
     if (processes_.any_is_on_disk()) {
@@ -92,7 +78,7 @@ std::vector<Process*> TimerQueue::take_due(TimerKey last) {
     }
     std::vector<std::pair<TimerKey, Process*>> due;
     due.reserve(places.size());
-    visit_fetched(places, [&](std::size_t place) {
+    processes_.visit_fetched(places, [&](std::size_t place) {
         Process& process = processes_.at_to_read(place);
         if (const std::optional<TimerKey> earliest = process.timers.earliest(); earliest && *earliest <= last) {
             remove(process);

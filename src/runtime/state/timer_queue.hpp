@@ -22,7 +22,6 @@ public:
     // Whether it would soon come up for a timer that has been put off. It is cheaper to put that right now, while its
     // record is in the cache, with `enqueue_exactly`.
     [[nodiscard]] static bool is_soon_stale(const Process& process, WallTime now);
-    void prefetch_rank(std::size_t place) const { processes_.timer_ranks_.prefetch(place); }
     void remove(Process& process);
     // Takes out the processes whose earliest timers come no later than `last`, and wakes them. They are in the order of
     // those timers.
@@ -46,9 +45,7 @@ private:
         return rank != LeastTree::none &&
                key.due.time_since_epoch().count() > static_cast<std::int64_t>(rank >> id_bits_in_rank);
     }
-    // Calls `visit(place)` for each, and fetches the memory of many at once.
-    void visit_fetched(std::span<const std::uint32_t> places, const auto& visit) const;
-    // The same among those that share one rank, which are more than that.
+    // As `cut`, among those that share one rank, which are more than that.
     [[nodiscard]] TimerKey cut_within(std::uint64_t rank, std::size_t most) const;
     void set_rank(Process& process, std::uint64_t rank);
 
