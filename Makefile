@@ -10,7 +10,7 @@ TUNED ?=
 
 RELEASE := build
 GATE = scripts/gate/gate.py --jobs $(JOBS) $(if $(LINT),--lint) $(if $(KEEP_GOING),--keep-going)
-GATE_PACKAGES = build test java $(if $(LINT),lint)
+GATE_PACKAGES = build previous test java $(if $(LINT),lint)
 
 define NEXT_STEPS
 
@@ -101,7 +101,7 @@ lint:
 
 # The release before this one, which `tandem migrate` runs. It is built from the project's git history.
 previous:
-	scripts/install-packages build
+	scripts/install-packages build previous
 	JOBS=$(JOBS) tests/upgrade/build-previous --only-program
 
 WITH_PREVIOUS = $(MAKE) previous || echo 'Going on without the previous release, so `tandem migrate` will not work.'
